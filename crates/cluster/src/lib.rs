@@ -1,0 +1,1 @@
+//! Who is in the cluster, and where copies and contexts should live.

@@ -1,0 +1,136 @@
+//! What a lane asks of its driver (real sockets and disks, or the simulator), and what it is told.
+
+use std::time::Duration;
+
+use loom_protocol::NodeMessage;
+use loom_units::{LaneKey, NodeId};
+
+/// Carries out what a lane decides. No method may block.
+pub trait Driver {
+    /// Sends a packet to a lane of a node, perhaps this node, dialling if need be. Packets may be lost, as when a
+    /// link's bounded buffer is full, and a lane is correct if they are also delayed, repeated or reordered.
+    fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, packet: Vec<u8>);
+    /// Sends a message to a client.
+    fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage);
+    /// Answers an operator's request.
+    fn answer_operator(&mut self, id: RequestId, response: OperatorResponse);
+    /// Tells where a node's peer port is, for all lanes of this node.
+    fn learn_address(&mut self, node: NodeId, address: &str);
+    /// Dials a peer port whose node is not known. [`LinkNews::Greeted`] tells the result.
+    fn greet(&mut self, address: &str);
+    /// The node can't go on, for a reason that tells its operator what to do.
+    fn halt(&mut self, reason: String);
+}
+
+/// Which packets go first, and which are dropped first, on a busy link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PacketClass {
+    /// Raft and membership.
+    Vital,
+    /// Calls, replies and everything else.
+    Ordinary,
+}
+
+/// A client's connection to one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Ties an operator's request to its response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// What happened to a link.
+#[derive(Clone, Debug)]
+pub enum LinkNews {
+    /// A link is open, whichever side dialled. Packets sent on an earlier one may have been lost.
+    Up(NodeId),
+    /// The node's link broke and its port refuses connections: its process is gone. Silence is not reported.
+    Refused(NodeId),
+    /// The result of [`Driver::greet`]: who is there, if anyone. It may be this node.
+    Greeted(String, Option<NodeId>),
+}
+
+/// An authorized request to any `/v1/` endpoint other than `ws`, `call` and `schema`.
+#[derive(Clone, Debug)]
+pub struct OperatorRequest {
+    /// True for `POST`, false for `GET`.
+    pub changes: bool,
+    /// What follows `/v1/`, such as `status`.
+    pub endpoint: String,
+    /// The body of a `POST` (`{}` if it had none), or the query of a `GET` as an object of strings.
+    pub arguments: serde_json::Value,
+}
+
+/// The answer to an [`OperatorRequest`].
+#[derive(Clone, Debug)]
+pub struct OperatorResponse {
+    /// The HTTP status.
+    pub status: u16,
+    /// The body.
+    pub body: serde_json::Value,
+}
+
+/// Who a node is and how it behaves.
+#[derive(Clone, Debug)]
+pub struct NodeSettings {
+    /// Unique in the cluster.
+    pub name: String,
+    /// The `host:port` that clients dial.
+    pub client_address: String,
+    /// The `host:port` that nodes dial.
+    pub peer_address: String,
+    /// The unit of failure.
+    pub machine: String,
+    /// A larger unit of failure.
+    pub zone: Option<String>,
+    /// Some nodes' peer addresses.
+    pub seeds: Vec<String>,
+    /// How many lanes the node runs.
+    pub lanes: usize,
+    /// Drawn anew at every start. It also seeds every random choice.
+    pub nonce: u64,
+    /// Intervals and bounds.
+    pub tuning: Tuning,
+}
+
+/// Intervals and bounds. The simulator shrinks them, to reach in seconds what takes a real cluster hours.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How long an event's id is remembered.
+    pub retry_window: Duration,
+    /// How much memory the node's resident contexts may take.
+    pub resident_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { retry_window: Duration::from_secs(600), resident_bytes: 1 << 30 }
+    }
+}
+
+/// One lane's figures. Counts run from the start of the process.
+#[derive(Clone, Debug, Default)]
+pub struct Gauges {
+    /// Whether the node belongs to a founded cluster and its disk works.
+    pub serving: bool,
+    /// Shards that this lane leads now.
+    pub shards_led: u64,
+    /// Copies that this lane holds now.
+    pub copies: u64,
+    /// Contexts in the shards that it leads.
+    pub contexts: u64,
+    /// Memory taken by resident contexts.
+    pub resident_bytes: u64,
+    /// Calls of this lane's connections that await an answer.
+    pub open_calls: u64,
+    /// Events that it ran to their end.
+    pub events: u64,
+    /// Of those, the ones that spanned shards.
+    pub cross_shard_events: u64,
+    /// Calls that it answered `overloaded`.
+    pub overloaded: u64,
+    /// Elections that it won.
+    pub elections: u64,
+    /// Subtrees that it moved away.
+    pub moves: u64,
+}

@@ -1,0 +1,4 @@
+//! A page in memory.
+
+/// A page in memory.
+pub struct Cells;

@@ -1,0 +1,16 @@
+//! The format of Loom's replicated state: pages of cells, and writes to them.
+//!
+//! A shard's state is a sorted map from page keys to pages, and a page is a sorted map from cell keys to bytes.
+//! Every change is a [`Write`] that does not depend on what was there before. So replaying a stretch of the log over
+//! a checkpoint taken anywhere within that stretch gives the same state, and checkpoints need no tags and no pause.
+//!
+//! One encoding, *a run of writes*, serves everywhere: a stored page is the run that builds it from nothing, and
+//! runs are combined by concatenation. A log entry is a [`Batch`] of runs, each with its page's key.
+
+mod batch;
+mod cells;
+mod write;
+
+pub use batch::{Batch, runs};
+pub use cells::Cells;
+pub use write::{Malformed, Write, fold, squash, writes};

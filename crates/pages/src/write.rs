@@ -1,0 +1,134 @@
+//! Writes to one page, and runs of them.
+
+/// One change to a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Write<'a> {
+    /// Sets the cell with this key to this value.
+    Put(&'a [u8], &'a [u8]),
+    /// Removes the cell with this key.
+    Remove(&'a [u8]),
+    /// Removes every cell whose key starts with this. A page with no cells does not exist.
+    Clear(&'a [u8]),
+}
+
+/// Bytes that are not a run of writes, or not a batch of runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed page writes")]
+pub struct Malformed;
+
+impl<'a> Write<'a> {
+    /// Removes the whole page.
+    pub const ERASE: Write<'static> = Write::Clear(&[]);
+
+    /// The cell's key, or the prefix that is cleared.
+    pub fn key(self) -> &'a [u8] {
+        let (Self::Put(key, _) | Self::Remove(key) | Self::Clear(key)) = self;
+        key
+    }
+
+    /// Appends this write to a run.
+    #[inline]
+    pub fn encode(self, run: &mut Vec<u8>) {
+        let kind = match self {
+            Self::Put(..) => 0,
+            Self::Remove(_) => 1,
+            Self::Clear(_) => 2,
+        };
+        put_length(run, self.key().len() << 2 | kind);
+        run.extend_from_slice(self.key());
+        if let Self::Put(_, value) = self {
+            put_length(run, value.len());
+            run.extend_from_slice(value);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn decode(run: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let head = take_length(run)?;
+        let key = run.split_off(..head >> 2).ok_or(Malformed)?;
+        match head & 3 {
+            0 => Ok(Self::Put(key, take_slice(run)?)),
+            1 => Ok(Self::Remove(key)),
+            2 => Ok(Self::Clear(key)),
+            _ => Err(Malformed),
+        }
+    }
+}
+
+/// The writes of a run, in order. An error is the last item.
+pub fn writes(mut run: &[u8]) -> impl Iterator<Item = Result<Write<'_>, Malformed>> {
+    std::iter::from_fn(move || (!run.is_empty()).then(|| Write::decode(&mut run).inspect_err(|_| run = &[])))
+}
+
+/// The page that these runs build from nothing, one after another, as a run of sorted puts. Empty if no cell is left.
+pub fn fold(runs: &[&[u8]]) -> Result<Vec<u8>, Malformed> {
+    let (_, cells) = last_writes(runs)?;
+    let mut page = Vec::with_capacity(runs.iter().map(|run| run.len()).max().unwrap_or(0));
+    cells.iter().filter(|write| matches!(write, Write::Put(..))).for_each(|write| write.encode(&mut page));
+    Ok(page)
+}
+
+/// Appends to `shorter` a run with the same effect as `run` on any page, without the writes that later ones undo.
+pub fn squash(run: &[u8], shorter: &mut Vec<u8>) -> Result<(), Malformed> {
+    let (clears, cells) = last_writes(&[run])?;
+    clears.iter().for_each(|prefix| Write::Clear(prefix).encode(shorter));
+    for write in cells {
+        if matches!(write, Write::Put(..)) || !clears.iter().any(|prefix| write.key().starts_with(prefix)) {
+            write.encode(shorter);
+        }
+    }
+    Ok(())
+}
+
+/// The prefixes that were cleared, and each cell's last write since then, by key.
+fn last_writes<'a>(runs: &[&'a [u8]]) -> Result<(Vec<&'a [u8]>, Vec<Write<'a>>), Malformed> {
+    let mut clears: Vec<&[u8]> = Vec::new();
+    let mut cells: Vec<Write<'_>> = Vec::with_capacity(runs.iter().map(|run| run.len()).sum::<usize>() / 12);
+    for write in runs.iter().flat_map(|run| writes(run)) {
+        match write? {
+            Write::Clear(prefix) => {
+                cells.retain(|write| !write.key().starts_with(prefix));
+                clears.retain(|narrower| !narrower.starts_with(prefix));
+                clears.push(prefix);
+            }
+            write => cells.push(write),
+        }
+    }
+    cells.sort_by(|a, b| a.key().cmp(b.key()));
+    cells.dedup_by(|later, kept| {
+        let same = later.key() == kept.key();
+        if same {
+            *kept = *later;
+        }
+        same
+    });
+    Ok((clears, cells))
+}
+
+#[inline]
+pub(crate) fn put_length(bytes: &mut Vec<u8>, mut length: usize) {
+    while length >= 0x80 {
+        bytes.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    bytes.push(length as u8);
+}
+
+#[inline]
+fn take_length(bytes: &mut &[u8]) -> Result<usize, Malformed> {
+    let mut length = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let byte = *bytes.split_off_first().ok_or(Malformed)?;
+        length |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(length);
+        }
+    }
+    Err(Malformed)
+}
+
+#[inline]
+pub(crate) fn take_slice<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let length = take_length(bytes)?;
+    bytes.split_off(..length).ok_or(Malformed)
+}

@@ -1,0 +1,260 @@
+//! What clients and nodes say to each other, apart from how it is encoded.
+//!
+//! The serde derives here serve messages between nodes. The forms that clients see are written by the codecs.
+
+use std::fmt;
+use std::sync::Arc;
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+
+use crate::Path;
+
+/// The largest call that a node accepts.
+pub const MAX_CALL_BYTES: usize = 1 << 20;
+
+/// From a client to a node.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ClientMessage {
+    /// Asks for an event.
+    Call(Call),
+    /// Asks for a context's outputs.
+    Subscribe {
+        /// Whose outputs.
+        context: Path,
+        /// The first one wanted; by default, the next to be emitted.
+        from: Option<u64>,
+    },
+    /// Ends a subscription.
+    Unsubscribe(Path),
+    /// Presents a token.
+    Auth(String),
+}
+
+/// From a node to a client.
+#[derive(Clone, Debug, PartialEq)]
+pub enum NodeMessage {
+    /// Opens every connection.
+    Hello {
+        /// The node's name.
+        node: String,
+        /// The clock for [`Call::at`], in Unix ms.
+        time: u64,
+    },
+    /// Answers a call.
+    Reply(Reply),
+    /// Confirms a subscription.
+    Subscribed {
+        /// Whose outputs.
+        context: Path,
+        /// The number of the first output that will follow.
+        next: u64,
+    },
+    /// Something that an event emitted. Shared, since many subscribers get the same one.
+    Output(Arc<Output>),
+    /// Earlier outputs are no longer kept.
+    Gap {
+        /// Whose outputs.
+        context: Path,
+        /// The number of the first output that will follow.
+        next: u64,
+    },
+    /// A refused subscription, or a frame that can't be tied to an event.
+    Error {
+        /// The subscription's context, if it was one.
+        context: Option<Path>,
+        /// What was wrong.
+        error: CallError,
+    },
+}
+
+/// A request for one event.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    /// With `seq`, the event's id. 1 to 64 bytes.
+    pub client: CompactString,
+    /// Counts from 1.
+    pub seq: u64,
+    /// When the event was first sent, in Unix ms.
+    pub at: u64,
+    /// The client holds the outcomes of all its events up to here; 0 if it says nothing.
+    pub ack: u64,
+    /// The target.
+    pub to: Path,
+    /// The event's name.
+    pub event: CompactString,
+    /// The event's arguments.
+    pub args: Payload,
+}
+
+/// The answer to a [`Call`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct Reply {
+    /// As in the call.
+    pub client: CompactString,
+    /// As in the call.
+    pub seq: u64,
+    /// What became of it.
+    pub outcome: Outcome,
+    /// The `host:port` of a node that serves this context without a further hop.
+    pub via: Option<CompactString>,
+}
+
+/// What became of a call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The event committed, with this result.
+    Ok(Stamp, Payload),
+    /// The event took its place in the order and changed nothing.
+    Rejected(Stamp, Box<Rejection>),
+    /// This copy of the call has no place in the order, or none that is known yet.
+    Error(Box<CallError>),
+}
+
+/// Why an event changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    /// The application's code, or `no_such_context` or `handler_failed`.
+    pub code: CompactString,
+    /// For people.
+    pub message: String,
+    /// With `no_such_context`: where the context went, if it changed owner lately.
+    pub moved_to: Option<Path>,
+}
+
+impl Rejection {
+    /// A rejection with this code and message.
+    pub fn new(code: &str, message: impl Into<String>) -> Self {
+        Self { code: code.into(), message: message.into(), moved_to: None }
+    }
+}
+
+/// Why a call or a subscription was not served.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{code:?}: {message}")]
+pub struct CallError {
+    /// For programs.
+    pub code: ErrorCode,
+    /// For people.
+    pub message: String,
+    /// With a retryable code: how long to wait first.
+    pub after_ms: Option<u32>,
+}
+
+impl CallError {
+    /// An error with this code and message, and the usual wait if it is retryable.
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), after_ms: code.is_retryable().then_some(50) }
+    }
+}
+
+impl From<CallError> for Outcome {
+    fn from(error: CallError) -> Self {
+        Self::Error(Box::new(error))
+    }
+}
+
+/// The errors of `docs/protocol.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The outcome is not known yet.
+    Unavailable,
+    /// A queue is full.
+    Overloaded,
+    /// The call or its arguments are malformed.
+    BadRequest,
+    /// The target has no such event.
+    UnknownEvent,
+    /// The call is over [`MAX_CALL_BYTES`].
+    TooLarge,
+    /// No valid token.
+    Unauthorized,
+    /// The token does not allow this.
+    Forbidden,
+    /// The id is older than the retry window, or its result was given up.
+    Expired,
+    /// Only for subscriptions: a call to a missing context is rejected instead.
+    NoSuchContext,
+}
+
+impl ErrorCode {
+    /// Whether the client should send the call again.
+    pub fn is_retryable(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Overloaded)
+    }
+}
+
+/// One of a context's outputs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Output {
+    /// Where it was emitted.
+    pub context: Path,
+    /// Counts from 1, without holes.
+    pub n: u64,
+    /// The emitting event's.
+    pub stamp: Stamp,
+    /// What was emitted.
+    pub data: Payload,
+}
+
+/// An event's place in the serial order. Clients see 32 hexadecimal digits, which sort the same way.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// A logical clock.
+    pub clock: u64,
+    /// The shard that drew it, which makes it unique.
+    pub shard: u64,
+}
+
+impl fmt::Display for Stamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}{:016x}", self.clock, self.shard)
+    }
+}
+
+impl fmt::Debug for Stamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// An application's value, left in the encoding that it came in until somebody needs another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payload {
+    /// How to read `bytes`.
+    pub encoding: Encoding,
+    /// One value.
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+/// How a [`Payload`], or a whole connection, is encoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Encoding {
+    /// JSON text.
+    Json,
+    /// For a payload, MessagePack with named fields. Results and outputs are always stored like this.
+    Binary,
+}
+
+/// Who sent a call, according to its token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    /// The token's `sub`. Empty on an insecure node.
+    pub subject: CompactString,
+    /// The token's `role`.
+    pub role: Role,
+}
+
+/// What a caller may do. Each role may do all that the ones before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// An end user.
+    Player,
+    /// One of the application's own servers.
+    Server,
+    /// Runs the cluster.
+    Operator,
+}

@@ -1,0 +1,144 @@
+//! The names of contexts.
+
+use std::borrow::Borrow;
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// A context's name: `/`, or `kind:name` segments such as `/region:7/room:12`. Always well formed.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Path(Box<str>);
+
+/// Text that is not a [`Path`].
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("a path is `/`, or `/kind:name` segments whose parts are 1 to 64 of `A-Z a-z 0-9 _ . -`")]
+pub struct BadPath;
+
+/// Whether `text` may be a kind or a name.
+pub fn is_name(text: &str) -> bool {
+    (1..=64).contains(&text.len()) && text.bytes().all(is_name_byte)
+}
+
+fn is_name_byte(byte: u8) -> bool {
+    const TABLE: [bool; 256] = {
+        let mut table = [false; 256];
+        let mut byte = 0;
+        while byte < 128 {
+            table[byte as usize] = u8::is_ascii_alphanumeric(&byte) || matches!(byte, b'_' | b'.' | b'-');
+            byte += 1;
+        }
+        table
+    };
+    TABLE[usize::from(byte)]
+}
+
+fn is_path(text: &[u8]) -> bool {
+    let Some((b'/', rest)) = text.split_first() else { return false };
+    let (mut length, mut ends_with) = (0, b':');
+    for &byte in rest {
+        if is_name_byte(byte) && length < 64 {
+            length += 1;
+        } else if byte == ends_with && length > 0 {
+            (length, ends_with) = (0, if byte == b':' { b'/' } else { b':' });
+        } else {
+            return false;
+        }
+    }
+    rest.is_empty() || (ends_with == b'/' && length > 0)
+}
+
+impl Path {
+    /// The root, `/`.
+    pub fn root() -> Self {
+        Self("/".into())
+    }
+
+    /// The path as text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Whether this is `/`.
+    pub fn is_root(&self) -> bool {
+        self.0.len() == 1
+    }
+
+    /// The path of the context `kind:name` that this one owns.
+    pub fn child(&self, kind: &str, name: &str) -> Result<Self, BadPath> {
+        if !is_name(kind) || !is_name(name) {
+            return Err(BadPath);
+        }
+        let owner = if self.is_root() { "" } else { self.as_str() };
+        Ok(Self([owner, "/", kind, ":", name].concat().into()))
+    }
+
+    /// The direct owner, which the root lacks.
+    pub fn parent(&self) -> Option<Self> {
+        self.lineage().nth(1).map(|text| Self(text.into()))
+    }
+
+    /// The last segment's kind and name, which the root lacks.
+    pub fn last(&self) -> Option<(&str, &str)> {
+        self.0.rsplit_once('/')?.1.split_once(':')
+    }
+
+    /// Each segment's kind and name, from the top.
+    pub fn segments(&self) -> impl DoubleEndedIterator<Item = (&str, &str)> {
+        self.0.split('/').filter_map(|segment| segment.split_once(':'))
+    }
+
+    /// This path, then each of its owners, ending with `/`.
+    pub fn lineage(&self) -> impl Iterator<Item = &str> {
+        std::iter::successors(Some(self.as_str()), |text| {
+            (text.len() > 1).then(|| &text[..text.bytes().rposition(|byte| byte == b'/').unwrap_or(0).max(1)])
+        })
+    }
+
+    /// Whether the path `other` is this context, or one that it owns at any depth.
+    pub fn contains(&self, other: impl AsRef<str>) -> bool {
+        let rest = other.as_ref().strip_prefix(self.as_str());
+        self.is_root() || rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+    }
+}
+
+impl FromStr for Path {
+    type Err = BadPath;
+
+    fn from_str(text: &str) -> Result<Self, BadPath> {
+        if is_path(text.as_bytes()) { Ok(Self(text.into())) } else { Err(BadPath) }
+    }
+}
+
+impl TryFrom<String> for Path {
+    type Error = BadPath;
+
+    fn try_from(text: String) -> Result<Self, BadPath> {
+        if is_path(text.as_bytes()) { Ok(Self(text.into())) } else { Err(BadPath) }
+    }
+}
+
+impl AsRef<str> for Path {
+    fn as_ref(&self) -> &str {
+        &self.0
+    }
+}
+
+impl Borrow<str> for Path {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for Path {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for Path {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}

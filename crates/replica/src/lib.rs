@@ -1,0 +1,1 @@
+//! One copy of a shard: its Raft log and its committed pages.
