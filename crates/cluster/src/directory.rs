@@ -1,0 +1,166 @@
+//! One lane's view of the cluster: the newest record that it has heard of each node and shard.
+
+use std::collections::BTreeMap;
+
+use loom_units::{Moment, NodeId, ShardId};
+
+use crate::{Charter, NodeRecord, Record, ShardRecord};
+
+/// The newest known record of each node and shard. Merging is commutative and idempotent, so records may arrive in
+/// any order, any number of times.
+#[derive(Debug, Default)]
+pub struct Directory {
+    charter: Option<Charter>,
+    nodes: BTreeMap<NodeId, NodeEntry>,
+    shards: BTreeMap<ShardId, ShardEntry>,
+    /// Each record's latest change, oldest first. It is as long as the directory, however much changes.
+    changes: BTreeMap<Cursor, Key>,
+    cursor: Cursor,
+    shape: u64,
+}
+
+/// A place in one directory's history of changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cursor(u64);
+
+#[derive(Clone, Copy, Debug)]
+enum Key {
+    Charter,
+    Node(NodeId),
+    Shard(ShardId),
+}
+
+#[derive(Debug)]
+struct NodeEntry {
+    record: NodeRecord,
+    changed: Cursor,
+    steady_since: Moment,
+}
+
+#[derive(Debug)]
+struct ShardEntry {
+    record: ShardRecord,
+    changed: Cursor,
+}
+
+impl Directory {
+    /// What `init` decided, once this node has heard of it.
+    pub fn charter(&self) -> Option<Charter> {
+        self.charter
+    }
+
+    /// The shard where every lookup can begin.
+    pub fn root_shard(&self) -> Option<ShardId> {
+        self.charter.map(|charter| charter.root_shard)
+    }
+
+    /// A node's record.
+    pub fn node(&self, id: NodeId) -> Option<&NodeRecord> {
+        self.nodes.get(&id).map(|entry| &entry.record)
+    }
+
+    /// A shard's record.
+    pub fn shard(&self, id: ShardId) -> Option<&ShardRecord> {
+        self.shards.get(&id).map(|entry| &entry.record)
+    }
+
+    /// Every node, in the order of their ids.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = (NodeId, &NodeRecord)> + Clone {
+        self.nodes.iter().map(|(&id, entry)| (id, &entry.record))
+    }
+
+    /// Every shard, in the order of their ids.
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = &ShardRecord> + Clone {
+        self.shards.values().map(|entry| &entry.record)
+    }
+
+    /// Whether a node is known, and thought to be running.
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.node(id).is_some_and(NodeRecord::is_up)
+    }
+
+    /// When this directory last saw the node appear, restart, go down or come up.
+    pub fn steady_since(&self, id: NodeId) -> Option<Moment> {
+        self.nodes.get(&id).map(|entry| entry.steady_since)
+    }
+
+    /// A number that grows with every change other than one of load, so that what is derived from the directory
+    /// need not be worked out again each time a figure moves.
+    pub fn shape(&self) -> u64 {
+        self.shape
+    }
+
+    /// Takes in a record, and returns whether it was news.
+    pub fn merge(&mut self, now: Moment, record: Record) -> bool {
+        match record {
+            Record::Charter(charter) => self.merge_charter(charter),
+            Record::Node(node) => self.merge_node(now, node),
+            Record::Shard(shard) => self.merge_shard(shard),
+        }
+    }
+
+    /// The place after the latest change.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// The records that changed after `cursor`, oldest change first, each with the place to go on from.
+    pub fn changes_since(&self, cursor: Cursor) -> impl Iterator<Item = (Cursor, Record)> {
+        self.changes.range(Cursor(cursor.0 + 1)..).filter_map(|(&changed, &key)| {
+            let record = match key {
+                Key::Charter => Record::Charter(self.charter?),
+                Key::Node(id) => Record::Node(self.node(id)?.clone()),
+                Key::Shard(id) => Record::Shard(self.shard(id)?.clone()),
+            };
+            Some((changed, record))
+        })
+    }
+
+    fn merge_charter(&mut self, charter: Charter) -> bool {
+        if self.charter.is_some() {
+            return false;
+        }
+        self.charter = Some(charter);
+        self.note_change(Key::Charter, None, true);
+        true
+    }
+
+    fn merge_node(&mut self, now: Moment, record: NodeRecord) -> bool {
+        let id = record.id();
+        let old = self.nodes.get(&id);
+        if old.is_some_and(|old| old.record.rank() >= record.rank()) {
+            return false;
+        }
+        let steady = old.filter(|old| (old.record.nonce, old.record.health) == (record.nonce, record.health));
+        let same_shape =
+            steady.is_some_and(|old| old.record.draining == record.draining && old.record.homes == record.homes);
+        let steady_since = steady.map_or(now, |old| old.steady_since);
+        let changed = self.note_change(Key::Node(id), old.map(|old| old.changed), !same_shape);
+        self.nodes.insert(id, NodeEntry { record, changed, steady_since });
+        true
+    }
+
+    fn merge_shard(&mut self, record: ShardRecord) -> bool {
+        let old = self.shards.get(&record.id);
+        if old.is_some_and(|old| old.record.rank() >= record.rank()) {
+            return false;
+        }
+        let same_shape = old.is_some_and(|ShardEntry { record: old, .. }| {
+            (old.term, old.home, &old.members, &old.healthy)
+                == (record.term, record.home, &record.members, &record.healthy)
+        });
+        let changed = self.note_change(Key::Shard(record.id), old.map(|old| old.changed), !same_shape);
+        self.shards.insert(record.id, ShardEntry { record, changed });
+        true
+    }
+
+    fn note_change(&mut self, key: Key, previous: Option<Cursor>, reshapes: bool) -> Cursor {
+        if let Some(previous) = previous {
+            self.changes.remove(&previous);
+        }
+        self.shape += u64::from(reshapes);
+        self.cursor.0 += 1;
+        self.changes.insert(self.cursor, key);
+        self.cursor
+    }
+}

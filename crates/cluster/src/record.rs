@@ -1,0 +1,145 @@
+//! What the cluster says about itself. Each record has one author, and an order that says which of two is newer.
+
+use loom_units::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// One entry of the directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    /// The founding of the cluster.
+    Charter(Charter),
+    /// A node.
+    Node(NodeRecord),
+    /// A shard.
+    Shard(ShardRecord),
+}
+
+/// What `init` decided. It never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// Tells this cluster from every other. Never zero.
+    pub cluster: u64,
+    /// The shard that starts out owning `/`, where every lookup can begin.
+    pub root_shard: ShardId,
+    /// How many machines may be lost at once.
+    pub tolerate: u8,
+}
+
+impl Charter {
+    /// How many copies each shard should have.
+    pub fn copies(&self) -> usize {
+        usize::from(self.tolerate) * 2 + 1
+    }
+}
+
+/// A node's word about itself. Others change only its `health`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// Unique in the cluster.
+    pub name: String,
+    /// Raised by the node with each change, and past any record of itself that it hears of. So a node with an empty
+    /// disk supersedes its old record without trusting a clock.
+    pub version: u64,
+    /// Differs at every start of the node.
+    pub nonce: u64,
+    /// What others think of this version of the node.
+    pub health: Health,
+    /// The `host:port` that clients dial.
+    pub client_address: String,
+    /// The `host:port` that nodes dial.
+    pub peer_address: String,
+    /// The unit of failure.
+    pub machine: String,
+    /// A larger unit of failure.
+    pub zone: Option<String>,
+    /// How many lanes it runs.
+    pub lanes: usize,
+    /// Whether it is giving up its work, because it was drained or is stopping.
+    pub draining: bool,
+    /// The shards that it wants to lead, one for each lane.
+    pub homes: Vec<ShardId>,
+    /// Its load: the mean `cpu` of its lanes, and the sum of the rest.
+    pub load: Load,
+}
+
+impl NodeRecord {
+    /// The node's id.
+    pub fn id(&self) -> NodeId {
+        NodeId::of(&self.name)
+    }
+
+    /// Whether the node is thought to be running.
+    pub fn is_up(&self) -> bool {
+        self.health == Health::Up
+    }
+
+    /// Whether the node may be given more work.
+    pub fn takes_work(&self) -> bool {
+        self.is_up() && !self.draining
+    }
+
+    pub(crate) fn rank(&self) -> (u64, u64, Health) {
+        (self.version, self.nonce, self.health)
+    }
+}
+
+/// What others think of a node. For one version of its record, the worse opinion wins; the node refutes it by
+/// publishing a higher version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    /// Nobody has missed it.
+    #[default]
+    Up,
+    /// A neighbour has missed it.
+    Down,
+    /// An operator has declared that it will not come back with its disk.
+    Lost,
+}
+
+/// A leader's word about its shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardRecord {
+    /// The shard.
+    pub id: ShardId,
+    /// The author's Raft term, or 0 in the record that founds the shard.
+    pub term: u64,
+    /// Orders the records of one term.
+    pub counter: u64,
+    /// The nodes that hold a voting copy.
+    pub members: Vec<NodeId>,
+    /// The author: who leads in `term`, or is about to try if that is 0.
+    pub leader: NodeId,
+    /// The node that leads the shard whenever it is well.
+    pub home: NodeId,
+    /// The members that vote and keep up, each with the nonce of its process. A member that has since restarted no
+    /// longer matches, so a stale record can't vouch for it.
+    pub healthy: Vec<(NodeId, u64)>,
+    /// Its load, with the `cpu` of the leader's whole lane.
+    pub load: Load,
+}
+
+impl ShardRecord {
+    /// Whether the shard has ever had a leader.
+    pub fn is_founded(&self) -> bool {
+        self.term > 0
+    }
+
+    pub(crate) fn rank(&self) -> (u64, u64) {
+        (self.term, self.counter)
+    }
+}
+
+/// How busy a node or a shard has lately been.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    /// The share of a core in use, 0 to 1.
+    pub cpu: f32,
+    /// Events run to their end each second.
+    pub events_per_s: f32,
+    /// How many contexts it serves.
+    pub contexts: u64,
+    /// Memory taken by resident contexts.
+    pub resident_bytes: u64,
+    /// The share of the memory allowed for resident contexts that is taken, 0 to 1.
+    pub memory: f32,
+}
