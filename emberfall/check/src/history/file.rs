@@ -1,0 +1,104 @@
+//! A history as a file, so that load machines can hand theirs to one checker.
+//!
+//! The file is a magic line with the version, then blocks, each a length, a CRC-32 and postcard bytes. The last block
+//! says that it is the last: a history with events missing would look like a broken promise.
+
+use std::borrow::Cow;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Event, Fault, Focus, History, Items, Move, Record, Repeat, Sighting};
+
+const MAGIC: &[u8; 20] = b"emberfall history 1\n";
+const ENTRIES_PER_BLOCK: usize = 16_384;
+
+/// Why a history could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    /// The file could not be opened, or ends early.
+    #[error("cannot read the history: {0}")]
+    Io(#[from] io::Error),
+    /// It is some other file.
+    #[error("this is not a history, or it is one of another version")]
+    Foreign,
+    /// A block fails its checksum or does not decode.
+    #[error("the history is damaged")]
+    Damaged,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Block<'a> {
+    Records(Cow<'a, [Record]>),
+    Repeats(Cow<'a, [Repeat]>),
+    Sightings(Cow<'a, [Sighting]>),
+    Last(Cow<'a, Focus>, Cow<'a, [Fault]>, Cow<'a, [Move]>),
+}
+
+impl History {
+    /// Writes the history to a new file.
+    pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
+        let mut file = BufWriter::new(File::create(path)?);
+        file.write_all(MAGIC)?;
+        let blocks = (self.records.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Records(chunk.into())))
+            .chain(self.repeats.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Repeats(chunk.into())))
+            .chain(self.sightings.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Sightings(chunk.into())))
+            .chain([Block::Last(Cow::Borrowed(&self.focus), (&self.faults).into(), (&self.moves).into())]);
+        for block in blocks {
+            let bytes = postcard::to_stdvec(&block).map_err(io::Error::other)?;
+            file.write_all(&u32::try_from(bytes.len()).map_err(io::Error::other)?.to_le_bytes())?;
+            file.write_all(&crc32fast::hash(&bytes).to_le_bytes())?;
+            file.write_all(&bytes)?;
+        }
+        file.flush()
+    }
+
+    /// Reads what [`save`](Self::save) wrote.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let mut file = BufReader::new(File::open(path)?);
+        if read_array(&mut file)? != *MAGIC {
+            return Err(FileError::Foreign);
+        }
+        let mut history = Self::default();
+        loop {
+            let length = u32::from_le_bytes(read_array(&mut file)?);
+            let checksum = u32::from_le_bytes(read_array(&mut file)?);
+            let mut bytes = Vec::new();
+            file.by_ref().take(length.into()).read_to_end(&mut bytes)?;
+            if crc32fast::hash(&bytes) != checksum {
+                return Err(FileError::Damaged);
+            }
+            match postcard::from_bytes(&bytes).map_err(|_| FileError::Damaged)? {
+                Block::Records(records) => history.records.extend(sharing_items(records.into_owned())),
+                Block::Repeats(repeats) => history.repeats.extend(repeats.into_owned()),
+                Block::Sightings(sightings) => history.sightings.extend(sightings.into_owned()),
+                Block::Last(focus, faults, moves) => {
+                    return Ok(Self {
+                        focus: focus.into_owned(),
+                        faults: faults.into(),
+                        moves: moves.into(),
+                        ..history
+                    });
+                }
+            }
+        }
+    }
+}
+
+fn read_array<const N: usize>(file: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    file.read_exact(&mut bytes).map(|()| bytes)
+}
+
+/// Millions of players are spawned with the same items, and should hold one list again once they are read.
+fn sharing_items(mut records: Vec<Record>) -> Vec<Record> {
+    let mut last = Items::default();
+    for record in &mut records {
+        if let Event::Spawn { items, .. } = &mut record.event {
+            if *items == last { items.clone_from(&last) } else { last.clone_from(items) }
+        }
+    }
+    records
+}
