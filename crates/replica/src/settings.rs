@@ -1,0 +1,90 @@
+//! A copy's intervals and bounds, and what it is given by its lane.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use loom_units::NodeId;
+
+use crate::Disk;
+
+/// What all the copies on one lane share.
+#[derive(Clone)]
+pub struct Host {
+    /// The node that they are on.
+    pub node: NodeId,
+    /// The lane's disk.
+    pub disk: Rc<dyn Disk>,
+    /// Intervals and bounds.
+    pub settings: Settings,
+}
+
+/// Intervals and bounds. The simulator shrinks the sizes, to reach checkpoints and snapshots quickly.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How often a leader writes to a follower that it has nothing else to send.
+    pub heartbeat: Duration,
+    /// How long a follower trusts a silent leader. It stands for election within 1.6 times this.
+    pub election_timeout: Duration,
+    /// When followers are sent new entries.
+    pub replication: Replication,
+    /// A checkpoint starts when about this much has been applied since the last one, counted before compression.
+    pub checkpoint_log_bytes: usize,
+    /// Or when changes not yet in the page store take about this much memory.
+    pub checkpoint_pending_bytes: usize,
+    /// Or when the oldest of them is about this old.
+    pub checkpoint_age: Duration,
+    /// The most checkpointed log that a leader keeps for a lagging follower; four times this for one that is sent a
+    /// snapshot.
+    pub retained_log_bytes: usize,
+    /// [`crate::Replica::has_room`] is false while this much is uncommitted, or not yet on the leader's own disk.
+    pub backlog_bytes: usize,
+    /// The most that a leader keeps in memory of entries that only lagging followers still need.
+    pub cache_bytes: usize,
+    /// The size at which a message of entries, or a chunk of a snapshot, is closed.
+    pub message_bytes: usize,
+    /// The most that is sent to one follower and not yet acknowledged.
+    pub window_bytes: usize,
+    /// The pace of one snapshot, counted before compression.
+    pub snapshot_bytes_per_second: usize,
+    /// A copy that holds nothing, and hears from nobody for this long, removes itself.
+    pub orphan_timeout: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(100),
+            election_timeout: Duration::from_millis(500),
+            replication: Replication::LAZY,
+            checkpoint_log_bytes: 64 << 20,
+            checkpoint_pending_bytes: 48 << 20,
+            checkpoint_age: Duration::from_secs(60),
+            retained_log_bytes: 256 << 20,
+            backlog_bytes: 8 << 20,
+            cache_bytes: 8 << 20,
+            message_bytes: 256 << 10,
+            window_bytes: 2 << 20,
+            snapshot_bytes_per_second: 32 << 20,
+            orphan_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+/// When followers are sent new entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Replication {
+    /// All of them at once.
+    Eager,
+    /// At once to just enough followers to commit, and to the others in fewer, larger messages.
+    Lazy {
+        /// How long entries are held back from the others.
+        hold: Duration,
+        /// They are released early when a commit takes this much longer than usual.
+        patience: Duration,
+    },
+}
+
+impl Replication {
+    /// Lazy replication with its usual intervals.
+    pub const LAZY: Self = Self::Lazy { hold: Duration::from_millis(20), patience: Duration::from_millis(3) };
+}

@@ -1,0 +1,143 @@
+//! What a copy tells the cluster layer about its group.
+
+use loom_units::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// One copy's knowledge of its group. Only a leader's is complete.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct View {
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// Who leads, as far as it knows.
+    pub leader: Option<NodeId>,
+    /// The committed membership. Empty in a copy that holds nothing yet.
+    pub members: Members,
+    /// Whether a change of membership is under way, so that another would be refused.
+    pub changing: bool,
+    /// Each voter and learner, this copy too.
+    pub copies: Vec<CopyView>,
+    /// Set while too few copies may vote for an ordinary election.
+    pub roll_call: Option<RollCallView>,
+    /// This copy's standing.
+    pub standing: Standing,
+    /// The last entry that it knows to be committed.
+    pub committed: u64,
+    /// The last entry that it has applied.
+    pub applied: u64,
+    /// The last entry that its page store covers.
+    pub checkpointed: u64,
+    /// Why its disk takes no writes, if so.
+    pub disk_trouble: Option<String>,
+    /// Counts since it was opened.
+    pub counters: Counters,
+}
+
+/// Who holds a shard's copies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    /// The index of the entry that set this. It rises with every change, and is 0 if nothing is known.
+    pub version: u64,
+    /// The copies that count. There is one more than usual for a moment in each replacement.
+    pub voters: Vec<NodeId>,
+    /// The copy that is catching up, and will then be a voter.
+    pub learner: Option<NodeId>,
+    /// The voter that goes once there is no learner.
+    pub leaving: Option<NodeId>,
+}
+
+impl Members {
+    /// The voters, then the learner.
+    pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().copied().chain(self.learner)
+    }
+
+    /// Whether this node is a voter or the learner.
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.all().any(|member| member == node)
+    }
+
+    /// How many voters commit an entry or elect a leader.
+    pub fn quorum(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    /// How many voters' disks can be lost without losing a committed entry.
+    pub fn tolerance(&self) -> usize {
+        self.voters.len().saturating_sub(1) / 2
+    }
+}
+
+/// What one copy knows of another, or of itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyView {
+    /// Where it is.
+    pub node: NodeId,
+    /// Its nonce, or 0 if it has not been heard from.
+    pub nonce: u64,
+    /// Its standing when it was last heard from.
+    pub standing: Option<Standing>,
+    /// Whether it was heard from within the last two election timeouts. Followers don't hear from each other.
+    pub reachable: bool,
+    /// Whether it is reachable, may vote, has a working disk and is keeping up.
+    pub healthy: bool,
+    /// How many committed entries it is not known to hold.
+    pub lag: u64,
+    /// Whether it is being sent a snapshot.
+    pub receiving_snapshot: bool,
+}
+
+/// How far a copy's disk can be trusted. All but a voter are *silent* until a leader admits them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It holds all that it ever acknowledged.
+    Voter,
+    /// Probably so, but its machine has rebooted and nothing proves it.
+    Unproven,
+    /// Its disk is empty, old or damaged.
+    KnownStale,
+}
+
+/// Why a group that needs a roll call has not held it. With both lists empty, it is being held.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RollCallView {
+    /// The voters that don't answer, and have not been declared lost.
+    pub awaited: Vec<NodeId>,
+    /// The voters that answer, and are known to be stale.
+    pub stale: Vec<NodeId>,
+    /// Whom an operator could declare lost so that it goes ahead. Empty if that would not help.
+    pub could_declare_lost: Vec<NodeId>,
+}
+
+/// Counts since a copy was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Elections and roll calls won.
+    pub elections: u64,
+    /// Checkpoints finished.
+    pub checkpoints: u64,
+    /// Bytes of pages and entries read to bring other copies up to date.
+    pub repair_bytes_read: u64,
+    /// Bytes of those sent, after compression.
+    pub repair_bytes_sent: u64,
+    /// Snapshots installed here.
+    pub snapshots_installed: u64,
+    /// Times that a late commit released the entries held back from lazy followers.
+    pub early_releases: u64,
+}
+
+/// Why a copy did not do as it was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// It is not a serving leader.
+    #[error("this copy does not lead its shard")]
+    NotServing,
+    /// Try again when the current change has ended.
+    #[error("another change is under way")]
+    Busy,
+    /// A node is a member and should not be, or the reverse.
+    #[error("the change does not fit the shard's members")]
+    WrongMembers,
+    /// It would leave too few healthy copies, or hand leadership to an unhealthy one.
+    #[error("too few copies are healthy")]
+    Unhealthy,
+}
