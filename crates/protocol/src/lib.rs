@@ -1,7 +1,20 @@
 //! Loom's public interface (`docs/protocol.md`): names, messages and their encodings. Nodes and clients share it.
 
+mod binary;
+mod frame;
+mod http;
+mod json;
 mod message;
 mod path;
+mod payload;
+mod refusal;
+mod stamp;
+mod transcode;
 
+pub use frame::{BadFrame, FrameStart};
+pub use http::{EventId, decode_http_call, decode_http_reply, encode_http_call, encode_http_reply};
 pub use message::*;
 pub use path::{BadPath, Path, is_name};
+pub use payload::BadPayload;
+pub use refusal::{MAX_CLIENT_BYTES, Refusal};
+pub use stamp::BadStamp;

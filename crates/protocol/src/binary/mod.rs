@@ -1,0 +1,26 @@
+//! The `loom.binary` encoding, laid out in `docs/protocol.md`.
+
+mod read;
+mod write;
+
+pub(crate) use read::{read_client_message, read_frame, read_node_message};
+pub(crate) use write::{seal, write_call, write_client_message, write_node_message};
+
+/// The first byte of every frame.
+pub(crate) const VERSION: u8 = 1;
+
+/// The first byte of each kind of message.
+mod tag {
+    pub(super) const CALL: u8 = 1;
+    pub(super) const SUBSCRIBE: u8 = 2;
+    pub(super) const UNSUBSCRIBE: u8 = 3;
+    pub(super) const AUTH: u8 = 4;
+    pub(super) const HELLO: u8 = 16;
+    pub(super) const OK: u8 = 17;
+    pub(super) const REJECTED: u8 = 18;
+    pub(super) const FAILED: u8 = 19;
+    pub(super) const SUBSCRIBED: u8 = 20;
+    pub(super) const OUTPUT: u8 = 21;
+    pub(super) const GAP: u8 = 22;
+    pub(super) const ERROR: u8 = 23;
+}

@@ -1,0 +1,158 @@
+//! Reads binary frames. Bytes after a message's last known field are ignored, so that fields can be added.
+
+use std::sync::Arc;
+
+use super::{VERSION, tag};
+use crate::refusal::{checked_call, malformed};
+use crate::{
+    BadFrame, Call, CallError, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Output, Path, Payload,
+    Refusal, Rejection, Reply, Stamp,
+};
+
+/// What is wrong with a message, in words for the sender.
+type Fault = &'static str;
+
+const CUT_SHORT: Fault = "a message is cut short";
+
+/// Checks a frame, and passes each message's tag and body to `each`.
+pub(crate) fn read_frame(frame: &[u8], mut each: impl FnMut(u8, &[u8])) -> Result<(), BadFrame> {
+    let Some((sealed @ [VERSION, messages @ ..], checksum)) = frame.split_last_chunk() else {
+        return Err(BadFrame(format!("not a frame of version {VERSION} of `loom.binary`")));
+    };
+    if crc32fast::hash(sealed) != u32::from_le_bytes(*checksum) {
+        return Err(BadFrame("the frame's checksum is wrong".into()));
+    }
+    let mut reader = Reader(messages);
+    while let Ok(tag) = reader.byte() {
+        each(tag, reader.sized().map_err(|fault| BadFrame(fault.into()))?);
+    }
+    Ok(())
+}
+
+pub(crate) fn read_client_message(tag: u8, body: &[u8]) -> Result<ClientMessage, Refusal> {
+    let mut reader = Reader(body);
+    if tag != tag::CALL {
+        return reader.request(tag).map_err(Refusal::of_frame);
+    }
+    let client = reader.string().map_err(Refusal::of_frame)?;
+    let seq = reader.number().map_err(Refusal::of_frame)?;
+    checked_call(client, seq, body.len(), || reader.call(client, seq).map_err(malformed)).map(ClientMessage::Call)
+}
+
+/// `None` for a tag that this version does not know.
+pub(crate) fn read_node_message(tag: u8, body: &[u8]) -> Result<Option<NodeMessage>, BadFrame> {
+    Reader(body).node_message(tag).map_err(|fault| BadFrame(fault.into()))
+}
+
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn call(&mut self, client: &str, seq: u64) -> Result<Call, Fault> {
+        let (at, ack, to, event) = (self.number()?, self.number()?, self.path()?, self.string()?.into());
+        let args = Some(self.payload()?).filter(|args| !args.bytes.is_empty());
+        let args = args.unwrap_or_else(|| Payload::empty_object(Encoding::Binary));
+        Ok(Call { client: client.into(), seq, at, ack, to, event, args })
+    }
+
+    fn request(&mut self, tag: u8) -> Result<ClientMessage, Fault> {
+        Ok(match tag {
+            tag::SUBSCRIBE => ClientMessage::Subscribe { context: self.path()?, from: self.optional_number()? },
+            tag::UNSUBSCRIBE => ClientMessage::Unsubscribe(self.path()?),
+            tag::AUTH => ClientMessage::Auth(self.string()?.into()),
+            _ => return Err("unknown kind of message"),
+        })
+    }
+
+    fn node_message(&mut self, tag: u8) -> Result<Option<NodeMessage>, Fault> {
+        Ok(Some(match tag {
+            tag::OK | tag::REJECTED | tag::FAILED => NodeMessage::Reply(self.reply(tag)?),
+            tag::OUTPUT => NodeMessage::Output(Arc::new(Output {
+                context: self.path()?,
+                n: self.number()?,
+                stamp: self.stamp()?,
+                data: self.payload()?,
+            })),
+            tag::HELLO => NodeMessage::Hello { node: self.string()?.into(), time: self.number()? },
+            tag::SUBSCRIBED => NodeMessage::Subscribed { context: self.path()?, next: self.number()? },
+            tag::GAP => NodeMessage::Gap { context: self.path()?, next: self.number()? },
+            tag::ERROR => NodeMessage::Error { context: self.optional_path()?, error: self.error()? },
+            _ => return Ok(None),
+        }))
+    }
+
+    fn reply(&mut self, tag: u8) -> Result<Reply, Fault> {
+        let (client, seq, via) = (self.string()?.into(), self.number()?, self.string()?);
+        let outcome = match tag {
+            tag::OK => Outcome::Ok(self.stamp()?, self.payload()?),
+            tag::REJECTED => {
+                let (stamp, code, message) = (self.stamp()?, self.string()?.into(), self.string()?.into());
+                Outcome::Rejected(stamp, Box::new(Rejection { code, message, moved_to: self.optional_path()? }))
+            }
+            _ => self.error()?.into(),
+        };
+        Ok(Reply { client, seq, outcome, via: (!via.is_empty()).then(|| via.into()) })
+    }
+
+    fn error(&mut self) -> Result<CallError, Fault> {
+        let (number, retry, after_ms) = (self.number()?, self.byte()? != 0, self.optional_number()?);
+        let known = usize::try_from(number).ok().and_then(|index| ErrorCode::ALL.get(index).copied());
+        Ok(CallError {
+            code: known.unwrap_or(ErrorCode::unknown(retry)),
+            message: self.string()?.into(),
+            after_ms: after_ms.map(|ms| ms.try_into().unwrap_or(u32::MAX)),
+        })
+    }
+
+    #[inline]
+    fn byte(&mut self) -> Result<u8, Fault> {
+        self.0.split_off_first().copied().ok_or(CUT_SHORT)
+    }
+
+    #[inline]
+    fn number(&mut self) -> Result<u64, Fault> {
+        let mut value = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 && (shift < 63 || byte < 2) {
+                return Ok(value);
+            }
+        }
+        Err("a number has more than 64 bits")
+    }
+
+    fn optional_number(&mut self) -> Result<Option<u64>, Fault> {
+        (self.byte()? != 0).then(|| self.number()).transpose()
+    }
+
+    #[inline]
+    fn sized(&mut self) -> Result<&'a [u8], Fault> {
+        let length = usize::try_from(self.number()?).map_err(|_| CUT_SHORT)?;
+        self.0.split_off(..length).ok_or(CUT_SHORT)
+    }
+
+    #[inline]
+    fn string(&mut self) -> Result<&'a str, Fault> {
+        str::from_utf8(self.sized()?).map_err(|_| "a string is not UTF-8")
+    }
+
+    fn optional_path(&mut self) -> Result<Option<Path>, Fault> {
+        let text = self.string()?;
+        (!text.is_empty()).then(|| text.parse()).transpose().map_err(|_| "a path is malformed")
+    }
+
+    fn path(&mut self) -> Result<Path, Fault> {
+        self.optional_path()?.ok_or("a path is empty")
+    }
+
+    fn stamp(&mut self) -> Result<Stamp, Fault> {
+        let (bytes, rest) = self.0.split_first_chunk().ok_or(CUT_SHORT)?;
+        self.0 = rest;
+        let both = u128::from_be_bytes(*bytes);
+        Ok(Stamp { clock: (both >> 64) as u64, shard: both as u64 })
+    }
+
+    fn payload(&mut self) -> Result<Payload, Fault> {
+        Ok(Payload { encoding: Encoding::Binary, bytes: self.sized()?.to_vec() })
+    }
+}

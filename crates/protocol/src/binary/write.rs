@@ -1,0 +1,162 @@
+//! Writes binary messages, straight into the caller's buffer.
+
+use super::tag;
+use crate::{Call, CallError, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload, Reply, Stamp};
+
+const MESSAGEPACK_NIL: u8 = 0xc0;
+
+/// Ends the frame that began at `start` with its checksum.
+pub(crate) fn seal(start: usize, out: &mut Vec<u8>) {
+    let checksum = crc32fast::hash(&out[start..]);
+    out.extend_from_slice(&checksum.to_le_bytes());
+}
+
+pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
+    match message {
+        ClientMessage::Call(call) => write_call(call, out),
+        ClientMessage::Subscribe { context, from } => Writer(out).message(tag::SUBSCRIBE, |body| {
+            body.string(context.as_str());
+            body.optional_number(*from);
+        }),
+        ClientMessage::Unsubscribe(path) => Writer(out).message(tag::UNSUBSCRIBE, |body| body.string(path.as_str())),
+        ClientMessage::Auth(token) => Writer(out).message(tag::AUTH, |body| body.string(token)),
+    }
+}
+
+pub(crate) fn write_call(call: &Call, out: &mut Vec<u8>) {
+    Writer(out).message(tag::CALL, |body| {
+        body.string(&call.client);
+        body.number(call.seq);
+        body.number(call.at);
+        body.number(call.ack);
+        body.string(call.to.as_str());
+        body.string(&call.event);
+        body.payload(&call.args);
+    });
+}
+
+pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
+    let mut writer = Writer(out);
+    match message {
+        NodeMessage::Reply(reply) => writer.reply(reply),
+        NodeMessage::Hello { node, time } => writer.message(tag::HELLO, |body| {
+            body.string(node);
+            body.number(*time);
+        }),
+        NodeMessage::Subscribed { context, next } => writer.position(tag::SUBSCRIBED, context, *next),
+        NodeMessage::Gap { context, next } => writer.position(tag::GAP, context, *next),
+        NodeMessage::Output(output) => writer.message(tag::OUTPUT, |body| {
+            body.string(output.context.as_str());
+            body.number(output.n);
+            body.stamp(output.stamp);
+            body.payload(&output.data);
+        }),
+        NodeMessage::Error { context, error } => writer.message(tag::ERROR, |body| {
+            body.string(context.as_ref().map_or("", Path::as_str));
+            body.error(error);
+        }),
+    }
+}
+
+struct Writer<'a>(&'a mut Vec<u8>);
+
+impl Writer<'_> {
+    fn reply(&mut self, reply: &Reply) {
+        let tag = match reply.outcome {
+            Outcome::Ok(..) => tag::OK,
+            Outcome::Rejected(..) => tag::REJECTED,
+            Outcome::Error(_) => tag::FAILED,
+        };
+        self.message(tag, |body| {
+            body.string(&reply.client);
+            body.number(reply.seq);
+            body.string(reply.via.as_deref().unwrap_or(""));
+            match &reply.outcome {
+                Outcome::Ok(stamp, result) => {
+                    body.stamp(*stamp);
+                    body.payload(result);
+                }
+                Outcome::Rejected(stamp, rejection) => {
+                    body.stamp(*stamp);
+                    body.string(&rejection.code);
+                    body.string(&rejection.message);
+                    body.string(rejection.moved_to.as_ref().map_or("", Path::as_str));
+                }
+                Outcome::Error(error) => body.error(error),
+            }
+        });
+    }
+
+    fn position(&mut self, tag: u8, context: &Path, next: u64) {
+        self.message(tag, |body| {
+            body.string(context.as_str());
+            body.number(next);
+        });
+    }
+
+    #[inline]
+    fn message(&mut self, tag: u8, write: impl FnOnce(&mut Self)) {
+        self.0.push(tag);
+        self.sized(write);
+    }
+
+    /// Puts the length in front of what `write` adds. One byte is set aside, which is nearly always enough.
+    #[inline]
+    fn sized(&mut self, write: impl FnOnce(&mut Self)) {
+        let start = self.0.len();
+        self.0.push(0);
+        write(self);
+        let end = self.0.len();
+        let length = end - start - 1;
+        self.0[start] = length as u8;
+        if length >= 0x80 {
+            self.0[start] |= 0x80;
+            self.number(length as u64 >> 7);
+            let extra = self.0.len() - end;
+            self.0[start + 1..].rotate_right(extra);
+        }
+    }
+
+    #[inline]
+    fn number(&mut self, mut value: u64) {
+        while value >= 0x80 {
+            self.0.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.0.push(value as u8);
+    }
+
+    fn optional_number(&mut self, value: Option<u64>) {
+        self.0.push(value.is_some().into());
+        if let Some(value) = value {
+            self.number(value);
+        }
+    }
+
+    #[inline]
+    fn string(&mut self, value: &str) {
+        self.number(value.len() as u64);
+        self.0.extend_from_slice(value.as_bytes());
+    }
+
+    fn stamp(&mut self, stamp: Stamp) {
+        self.0.extend_from_slice(&stamp.clock.to_be_bytes());
+        self.0.extend_from_slice(&stamp.shard.to_be_bytes());
+    }
+
+    /// A value that can't be converted is sent as nil: the message around it must still get through.
+    fn payload(&mut self, payload: &Payload) {
+        self.sized(|value| {
+            if payload.write_as(Encoding::Binary, value.0).is_err() {
+                value.0.push(MESSAGEPACK_NIL);
+            }
+        });
+    }
+
+    fn error(&mut self, error: &CallError) {
+        self.number(ErrorCode::ALL.iter().take_while(|code| **code != error.code).count() as u64);
+        self.0.push(error.code.is_retryable().into());
+        self.optional_number(error.after_ms.map(u64::from));
+        self.string(&error.message);
+    }
+}

@@ -1,0 +1,68 @@
+//! The bodies and status codes of `POST /v1/call`.
+
+use compact_str::CompactString;
+
+use crate::refusal::too_large;
+use crate::{BadFrame, Call, ErrorCode, MAX_CALL_BYTES, Outcome, Refusal, Reply, json};
+
+/// The id that a node makes up for an HTTP call that has none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EventId {
+    /// As in [`Call`].
+    pub client: CompactString,
+    /// As in [`Call`].
+    pub seq: u64,
+    /// As in [`Call`].
+    pub at: u64,
+}
+
+/// Reads a request's body. `mint` is asked for an id if the body has none of `client`, `seq` and `at`.
+pub fn decode_http_call(body: &[u8], mint: impl FnOnce() -> EventId) -> Result<Call, Refusal> {
+    match json::read_message(body) {
+        Ok(fields) => fields.into_http_call(mint),
+        Err(_) if body.len() > MAX_CALL_BYTES => Err(Refusal { event: None, error: too_large(body.len()) }),
+        Err(BadFrame(why)) => Err(Refusal::of_frame(why)),
+    }
+}
+
+/// Appends a request's body.
+pub fn encode_http_call(call: &Call, out: &mut Vec<u8>) {
+    json::write_call(call, out);
+}
+
+/// Appends a response's body. Its status is [`Outcome::http_status`].
+pub fn encode_http_reply(reply: &Reply, out: &mut Vec<u8>) {
+    json::write_reply(reply, out);
+}
+
+/// Reads a response's body.
+pub fn decode_http_reply(body: &[u8]) -> Result<Reply, BadFrame> {
+    json::read_message(body)?.into_reply()
+}
+
+impl Outcome {
+    /// The status of an HTTP response with this outcome.
+    pub fn http_status(&self) -> u16 {
+        match self {
+            Self::Ok(..) => 200,
+            Self::Rejected(..) => 422,
+            Self::Error(error) => error.code.http_status(),
+        }
+    }
+}
+
+impl ErrorCode {
+    /// The status of an HTTP response with this error.
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::Unavailable => 503,
+            Self::Overloaded => 429,
+            Self::BadRequest => 400,
+            Self::Unauthorized => 401,
+            Self::Forbidden => 403,
+            Self::UnknownEvent | Self::NoSuchContext => 404,
+            Self::Expired => 410,
+            Self::TooLarge => 413,
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! The `loom.json` encoding.
+
+mod fields;
+mod read;
+mod write;
+
+pub(crate) use fields::{read_frame, read_message};
+pub(crate) use write::{
+    write_call, write_client_message, write_integer, write_node_message, write_reply, write_string,
+};

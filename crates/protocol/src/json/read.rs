@@ -1,0 +1,162 @@
+//! Makes messages from the raw text of their fields.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use compact_str::CompactString;
+use serde::Deserialize;
+
+use super::fields::Fields;
+use crate::refusal::{checked_call, malformed};
+use crate::{
+    BadFrame, BadPath, Call, CallError, ClientMessage, Encoding, ErrorCode, EventId, NodeMessage, Outcome, Output,
+    Path, Payload, Refusal, Rejection, Reply, Stamp,
+};
+
+/// What is wrong with a field, in words for the sender.
+type Fault = String;
+
+impl Fields<'_> {
+    pub(crate) fn into_client_message(self) -> Result<ClientMessage, Refusal> {
+        let message = match string("op", self.op).as_deref() {
+            Ok("call") => return self.call().map(ClientMessage::Call),
+            Ok("subscribe") => path("context", self.context).and_then(|context| {
+                Ok(ClientMessage::Subscribe { context, from: optional("from", self.from, number)? })
+            }),
+            Ok("unsubscribe") => path("context", self.context).map(ClientMessage::Unsubscribe),
+            Ok("auth") => string("token", self.token).map(|token| ClientMessage::Auth(token.into())),
+            _ => Err("a message is an object whose `op` is `call`, `subscribe`, `unsubscribe` or `auth`".into()),
+        };
+        message.map_err(Refusal::of_frame)
+    }
+
+    pub(crate) fn into_http_call(self, mint: impl FnOnce() -> EventId) -> Result<Call, Refusal> {
+        if optional("op", self.op, string).map_err(Refusal::of_frame)?.is_some_and(|op| op != "call") {
+            return Err(Refusal::of_frame("`op` must be `call`, or left out"));
+        }
+        if [self.client, self.seq, self.at].into_iter().any(is_given) {
+            return self.call();
+        }
+        let EventId { client, seq, at } = mint();
+        checked_call(&client, seq, self.bytes, || self.call_as(&client, seq, at, 0).map_err(malformed))
+    }
+
+    fn call(&self) -> Result<Call, Refusal> {
+        let client = string("client", self.client).map_err(Refusal::of_frame)?;
+        let seq = number("seq", self.seq).map_err(Refusal::of_frame)?;
+        let read = || self.call_as(&client, seq, time("at", self.at)?, optional("ack", self.ack, number)?.unwrap_or(0));
+        checked_call(&client, seq, self.bytes, || read().map_err(malformed))
+    }
+
+    fn call_as(&self, client: &str, seq: u64, at: u64, ack: u64) -> Result<Call, Fault> {
+        let (to, event) = (path("to", self.to)?, string("event", self.event)?.into());
+        let args = payload(self.args.filter(|_| is_given(self.args)).unwrap_or("{}"));
+        Ok(Call { client: client.into(), seq, at, ack, to, event, args })
+    }
+
+    /// `None` for an `op` that this version does not know.
+    pub(crate) fn into_node_message(self) -> Result<Option<NodeMessage>, BadFrame> {
+        self.node_message().map_err(BadFrame)
+    }
+
+    pub(crate) fn into_reply(self) -> Result<Reply, BadFrame> {
+        self.reply().map_err(BadFrame)
+    }
+
+    fn node_message(&self) -> Result<Option<NodeMessage>, Fault> {
+        let context = || path("context", self.context);
+        Ok(Some(match &*string("op", self.op)? {
+            "reply" => NodeMessage::Reply(self.reply()?),
+            "output" => NodeMessage::Output(Arc::new(Output {
+                context: context()?,
+                n: number("n", self.n)?,
+                stamp: self.stamp()?,
+                data: payload(self.data.unwrap_or("null")),
+            })),
+            "hello" => NodeMessage::Hello { node: string("node", self.node)?.into(), time: time("time", self.time)? },
+            "subscribed" => NodeMessage::Subscribed { context: context()?, next: number("next", self.next)? },
+            "gap" => NodeMessage::Gap { context: context()?, next: number("next", self.next)? },
+            "error" => NodeMessage::Error { context: optional("context", self.context, path)?, error: self.error()? },
+            _ => return Ok(None),
+        }))
+    }
+
+    fn reply(&self) -> Result<Reply, Fault> {
+        let outcome = match (self.ok, self.rejected) {
+            (Some(result), _) => Outcome::Ok(self.stamp()?, payload(result)),
+            (None, Some(_)) => {
+                let Reason { code, message, moved_to, .. } = reason("rejected", self.rejected)?;
+                Outcome::Rejected(self.stamp()?, Box::new(Rejection { code, message, moved_to }))
+            }
+            (None, None) => self.error()?.into(),
+        };
+        let via = optional("via", self.via, string)?.map(CompactString::from);
+        Ok(Reply { client: string("client", self.client)?.into(), seq: number("seq", self.seq)?, outcome, via })
+    }
+
+    fn stamp(&self) -> Result<Stamp, Fault> {
+        string("stamp", self.stamp)?.parse().map_err(|error| format!("`stamp`: {error}"))
+    }
+
+    fn error(&self) -> Result<CallError, Fault> {
+        let Reason { code, message, retry, after_ms, .. } = reason("error", self.error)?;
+        let known = ErrorCode::ALL.into_iter().find(|known| known.as_str() == code);
+        Ok(CallError { code: known.unwrap_or(ErrorCode::unknown(retry)), message, after_ms })
+    }
+}
+
+/// The object under `rejected` or `error`.
+#[derive(Deserialize)]
+struct Reason {
+    code: CompactString,
+    #[serde(default)]
+    message: String,
+    #[serde(default)]
+    retry: bool,
+    after_ms: Option<u32>,
+    moved_to: Option<Path>,
+}
+
+fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {
+    serde_json::from_str(raw.unwrap_or("null")).map_err(|error| format!("`{name}`: {error}"))
+}
+
+/// Many JSON libraries write an absent field as `null`.
+fn is_given(raw: Option<&str>) -> bool {
+    raw.is_some_and(|raw| raw != "null")
+}
+
+fn optional<'a, T>(
+    name: &str,
+    raw: Option<&'a str>,
+    read: impl FnOnce(&str, Option<&'a str>) -> Result<T, Fault>,
+) -> Result<Option<T>, Fault> {
+    is_given(raw).then(|| read(name, raw)).transpose()
+}
+
+fn string<'a>(name: &str, raw: Option<&'a str>) -> Result<Cow<'a, str>, Fault> {
+    let unquote = |raw: &'a str| match raw.strip_prefix('"')?.strip_suffix('"')? {
+        plain if !plain.as_bytes().contains(&b'\\') => Some(Cow::Borrowed(plain)),
+        _ => serde_json::from_str(raw).ok().map(Cow::Owned),
+    };
+    raw.and_then(unquote).ok_or_else(|| format!("`{name}` must be a string"))
+}
+
+fn number(name: &str, raw: Option<&str>) -> Result<u64, Fault> {
+    raw.and_then(|raw| raw.parse().ok()).ok_or_else(|| format!("`{name}` must be a whole number, and not negative"))
+}
+
+/// A corrected clock often has a fraction, which is dropped.
+fn time(name: &str, raw: Option<&str>) -> Result<u64, Fault> {
+    let rounded = |raw: &str| raw.parse().ok().filter(|ms| *ms >= 0.0).map(|ms: f64| ms as u64);
+    let ms = raw.and_then(|raw| raw.parse().ok().or_else(|| rounded(raw)));
+    ms.ok_or_else(|| format!("`{name}` must be a time in Unix ms"))
+}
+
+fn path(name: &str, raw: Option<&str>) -> Result<Path, Fault> {
+    string(name, raw)?.parse().map_err(|error: BadPath| format!("`{name}`: {error}"))
+}
+
+fn payload(raw: &str) -> Payload {
+    Payload { encoding: Encoding::Json, bytes: raw.into() }
+}

@@ -1,0 +1,165 @@
+//! Writes messages as JSON text, straight into the caller's buffer.
+
+use crate::{Call, CallError, ClientMessage, Encoding, NodeMessage, Outcome, Path, Payload, Reply, Stamp};
+
+pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
+    let mut text = Text(out);
+    match message {
+        ClientMessage::Call(call) => return write_call(call, out),
+        ClientMessage::Subscribe { context, from } => {
+            text.path(r#"{"op":"subscribe","context":"#, context);
+            if let Some(from) = from {
+                text.number(r#","from":"#, *from);
+            }
+        }
+        ClientMessage::Unsubscribe(context) => text.path(r#"{"op":"unsubscribe","context":"#, context),
+        ClientMessage::Auth(token) => text.string(r#"{"op":"auth","token":"#, token),
+    }
+    text.literal("}");
+}
+
+pub(crate) fn write_call(call: &Call, out: &mut Vec<u8>) {
+    let mut text = Text(out);
+    text.string(r#"{"op":"call","client":"#, &call.client);
+    text.number(r#","seq":"#, call.seq);
+    text.number(r#","at":"#, call.at);
+    if call.ack > 0 {
+        text.number(r#","ack":"#, call.ack);
+    }
+    text.path(r#","to":"#, &call.to);
+    text.string(r#","event":"#, &call.event);
+    text.payload(r#","args":"#, &call.args);
+    text.literal("}");
+}
+
+pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
+    let mut text = Text(out);
+    match message {
+        NodeMessage::Reply(reply) => return write_reply(reply, out),
+        NodeMessage::Hello { node, time } => {
+            text.string(r#"{"op":"hello","node":"#, node);
+            text.number(r#","time":"#, *time);
+        }
+        NodeMessage::Subscribed { context, next } => {
+            text.path(r#"{"op":"subscribed","context":"#, context);
+            text.number(r#","next":"#, *next);
+        }
+        NodeMessage::Output(output) => {
+            text.path(r#"{"op":"output","context":"#, &output.context);
+            text.number(r#","n":"#, output.n);
+            text.stamp(output.stamp);
+            text.payload(r#","data":"#, &output.data);
+        }
+        NodeMessage::Gap { context, next } => {
+            text.path(r#"{"op":"gap","context":"#, context);
+            text.number(r#","next":"#, *next);
+        }
+        NodeMessage::Error { context, error } => {
+            text.literal(r#"{"op":"error""#);
+            if let Some(context) = context {
+                text.path(r#","context":"#, context);
+            }
+            text.error(error);
+        }
+    }
+    text.literal("}");
+}
+
+pub(crate) fn write_reply(reply: &Reply, out: &mut Vec<u8>) {
+    let mut text = Text(out);
+    text.string(r#"{"op":"reply","client":"#, &reply.client);
+    text.number(r#","seq":"#, reply.seq);
+    match &reply.outcome {
+        Outcome::Ok(stamp, result) => {
+            text.stamp(*stamp);
+            text.payload(r#","ok":"#, result);
+        }
+        Outcome::Rejected(stamp, rejection) => {
+            text.stamp(*stamp);
+            text.string(r#","rejected":{"code":"#, &rejection.code);
+            text.string(r#","message":"#, &rejection.message);
+            if let Some(path) = &rejection.moved_to {
+                text.path(r#","moved_to":"#, path);
+            }
+            text.literal("}");
+        }
+        Outcome::Error(error) => text.error(error),
+    }
+    if let Some(via) = &reply.via {
+        text.string(r#","via":"#, via);
+    }
+    text.literal("}");
+}
+
+#[inline]
+pub(crate) fn write_integer(value: impl itoa::Integer, out: &mut Vec<u8>) {
+    out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+}
+
+#[inline]
+pub(crate) fn write_string(value: &str, out: &mut Vec<u8>) {
+    if value.bytes().any(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
+        serde_json::to_writer(out, value).expect("a vector takes any string");
+    } else {
+        write_quoted(value.as_bytes(), out);
+    }
+}
+
+#[inline]
+fn write_quoted(plain: &[u8], out: &mut Vec<u8>) {
+    out.push(b'"');
+    out.extend_from_slice(plain);
+    out.push(b'"');
+}
+
+/// Each method writes literal text, usually a key with its punctuation, and then a value.
+struct Text<'a>(&'a mut Vec<u8>);
+
+impl Text<'_> {
+    #[inline]
+    fn literal(&mut self, text: &str) {
+        self.0.extend_from_slice(text.as_bytes());
+    }
+
+    #[inline]
+    fn number(&mut self, before: &str, value: u64) {
+        self.literal(before);
+        write_integer(value, self.0);
+    }
+
+    #[inline]
+    fn string(&mut self, before: &str, value: &str) {
+        self.literal(before);
+        write_string(value, self.0);
+    }
+
+    #[inline]
+    fn path(&mut self, before: &str, path: &Path) {
+        self.literal(before);
+        write_quoted(path.as_str().as_bytes(), self.0);
+    }
+
+    fn stamp(&mut self, stamp: Stamp) {
+        self.literal(r#","stamp":"#);
+        write_quoted(&stamp.to_hex(), self.0);
+    }
+
+    /// A value that JSON can't express is shown as `null`: the outcome around it must still get through.
+    #[inline]
+    fn payload(&mut self, before: &str, payload: &Payload) {
+        self.literal(before);
+        if payload.bytes.is_empty() || payload.write_as(Encoding::Json, self.0).is_err() {
+            self.literal("null");
+        }
+    }
+
+    fn error(&mut self, error: &CallError) {
+        self.string(r#","error":{"code":"#, error.code.as_str());
+        self.string(r#","message":"#, &error.message);
+        self.literal(if error.code.is_retryable() { r#","retry":true"# } else { r#","retry":false"# });
+        if let Some(after_ms) = error.after_ms {
+            self.number(r#","after_ms":"#, after_ms.into());
+        }
+        self.literal("}");
+    }
+}

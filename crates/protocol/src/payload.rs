@@ -1,0 +1,75 @@
+//! Makes, reads and converts an application's values.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Encoding, Payload, transcode};
+
+/// A value that can't be encoded, or bytes that are not the value wanted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadPayload(pub String);
+
+impl BadPayload {
+    fn from_error(error: impl ToString) -> Self {
+        Self(error.to_string())
+    }
+}
+
+impl Payload {
+    /// `{}`, which is what missing arguments mean.
+    pub fn empty_object(encoding: Encoding) -> Self {
+        let bytes = match encoding {
+            Encoding::Json => b"{}".to_vec(),
+            Encoding::Binary => vec![0x80],
+        };
+        Self { encoding, bytes }
+    }
+
+    /// Encodes a value.
+    pub fn from_value<T: Serialize + ?Sized>(encoding: Encoding, value: &T) -> Result<Self, BadPayload> {
+        let bytes = match encoding {
+            Encoding::Json => serde_json::to_vec(value).map_err(BadPayload::from_error),
+            Encoding::Binary => rmp_serde::to_vec_named(value).map_err(BadPayload::from_error),
+        }?;
+        Ok(Self { encoding, bytes })
+    }
+
+    /// Decodes the value.
+    pub fn to_value<'a, T: Deserialize<'a>>(&'a self) -> Result<T, BadPayload> {
+        match self.encoding {
+            Encoding::Json => serde_json::from_slice(&self.bytes).map_err(BadPayload::from_error),
+            Encoding::Binary => {
+                let mut reader = rmp_serde::Deserializer::from_read_ref(&self.bytes);
+                reader.set_max_depth(MAX_DECODED_DEPTH);
+                T::deserialize(&mut reader).map_err(BadPayload::from_error)
+            }
+        }
+    }
+
+    /// The value as a JSON client sees it. Unlike [`Payload::to_value`], this copes with keys that are not strings.
+    pub fn to_json(&self) -> Result<serde_json::Value, BadPayload> {
+        let mut text = Vec::new();
+        self.write_as(Encoding::Json, &mut text)?;
+        serde_json::from_slice(&text).map_err(BadPayload::from_error)
+    }
+
+    /// Appends the value in `encoding`, converting it only if it is in the other. On failure `out` is unchanged.
+    pub fn write_as(&self, encoding: Encoding, out: &mut Vec<u8>) -> Result<(), BadPayload> {
+        let start = out.len();
+        let written = match (self.encoding, encoding) {
+            (Encoding::Binary, Encoding::Json) => transcode::write_as_json(&self.bytes, out)
+                .ok_or_else(|| BadPayload("not one MessagePack value that JSON can express".into())),
+            (Encoding::Json, Encoding::Binary) => self
+                .to_value::<serde_json::Value>()
+                .and_then(|value| rmp_serde::encode::write(out, &value).map_err(BadPayload::from_error)),
+            _ => {
+                out.extend_from_slice(&self.bytes);
+                Ok(())
+            }
+        };
+        written.inspect_err(|_| out.truncate(start))
+    }
+}
+
+/// Decoding recurses, so nesting is bounded, at the depth that `serde_json` allows.
+const MAX_DECODED_DEPTH: usize = 128;
