@@ -1,0 +1,5 @@
+//! The Rust client for Loom.
+
+mod outbox;
+
+pub use outbox::{Outbox, Sending};

@@ -1,0 +1,166 @@
+//! What holds for all messages and all input.
+
+use std::sync::Arc;
+
+use loom_protocol::*;
+use proptest::collection::{btree_map, vec};
+use proptest::option;
+use proptest::prelude::*;
+use serde_json::Value;
+
+fn value() -> impl Strategy<Value = Value> {
+    let leaf = prop_oneof![
+        Just(Value::Null),
+        any::<bool>().prop_map(Value::from),
+        (any::<i64>(), 0..64).prop_map(|(number, shift)| Value::from(number >> shift)),
+        any::<u64>().prop_map(Value::from),
+        any::<f64>().prop_map(Value::from),
+        "(?s).{0,300}".prop_map(Value::from),
+    ];
+    leaf.prop_recursive(3, 40, 20, |inner| {
+        prop_oneof![
+            vec(inner.clone(), 0..20).prop_map(Value::from),
+            btree_map(".{0,4}", inner, 0..20).prop_map(Value::from_iter)
+        ]
+    })
+}
+
+fn payload(encoding: Encoding) -> impl Strategy<Value = Payload> {
+    value().prop_map(move |value| Payload::from_value(encoding, &[value]).unwrap())
+}
+
+fn path() -> impl Strategy<Value = Path> {
+    "/|(/[a-z]{1,8}:[0-9_.-]{1,64}){1,3}".prop_map(|text| text.parse().unwrap())
+}
+
+fn stamp() -> impl Strategy<Value = Stamp> {
+    any::<(u64, u64)>().prop_map(|(clock, shard)| Stamp { clock, shard })
+}
+
+fn error() -> impl Strategy<Value = CallError> {
+    let code = prop_oneof![Just(ErrorCode::Overloaded), Just(ErrorCode::Expired), Just(ErrorCode::NoSuchContext)];
+    (code, ".*", any::<Option<u32>>()).prop_map(|(code, message, after_ms)| CallError { code, message, after_ms })
+}
+
+fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
+    let call = (".{1,16}", 1_u64.., any::<(u64, u64)>(), path(), ".*", payload(encoding)).prop_map(
+        |(client, seq, (at, ack), to, event, args)| Call {
+            client: client.into(),
+            seq,
+            at,
+            ack,
+            to,
+            event: event.into(),
+            args,
+        },
+    );
+    prop_oneof![
+        call.prop_map(ClientMessage::Call),
+        (path(), any::<Option<u64>>()).prop_map(|(context, from)| ClientMessage::Subscribe { context, from }),
+        path().prop_map(ClientMessage::Unsubscribe),
+        ".*".prop_map(ClientMessage::Auth),
+    ]
+}
+
+fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
+    let rejection = (".*", ".*", option::of(path()))
+        .prop_map(|(code, message, moved_to)| Box::new(Rejection { code: code.into(), message, moved_to }));
+    let outcome = prop_oneof![
+        (stamp(), payload(encoding)).prop_map(|(stamp, result)| Outcome::Ok(stamp, result)),
+        (stamp(), rejection).prop_map(|(stamp, rejection)| Outcome::Rejected(stamp, rejection)),
+        error().prop_map(Outcome::from),
+    ];
+    let reply = (".*", any::<u64>(), outcome, option::of(".+")).prop_map(|(client, seq, outcome, via)| Reply {
+        client: client.into(),
+        seq,
+        outcome,
+        via: via.map(Into::into),
+    });
+    let output = (path(), any::<u64>(), stamp(), payload(encoding))
+        .prop_map(|(context, n, stamp, data)| Arc::new(Output { context, n, stamp, data }));
+    prop_oneof![
+        3 => reply.prop_map(NodeMessage::Reply),
+        1 => output.prop_map(NodeMessage::Output),
+        1 => (".*", any::<u64>()).prop_map(|(node, time)| NodeMessage::Hello { node, time }),
+        1 => (path(), any::<u64>()).prop_map(|(context, next)| NodeMessage::Subscribed { context, next }),
+        1 => (path(), any::<u64>()).prop_map(|(context, next)| NodeMessage::Gap { context, next }),
+        1 => (option::of(path()), error()).prop_map(|(context, error)| NodeMessage::Error { context, error }),
+    ]
+}
+
+/// Some messages, with the encoding that their payloads are in.
+fn batch<S: Strategy>(message: fn(Encoding) -> S) -> impl Strategy<Value = (Encoding, Vec<S::Value>)> {
+    let encoding = prop_oneof![Just(Encoding::Json), Just(Encoding::Binary)];
+    encoding.prop_flat_map(move |encoding| (Just(encoding), vec(message(encoding), 0..4)))
+}
+
+/// Builds the frame behind other bytes, as a sender with a shared buffer does.
+fn frame<M>(encoding: Encoding, messages: &[M], append: fn(Encoding, &M, &mut Vec<u8>)) -> Vec<u8> {
+    let mut out = b"earlier,".to_vec();
+    let start = encoding.open_frame(&mut out);
+    messages.iter().for_each(|message| append(encoding, message, &mut out));
+    encoding.close_frame(start, &mut out);
+    out.split_off(start.0)
+}
+
+proptest! {
+    #[test]
+    fn client_messages_survive((encoding, sent) in batch(client_message)) {
+        let mut received = Vec::new();
+        let frame = frame(encoding, &sent, Encoding::append_client_message);
+        encoding.decode_client_frame(&frame, |message| received.push(message.unwrap()));
+        prop_assert_eq!(received, sent);
+    }
+
+    #[test]
+    fn node_messages_survive((encoding, sent) in batch(node_message)) {
+        let mut received = Vec::new();
+        let frame = frame(encoding, &sent, Encoding::append_node_message);
+        encoding.decode_node_frame(&frame, |message| received.push(message)).unwrap();
+        prop_assert_eq!(received, sent);
+    }
+
+    #[test]
+    fn transcoding_agrees_with_serde(value in value()) {
+        let [json, binary] = [Encoding::Json, Encoding::Binary].map(|to| Payload::from_value(to, &value).unwrap());
+        for (from, to) in [(&json, &binary), (&binary, &json)] {
+            let mut out = Vec::new();
+            from.write_as(to.encoding, &mut out).unwrap();
+            prop_assert_eq!(&out, &to.bytes);
+        }
+    }
+
+    #[test]
+    fn any_bytes_become_json_or_nothing(bytes in vec(any::<u8>(), 0..12)) {
+        let mut out = Vec::new();
+        match (Payload { encoding: Encoding::Binary, bytes }).write_as(Encoding::Json, &mut out) {
+            Ok(()) => prop_assert!(serde_json::from_slice::<Value>(&out).is_ok()),
+            Err(_) => prop_assert!(out.is_empty()),
+        }
+    }
+
+    #[test]
+    fn damaged_frames_never_panic(
+        (encoding, sent) in batch(client_message),
+        damage in vec(any::<(prop::sample::Index, u8)>(), 1..4),
+    ) {
+        let mut frame = frame(encoding, &sent, Encoding::append_client_message);
+        for (place, byte) in damage {
+            *place.get_mut(&mut frame) = byte;
+        }
+        if encoding == Encoding::Binary {
+            // With a right checksum, the damage reaches the fields.
+            frame.truncate(frame.len() - 4);
+            encoding.close_frame(FrameStart(0), &mut frame);
+        }
+        encoding.decode_client_frame(&frame, drop);
+        let _ = encoding.decode_node_frame(&frame, drop);
+    }
+
+    #[test]
+    fn a_stamp_has_one_text(stamp in stamp()) {
+        let text = stamp.to_string();
+        prop_assert_eq!(&stamp.to_hex(), text.as_bytes());
+        prop_assert_eq!(text.parse(), Ok(stamp));
+    }
+}
