@@ -1,0 +1,98 @@
+//! Claims a data folder: one process at a time, one node's name, one format.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::OpenError;
+
+/// The version of everything in the folder.
+pub(crate) const FORMAT: &str = "1";
+/// A process that was just killed holds its lock until the kernel has torn it down.
+const LOCK_TRIES: u32 = 100;
+const LOCK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A locked data folder.
+pub(crate) struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    pub(crate) fn claim(path: &Path, node: &str) -> Result<Self, OpenError> {
+        let refused = |error: io::Error| OpenError::Refused { folder: path.to_owned(), reason: error.to_string() };
+        fs::create_dir_all(path).map_err(refused)?;
+        let folder = path.canonicalize().map_err(refused)?;
+        let Some(lock) = take_lock(&folder.join("lock")).map_err(refused)? else {
+            let holder = fs::read_to_string(folder.join("lock")).unwrap_or_default();
+            return Err(OpenError::InUse { folder, holder });
+        };
+        match read_identity(&folder) {
+            Some((found, _)) if found != FORMAT => return Err(OpenError::OtherFormat { folder, found }),
+            Some((_, owner)) if owner != node => return Err(OpenError::OtherNode { folder, owner }),
+            Some(_) => {}
+            None => write_identity(&folder, node).map_err(refused)?,
+        }
+        Ok(Self { path: folder, _lock: lock })
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// Makes the creation or removal of a folder's files durable.
+pub(crate) fn flush_listing(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn take_lock(path: &Path) -> io::Result<Option<File>> {
+    let mut file = File::options().create(true).truncate(false).write(true).open(path)?;
+    for _ in 0..LOCK_TRIES {
+        match file.try_lock() {
+            Ok(()) => {
+                // The id only improves a message, and a full disk must not keep the node from starting.
+                let _ = file.set_len(0).and_then(|()| write!(file, "{}", std::process::id()));
+                return Ok(Some(file));
+            }
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_INTERVAL),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    Ok(None)
+}
+
+/// The format and the node's name, unless the file is missing or damaged.
+fn read_identity(folder: &Path) -> Option<(String, String)> {
+    let text = fs::read_to_string(folder.join("identity")).ok()?;
+    let mut values = text.lines().filter_map(|line| Some(line.split_once(' ')?.1));
+    let (format, node) = (values.next()?, values.next()?);
+    (text == identity(format, node)).then(|| (format.to_owned(), node.to_owned()))
+}
+
+fn write_identity(folder: &Path, node: &str) -> io::Result<()> {
+    let mut file = File::create(folder.join("identity"))?;
+    file.write_all(identity(FORMAT, node).as_bytes())?;
+    file.sync_all()?;
+    folder.parent().map_or(Ok(()), flush_listing)
+}
+
+fn identity(format: &str, node: &str) -> String {
+    let body = format!("format {format}\nnode {node}\n");
+    format!("{body}checksum {:08x}\n", crc32fast::hash(body.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_format_is_refused_and_a_damaged_identity_is_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("identity"), identity("2", "n1")).unwrap();
+        assert!(matches!(Folder::claim(folder.path(), "n1"), Err(OpenError::OtherFormat { .. })));
+        fs::write(folder.path().join("identity"), identity("1", "n1").replace("n1", "n7")).unwrap();
+        assert!(Folder::claim(folder.path(), "n1").is_ok());
+    }
+}

@@ -1,0 +1,54 @@
+//! Turns the libraries' panics into errors, and seals small values with a checksum.
+//!
+//! Both `raft-engine` and `redb` may panic on a damaged file, and the former does on a failed flush. A node that
+//! died of that would meet the same file at its next start.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use loom_replica::DiskError;
+
+/// Runs `body`, and reports a panic as damage.
+pub(crate) fn contain<T>(body: impl FnOnce() -> Result<T, DiskError>) -> Result<T, DiskError> {
+    catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(DiskError::Damaged(text.unwrap_or("the storage library panicked").to_owned()))
+    })
+}
+
+/// Drops a library's handle, which may write to a file that is damaged or full.
+pub(crate) fn close<T>(handle: T) {
+    if catch_unwind(AssertUnwindSafe(|| drop(handle))).is_err() {
+        tracing::warn!("a file could not be closed cleanly");
+    }
+}
+
+/// A file that is too short or makes no sense is damaged. Any other trouble may pass.
+pub(crate) fn classify(error: &io::Error) -> DiskError {
+    match error.kind() {
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => DiskError::Damaged(error.to_string()),
+        _ => DiskError::Unavailable(error.to_string()),
+    }
+}
+
+/// Appends a checksum to `value`. It covers `key` too, so that a value found under the wrong key is noticed.
+pub(crate) fn seal(key: &[u8], mut value: Vec<u8>) -> Vec<u8> {
+    let sum = checksum(key, &value);
+    value.extend_from_slice(&sum);
+    value
+}
+
+/// The value that was sealed under `key`.
+pub(crate) fn unseal<'a>(key: &[u8], sealed: &'a [u8]) -> Result<&'a [u8], DiskError> {
+    match sealed.split_last_chunk() {
+        Some((value, sum)) if *sum == checksum(key, value) => Ok(value),
+        _ => Err(DiskError::Damaged(format!("wrong checksum at {}", key.escape_ascii()))),
+    }
+}
+
+fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(key.len() as u32);
+    hasher.update(key);
+    hasher.update(value);
+    hasher.finalize().to_le_bytes()
+}

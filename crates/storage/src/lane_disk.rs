@@ -1,0 +1,82 @@
+//! One lane's handle on the node's storage.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+
+use loom_replica::{Disk, DiskError, LogEntry, LogJob, PageJob, PageVisitor, SavedCopy};
+use loom_units::ShardId;
+
+use crate::Shared;
+use crate::checkpointer::Request;
+use crate::log::Job;
+
+/// A lane's [`Disk`]. Its driver calls [`Self::dispatch`] after every turn of the lane.
+///
+/// The queues to the storage's threads need no bound of their own: each copy bounds what it has open.
+pub struct LaneDisk {
+    shared: Arc<Shared>,
+    lane: usize,
+    saved: Vec<SavedCopy>,
+    gathered: RefCell<Vec<Job>>,
+    to_log: Sender<Vec<Job>>,
+    to_pages: Sender<Request>,
+}
+
+impl LaneDisk {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        lane: usize,
+        saved: Vec<SavedCopy>,
+        to_log: Sender<Vec<Job>>,
+        to_pages: Sender<Request>,
+    ) -> Self {
+        Self { shared, lane, saved, gathered: RefCell::default(), to_log, to_pages }
+    }
+
+    /// Hands the log jobs and notes submitted so far to the log's thread. Were each handed over at once, the first
+    /// of a turn would start a flush, and the others would have to wait for a second.
+    pub fn dispatch(&self) {
+        let jobs = self.gathered.take();
+        if !jobs.is_empty() && self.to_log.send(jobs).is_err() {
+            assert!(self.shared.is_stopping(), "the log's thread has died");
+        }
+    }
+}
+
+impl Disk for LaneDisk {
+    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
+        Ok(self.saved.clone())
+    }
+
+    fn submit_log(&self, shard: ShardId, job: LogJob) {
+        self.gathered.borrow_mut().push(Job::Shard(shard, job));
+    }
+
+    fn submit_pages(&self, shard: ShardId, job: PageJob) {
+        if self.to_pages.send(Request::Pages(shard, job)).is_err() {
+            assert!(self.shared.is_stopping(), "the checkpoint thread has died");
+        }
+    }
+
+    fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+        self.shared.log.entries(shard, indexes, max_bytes)
+    }
+
+    fn read_page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
+        self.shared.stores.page(shard, key)
+    }
+
+    fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {
+        self.shared.stores.scan(shard, from, visit)
+    }
+
+    fn read_note(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        self.shared.log.note(name)
+    }
+
+    fn write_note(&self, name: &str, value: Vec<u8>) {
+        self.gathered.borrow_mut().push(Job::Note { lane: self.lane, name: name.to_owned(), value });
+    }
+}

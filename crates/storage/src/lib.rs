@@ -1,0 +1,230 @@
+//! A node's disk: [`loom_replica::Disk`] on real files.
+//!
+//! ```text
+//! DATA/lock           held while a node runs
+//! DATA/identity       the format's version and the node's name
+//! DATA/log/           one raft-engine log for all shards, and the notes
+//! DATA/pages/ID.redb  one page store for each copy
+//! ```
+//!
+//! Two threads write. The log's thread puts every waiting job of every lane into one flush. The checkpoint thread
+//! folds changes into the page stores, slowly enough to leave the disk to the log. Lanes read on their own threads.
+//! Both threads sleep without a timeout while there is nothing to do.
+
+mod checkpointer;
+mod folder;
+mod guard;
+mod lane_disk;
+mod log;
+mod log_writer;
+mod store;
+mod witness;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use loom_replica::{Completion, DiskError, SavedCopy};
+use loom_units::{NodeId, ShardId};
+
+pub use lane_disk::LaneDisk;
+pub use witness::forget_witness;
+
+use crate::checkpointer::Checkpointer;
+use crate::folder::Folder;
+use crate::log::Log;
+use crate::log_writer::LogWriter;
+use crate::store::Stores;
+use crate::witness::Witness;
+
+/// How long a failed write waits before it is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Where and how a node keeps its data.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The data folder. It is created if need be.
+    pub folder: PathBuf,
+    /// The node's name. A folder serves one name only.
+    pub node: String,
+    /// How many lanes the node runs. It may differ from one start to the next.
+    pub lanes: usize,
+    /// Where the log's position is noted. It must not be saved or restored along with the data folder.
+    pub witness_folder: PathBuf,
+    /// The size of one file of the log.
+    pub log_file_bytes: u64,
+}
+
+impl Options {
+    /// The usual options. The witness is kept in `$LOOM_WITNESS_DIR`, or else in shared memory.
+    pub fn new(folder: impl Into<PathBuf>, node: &str, lanes: usize) -> Self {
+        let witness_folder = witness::usual_folder();
+        Self { folder: folder.into(), node: node.to_owned(), lanes, witness_folder, log_file_bytes: 32 << 20 }
+    }
+}
+
+/// Why a node can't use its data folder. Damage is not among the reasons: damaged copies are fetched again.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another process holds the lock.
+    #[error("{} is in use by process {holder}; stop that node, or give this one its own --data folder", .folder.display())]
+    InUse {
+        /// The data folder.
+        folder: PathBuf,
+        /// The other process's id, as it wrote it.
+        holder: String,
+    },
+    /// The folder was written under another name.
+    #[error("{} holds the data of node {owner}; start with --name {owner}, or use an empty folder", .folder.display())]
+    OtherNode {
+        /// The data folder.
+        folder: PathBuf,
+        /// The name that it was written under.
+        owner: String,
+    },
+    /// The folder was written by another version.
+    #[error(
+        "{} is in format {found}, and this program reads format {}; run the version that wrote it, or start with an \
+         empty folder and let the node fetch its copies again", .folder.display(), folder::FORMAT
+    )]
+    OtherFormat {
+        /// The data folder.
+        folder: PathBuf,
+        /// Its format.
+        found: String,
+    },
+    /// The operating system refused.
+    #[error("can't use {}: {reason}; check its permissions and free space", .folder.display())]
+    Refused {
+        /// The data folder.
+        folder: PathBuf,
+        /// What went wrong.
+        reason: String,
+    },
+}
+
+/// Counts since the start.
+#[derive(Debug, Default)]
+pub struct Counters {
+    /// Flushes of the log.
+    pub log_flushes: AtomicU64,
+    /// The time that they took, in microseconds.
+    pub log_flush_micros: AtomicU64,
+    /// Bytes written to the log.
+    pub log_bytes: AtomicU64,
+    /// Pages written to the page stores.
+    pub pages_folded: AtomicU64,
+    /// Writes that failed and had to be tried again.
+    pub failed_writes: AtomicU64,
+}
+
+/// An open data folder. Dropping it stops its threads, and abandons the jobs that they have not begun.
+pub struct Storage {
+    shared: Arc<Shared>,
+    saved: Vec<SavedCopy>,
+    to_log: mpsc::Sender<Vec<log::Job>>,
+    to_pages: mpsc::Sender<checkpointer::Request>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What the lanes and both threads use.
+struct Shared {
+    log: Log,
+    stores: Stores,
+    lanes: usize,
+    report: Box<dyn Fn(usize, Vec<Completion>) + Send + Sync>,
+    counters: Counters,
+    stopping: AtomicBool,
+    /// Last, so that the lock outlives the open files.
+    _folder: Folder,
+}
+
+impl Shared {
+    fn lane_of(&self, shard: ShardId) -> usize {
+        shard.lane().index(self.lanes)
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+}
+
+impl Storage {
+    /// Locks and recovers the folder. `report` is called from the storage's threads with a lane's index and the
+    /// completions for it, and must not block.
+    pub fn open(
+        options: Options,
+        report: impl Fn(usize, Vec<Completion>) + Send + Sync + 'static,
+    ) -> Result<Self, OpenError> {
+        let refused = |reason: String| OpenError::Refused { folder: options.folder.clone(), reason };
+        let unreadable = |error: DiskError| refused(error.to_string());
+        let folder = Folder::claim(&options.folder, &options.node)?;
+        let log = Log::open(&folder.path().join("log"), options.log_file_bytes, options.lanes).map_err(unreadable)?;
+        let logged = log.copies().map_err(unreadable)?;
+        let shards: Vec<_> = logged.iter().map(|copy| copy.shard).collect();
+        let stores = Stores::open(folder.path().join("pages"), &shards).map_err(unreadable)?;
+        folder::flush_listing(folder.path()).map_err(|error| refused(error.to_string()))?;
+
+        let mut witness = Witness::new(options.witness_folder.clone(), NodeId::of(&options.node), folder.path());
+        let mut saved = Vec::new();
+        for copy in logged {
+            saved.push(SavedCopy {
+                shard: copy.shard,
+                state: copy.state,
+                entries: copy.entries,
+                record: stores.record(copy.shard).map_err(unreadable)?,
+                witness: witness.recall(copy.shard, copy.mark).map_err(|error| refused(error.to_string()))?,
+            });
+        }
+
+        let shared = Arc::new(Shared {
+            log,
+            stores,
+            lanes: options.lanes,
+            report: Box::new(report),
+            counters: Counters::default(),
+            stopping: AtomicBool::new(false),
+            _folder: folder,
+        });
+        let (to_log, log_jobs) = mpsc::channel();
+        let (to_pages, page_jobs) = mpsc::channel();
+        let writer = LogWriter::new(shared.clone(), witness, to_pages.clone());
+        let checkpointer = Checkpointer::new(shared.clone());
+        let mut storage = Self { shared, saved, to_log, to_pages, threads: Vec::new() };
+        storage.spawn("loom-log", move || writer.run(&log_jobs)).map_err(|error| refused(error.to_string()))?;
+        storage.spawn("loom-pages", move || checkpointer.run(&page_jobs)).map_err(|error| refused(error.to_string()))?;
+        Ok(storage)
+    }
+
+    /// The handle for the lane with this index.
+    pub fn disk(&self, lane: usize) -> LaneDisk {
+        let saved = self.saved.iter().filter(|copy| self.shared.lane_of(copy.shard) == lane).cloned().collect();
+        LaneDisk::new(self.shared.clone(), lane, saved, self.to_log.clone(), self.to_pages.clone())
+    }
+
+    /// Figures for the node's metrics.
+    pub fn counters(&self) -> &Counters {
+        &self.shared.counters
+    }
+
+    fn spawn(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+        self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(body)?);
+        Ok(())
+    }
+}
+
+impl Drop for Storage {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        // Only to wake the threads. A send fails if its thread has already ended.
+        let _ = self.to_log.send(Vec::new());
+        let _ = self.to_pages.send(checkpointer::Request::PurgeLog);
+        for thread in self.threads.drain(..) {
+            if thread.join().is_err() {
+                tracing::error!("a storage thread panicked");
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! The node's write-ahead log: every shard's entries and state, and the node's notes, in one `raft-engine`.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::ops::{Range, RangeInclusive};
+use std::path::Path;
+use std::sync::{PoisonError, RwLock};
+
+use bytes::Bytes;
+use loom_replica::{DiskError, LogEntry, LogJob, Mark};
+use loom_units::ShardId;
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use raft_proto::eraftpb::Entry;
+
+use crate::guard::{classify, close, contain};
+
+/// The engine's group for what belongs to no shard. No shard has this id.
+const NODE_GROUP: u64 = 1;
+/// In the node's group: the number of the last batch.
+const SERIAL: &[u8] = b"serial";
+/// In a shard's group: its mark, then its state.
+const STATE: &[u8] = b"state";
+
+/// A write that waits for the log's thread.
+pub(crate) enum Job {
+    Shard(ShardId, LogJob),
+    Note { lane: usize, name: String, value: Vec<u8> },
+}
+
+/// What the log holds of one copy.
+pub(crate) struct LoggedCopy {
+    pub(crate) shard: ShardId,
+    pub(crate) mark: Option<Mark>,
+    pub(crate) state: Bytes,
+    pub(crate) entries: Option<RangeInclusive<u64>>,
+}
+
+pub(crate) struct Log {
+    config: Config,
+    /// Empty from a failed flush until the files have been recovered again.
+    engine: RwLock<Option<Engine>>,
+}
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl Log {
+    /// Recovers the log. One that is beyond recovery is replaced by an empty one, like a wiped disk.
+    pub(crate) fn open(folder: &Path, file_bytes: u64, lanes: usize) -> Result<Self, DiskError> {
+        let unnamable = || DiskError::Unavailable("the path is not UTF-8".to_owned());
+        let config = Config {
+            dir: folder.to_str().ok_or_else(unnamable)?.to_owned(),
+            // Entries come compressed.
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(file_bytes),
+            purge_threshold: ReadableSize(2 * file_bytes * lanes as u64),
+            recovery_threads: lanes.min(4),
+            ..Config::default()
+        };
+        let engine = recover(&config).or_else(|error| {
+            let DiskError::Damaged(reason) = &error else { return Err(error) };
+            tracing::error!(reason, "the log is damaged; this node will fetch all its copies again");
+            fs::remove_dir_all(folder).map_err(|error| classify(&error))?;
+            recover(&config)
+        })?;
+        Ok(Self { config, engine: RwLock::new(Some(engine)) })
+    }
+
+    /// Recovers the log again if a flush has failed, and returns the number of its last batch.
+    ///
+    /// After a failed flush the kernel may serve bytes that the disk never got, and a second flush would succeed
+    /// without writing them. So this drops them from the kernel's cache, and believes only what the disk has.
+    pub(crate) fn last_batch(&self) -> Result<u64, DiskError> {
+        if self.engine.read().unwrap_or_else(PoisonError::into_inner).is_none() {
+            forget_cached(Path::new(&self.config.dir)).map_err(|error| classify(&error))?;
+            let engine = recover(&self.config)?;
+            *self.engine.write().unwrap_or_else(PoisonError::into_inner) = Some(engine);
+        }
+        self.with(|engine| {
+            let bytes = engine.get(NODE_GROUP, SERIAL).and_then(|bytes| bytes.try_into().ok());
+            Ok(bytes.map_or(0, u64::from_le_bytes))
+        })
+    }
+
+    /// Writes and flushes `jobs` as one atomic batch with the number `serial`. Returns its size.
+    pub(crate) fn write(&self, jobs: &[Job], serial: u64) -> Result<usize, DiskError> {
+        let written = self.with(|engine| {
+            let mut batch = encode(engine, jobs, serial).map_err(convert)?;
+            engine.write(&mut batch, true).map_err(|error| DiskError::Unavailable(error.to_string()))
+        });
+        // Only a panic is reported as damage here, and that is how the engine tells of a failed flush.
+        if let Err(DiskError::Damaged(reason)) = written {
+            close(self.engine.write().unwrap_or_else(PoisonError::into_inner).take());
+            return Err(DiskError::Unavailable(reason));
+        }
+        written
+    }
+
+    /// Recycles the files that hold only trimmed entries, and moves long-lived ones out of the way.
+    pub(crate) fn purge(&self) -> Result<(), DiskError> {
+        self.with(|engine| engine.purge_expired_files().map(drop).map_err(convert))
+    }
+
+    /// How much is written between purges. The engine copies what it finds alive at ten purges in a row, so this must
+    /// let checkpoints come first; and ten times this bounds the garbage.
+    pub(crate) fn purge_interval_bytes(&self) -> u64 {
+        self.config.purge_threshold.0
+    }
+
+    pub(crate) fn copies(&self) -> Result<Vec<LoggedCopy>, DiskError> {
+        self.with(|engine| {
+            let mut groups = engine.raft_groups();
+            groups.sort_unstable();
+            let copies = groups.into_iter().filter(|&group| group != NODE_GROUP).filter_map(|group| {
+                let entries = engine.first_index(group).zip(engine.last_index(group)).map(|(first, last)| first..=last);
+                let stored = engine.get(group, STATE);
+                let (mark, state) = stored.as_deref().and_then(decode_state).unzip();
+                let copy = LoggedCopy { shard: ShardId(group), mark, state: state.unwrap_or_default(), entries };
+                (stored.is_some() || copy.entries.is_some()).then_some(copy)
+            });
+            Ok(copies.collect())
+        })
+    }
+
+    pub(crate) fn entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let read = |index| self.with(|engine| engine.get_entry::<Entries>(shard.0, index).map_err(convert));
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in indexes {
+            // A purge may move an entry between the engine's finding it and reading it.
+            let entry = read(index).or_else(|_| read(index))?;
+            let entry = entry.ok_or_else(|| DiskError::Damaged(format!("entry {index} of {shard:?} is missing")))?;
+            bytes += entry.data.len();
+            entries.push(LogEntry { index, term: entry.term, data: entry.data });
+            if bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    pub(crate) fn note(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        self.with(|engine| Ok(engine.get(NODE_GROUP, &note_key(name))))
+    }
+
+    fn with<T>(&self, body: impl FnOnce(&Engine) -> Result<T, DiskError>) -> Result<T, DiskError> {
+        match &*self.engine.read().unwrap_or_else(PoisonError::into_inner) {
+            Some(engine) => contain(|| body(engine)),
+            None => Err(DiskError::Unavailable("the log is being recovered after a failed flush".to_owned())),
+        }
+    }
+}
+
+fn recover(config: &Config) -> Result<Engine, DiskError> {
+    fs::create_dir_all(&config.dir).map_err(|error| classify(&error))?;
+    // A killed process leaves writes that can be read but were never flushed, and they are about to be relied on.
+    // This also lets a disk that refuses flushes say so, before the engine's panic at one is taken for damage.
+    for_each_file(Path::new(&config.dir), File::sync_data).map_err(|error| classify(&error))?;
+    contain(|| Engine::open(config.clone()).map_err(convert))
+}
+
+fn encode(engine: &Engine, jobs: &[Job], serial: u64) -> raft_engine::Result<LogBatch> {
+    let mut batch = LogBatch::default();
+    // Only each shard's last state is written, and after any `Clean` that would drop it.
+    let mut states: HashMap<u64, Option<Vec<u8>>> = HashMap::new();
+    for job in jobs {
+        match job {
+            Job::Shard(ShardId(group), LogJob::Append { entries, state, mark }) => {
+                let entries: Vec<_> = entries.iter().map(to_protobuf).collect();
+                batch.add_entries::<Entries>(*group, &entries)?;
+                let value = [&mark.lineage.to_le_bytes()[..], &mark.serial.to_le_bytes(), state].concat();
+                states.insert(*group, Some(value));
+            }
+            Job::Shard(ShardId(group), LogJob::Trim(last)) => {
+                batch.add_command(*group, Command::Compact { index: last + 1 });
+            }
+            Job::Shard(ShardId(group), LogJob::Clear) => {
+                states.entry(*group).or_insert_with(|| engine.get(*group, STATE));
+                batch.add_command(*group, Command::Clean);
+            }
+            Job::Shard(ShardId(group), LogJob::Remove) => {
+                states.insert(*group, None);
+                batch.add_command(*group, Command::Clean);
+            }
+            Job::Note { name, value, .. } => batch.put(NODE_GROUP, note_key(name), value.clone())?,
+        }
+    }
+    for (group, state) in states {
+        if let Some(state) = state {
+            batch.put(group, STATE.to_vec(), state)?;
+        }
+    }
+    batch.put(NODE_GROUP, SERIAL.to_vec(), serial.to_le_bytes().to_vec())?;
+    Ok(batch)
+}
+
+fn to_protobuf(entry: &LogEntry) -> Entry {
+    Entry { index: entry.index, term: entry.term, data: entry.data.clone(), ..Entry::default() }
+}
+
+fn decode_state(value: &[u8]) -> Option<(Mark, Bytes)> {
+    let (lineage, rest) = value.split_first_chunk()?;
+    let (serial, state) = rest.split_first_chunk()?;
+    let mark = Mark { lineage: u64::from_le_bytes(*lineage), serial: u64::from_le_bytes(*serial) };
+    Some((mark, Bytes::copy_from_slice(state)))
+}
+
+fn note_key(name: &str) -> Vec<u8> {
+    format!("note/{name}").into_bytes()
+}
+
+fn convert(error: raft_engine::Error) -> DiskError {
+    match error {
+        raft_engine::Error::Io(error) => classify(&error),
+        raft_engine::Error::TryAgain(_) | raft_engine::Error::Other(_) => DiskError::Unavailable(error.to_string()),
+        _ => DiskError::Damaged(error.to_string()),
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn forget_cached(folder: &Path) -> std::io::Result<()> {
+    for_each_file(folder, |file| Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?))
+}
+
+/// Other kernels keep a page dirty, or drop it, when its write fails.
+#[cfg(not(target_os = "linux"))]
+fn forget_cached(_: &Path) -> std::io::Result<()> {
+    Ok(())
+}
+
+fn for_each_file(folder: &Path, action: impl Fn(&File) -> std::io::Result<()>) -> std::io::Result<()> {
+    fs::read_dir(folder)?.try_for_each(|file| action(&File::open(file?.path())?))
+}

@@ -1,0 +1,122 @@
+//! The thread that writes the log. Whatever arrives during one flush goes into the next.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Instant;
+
+use loom_replica::{Completion, DiskError, LogJob, Outcome};
+
+use crate::checkpointer::Request;
+use crate::log::Job;
+use crate::witness::Witness;
+use crate::{RETRY_INTERVAL, Shared};
+
+/// A batch takes no more jobs once its entries are this large. The rest wait for the next.
+const BATCH_BYTES: usize = 8 << 20;
+
+pub(crate) struct LogWriter {
+    shared: Arc<Shared>,
+    witness: Witness,
+    to_checkpointer: Sender<Request>,
+    /// The number of the last batch that was reported done.
+    serial: u64,
+    unpurged_bytes: u64,
+}
+
+impl LogWriter {
+    pub(crate) fn new(shared: Arc<Shared>, witness: Witness, to_checkpointer: Sender<Request>) -> Self {
+        let serial = shared.log.last_batch().expect("the log was just opened");
+        Self { shared, witness, to_checkpointer, serial, unpurged_bytes: 0 }
+    }
+
+    pub(crate) fn run(mut self, inbox: &Receiver<Vec<Job>>) {
+        while let Ok(mut jobs) = inbox.recv() {
+            let mut bytes = size(&jobs);
+            while bytes < BATCH_BYTES
+                && let Ok(more) = inbox.try_recv()
+            {
+                bytes += size(&more);
+                jobs.extend(more);
+            }
+            if !self.write_until_done(&jobs) {
+                return;
+            }
+        }
+    }
+
+    /// False if the storage was dropped first.
+    fn write_until_done(&mut self, jobs: &[Job]) -> bool {
+        let mut warned = false;
+        while !self.shared.is_stopping() {
+            let Err(error) = self.write(jobs) else {
+                self.serial += 1;
+                self.report(jobs, &Outcome::Done);
+                return true;
+            };
+            if !std::mem::replace(&mut warned, true) {
+                tracing::error!(%error, "the log can't be written; trying again until it can");
+            }
+            self.shared.counters.failed_writes.fetch_add(1, Ordering::Relaxed);
+            let (DiskError::Damaged(reason) | DiskError::Unavailable(reason)) = error;
+            self.report(jobs, &Outcome::Stalled(reason));
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        false
+    }
+
+    fn write(&mut self, jobs: &[Job]) -> Result<(), DiskError> {
+        let found = self.shared.log.last_batch()?;
+        if found < self.serial {
+            return Err(DiskError::Damaged("the disk has lost flushed writes; restart this node".to_owned()));
+        }
+        // An earlier try may have reached the disk for all that it failed, and jobs can't be done twice.
+        if found == self.serial {
+            let started = Instant::now();
+            let bytes = self.shared.log.write(jobs, self.serial + 1)?;
+            self.count(bytes as u64, started);
+        }
+        jobs.iter()
+            .try_for_each(|job| match job {
+                Job::Shard(shard, LogJob::Append { mark, .. }) => self.witness.note(*shard, *mark),
+                Job::Shard(shard, LogJob::Remove) => self.witness.forget(*shard),
+                _ => Ok(()),
+            })
+            .map_err(|error| DiskError::Unavailable(format!("the witness can't be written or removed: {error}")))
+    }
+
+    fn count(&mut self, bytes: u64, started: Instant) {
+        let counters = &self.shared.counters;
+        counters.log_flushes.fetch_add(1, Ordering::Relaxed);
+        counters.log_flush_micros.fetch_add(started.elapsed().as_micros() as u64, Ordering::Relaxed);
+        counters.log_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.unpurged_bytes += bytes;
+        if self.unpurged_bytes >= self.shared.log.purge_interval_bytes() {
+            self.unpurged_bytes = 0;
+            // This fails only while the storage is being dropped.
+            let _ = self.to_checkpointer.send(Request::PurgeLog);
+        }
+    }
+
+    fn report(&self, jobs: &[Job], outcome: &Outcome) {
+        let mut by_lane = vec![Vec::new(); self.shared.lanes];
+        for job in jobs {
+            match job {
+                Job::Shard(shard, _) => by_lane[self.shared.lane_of(*shard)].push(Completion::Log(*shard, outcome.clone())),
+                Job::Note { lane, name, .. } => by_lane[*lane].push(Completion::Note(name.clone(), outcome.clone())),
+            }
+        }
+        for (lane, completions) in by_lane.into_iter().enumerate().filter(|(_, completions)| !completions.is_empty()) {
+            (self.shared.report)(lane, completions);
+        }
+    }
+}
+
+fn size(jobs: &[Job]) -> usize {
+    let size = |job: &Job| match job {
+        Job::Shard(_, LogJob::Append { entries, .. }) => entries.iter().map(|entry| entry.data.len()).sum(),
+        Job::Shard(..) => 0,
+        Job::Note { value, .. } => value.len(),
+    };
+    jobs.iter().map(size).sum()
+}

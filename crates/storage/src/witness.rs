@@ -1,0 +1,113 @@
+//! Remembers, outside the data folder, how far each copy's log was flushed.
+//!
+//! A disk can't tell that it was swapped for an older one, and `raft-engine` takes damage in its newest file for a
+//! torn write and drops all that follows. A few bytes in shared memory outlive the process and expose both.
+//!
+//! A witness may be missing, which proves nothing. It must never be *behind*, or it would vouch for an old disk. So
+//! it is removed when it can't be written, and it names the boot that wrote it, in case its folder outlives a reboot.
+//! It is filed by shard (and thus cluster) and node, whichever data folder the node is given: a node that returns to
+//! a folder it used before has an old disk too.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+
+use loom_replica::Mark;
+use loom_units::{NodeId, ShardId, stable_hash};
+
+use crate::guard::{seal, unseal};
+
+/// Salts the checksum, so that another format's witness reads as a missing one.
+const FORMAT: &[u8] = b"witness 1";
+
+pub(crate) struct Witness {
+    folder: PathBuf,
+    node: NodeId,
+    boot: Option<u64>,
+    data_folder: u64,
+    files: HashMap<ShardId, File>,
+}
+
+impl Witness {
+    pub(crate) fn new(folder: PathBuf, node: NodeId, data_folder: &Path) -> Self {
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| stable_hash(&id));
+        Self { folder, node, boot, data_folder: fingerprint(data_folder), files: HashMap::new() }
+    }
+
+    /// The witness of a copy whose recovered and flushed log stands at `found`.
+    pub(crate) fn recall(&mut self, shard: ShardId, found: Option<Mark>) -> io::Result<Option<Mark>> {
+        let Some([boot, _, lineage, serial]) = read(&self.path(shard)) else { return Ok(None) };
+        match found {
+            _ if Some(boot) != self.boot => Ok(None),
+            // The last process died between a write and its note. The copy may acknowledge that write now.
+            Some(found) if found.lineage == lineage && found.serial > serial => self.note(shard, found).map(|()| Some(found)),
+            _ => Ok(Some(Mark { lineage, serial })),
+        }
+    }
+
+    /// After this succeeds, the copy's witness is `mark` or missing.
+    pub(crate) fn note(&mut self, shard: ShardId, mark: Mark) -> io::Result<()> {
+        let Some(boot) = self.boot else { return Ok(()) };
+        let words = [boot, self.data_folder, mark.lineage, mark.serial];
+        let bytes = seal(FORMAT, words.iter().flat_map(|word| word.to_le_bytes()).collect());
+        self.file(shard).and_then(|file| file.write_all_at(&bytes, 0)).or_else(|_| self.forget(shard))
+    }
+
+    pub(crate) fn forget(&mut self, shard: ShardId) -> io::Result<()> {
+        self.files.remove(&shard);
+        let path = self.path(shard);
+        // What this process can't see, the next one can't be misled by.
+        if path.exists() { fs::remove_file(path) } else { Ok(()) }
+    }
+
+    fn file(&mut self, shard: ShardId) -> io::Result<&File> {
+        let (folder, node) = (&self.folder, self.node);
+        Ok(match self.files.entry(shard) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(slot) => {
+                DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+                slot.insert(File::options().create(true).truncate(false).write(true).open(path(folder, node, shard))?)
+            }
+        })
+    }
+
+    fn path(&self, shard: ShardId) -> PathBuf {
+        path(&self.folder, self.node, shard)
+    }
+}
+
+/// Removes the witness of the stopped node that last used `data_folder`, as a reboot would. For tools that clean up
+/// after a cluster or imitate a power cut. It looks where [`crate::Options::new`] does, and the folder must exist.
+pub fn forget_witness(data_folder: &Path) -> io::Result<()> {
+    let wanted = fingerprint(&data_folder.canonicalize()?);
+    let Ok(files) = fs::read_dir(usual_folder()) else { return Ok(()) };
+    for file in files {
+        let path = file?.path();
+        if read(&path).is_some_and(|[_, data_folder, ..]| data_folder == wanted) {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn usual_folder() -> PathBuf {
+    let shared_memory = || format!("/dev/shm/loom-witness-{}", rustix::process::geteuid().as_raw()).into();
+    std::env::var_os("LOOM_WITNESS_DIR").map_or_else(shared_memory, PathBuf::from)
+}
+
+fn path(folder: &Path, node: NodeId, shard: ShardId) -> PathBuf {
+    folder.join(format!("{:016x}-{:016x}", shard.0, node.0))
+}
+
+fn read(path: &Path) -> Option<[u64; 4]> {
+    let bytes = fs::read(path).ok()?;
+    let words: &[[u8; 8]; 4] = unseal(FORMAT, &bytes).ok()?.as_chunks().0.try_into().ok()?;
+    Some(words.map(u64::from_le_bytes))
+}
+
+fn fingerprint(folder: &Path) -> u64 {
+    stable_hash(folder.as_os_str().as_encoded_bytes())
+}

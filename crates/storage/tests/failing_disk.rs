@@ -1,0 +1,52 @@
+//! Writes that fail stay open, and succeed once the disk does. One test, since its faults affect the whole process.
+
+mod support;
+
+use std::sync::Arc;
+
+use loom_pages::Write;
+use loom_replica::{Disk, Outcome};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use support::{Machine, Running, SHARD, append, entry, fold, key, run};
+
+fn limit_files_to(bytes: Option<u64>) {
+    setrlimit(Resource::Fsize, Rlimit { current: bytes, ..getrlimit(Resource::Fsize) }).unwrap();
+}
+
+fn wait_until_done(node: &Running) {
+    let mut outcomes = std::iter::repeat_with(|| node.outcome());
+    assert!(matches!(outcomes.find(|outcome| !matches!(outcome, Outcome::Stalled(_))), Some(Outcome::Done)));
+}
+
+#[test]
+fn a_full_disk_and_a_failed_flush_only_delay_writes() {
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default()).unwrap();
+    let unlimited = getrlimit(Resource::Fsize).current;
+    let big = Write::Put(b"a", &[1; 2000]);
+    let machine = Machine::new();
+    let node = machine.start();
+    node.log(append(1..=10, 1, 1));
+    node.pages(fold(0..10, big, "first"));
+
+    limit_files_to(Some(100_000));
+    assert!(matches!(node.log(append(11..=200, 1, 2)), Outcome::Stalled(_)));
+    assert_eq!(node.disk.read_entries(SHARD, 10..11, 1).unwrap(), [entry(10, 1)]);
+    limit_files_to(unlimited);
+    wait_until_done(&node);
+
+    limit_files_to(Some(2_000_000));
+    assert!(matches!(node.pages(fold(0..2000, big, "second")), Outcome::Stalled(_)));
+    limit_files_to(unlimited);
+    wait_until_done(&node);
+
+    fail::cfg("log_fd::sync::err", "2*return").unwrap();
+    assert!(matches!(node.log(append(201..=210, 1, 3)), Outcome::Stalled(_)));
+    wait_until_done(&node);
+    drop(node);
+
+    let node = machine.start();
+    let copy = node.disk.saved_copies().unwrap().remove(0);
+    assert_eq!((copy.entries, copy.record, copy.witness.unwrap().serial), (Some(1..=210), Some("second".into()), 3));
+    assert_eq!(node.disk.read_entries(SHARD, 1..211, usize::MAX).unwrap().len(), 210);
+    assert_eq!(node.disk.read_page(SHARD, &key(1999)).unwrap(), run(big));
+}

@@ -1,0 +1,90 @@
+//! A node's storage in a temporary folder, with calls that wait for their completions.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+
+use bytes::Bytes;
+use loom_pages::Write;
+use loom_replica::{Changes, Completion, Disk, LogEntry, LogJob, Mark, Outcome, PageJob};
+use loom_storage::{LaneDisk, Options, Storage};
+use loom_units::ShardId;
+
+pub(crate) const SHARD: ShardId = ShardId(0x100);
+
+pub(crate) struct Machine(tempfile::TempDir);
+
+pub(crate) struct Running {
+    pub(crate) disk: LaneDisk,
+    completions: Receiver<Completion>,
+    _storage: Storage,
+}
+
+impl Machine {
+    pub(crate) fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub(crate) fn options(&self) -> Options {
+        Options { witness_folder: self.path("witness"), log_file_bytes: 256 << 10, ..Options::new(self.path("data"), "n1", 1) }
+    }
+
+    pub(crate) fn start(&self) -> Running {
+        let (sender, completions) = mpsc::channel();
+        let report = move |_, done: Vec<_>| done.into_iter().for_each(|completion| drop(sender.send(completion)));
+        let storage = Storage::open(self.options(), report).unwrap();
+        Running { disk: storage.disk(0), completions, _storage: storage }
+    }
+}
+
+impl Running {
+    pub(crate) fn outcome(&self) -> Outcome {
+        self.disk.dispatch();
+        let (Completion::Log(_, outcome) | Completion::Pages(_, outcome) | Completion::Note(_, outcome)) =
+            self.completions.recv().unwrap();
+        outcome
+    }
+
+    pub(crate) fn log(&self, job: LogJob) -> Outcome {
+        self.disk.submit_log(SHARD, job);
+        self.outcome()
+    }
+
+    pub(crate) fn pages(&self, job: PageJob) -> Outcome {
+        self.disk.submit_pages(SHARD, job);
+        self.outcome()
+    }
+}
+
+pub(crate) fn entry(index: u64, term: u64) -> LogEntry {
+    LogEntry { index, term, data: format!("entry {index:06} of term {term};").repeat(40).into() }
+}
+
+/// An append whose state and mark both tell `serial`.
+pub(crate) fn append(indexes: impl IntoIterator<Item = u64>, term: u64, serial: u64) -> LogJob {
+    let entries = indexes.into_iter().map(|index| entry(index, term)).collect();
+    LogJob::Append { entries, state: format!("state {serial:06}").into(), mark: Mark { lineage: 7, serial } }
+}
+
+pub(crate) fn key(number: u32) -> Vec<u8> {
+    format!("page {number:06}").into_bytes()
+}
+
+pub(crate) fn run(write: Write<'_>) -> Vec<u8> {
+    let mut run = Vec::new();
+    write.encode(&mut run);
+    run
+}
+
+/// A checkpoint that makes the same write to each of these pages.
+pub(crate) fn fold(pages: impl IntoIterator<Item = u32>, write: Write<'_>, record: &'static str) -> PageJob {
+    let mut changes = Changes::default();
+    for page in pages {
+        changes.add(&key(page), &run(write)).unwrap();
+    }
+    PageJob::Fold { changes: Arc::new(changes), record: Some(Bytes::from(record)), paced: true }
+}
