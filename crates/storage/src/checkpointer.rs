@@ -59,7 +59,8 @@ impl Checkpointer {
         lower_priority();
         loop {
             let now = Instant::now();
-            let next = self.queues.iter().map(|queue| queue.due(self.rested).max(now)).enumerate().min_by_key(|(_, due)| *due);
+            let next =
+                self.queues.iter().map(|queue| queue.due(self.rested).max(now)).enumerate().min_by_key(|(_, due)| *due);
             let request = match next {
                 Some((_, due)) => inbox.recv_timeout(due - now),
                 None => inbox.recv().map_err(RecvTimeoutError::from),
@@ -77,7 +78,9 @@ impl Checkpointer {
         match request {
             Request::Pages(shard, job) => match self.queues.iter_mut().find(|queue| queue.shard == shard) {
                 Some(queue) => queue.jobs.push_back(job),
-                None => self.queues.push_back(Queue { shard, jobs: [job].into(), progress: None, retry_at: Instant::now() }),
+                None => {
+                    self.queues.push_back(Queue { shard, jobs: [job].into(), progress: None, retry_at: Instant::now() })
+                }
             },
             Request::PurgeLog => {
                 if let Err(error) = self.shared.log.purge() {

@@ -194,7 +194,9 @@ impl Storage {
         let checkpointer = Checkpointer::new(shared.clone());
         let mut storage = Self { shared, saved, to_log, to_pages, threads: Vec::new() };
         storage.spawn("loom-log", move || writer.run(&log_jobs)).map_err(|error| refused(error.to_string()))?;
-        storage.spawn("loom-pages", move || checkpointer.run(&page_jobs)).map_err(|error| refused(error.to_string()))?;
+        storage
+            .spawn("loom-pages", move || checkpointer.run(&page_jobs))
+            .map_err(|error| refused(error.to_string()))?;
         Ok(storage)
     }
 

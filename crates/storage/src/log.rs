@@ -129,7 +129,12 @@ impl Log {
         })
     }
 
-    pub(crate) fn entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+    pub(crate) fn entries(
+        &self,
+        shard: ShardId,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<LogEntry>, DiskError> {
         let read = |index| self.with(|engine| engine.get_entry::<Entries>(shard.0, index).map_err(convert));
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for index in indexes {
@@ -236,4 +241,20 @@ fn forget_cached(_: &Path) -> std::io::Result<()> {
 
 fn for_each_file(folder: &Path, action: impl Fn(&File) -> std::io::Result<()>) -> std::io::Result<()> {
     fs::read_dir(folder)?.try_for_each(|file| action(&File::open(file?.path())?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_closed_by_a_failed_flush_recovers_and_tells_which_batch_survived() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = Log::open(folder.path(), 1 << 20, 1).unwrap();
+        log.write(&[Job::Note { lane: 0, name: "a".to_owned(), value: vec![1] }], 1).unwrap();
+        close(log.engine.write().unwrap().take());
+        assert!(matches!(log.note("a"), Err(DiskError::Unavailable(_))));
+        assert_eq!(log.last_batch(), Ok(1));
+        assert_eq!(log.note("a"), Ok(Some(vec![1])));
+    }
 }

@@ -102,7 +102,9 @@ impl LogWriter {
         let mut by_lane = vec![Vec::new(); self.shared.lanes];
         for job in jobs {
             match job {
-                Job::Shard(shard, _) => by_lane[self.shared.lane_of(*shard)].push(Completion::Log(*shard, outcome.clone())),
+                Job::Shard(shard, _) => {
+                    by_lane[self.shared.lane_of(*shard)].push(Completion::Log(*shard, outcome.clone()))
+                }
                 Job::Note { lane, name, .. } => by_lane[*lane].push(Completion::Note(name.clone(), outcome.clone())),
             }
         }

@@ -109,7 +109,9 @@ impl Stores {
     pub(crate) fn clear(&self, shard: ShardId) -> Result<(), DiskError> {
         let path = self.path(shard);
         let removed = if path.exists() { fs::remove_file(path) } else { Ok(()) };
-        removed.and_then(|()| flush_listing(&self.folder)).map_err(|error| DiskError::Unavailable(error.to_string()))?;
+        removed
+            .and_then(|()| flush_listing(&self.folder))
+            .map_err(|error| DiskError::Unavailable(error.to_string()))?;
         let closed = self.files().remove(&shard);
         drop(closed);
         Ok(())

@@ -43,7 +43,9 @@ impl Witness {
         match found {
             _ if Some(boot) != self.boot => Ok(None),
             // The last process died between a write and its note. The copy may acknowledge that write now.
-            Some(found) if found.lineage == lineage && found.serial > serial => self.note(shard, found).map(|()| Some(found)),
+            Some(found) if found.lineage == lineage && found.serial > serial => {
+                self.note(shard, found).map(|()| Some(found))
+            }
             _ => Ok(Some(Mark { lineage, serial })),
         }
     }

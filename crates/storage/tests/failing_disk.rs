@@ -19,7 +19,7 @@ fn wait_until_done(node: &Running) {
 }
 
 #[test]
-fn a_full_disk_and_a_failed_flush_only_delay_writes() {
+fn a_full_disk_only_delays_writes() {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default()).unwrap();
     let unlimited = getrlimit(Resource::Fsize).current;
     let big = Write::Put(b"a", &[1; 2000]);
@@ -38,15 +38,11 @@ fn a_full_disk_and_a_failed_flush_only_delay_writes() {
     assert!(matches!(node.pages(fold(0..2000, big, "second")), Outcome::Stalled(_)));
     limit_files_to(unlimited);
     wait_until_done(&node);
-
-    fail::cfg("log_fd::sync::err", "2*return").unwrap();
-    assert!(matches!(node.log(append(201..=210, 1, 3)), Outcome::Stalled(_)));
-    wait_until_done(&node);
     drop(node);
 
     let node = machine.start();
     let copy = node.disk.saved_copies().unwrap().remove(0);
-    assert_eq!((copy.entries, copy.record, copy.witness.unwrap().serial), (Some(1..=210), Some("second".into()), 3));
-    assert_eq!(node.disk.read_entries(SHARD, 1..211, usize::MAX).unwrap().len(), 210);
+    assert_eq!((copy.entries, copy.record, copy.witness.unwrap().serial), (Some(1..=200), Some("second".into()), 2));
+    assert_eq!(node.disk.read_entries(SHARD, 1..201, usize::MAX).unwrap().len(), 200);
     assert_eq!(node.disk.read_page(SHARD, &key(1999)).unwrap(), run(big));
 }

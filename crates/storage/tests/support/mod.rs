@@ -30,7 +30,11 @@ impl Machine {
     }
 
     pub(crate) fn options(&self) -> Options {
-        Options { witness_folder: self.path("witness"), log_file_bytes: 256 << 10, ..Options::new(self.path("data"), "n1", 1) }
+        Options {
+            witness_folder: self.path("witness"),
+            log_file_bytes: 256 << 10,
+            ..Options::new(self.path("data"), "n1", 1)
+        }
     }
 
     pub(crate) fn start(&self) -> Running {
