@@ -1,4 +1,244 @@
 //! A page in memory.
+//!
+//! Most pages are small and there are millions of them, so a cell must cost little beyond its bytes: cells lie end to
+//! end, sorted, in one buffer. A page that outgrows a buffer becomes a sorted list of them.
 
-/// A page in memory.
-pub struct Cells;
+use smallvec::SmallVec;
+
+use crate::write::{Malformed, Write, writes};
+
+/// A leaf is split when it passes this size, which bounds the bytes that one write shifts.
+const LEAF_BYTES: usize = 2048;
+const KEY_BITS: u32 = 10;
+
+/// A sorted map from cell keys to values.
+#[derive(Clone, Debug, Default)]
+pub struct Cells {
+    /// None is empty.
+    leaves: SmallVec<[Leaf; 1]>,
+    bytes: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Leaf {
+    /// Each cell's key, then its value.
+    bytes: Vec<u8>,
+    /// Each cell's start in `bytes`, shifted left to make room for its key's length.
+    slots: Vec<u32>,
+}
+
+impl Cells {
+    /// The longest key.
+    pub const MAX_KEY: usize = (1 << KEY_BITS) - 1;
+
+    /// The page that a run builds from nothing.
+    pub fn from_run(run: &[u8]) -> Result<Self, Malformed> {
+        let mut cells = Self::default();
+        for write in writes(run) {
+            let write = write?;
+            if write.key().len() > Self::MAX_KEY {
+                return Err(Malformed);
+            }
+            cells.apply(write);
+        }
+        cells.shrink();
+        Ok(cells)
+    }
+
+    /// Whether there are no cells.
+    pub fn is_empty(&self) -> bool {
+        self.leaves.is_empty()
+    }
+
+    /// About how much memory the cells take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The value of the cell with this key.
+    #[inline]
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let leaf = self.leaves.get(self.leaf_for(key))?;
+        leaf.find(key).ok().map(|at| leaf.value(at))
+    }
+
+    /// The cells whose keys start with `prefix`, by key.
+    pub fn scan<'a, 'p>(&'a self, prefix: &'p [u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a, 'p> {
+        let leaves = self.leaves.iter().skip(self.leaf_for(prefix)).enumerate();
+        let cells = leaves.flat_map(move |(nth, leaf)| {
+            let first = if nth == 0 { leaf.find(prefix).unwrap_or_else(|at| at) } else { 0 };
+            (first..leaf.slots.len()).map(|at| (leaf.key(at), leaf.value(at)))
+        });
+        cells.take_while(move |(key, _)| key.starts_with(prefix))
+    }
+
+    /// Appends a run that puts the cells whose keys start with `prefix`.
+    pub fn encode(&self, prefix: &[u8], run: &mut Vec<u8>) {
+        self.scan(prefix).for_each(|(key, value)| Write::Put(key, value).encode(run));
+    }
+
+    /// Makes one change.
+    #[inline]
+    pub fn apply(&mut self, write: Write<'_>) {
+        match write {
+            Write::Put(key, value) => self.put(key, value, |_| {}),
+            Write::Remove(key) => self.remove(key),
+            Write::Clear(prefix) => self.clear(prefix),
+        }
+    }
+
+    /// Sets a cell, after showing `replaced` its old value if it had one.
+    #[inline]
+    pub fn put(&mut self, key: &[u8], value: &[u8], replaced: impl FnOnce(&[u8])) {
+        assert!(key.len() <= Self::MAX_KEY, "a cell's key is too long");
+        if self.leaves.is_empty() {
+            self.leaves.push(Leaf::default());
+        }
+        let nth = self.leaf_for(key);
+        let leaf = &mut self.leaves[nth];
+        let at = match leaf.find(key) {
+            Ok(at) => {
+                let old = leaf.start(at) + key.len()..leaf.start(at + 1);
+                replaced(&leaf.bytes[old.clone()]);
+                if old.len() == value.len() {
+                    leaf.bytes[old].copy_from_slice(value);
+                    return;
+                }
+                if leaf.bytes.len() - old.len() + value.len() <= LEAF_BYTES {
+                    self.bytes = self.bytes + value.len() - old.len();
+                    leaf.resize(at + 1, old.len(), value.len());
+                    leaf.bytes[old.start..old.start + value.len()].copy_from_slice(value);
+                    return;
+                }
+                self.bytes -= leaf.cut(at, at + 1);
+                at
+            }
+            Err(at) => at,
+        };
+        self.insert(nth, at, key, value);
+    }
+
+    /// Gives back spare capacity.
+    pub fn shrink(&mut self) {
+        for leaf in &mut self.leaves {
+            leaf.bytes.shrink_to(leaf.bytes.len() + 32);
+            leaf.slots.shrink_to(leaf.slots.len() + 2);
+        }
+    }
+
+    fn insert(&mut self, mut nth: usize, mut at: usize, key: &[u8], value: &[u8]) {
+        let size = key.len() + value.len();
+        while !self.leaves[nth].slots.is_empty() && self.leaves[nth].bytes.len() + size > LEAF_BYTES {
+            let count = self.leaves[nth].slots.len();
+            // Splitting at the new cell leaves full leaves behind when keys arrive in order.
+            let middle = if at == count || count == 1 { at } else { count / 2 };
+            let upper = self.leaves[nth].split_off(middle);
+            self.leaves.insert(nth + 1, upper);
+            if at > middle || at == count {
+                (nth, at) = (nth + 1, at - middle);
+            }
+        }
+        let leaf = &mut self.leaves[nth];
+        let start = leaf.start(at);
+        leaf.resize(at, 0, size);
+        leaf.bytes[start..start + key.len()].copy_from_slice(key);
+        leaf.bytes[start + key.len()..start + size].copy_from_slice(value);
+        reserve_modestly(&mut leaf.slots, 1);
+        leaf.slots.insert(at, (start as u32) << KEY_BITS | key.len() as u32);
+        self.bytes += size + size_of::<u32>();
+    }
+
+    fn remove(&mut self, key: &[u8]) {
+        let nth = self.leaf_for(key);
+        if let Some(leaf) = self.leaves.get_mut(nth)
+            && let Ok(at) = leaf.find(key)
+        {
+            self.bytes -= leaf.cut(at, at + 1);
+            if leaf.slots.is_empty() {
+                self.leaves.remove(nth);
+            }
+        }
+    }
+
+    fn clear(&mut self, prefix: &[u8]) {
+        let first = self.leaf_for(prefix);
+        for leaf in self.leaves.iter_mut().skip(first) {
+            let from = leaf.find(prefix).unwrap_or_else(|at| at);
+            let to = (from..leaf.slots.len()).find(|&at| !leaf.key(at).starts_with(prefix));
+            self.bytes -= leaf.cut(from, to.unwrap_or(leaf.slots.len()));
+            if to.is_some() {
+                break;
+            }
+        }
+        self.leaves.retain(|leaf| !leaf.slots.is_empty());
+    }
+
+    #[inline]
+    fn leaf_for(&self, key: &[u8]) -> usize {
+        match self.leaves.as_slice() {
+            [] | [_] => 0,
+            [_, later @ ..] => later.partition_point(|leaf| leaf.key(0) <= key),
+        }
+    }
+}
+
+impl Leaf {
+    #[inline]
+    fn start(&self, at: usize) -> usize {
+        self.slots.get(at).map_or(self.bytes.len(), |slot| (slot >> KEY_BITS) as usize)
+    }
+
+    #[inline]
+    fn key_in(&self, slot: u32) -> &[u8] {
+        &self.bytes[(slot >> KEY_BITS) as usize..][..slot as usize & Cells::MAX_KEY]
+    }
+
+    #[inline]
+    fn key(&self, at: usize) -> &[u8] {
+        self.key_in(self.slots[at])
+    }
+
+    #[inline]
+    fn value(&self, at: usize) -> &[u8] {
+        &self.bytes[self.start(at) + self.key(at).len()..self.start(at + 1)]
+    }
+
+    #[inline]
+    fn find(&self, key: &[u8]) -> Result<usize, usize> {
+        self.slots.binary_search_by(|&slot| self.key_in(slot).cmp(key))
+    }
+
+    /// Turns the `old` bytes just before cell `at` into `new` bytes of no particular content.
+    fn resize(&mut self, at: usize, old: usize, new: usize) {
+        let (tail, end) = (self.start(at), self.bytes.len());
+        if new > old {
+            reserve_modestly(&mut self.bytes, new - old);
+            self.bytes.resize(end + new - old, 0);
+        }
+        self.bytes.copy_within(tail..end, tail + new - old);
+        self.bytes.truncate(end + new - old);
+        let shift = (new.wrapping_sub(old) as u32) << KEY_BITS;
+        self.slots[at..].iter_mut().for_each(|slot| *slot = slot.wrapping_add(shift));
+    }
+
+    /// Removes the cells `from..to`, and returns the bytes that they counted for.
+    fn cut(&mut self, from: usize, to: usize) -> usize {
+        let size = self.start(to) - self.start(from);
+        self.resize(to, size, 0);
+        self.slots.drain(from..to);
+        size + (to - from) * size_of::<u32>()
+    }
+
+    fn split_off(&mut self, at: usize) -> Self {
+        let start = self.start(at);
+        let slots = self.slots.drain(at..).map(|slot| slot - ((start as u32) << KEY_BITS)).collect();
+        Self { bytes: self.bytes.split_off(start), slots }
+    }
+}
+
+/// Doubling would waste a third of all the memory that contexts take.
+fn reserve_modestly<T>(items: &mut Vec<T>, more: usize) {
+    if items.capacity() - items.len() < more {
+        items.reserve_exact(more + items.len() / 4 + 64 / size_of::<T>());
+    }
+}
