@@ -74,6 +74,11 @@ impl Name {
         (form == NUMBER).then_some(payload)
     }
 
+    /// Whether it is one of the scenarios' own names, which are all well formed.
+    pub(crate) fn is_numbered(self) -> bool {
+        self.unpack().0 != TEXT
+    }
+
     /// An odd hash that is the same in every process.
     pub(crate) fn fingerprint(self) -> u64 {
         let seed = match self.unpack() {

@@ -1,0 +1,148 @@
+//! Faults and moves as the same thing: for a while, some contexts may keep their events waiting. This module tells
+//! those events from bystanders, which may not wait.
+
+use std::time::Duration;
+
+use loom_units::{HashMap, HashSet};
+
+use super::{Index, Run, sorted_by};
+use crate::history::LONGEST_WAIT;
+use crate::parts::{Marks, Part};
+use crate::{Client, Event, Fault, Move, Name, Record, Time};
+
+/// What a client loses when it was connected to the failed node: a second of silence, and as much to reconnect.
+const LEAVING_A_NODE: Duration = Duration::from_secs(2);
+
+/// A fault or a move.
+pub(super) struct Disturbance {
+    pub(super) from: Time,
+    /// A fault lasts until its node has been back for the longest wait, since taking its place again is a pause too.
+    pub(super) to: Time,
+    /// The failed node; none for a move.
+    pub(super) node: Option<Name>,
+    /// Contexts that are hit themselves, though not always what they own.
+    contexts: HashSet<Part>,
+    /// Contexts that are hit with all they own.
+    subtrees: HashSet<Part>,
+    /// All of those, and their owners.
+    reach: HashSet<Part>,
+}
+
+impl Disturbance {
+    pub(super) fn of_fault(fault: &Fault) -> Self {
+        let to = fault.until.unwrap_or(fault.from).plus(LONGEST_WAIT);
+        let contexts = fault.hosted.iter().flatten().map(Part::at).collect();
+        let subtrees = fault.hosted.is_none().then_some(Part::World).into_iter().collect();
+        Self::new(fault.from, to, Some(fault.node), contexts, subtrees)
+    }
+
+    pub(super) fn of_move(moved: &Move) -> Self {
+        Self::of_subtree(Part::at(&moved.context), moved.began, moved.ended)
+    }
+
+    pub(super) fn of_subtree(part: Part, from: Time, to: Time) -> Self {
+        Self::new(from, to, None, HashSet::default(), [part].into_iter().collect())
+    }
+
+    fn new(from: Time, to: Time, node: Option<Name>, contexts: HashSet<Part>, subtrees: HashSet<Part>) -> Self {
+        let reach = contexts.iter().chain(&subtrees).flat_map(|part| part.lineage()).collect();
+        Self { from, to, node, contexts, subtrees, reach }
+    }
+
+    pub(super) fn meets(&self, from: Time, to: Time) -> bool {
+        self.from <= to && from <= self.to
+    }
+
+    /// Whether the event needs a context that is hit.
+    fn hits(&self, event: &Event) -> bool {
+        let covered = |part: Part| part.lineage().any(|outer| self.subtrees.contains(&outer));
+        event.parts().any(|part| self.reach.contains(&part) || covered(part))
+            || event.passes().any(|context| self.contexts.contains(&context) || covered(context))
+    }
+}
+
+/// A run's events by time, and all that disturbed them.
+pub(super) struct Timeline<'a> {
+    run: &'a Run<'a>,
+    by_time: Vec<Index>,
+    pub(super) disturbances: Vec<Disturbance>,
+}
+
+/// How the bystanders of one disturbance fared.
+pub(super) struct Bystanders<'a> {
+    pub(super) count: u64,
+    pub(super) longest: Duration,
+    pub(super) limit: Duration,
+    /// Those that took longer than the limit, first sent first.
+    pub(super) stalled: Vec<&'a Record>,
+}
+
+impl<'a> Timeline<'a> {
+    pub(super) fn new(run: &'a Run<'a>, disturbances: Vec<Disturbance>) -> Self {
+        let by_time = if disturbances.is_empty() {
+            Vec::new()
+        } else {
+            sorted_by(run.records, |record| (record.sent, record.seq))
+        };
+        Self { run, by_time, disturbances }
+    }
+
+    pub(super) fn sent_between(&self, from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
+        let place = |time| self.by_time.partition_point(|&index| self.run.record(index).sent < time);
+        self.by_time[place(from)..place(to.max(from))].iter().map(|&index| self.run.record(index))
+    }
+
+    /// Judges the events that were under way during `subject`, but that neither it nor any other disturbance excuses.
+    pub(super) fn bystanders(&self, subject: &Disturbance, least_limit: Duration) -> Bystanders<'a> {
+        let (margin, earliest) = (self.run.margin, subject.from.minus(LONGEST_WAIT));
+        let latest = subject.to.plus(LONGEST_WAIT);
+        let nearby: Vec<_> = self.disturbances.iter().filter(|other| other.meets(earliest, latest)).collect();
+        let during = |record: &Record| {
+            let (from, to) = (record.sent.minus(margin), record.ended.plus(margin));
+            nearby.iter().filter(move |other| other.meets(from, to))
+        };
+
+        // A cluster that was slow before is not slow because of this. Building the world is slow by design.
+        let usual = self.sent_between(earliest, subject.from).filter(|record| {
+            let sets_up =
+                matches!(record.event, Event::Spawn { .. } | Event::OpenRoom { .. } | Event::OpenRegion { .. });
+            !sets_up && during(record).next().is_none()
+        });
+        let limit = least_limit.max(2 * usual.map(Record::wait).max().unwrap_or_default());
+
+        // A move may have put a context on the failed node since its contexts were listed.
+        let faulty = |record: &Record| during(record).any(|other| other.node.is_some());
+        let needy = |record: &Record| {
+            during(record).any(|other| other.hits(&record.event))
+                || (faulty(record) && nearby.iter().any(|other| other.node.is_none() && other.hits(&record.event)))
+        };
+        let mut held = Marks::default();
+        for record in self.sent_between(earliest, latest).filter(|record| record.wait() > limit / 4 && needy(record)) {
+            record
+                .event
+                .parts()
+                .for_each(|part| held.mark(part, record.sent.minus(margin)..=record.ended.plus(margin)));
+        }
+
+        let mut found = Bystanders { count: 0, longest: Duration::ZERO, limit, stalled: Vec::new() };
+        let mut excused_until: HashMap<Client, Time> = HashMap::default();
+        for record in self.sent_between(earliest, subject.to) {
+            let excused = needy(record)
+                || during(record).any(|other| other.node.is_some() && other.node == record.node)
+                || held.touch(&record.event, record.sent..=record.ended)
+                || excused_until.get(&record.client).is_some_and(|&until| record.sent <= until);
+            if excused {
+                let until = excused_until.entry(record.client).or_default();
+                *until = record.ended.max(*until);
+            } else if record.ended >= subject.from {
+                found.count += 1;
+                found.longest = found.longest.max(record.wait());
+                let allowance = if record.node.is_none() && faulty(record) { LEAVING_A_NODE } else { Duration::ZERO };
+                if record.wait() > limit + allowance {
+                    found.stalled.push(record);
+                }
+            }
+        }
+        found
+    }
+}

@@ -1,0 +1,144 @@
+//! The promises about waiting: none passes 10 s, a failure stays local, and a move is a short pause for one context.
+
+use std::time::Duration;
+
+use loom_units::HashSet;
+use rayon::prelude::*;
+
+use super::disturbance::{Disturbance, Timeline};
+use super::{Patience, Run};
+use crate::history::LONGEST_WAIT;
+use crate::parts::Part;
+use crate::{Check, Fault, Move, Time};
+
+/// "A move pauses its context for under 300 ms at p99."
+const LONGEST_PAUSE: Duration = Duration::from_millis(300);
+
+pub(super) fn check(run: &Run<'_>, patience: &Patience) -> [Check; 3] {
+    let (faults, moves) = (&run.history.faults, &run.history.moves);
+    let outages = outages(faults, patience.tolerates);
+    let mut disturbances: Vec<_> = faults.iter().map(Disturbance::of_fault).collect();
+    disturbances.extend(moves.iter().map(Disturbance::of_move));
+    disturbances
+        .extend(outages.iter().map(|&(from, to)| Disturbance::of_subtree(Part::World, from, to.plus(LONGEST_WAIT))));
+    let timeline = Timeline::new(run, disturbances);
+    [bound(run, &outages), bystanders(&timeline, faults, patience), pauses(&timeline, faults.len(), moves, patience)]
+}
+
+/// The times when more nodes were out than the cluster tolerates.
+fn outages(faults: &[Fault], tolerates: usize) -> Vec<(Time, Time)> {
+    let end = |fault: &Fault| fault.until.unwrap_or(Time::NEVER);
+    let mut changes: Vec<_> = faults.iter().flat_map(|fault| [fault.from, end(fault)]).collect();
+    changes.sort_unstable();
+    let too_many_at = |time| {
+        let out = faults.iter().filter(|fault| fault.from <= time && time < end(fault));
+        out.map(|fault| fault.node).collect::<HashSet<_>>().len() > tolerates
+    };
+    changes.windows(2).map(|pair| (pair[0], pair[1])).filter(|&(from, _)| too_many_at(from)).collect()
+}
+
+fn bound(run: &Run<'_>, outages: &[(Time, Time)]) -> Check {
+    let mut check = Check::new("waits", "no event waits longer than 10 s");
+    check.examined = run.records.len() as u64;
+    let mut longest = Duration::ZERO;
+    for record in run.records {
+        let outage = outages.iter().rfind(|&&(from, to)| from <= record.ended && record.sent <= to);
+        let wait = outage.map_or(record.wait(), |&(_, to)| record.ended.since(to.plus(run.margin)));
+        longest = longest.max(wait);
+        if wait > LONGEST_WAIT {
+            check.violate(|| format!("an event waited {wait:.1?}\n  {record}"));
+        }
+    }
+    check.notes.push(format!("the longest wait was {longest:.1?}"));
+    if !outages.is_empty() {
+        check.notes.push("where more nodes were out than are tolerated, waits count from their return".to_owned());
+    }
+    if let open @ 1.. = run.open().count() {
+        check.notes.push(format!("{open} events ended without a known outcome"));
+    }
+    check
+}
+
+fn bystanders(timeline: &Timeline<'_>, faults: &[Fault], patience: &Patience) -> Check {
+    let mut check = Check::new("bystanders", "events that do not need a failed node keep committing");
+    let subjects = &timeline.disturbances[..faults.len()];
+    let found: Vec<_> = subjects.par_iter().map(|fault| timeline.bystanders(fault, patience.beside_a_fault)).collect();
+    for (Fault { what, node, from, .. }, found) in faults.iter().zip(&found) {
+        check.examined += found.count;
+        if let Some(first) = found.stalled.first() {
+            let (stalled, count, limit) = (found.stalled.len(), found.count, found.limit);
+            check.violate(|| {
+                format!("after the {what} of {node} at {from:?}, {stalled} of {count} bystanders took over {limit:.0?}\n  {first}")
+            });
+        }
+    }
+    if let Some(worst) = found.iter().filter(|found| found.count > 0).max_by_key(|found| found.longest) {
+        check.notes.push(format!("the slowest took {:.1?}, against a limit of {:.0?}", worst.longest, worst.limit));
+    }
+    check
+}
+
+/// Both halves of the promise are held to p99: one move in a hundred may meet a slow disk.
+fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Patience) -> Check {
+    let mut check = Check::new("moves", "a move pauses its context under 300 ms at p99, and no other");
+    let (faults, rest) = timeline.disturbances.split_at(faults);
+    let undisturbed =
+        |(_, subject): &(&Move, &Disturbance)| !faults.iter().any(|fault| fault.meets(subject.from, subject.to));
+    let mut judged: Vec<_> = (moves.par_iter().zip(rest).filter(undisturbed))
+        .map(|(moved, subject)| {
+            (moved, longest_silence(timeline, moved), timeline.bystanders(subject, patience.beside_a_move))
+        })
+        .collect();
+    check.examined = judged.len() as u64;
+    if judged.len() < moves.len() {
+        check.notes.push(format!("{} more ran during faults", moves.len() - judged.len()));
+    }
+    let spared = judged.len() / 100;
+
+    judged.sort_by_key(|(moved, seen, _)| std::cmp::Reverse(moved.pause.max(*seen)));
+    if let Some((moved, seen, _)) = judged.get(spared) {
+        check.notes.push(format!("the pause at p99 was {:.1?}", moved.pause.max(*seen)));
+    }
+    for (Move { context, began, pause, .. }, seen, _) in &judged[spared..] {
+        if *pause.max(seen) >= LONGEST_PAUSE {
+            check.violate(|| {
+                format!("moving {context} at {began:?} paused it for {pause:.1?} as reported, {seen:.1?} as seen")
+            });
+        }
+    }
+    let stalls =
+        judged.iter().filter_map(|(moved, _, others)| Some((moved, others.stalled.first()?, others.stalled.len())));
+    for (Move { context, began, .. }, first, count) in stalls.skip(spared) {
+        check.violate(|| format!("moving {context} at {began:?} held up {count} events elsewhere\n  {first}"));
+    }
+    check
+}
+
+/// The longest time during a move that its context had events waiting and answered none.
+fn longest_silence(timeline: &Timeline<'_>, moved: &Move) -> Duration {
+    if moved.context.segments().count() > 2 {
+        // A player: events are only told apart by room.
+        return Duration::ZERO;
+    }
+    let context = Part::at(&moved.context);
+    let within = |event: &crate::Event| {
+        event.passes().next().is_none() && event.parts().all(|part| part.lineage().any(|outer| outer == context))
+    };
+    let mut changes: Vec<(Time, bool)> = (timeline
+        .sent_between(moved.began.minus(LONGEST_PAUSE), moved.ended.plus(LONGEST_WAIT)))
+    .filter(|record| within(&record.event))
+    .flat_map(|record| [(record.sent, false), (record.ended.max(record.sent), true)])
+    .collect();
+    changes.sort_unstable();
+    let (mut waiting, mut silent_since, mut longest) = (0_u64, Time(0), Duration::ZERO);
+    for (time, is_reply) in changes {
+        if is_reply && time >= moved.began && silent_since <= moved.ended {
+            longest = longest.max(time.since(silent_since.max(moved.began)));
+        }
+        if is_reply || waiting == 0 {
+            silent_since = time;
+        }
+        waiting = if is_reply { waiting - 1 } else { waiting + 1 };
+    }
+    longest
+}
