@@ -1,0 +1,180 @@
+//! `#[loom::context]`: a struct's fields, its place in the tree, and its reference types.
+
+use heck::ToSnakeCase;
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote, quote_spanned};
+use syn::ext::IdentExt;
+use syn::parse::Parser;
+use syn::spanned::Spanned;
+use syn::{Error, Expr, Fields, Ident, ItemStruct, LitInt, LitStr, Result, Token, Type};
+
+use crate::without_self;
+
+#[derive(Default)]
+struct Options {
+    owners: Vec<Type>,
+    kind: Option<LitStr>,
+    placement: Option<Expr>,
+    subscribe: Option<Expr>,
+    findable: Option<Expr>,
+    version: Option<LitInt>,
+}
+
+impl Options {
+    fn parse(tokens: TokenStream) -> Result<Self> {
+        let mut options = Self::default();
+        let parser = syn::meta::parser(|meta| {
+            match meta.path.get_ident().map(Ident::to_string).unwrap_or_default().as_str() {
+                "owner" => {
+                    let value = meta.value()?;
+                    if value.peek(syn::token::Bracket) {
+                        let list;
+                        syn::bracketed!(list in value);
+                        options.owners.extend(list.parse_terminated(<Type as syn::parse::Parse>::parse, Token![,])?);
+                    } else {
+                        options.owners.push(value.parse()?);
+                    }
+                }
+                "kind" => options.kind = Some(meta.value()?.parse()?),
+                "placement" => options.placement = Some(meta.value()?.parse()?),
+                "subscribe" => options.subscribe = Some(meta.value()?.parse()?),
+                "findable" => options.findable = Some(meta.value()?.parse()?),
+                "version" => options.version = Some(meta.value()?.parse()?),
+                _ => {
+                    let known = "`owner`, `kind`, `placement`, `subscribe`, `findable` and `version`";
+                    return Err(meta.error(format!("a context's options are {known}")));
+                }
+            }
+            Ok(())
+        });
+        parser.parse2(tokens)?;
+        Ok(options)
+    }
+}
+
+pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStream> {
+    let options = Options::parse(options)?;
+    let (name, visibility) = (&item.ident, &item.vis);
+    if !item.generics.params.is_empty() {
+        return Err(Error::new_spanned(&item.generics, "a context can't be generic: its kind must name one type"));
+    }
+    if matches!(item.fields, Fields::Unnamed(_)) {
+        return Err(Error::new_spanned(&item.fields, "a context's fields need names, under which they are stored"));
+    }
+    let kind = kind(&options, name)?;
+    let description = crate::description(&item.attrs);
+    let owners: Vec<Type> = options.owners.iter().map(|owner| without_self(owner, name)).collect();
+    let ownership = ownership(name, &owners)?;
+    let is_root = owners.is_empty();
+
+    let fields: Vec<&Ident> = item.fields.iter().filter_map(|field| field.ident.as_ref()).collect();
+    let names: Vec<String> = fields.iter().map(|field| field.unraw().to_string()).collect();
+    let as_fields: Vec<TokenStream> = (item.fields.iter().map(|field| without_self(&field.ty, name)))
+        .map(|ty| quote_spanned!(ty.span()=> <#ty as ::loom::Field<#name>>))
+        .collect();
+
+    let placement = options.placement.map_or(quote!(Free), |placement| quote!(#placement));
+    let subscribe = options.subscribe.map_or(quote!(false), |rule| quote!(#rule));
+    let findable = options.findable.is_some();
+    let find = options.findable.map_or(quote!(false), |rule| quote!(#rule));
+    let version = options.version.map_or(quote!(1), |version| quote!(#version));
+    let (reference, calls) = (format_ident!("{name}Ref"), format_ident!("{name}Calls"));
+    let reference_doc = format!("An owner's way to call a [`{name}`], wherever it lives.");
+    let calls_doc = format!("The methods of a [`{name}`], for a follow-up, a timer or a test.");
+
+    Ok(quote! {
+        #item
+
+        #[doc = #reference_doc]
+        #[derive(Clone)]
+        #visibility struct #reference(#[allow(dead_code)] ::loom::generated::Link);
+
+        #[doc = #calls_doc]
+        #[must_use = "nothing is sent until one of the context's methods is called on this"]
+        #visibility struct #calls<P>(#[allow(dead_code)] P);
+
+        #ownership
+
+        const _: () = ::loom::generated::check_fields(&[#((#names, #as_fields::SLOT)),*]);
+        const _: () = ::loom::generated::check_version(#version, <#name as ::loom::Events>::UPGRADES);
+
+        #[allow(unused_variables)]
+        impl ::loom::Context for #name {
+            const KIND: &str = #kind;
+            const DESCRIPTION: &str = #description;
+            const OWNERS: &[&str] = &[#(<#owners as ::loom::Context>::KIND),*];
+            const VERSION: u32 = #version;
+            const FINDABLE: bool = #findable;
+            type Ref = #reference;
+            type Calls<P> = #calls<P>;
+
+            fn is_path(path: &str) -> bool {
+                match ::loom::generated::split_last(path) {
+                    ::std::option::Option::Some((owner, kind)) => {
+                        kind == #kind && (false #(|| <#owners as ::loom::Context>::is_path(owner))*)
+                    }
+                    ::std::option::Option::None => #is_root,
+                }
+            }
+
+            fn placement() -> ::loom::Placement {
+                use ::loom::Placement::*;
+                #placement
+            }
+
+            fn may_subscribe(caller: ::loom::Applicant<'_>) -> bool { #subscribe }
+
+            fn may_find(caller: ::loom::Applicant<'_>) -> bool { #find }
+
+            #[inline]
+            fn bind(scope: &::loom::generated::Scope) -> Self {
+                Self { #(#fields: #as_fields::bind(scope, const { ::loom::generated::FieldId::of(#names) })),* }
+            }
+
+            fn each_field(visitor: &mut impl ::loom::generated::FieldVisitor<Self>) {
+                #(#as_fields::accept(#names, visitor);)*
+            }
+
+            #[inline]
+            fn reference(link: ::loom::generated::Link) -> Self::Ref { #reference(link) }
+
+            fn calls<P>(post: P) -> Self::Calls<P> { #calls(post) }
+        }
+    })
+}
+
+fn kind(options: &Options, name: &Ident) -> Result<String> {
+    let kind = options.kind.as_ref().map_or_else(|| name.to_string().to_snake_case(), LitStr::value);
+    let span = options.kind.as_ref().map_or(name.span(), LitStr::span);
+    let well_formed = kind.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_.-".contains(&byte));
+    if !well_formed || !(1..=64).contains(&kind.len()) || kind.starts_with("loom.") {
+        return Err(Error::new(span, "a kind is 1 to 64 of `A-Z a-z 0-9 _ . -`, and does not start with `loom.`"));
+    }
+    Ok(kind)
+}
+
+/// The marker traits from which the compiler knows who may reach whom.
+fn ownership(name: &Ident, owners: &[Type]) -> Result<TokenStream> {
+    let is_self = |owner: &&Type| matches!(owner, Type::Path(ty) if ty.path.is_ident(name));
+    let place = match owners.iter().find(|owner| !is_self(owner)) {
+        // Only one line of owners can be followed upwards: a second blanket impl would overlap.
+        Some(owner) => quote! {
+            #[diagnostic::do_not_recommend]
+            impl<A> ::loom::generated::Within<A> for #name where #owner: ::loom::generated::Within<A> {}
+            #[diagnostic::do_not_recommend]
+            impl<A> ::loom::Beneath<A> for #name where #owner: ::loom::generated::Within<A> {}
+        },
+        None if owners.is_empty() => quote!(impl ::loom::Root for #name {}),
+        None => {
+            let message = "a context that owns its own kind needs another owner too: `owner = [Other, Self]`";
+            return Err(Error::new_spanned(&owners[0], message));
+        }
+    };
+    let nests = owners.iter().find(is_self).map(|_| quote!(impl ::loom::Beneath<#name> for #name {}));
+    Ok(quote! {
+        impl ::loom::generated::Within<#name> for #name {}
+        #(impl ::loom::OwnedBy<#owners> for #name {})*
+        #place
+        #nests
+    })
+}

@@ -1,0 +1,212 @@
+//! `#[loom::events]`: the tables through which Loom calls a context's methods, and the typed ways to call them.
+
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote, quote_spanned};
+use syn::ext::IdentExt;
+use syn::spanned::Spanned;
+use syn::{Error, Ident, ImplItem, ItemImpl, Result, Type};
+
+use crate::method::{Method, Role};
+
+pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
+    let context = match &*block.self_ty {
+        Type::Path(ty) if block.trait_.is_none() => ty.path.get_ident().cloned(),
+        _ => None,
+    };
+    let misplaced = "`#[loom::events]` goes on a plain `impl Room` block, beside the struct";
+    let context = &context.ok_or_else(|| Error::new_spanned(&block.self_ty, misplaced))?;
+
+    // A faulty method is left out of the tables, so that its mistake is the only one reported.
+    let (mut methods, mut errors) = (Vec::new(), TokenStream::new());
+    for item in &mut block.items {
+        if let ImplItem::Fn(function) = item {
+            match Method::take(function, context) {
+                Ok(method) => methods.extend(method),
+                Err(error) => errors.extend(error.into_compile_error()),
+            }
+        }
+    }
+    let upgrades: Vec<&Method> = methods.iter().filter(|method| matches!(method.role, Role::Upgrade)).collect();
+    if let Some(second) = upgrades.get(1) {
+        errors.extend(
+            Error::new_spanned(&second.ident, "one `#[upgrade]` method serves all versions").to_compile_error(),
+        );
+    }
+    let callable: Vec<&Method> =
+        methods.iter().filter(|it| matches!(it.role, Role::Event(_) | Role::Internal)).collect();
+
+    let structs = methods.iter().filter(|it| !matches!(it.role, Role::Upgrade)).filter_map(Method::arguments_struct);
+    let admissions = methods.iter().filter_map(admission);
+    let invocations = callable.iter().map(|method| invocation(context, method));
+    let descriptions = methods.iter().filter_map(description);
+    let references = callable.iter().map(|method| reference(context, method));
+    let calls = callable.iter().map(|method| call(method));
+    let reports = reports(context, &methods);
+    let upgrade = upgrades.first().map(|method| {
+        let (from, call) = (method.arguments().map(|from| &from.ident), method.call(context, &quote!(self), false));
+        quote! {
+            const UPGRADES: bool = true;
+            fn upgrade_from(&self, __scope: &::loom::generated::Scope, #(#from)*: u32) { #call }
+        }
+    });
+    let (reference_type, calls_type) = (format_ident!("{context}Ref"), format_ident!("{context}Calls"));
+
+    Ok(quote! {
+        #block
+        #errors
+
+        #[allow(dead_code, unused_imports, unused_variables, clippy::too_many_arguments)]
+        const _: () = {
+            use ::loom::generated::Plain as _;
+            #(#structs)*
+
+            impl ::loom::Events for #context {
+                #upgrade
+
+                fn admit_event(
+                    __caller: ::loom::Applicant<'_>,
+                    __event: &str,
+                    __args: &::loom::generated::Payload,
+                ) -> ::loom::generated::Admission {
+                    match __event {
+                        #(#admissions)*
+                        _ => ::std::result::Result::Err(::loom::generated::unknown_event::<Self>(__event)),
+                    }
+                }
+
+                fn invoke_method(
+                    __scope: &::loom::generated::Scope,
+                    __method: &str,
+                    __args: &::loom::generated::Payload,
+                    __mode: ::loom::generated::Mode,
+                ) -> ::loom::generated::Invocation {
+                    match __method {
+                        #(#invocations)*
+                        _ => ::std::result::Result::Err(::loom::generated::unknown_event::<Self>(__method)),
+                    }
+                }
+
+                fn report_rejection(
+                    __scope: &::loom::generated::Scope,
+                    __undelivered: &::loom::Undelivered,
+                ) -> ::std::option::Option<::loom::generated::Invocation> {
+                    #(#reports)*
+                    ::std::option::Option::None
+                }
+
+                fn describe_events(__events: &mut ::loom::generated::EventSchemas<'_>) {
+                    #(#descriptions)*
+                }
+            }
+
+            impl #reference_type { #(#references)* }
+
+            impl<__P: ::loom::generated::Post> #calls_type<__P> { #(#calls)* }
+        };
+    })
+}
+
+fn returns(method: &Method) -> TokenStream {
+    let ty = &method.returns;
+    quote_spanned!(ty.span()=> ::loom::generated::Returns::<#ty>)
+}
+
+/// The arm that checks a client's call. Arguments are decoded only where a rule or a home needs them.
+fn admission(method: &Method) -> Option<TokenStream> {
+    let (event, name, decode) = (method.event()?, method.name(), method.decode());
+    let rule = event.allow.as_ref().map_or(quote!(false), |rule| quote!({ #decode let caller = __caller; #rule }));
+    let home = match &event.home {
+        Some(home) => quote_spanned!(home.span()=> { #decode ::loom::generated::home(__caller, &#home) }),
+        None => quote!(::std::option::Option::None),
+    };
+    Some(quote! {
+        #name => {
+            let __allowed: bool = __caller.is_trusted() || #rule;
+            ::loom::generated::permit(__allowed, #name)?;
+            ::std::result::Result::Ok(#home)
+        }
+    })
+}
+
+fn invocation(context: &Ident, method: &Method) -> TokenStream {
+    let name = method.name();
+    let run = run(context, method, &quote!(__mode));
+    quote!(#name => { #run })
+}
+
+/// Statements that decode `__args` and run the method at `__scope`.
+fn run(context: &Ident, method: &Method, mode: &TokenStream) -> TokenStream {
+    let (decode, returns) = (method.decode(), returns(method));
+    let read_only = method.event().is_some_and(|event| event.read_only);
+    let call = method.call(context, &quote!(&::loom::generated::enter::<#context>(__scope)), true);
+    let answer = quote_spanned!(method.returns.span()=> #returns::answer);
+    quote! {
+        #decode
+        #mode.begin(__scope, #read_only);
+        ::std::result::Result::Ok(#answer(__scope, #mode, || #call))
+    }
+}
+
+/// The handlers of rejected follow-ups, the specific ones first.
+fn reports(context: &Ident, methods: &[Method]) -> Vec<TokenStream> {
+    let (mut specific, mut general) = (Vec::new(), Vec::new());
+    for method in methods {
+        let Role::OnRejected(subject) = &method.role else { continue };
+        let (list, test) = match subject {
+            Some((receiver, event)) => {
+                let name = event.unraw().to_string();
+                let exists = quote!(let _ = <<#receiver as ::loom::Context>::Calls<::loom::FollowUp<'_>>>::#event;);
+                (&mut specific, quote!({ #exists __undelivered.was::<#receiver>(#name) }))
+            }
+            None => (&mut general, quote!(true)),
+        };
+        let run = run(context, method, &quote!(::loom::generated::Mode::Event));
+        list.push(quote! {
+            let __applies = #test;
+            if __applies {
+                let __run = |__args| -> ::loom::generated::Invocation { #run };
+                return ::std::option::Option::Some(__run(::loom::generated::arguments_of(__undelivered)));
+            }
+        });
+    }
+    specific.extend(general);
+    specific
+}
+
+fn description(method: &Method) -> Option<TokenStream> {
+    let (read_only, name, text) = (method.event()?.read_only, method.name(), &method.description);
+    let (arguments, returns) = (method.arguments_type(), returns(method));
+    let result = quote_spanned!(method.returns.span()=> #returns::describe);
+    Some(quote!(__events.add::<#arguments>(#name, #text, #read_only, #result);))
+}
+
+fn signature(method: &Method, receiver: &TokenStream, returns: &TokenStream) -> TokenStream {
+    let Method { ident, visibility, description, .. } = method;
+    let parameters = method.arguments().map(|argument| {
+        let (ident, ty) = (&argument.ident, &argument.ty);
+        quote!(#ident: #ty)
+    });
+    quote!(#[doc = #description] #visibility fn #ident(#receiver, #(#parameters),*) -> #returns)
+}
+
+/// The method of `RoomRef`: a direct call if the context is on this shard, and otherwise a message.
+fn reference(context: &Ident, method: &Method) -> TokenStream {
+    let (name, encode, returns, ty) = (method.name(), method.encode(), returns(method), &method.returns);
+    let signature = signature(method, &quote!(&self), &quote!(#ty));
+    let call = method.call(context, &quote!(&::loom::generated::enter::<#context>(__scope)), false);
+    quote! {
+        #signature {
+            match &self.0 {
+                ::loom::generated::Link::Here(__scope) => #returns::attempt(__scope, || #call),
+                ::loom::generated::Link::Elsewhere(__remote) => __remote.call(#name, #encode),
+            }
+        }
+    }
+}
+
+/// The method of `RoomCalls`.
+fn call(method: &Method) -> TokenStream {
+    let (name, encode, ty) = (method.name(), method.encode(), &method.returns);
+    let signature = signature(method, &quote!(self), &quote!(__P::Answer<#ty>));
+    quote!(#signature { self.0.post::<#ty>(#name, #encode) })
+}

@@ -1,0 +1,102 @@
+//! The attribute macros of Loom's authoring API. Use them through the `loom` library, whose guide has examples.
+//!
+//! They only write what follows from an author's types: tables of methods, structs of arguments and typed references.
+//! All behaviour lives in the library.
+
+mod context;
+mod data;
+mod events;
+mod method;
+
+use proc_macro::TokenStream;
+use quote::ToTokens;
+
+/// Declares a type of context: a struct whose fields are `Value`, `Map`, `Counter`, `Recent`, `Children` or `Outputs`.
+///
+/// | option | meaning | default |
+/// | --- | --- | --- |
+/// | `owner = Region` | Who may own it. Several, the deepest first: `owner = [Drive, Self]`. | none: it is the root |
+/// | `kind = "room"` | Its kind in paths. | the type's name in snake case |
+/// | `placement = Apart` | A `Placement`. | `Free` |
+/// | `subscribe = RULE` | Which players may subscribe to it. | none |
+/// | `findable = RULE` | Clients can find it by name alone; the rule says which players may. | not findable |
+/// | `version = 2` | Older state goes through its `#[upgrade]` method on first use. | 1 |
+///
+/// A rule is a `bool` expression in which `caller` is an `Applicant`. Servers and operators pass every rule.
+///
+/// For `Room`, this also defines `RoomRef`, through which owners call its methods, and `RoomCalls`, through which
+/// follow-ups, timers and tests do.
+#[proc_macro_attribute]
+pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(item, |item| context::expand(options.into(), item))
+}
+
+/// Declares a context's methods. Each context type has one such `impl` block, in the module of its struct.
+///
+/// | on a method | meaning |
+/// | --- | --- |
+/// | `#[event]` | Clients, owners, follow-ups and timers may call it. |
+/// | `#[event(read_only)]` | It fails if it writes. |
+/// | `#[event(allow = RULE)]` | Players may send it if `RULE`, which sees `caller` and the arguments, is true. |
+/// | `#[event(home = ARGUMENT)]` | It runs where that address is. It has no `self`, only what its context owns. |
+/// | `#[internal]` | Owners, follow-ups and timers may call it, but no client. |
+/// | `#[on_rejected(Account::deposit)]` | Runs when such a follow-up of this context was rejected. |
+/// | `#[on_rejected]` | Runs for any other rejected follow-up. |
+/// | `#[upgrade]` | Brings state of an older `version`, which is its argument, up to date. |
+///
+/// A method's parameters are its arguments, by name. `&Cx` and `&Undelivered` are supplied by Loom. One marked
+/// `#[default]`, or of an `Option` type, may be left out. One marked `#[args]` is a struct of all the arguments.
+#[proc_macro_attribute]
+pub fn events(options: TokenStream, item: TokenStream) -> TokenStream {
+    syn::parse_macro_input!(options as syn::parse::Nothing);
+    expand(item, events::expand)
+}
+
+/// Makes a struct or enum fit to be an argument, a result, an output or a stored value.
+///
+/// It derives `Clone`, `Debug`, `PartialEq`, `Serialize`, `Deserialize` and `JsonSchema`, so `#[serde(..)]` applies.
+#[proc_macro_attribute]
+pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
+    syn::parse_macro_input!(options as syn::parse::Nothing);
+    expand(item, |item| Ok(data::data(&item)))
+}
+
+/// Makes an enum the reasons for which events are rejected.
+///
+/// A variant's name in snake case is its code, and its doc comment is its message, which may mention `{fields}`.
+#[proc_macro_attribute]
+pub fn refusal(options: TokenStream, item: TokenStream) -> TokenStream {
+    syn::parse_macro_input!(options as syn::parse::Nothing);
+    expand(item, |item| Ok(data::refusal(&item)))
+}
+
+fn expand<T: syn::parse::Parse>(
+    item: TokenStream,
+    write: impl FnOnce(T) -> syn::Result<proc_macro2::TokenStream>,
+) -> TokenStream {
+    syn::parse(item).and_then(write).unwrap_or_else(syn::Error::into_compile_error).into()
+}
+
+/// An item's doc comment, as one line.
+fn description(attributes: &[syn::Attribute]) -> String {
+    let lines = attributes.iter().filter(|attribute| attribute.path().is_ident("doc")).filter_map(|attribute| {
+        let text: syn::LitStr = syn::parse2(attribute.meta.require_name_value().ok()?.value.to_token_stream()).ok()?;
+        Some(text.value().trim().to_owned())
+    });
+    lines.filter(|line| !line.is_empty()).collect::<Vec<_>>().join(" ")
+}
+
+/// Spells out `Self`, in a type that is copied to where `Self` means something else.
+fn without_self(ty: &syn::Type, name: &syn::Ident) -> syn::Type {
+    struct Replace<'a>(&'a syn::Ident);
+    impl syn::visit_mut::VisitMut for Replace<'_> {
+        fn visit_ident_mut(&mut self, ident: &mut syn::Ident) {
+            if ident == "Self" {
+                *ident = syn::Ident::new(&self.0.to_string(), ident.span());
+            }
+        }
+    }
+    let mut ty = ty.clone();
+    syn::visit_mut::VisitMut::visit_type_mut(&mut Replace(name), &mut ty);
+    ty
+}

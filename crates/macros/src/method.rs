@@ -1,0 +1,278 @@
+//! Reads one method of a `#[loom::events]` block, and explains what is wrong with it.
+
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote, quote_spanned};
+use syn::ext::IdentExt;
+use syn::spanned::Spanned;
+use syn::{Attribute, Error, Expr, FnArg, Ident, ImplItemFn, Meta, Pat, PatType, Result, ReturnType, Type, Visibility};
+
+use crate::without_self;
+
+/// A method that Loom calls.
+pub(crate) struct Method {
+    pub(crate) role: Role,
+    pub(crate) ident: Ident,
+    pub(crate) visibility: Visibility,
+    pub(crate) description: String,
+    pub(crate) returns: Type,
+    has_self: bool,
+    parameters: Vec<Parameter>,
+}
+
+/// Who calls a method.
+pub(crate) enum Role {
+    Event(Box<EventOptions>),
+    Internal,
+    /// With the receiver's type and method, if it handles only those.
+    OnRejected(Option<(syn::Path, Ident)>),
+    Upgrade,
+}
+
+#[derive(Default)]
+pub(crate) struct EventOptions {
+    pub(crate) read_only: bool,
+    pub(crate) allow: Option<Expr>,
+    pub(crate) home: Option<Expr>,
+}
+
+enum Parameter {
+    Cx,
+    Undelivered,
+    Argument(Box<Argument>),
+}
+
+pub(crate) struct Argument {
+    pub(crate) ident: Ident,
+    pub(crate) ty: Type,
+    /// It is a struct of all the arguments.
+    whole: bool,
+    optional: bool,
+}
+
+impl Method {
+    /// Takes Loom's attributes off `function`. `None` for a plain helper.
+    pub(crate) fn take(function: &mut ImplItemFn, context: &Ident) -> Result<Option<Self>> {
+        let mut marks = take_attributes(&mut function.attrs, &["event", "internal", "on_rejected", "upgrade"]);
+        let Some(mark) = marks.pop() else { return Ok(None) };
+        let signature = &mut function.sig;
+        let typed = signature.inputs.iter_mut().filter_map(|input| match input {
+            FnArg::Typed(typed) => Some(Parameter::take(typed, context)),
+            FnArg::Receiver(_) => None,
+        });
+        let parameters = typed.collect::<Vec<_>>().into_iter().collect::<Result<_>>()?;
+        if !marks.is_empty() {
+            return Err(Error::new_spanned(mark, "a method has one role; owners can call an `#[event]` as it is"));
+        }
+        if let Some(keyword) = signature.asyncness {
+            let message = "a handler is a plain `fn`: it does no I/O, and calls other contexts without `.await`";
+            return Err(Error::new_spanned(keyword, message));
+        }
+        if !signature.generics.params.is_empty() {
+            return Err(Error::new_spanned(&signature.generics, "a handler can't be generic: it is called by name"));
+        }
+        if let Some(receiver) = signature.receiver().filter(|it| it.reference.is_none() || it.mutability.is_some()) {
+            let message = "a handler takes `&self`: fields change through their own methods, such as `set` and `add`";
+            return Err(Error::new_spanned(receiver, message));
+        }
+        let method = Self {
+            role: Role::parse(&mark)?,
+            ident: signature.ident.clone(),
+            visibility: function.vis.clone(),
+            description: crate::description(&function.attrs),
+            returns: match &signature.output {
+                ReturnType::Default => syn::parse_quote!(()),
+                ReturnType::Type(_, ty) => without_self(ty, context),
+            },
+            has_self: signature.receiver().is_some(),
+            parameters,
+        };
+        method.check().map(|()| Some(method))
+    }
+
+    fn check(&self) -> Result<()> {
+        let fail = |at: &Ident, message| Err(Error::new_spanned(at, message));
+        let event = self.event();
+        match (event.is_some_and(|event| event.home.is_some()), self.has_self) {
+            (true, true) => {
+                let message = "an event with a `home` runs away from its context's state: \
+                               replace `&self` with `cx: &Cx<Self>`";
+                return fail(&self.ident, message);
+            }
+            (false, false) => return fail(&self.ident, "a handler takes `&self` first"),
+            _ => {}
+        }
+        if let Some(whole) = self.whole().filter(|_| self.arguments().count() > 1) {
+            return fail(&whole.ident, "an `#[args]` parameter holds all the arguments, so it must be the only one");
+        }
+        let shadow = self.arguments().find(|argument| argument.ident == "caller");
+        if let Some(shadow) = shadow.filter(|_| event.is_some_and(|event| event.allow.is_some())) {
+            return fail(&shadow.ident, "in the `allow` rule, `caller` is who sent the event: rename this argument");
+        }
+        let reported = self.parameters.iter().any(|parameter| matches!(parameter, Parameter::Undelivered));
+        match self.role {
+            Role::OnRejected(None) if self.arguments().count() > 0 => {
+                fail(&self.ident, "to get a follow-up's arguments, name it: `#[on_rejected(Account::deposit)]`")
+            }
+            Role::OnRejected(_) => Ok(()),
+            _ if reported => fail(&self.ident, "only an `#[on_rejected]` method is given `&Undelivered`"),
+            Role::Upgrade if self.arguments().count() != 1 => {
+                fail(&self.ident, "an `#[upgrade]` method has one argument, the stored version: `from: u32`")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn name(&self) -> String {
+        self.ident.unraw().to_string()
+    }
+
+    pub(crate) fn event(&self) -> Option<&EventOptions> {
+        if let Role::Event(options) = &self.role { Some(options) } else { None }
+    }
+
+    pub(crate) fn arguments(&self) -> impl Iterator<Item = &Argument> {
+        self.parameters.iter().filter_map(|it| if let Parameter::Argument(it) = it { Some(&**it) } else { None })
+    }
+
+    fn whole(&self) -> Option<&Argument> {
+        self.arguments().find(|argument| argument.whole)
+    }
+
+    /// The type into which the arguments are decoded.
+    pub(crate) fn arguments_type(&self) -> TokenStream {
+        let ident = format_ident!("__{}", self.ident, span = self.ident.span());
+        self.whole().map_or(quote!(#ident), Argument::owned_type)
+    }
+
+    /// The definition of [`Self::arguments_type`], unless it is the author's.
+    pub(crate) fn arguments_struct(&self) -> Option<TokenStream> {
+        let ident = self.arguments_type();
+        let fields = self.arguments().map(|argument| {
+            let (ident, ty) = (&argument.ident, argument.owned_type());
+            let default = argument.optional.then(|| quote!(#[serde(default)]));
+            quote!(#default #ident: #ty)
+        });
+        let schema = self
+            .event()
+            .map(|_| quote!(#[derive(::loom::schemars::JsonSchema)] #[schemars(crate = "::loom::schemars", inline)]));
+        self.whole().is_none().then(|| {
+            quote! {
+                #[derive(::loom::serde::Deserialize)]
+                #schema
+                #[serde(crate = "::loom::serde")]
+                #[allow(non_camel_case_types)]
+                struct #ident { #(#fields),* }
+            }
+        })
+    }
+
+    /// A statement that decodes the payload `__args` into one variable for each argument.
+    pub(crate) fn decode(&self) -> TokenStream {
+        let ty = self.arguments_type();
+        let idents = self.arguments().map(|argument| &argument.ident);
+        let pattern = if self.whole().is_some() { quote!(#(#idents)*) } else { quote!(#ty { #(#idents),* }) };
+        quote!(let #pattern: #ty = ::loom::generated::decode_arguments(__args)?;)
+    }
+
+    /// An expression that encodes the variables of the arguments.
+    pub(crate) fn encode(&self) -> TokenStream {
+        if let Some(Argument { ident, .. }) = self.whole() {
+            return quote!(::loom::generated::encode(&#ident));
+        }
+        let count = self.arguments().count() as u32;
+        let each = self.arguments().map(|Argument { ident, ty, .. }| {
+            let name = ident.unraw().to_string();
+            quote_spanned!(ty.span()=> .with(#name, &#ident))
+        });
+        quote!(::loom::generated::Arguments::new(#count) #(#each)* .finish())
+    }
+
+    /// An expression that runs the method on `this`. With `decoded`, the variables own what the method borrows.
+    pub(crate) fn call(&self, context: &Ident, this: &TokenStream, decoded: bool) -> TokenStream {
+        let values = self.parameters.iter().map(|parameter| match parameter {
+            Parameter::Cx => quote!(&::loom::generated::cx::<#context, _>(__scope)),
+            Parameter::Undelivered => quote!(__undelivered),
+            Parameter::Argument(argument) => {
+                let ident = &argument.ident;
+                if decoded && matches!(argument.ty, Type::Reference(_)) { quote!(&#ident) } else { quote!(#ident) }
+            }
+        });
+        let (ident, this) = (&self.ident, self.has_self.then(|| quote!(#this,)));
+        quote!(#context::#ident(#this #(#values),*))
+    }
+}
+
+impl Role {
+    fn parse(mark: &Attribute) -> Result<Self> {
+        let bare = matches!(mark.meta, Meta::Path(_));
+        if mark.path().is_ident("event") {
+            let mut options = EventOptions::default();
+            if !bare {
+                mark.parse_nested_meta(|meta| {
+                    match meta.path.get_ident().map(Ident::to_string).unwrap_or_default().as_str() {
+                        "read_only" => options.read_only = true,
+                        "allow" => options.allow = Some(meta.value()?.parse()?),
+                        "home" => options.home = Some(meta.value()?.parse()?),
+                        _ => return Err(meta.error("an event's options are `read_only`, `allow` and `home`")),
+                    }
+                    Ok(())
+                })?;
+            }
+            Ok(Self::Event(Box::new(options)))
+        } else if mark.path().is_ident("on_rejected") {
+            if bare {
+                return Ok(Self::OnRejected(None));
+            }
+            let mut receiver: syn::Path = mark.parse_args()?;
+            match receiver.segments.pop().filter(|_| receiver.segments.pop_punct().is_some()) {
+                Some(method) => Ok(Self::OnRejected(Some((receiver, method.into_value().ident)))),
+                None => Err(Error::new_spanned(mark, "name a type and its method: `#[on_rejected(Account::deposit)]`")),
+            }
+        } else {
+            mark.meta.require_path_only()?;
+            Ok(if mark.path().is_ident("internal") { Self::Internal } else { Self::Upgrade })
+        }
+    }
+}
+
+impl Parameter {
+    fn take(parameter: &mut PatType, context: &Ident) -> Result<Self> {
+        let whole = !take_attributes(&mut parameter.attrs, &["args"]).is_empty();
+        let optional = !take_attributes(&mut parameter.attrs, &["default"]).is_empty();
+        let borrowed = if let Type::Reference(reference) = &*parameter.ty { Some(&*reference.elem) } else { None };
+        let supplied = match borrowed.unwrap_or(&parameter.ty) {
+            Type::Path(ty) => ty.path.segments.last().and_then(|last| match last.ident.to_string().as_str() {
+                "Cx" => Some(Self::Cx),
+                "Undelivered" => Some(Self::Undelivered),
+                _ => None,
+            }),
+            _ => None,
+        };
+        match (supplied, &*parameter.pat) {
+            (Some(_), _) if borrowed.is_none() => Err(Error::new_spanned(&parameter.ty, "take this by reference: `&`")),
+            (Some(supplied), _) => Ok(supplied),
+            (None, Pat::Ident(pattern)) => {
+                let (ident, ty) = (pattern.ident.clone(), without_self(&parameter.ty, context));
+                Ok(Self::Argument(Box::new(Argument { ident, ty, whole, optional })))
+            }
+            (None, pattern) => Err(Error::new_spanned(pattern, "an argument needs a plain name, for callers to use")),
+        }
+    }
+}
+
+impl Argument {
+    fn owned_type(&self) -> TokenStream {
+        match &self.ty {
+            Type::Reference(reference) => match &*reference.elem {
+                Type::Slice(syn::TypeSlice { elem, .. }) => quote!(::std::vec::Vec<#elem>),
+                Type::Path(ty) if ty.path.is_ident("str") => quote!(::std::string::String),
+                ty => quote!(#ty),
+            },
+            ty => quote!(#ty),
+        }
+    }
+}
+
+fn take_attributes(attributes: &mut Vec<Attribute>, names: &[&str]) -> Vec<Attribute> {
+    attributes.extract_if(.., |attribute| names.iter().any(|name| attribute.path().is_ident(name))).collect()
+}

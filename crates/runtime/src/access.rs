@@ -1,0 +1,56 @@
+//! Who may send an event, and where it runs. Both are decided from the call alone, never from state.
+
+use loom_protocol::{CallError, Caller, ErrorCode, Path, Role};
+
+/// What an access rule sees as `caller`: who is asking, and at which context.
+#[derive(Clone, Copy, Debug)]
+pub struct Applicant<'a> {
+    pub(crate) caller: &'a Caller,
+    pub(crate) target: &'a Path,
+}
+
+impl<'a> Applicant<'a> {
+    /// Whether the token's subject is `name`.
+    pub fn is(self, name: impl AsRef<str>) -> bool {
+        self.subject() == name.as_ref()
+    }
+
+    /// Whether the token's subject is the name of the context that is asked.
+    pub fn is_target(self) -> bool {
+        self.target.last().is_some_and(|(_, name)| self.is(name))
+    }
+
+    /// The token's subject.
+    pub fn subject(self) -> &'a str {
+        &self.caller.subject
+    }
+
+    /// The context that is asked.
+    pub fn target(self) -> &'a Path {
+        self.target
+    }
+
+    /// Whether this is a server or an operator, who pass every rule.
+    pub fn is_trusted(self) -> bool {
+        self.caller.role >= Role::Server
+    }
+}
+
+/// A call's home, if that is not its target, or why it is refused.
+pub type Admission = Result<Option<Path>, CallError>;
+
+/// Turns a rule's verdict into `forbidden`.
+#[inline]
+pub fn permit(allowed: bool, event: &str) -> Result<(), CallError> {
+    if allowed {
+        Ok(())
+    } else {
+        Err(CallError::new(ErrorCode::Forbidden, format!("this token may not send `{event}`")))
+    }
+}
+
+/// The home that an event names, if that lies beneath its target.
+pub fn home(caller: Applicant<'_>, wanted: &impl AsRef<Path>) -> Option<Path> {
+    let wanted = wanted.as_ref();
+    (wanted != caller.target && caller.target.contains(wanted)).then(|| wanted.clone())
+}

@@ -1,0 +1,210 @@
+//! An author's types as the engine sees them: a table of kinds, found by walking down from the root.
+
+use std::any::TypeId;
+use std::sync::Arc;
+
+use loom_engine::{Application, Failure, FieldId, Placement, Scope};
+use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
+
+use crate::access::{Admission, permit};
+use crate::context::{mark_current, stored_version};
+use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
+use crate::fields::{FieldVisitor, inspect_names};
+use crate::invocation::{Invocation, Mode, flatten};
+use crate::link::Link;
+use crate::{Applicant, Context, Root, Undelivered, finding, schema};
+
+/// Tells a context on another shard that it has just been created.
+pub(crate) const CREATED: &str = "loom.created";
+
+/// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
+///
+/// # Panics
+/// If two of its types have the same kind.
+pub fn application<R: Root>() -> Arc<dyn Application> {
+    let mut kinds = Kinds { root: Kind::of::<R>(), owned: Vec::new(), schema: schema::describe::<R> };
+    R::each_field(&mut kinds);
+    Arc::new(kinds)
+}
+
+struct Kinds {
+    root: Kind,
+    /// Few enough that a scan beats a hash.
+    owned: Vec<Kind>,
+    schema: fn() -> String,
+}
+
+struct Kind {
+    name: &'static str,
+    id: TypeId,
+    findable: bool,
+    placement: fn() -> Placement,
+    may_subscribe: fn(Applicant<'_>) -> bool,
+    may_find: fn(Applicant<'_>) -> bool,
+    admit: fn(Applicant<'_>, &str, &Payload) -> Admission,
+    invoke: fn(&Scope, &str, &Payload) -> Invocation,
+    report: fn(&Scope, &Undelivered) -> Option<Invocation>,
+    inspect: fn(&Scope) -> serde_json::Value,
+}
+
+impl Kind {
+    fn of<C: Context>() -> Self {
+        Self {
+            name: C::KIND,
+            id: TypeId::of::<C>(),
+            findable: C::FINDABLE,
+            placement: C::placement,
+            may_subscribe: C::may_subscribe,
+            may_find: C::may_find,
+            admit: C::admit_event,
+            invoke: invoke::<C>,
+            report: C::report_rejection,
+            inspect: inspect::<C>,
+        }
+    }
+}
+
+impl<C> FieldVisitor<C> for Kinds {
+    fn children<T: Context>(&mut self, _: &'static str) {
+        match self.named(T::KIND).or(Some(&self.root).filter(|root| root.name == T::KIND)) {
+            Some(known) => assert!(
+                known.id == TypeId::of::<T>(),
+                "two types of context have the kind `{}`: give one another, with `#[loom::context(kind = \"…\")]`",
+                T::KIND
+            ),
+            None => {
+                self.owned.push(Kind::of::<T>());
+                T::each_field(self);
+            }
+        }
+    }
+}
+
+impl Kinds {
+    fn named(&self, name: &str) -> Option<&Kind> {
+        self.owned.iter().find(|kind| kind.name == name)
+    }
+
+    fn at(&self, path: &Path) -> Option<&Kind> {
+        path.last().map_or(Some(&self.root), |(kind, _)| self.named(kind))
+    }
+
+    fn admit_search(&self, caller: Applicant<'_>, args: &Payload) -> Admission {
+        let wanted: finding::Wanted = decode_arguments(args)?;
+        let Some(kind) = self.named(&wanted.kind).filter(|kind| kind.findable) else {
+            let message = format!("contexts of kind `{}` are not findable", wanted.kind);
+            return Err(CallError::new(ErrorCode::BadRequest, message));
+        };
+        // A rule sees the wanted context as if the root owned it.
+        let target = &wanted.as_path();
+        permit(caller.is_trusted() || (kind.may_find)(Applicant { target, ..caller }), finding::FIND)?;
+        Ok(Some(wanted.bucket()))
+    }
+}
+
+impl Application for Kinds {
+    fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Admission {
+        let caller = Applicant { caller, target: to };
+        match self.at(to) {
+            Some(_) if event == finding::FIND && to.is_root() => self.admit_search(caller, args),
+            Some(kind) if event == finding::HERE && kind.findable => {
+                permit(caller.is_trusted() || (kind.may_find)(caller), event).map(|()| None)
+            }
+            Some(kind) => (kind.admit)(caller, event, args),
+            None if to.last().is_some_and(|(kind, _)| kind == finding::KIND) => Err(no_events(to)),
+            // No context of an unknown kind exists, and saying so takes a place in the order.
+            None => permit(caller.is_trusted(), event).map(|()| None),
+        }
+    }
+
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+        let caller = Applicant { caller, target: context };
+        caller.is_trusted() || self.at(context).is_some_and(|kind| (kind.may_subscribe)(caller))
+    }
+
+    fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
+        let path = scope.path();
+        flatten(match self.at(&path) {
+            Some(_) if method == finding::FIND && path.is_root() => finding::find(&scope, args),
+            Some(kind) => (kind.invoke)(&scope, method, args),
+            None => finding::invoke(&scope, &path, method, args).unwrap_or_else(|| {
+                scope.begin(true);
+                Err(no_events(&path))
+            }),
+        })
+    }
+
+    fn report(&self, scope: Scope, undelivered: &loom_engine::Undelivered) -> Result<(), Failure> {
+        let sender = scope.path();
+        let handled = self.at(&sender).and_then(|kind| (kind.report)(&scope, &Undelivered(undelivered.clone())));
+        if let Some(invocation) = handled {
+            return flatten(invocation).map(drop);
+        }
+        let loom_engine::Undelivered { to, event, rejection, .. } = undelivered;
+        tracing::warn!(
+            %sender, %to, event, code = %rejection.code, reason = rejection.message,
+            "a follow-up was rejected, and its sender has no `#[on_rejected]` method for it"
+        );
+        Ok(())
+    }
+
+    fn placement(&self, kind: &str) -> Placement {
+        self.named(kind).map_or(Placement::Free, |kind| (kind.placement)())
+    }
+
+    fn schema(&self) -> String {
+        (self.schema)()
+    }
+
+    fn inspect(&self, scope: Scope) -> String {
+        self.at(&scope.path()).map_or_else(|| serde_json::json!({}), |kind| (kind.inspect)(&scope)).to_string()
+    }
+}
+
+fn no_events(path: &Path) -> CallError {
+    CallError::new(ErrorCode::UnknownEvent, format!("this build has no events for {path}"))
+}
+
+fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) -> Invocation {
+    let result = match method.strip_prefix(Mode::OWNER_PREFIX) {
+        None if method == finding::HERE => {
+            scope.begin(true);
+            vec![EMPTY_MAP]
+        }
+        None => return C::invoke_method(scope, method, args, Mode::Event),
+        Some(CREATED) => {
+            scope.begin(false);
+            mark_current::<C>(scope);
+            encode(&())
+        }
+        Some(finding::WITHIN) => {
+            scope.begin(false);
+            encode(&finding::findable_within::<C>(|| Link::Here(scope.clone())))
+        }
+        Some(method) => return C::invoke_method(scope, method, args, Mode::Owner),
+    };
+    Ok(Ok(result))
+}
+
+/// Shows what is stored, without upgrading it.
+fn inspect<C: Context>(scope: &Scope) -> serde_json::Value {
+    struct Inspector<'a>(&'a Scope, serde_json::Map<String, serde_json::Value>);
+
+    impl<C> FieldVisitor<C> for Inspector<'_> {
+        fn data(&mut self, name: &'static str, _: &'static str, inspect: fn(&Scope, FieldId) -> serde_json::Value) {
+            self.1.insert(name.to_owned(), inspect(self.0, FieldId::of(name)));
+        }
+
+        fn children<T: Context>(&mut self, name: &'static str) {
+            self.1.insert(name.to_owned(), inspect_names(self.0.children(T::KIND)));
+        }
+    }
+
+    let mut inspector = Inspector(scope, serde_json::Map::new());
+    C::each_field(&mut inspector);
+    let version = stored_version(scope);
+    if version.max(C::VERSION) > 1 {
+        inspector.1.insert("$version".to_owned(), version.into());
+    }
+    inspector.1.into()
+}

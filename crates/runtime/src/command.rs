@@ -1,0 +1,46 @@
+//! The command line that every application's binary shares.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::{Root, application};
+
+/// What any application's binary can do. One with subcommands of its own flattens this into its `clap` parser.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run one node of a cluster
+    Node(Box<loom_node::NodeArgs>),
+    /// Run a whole cluster on this machine, until Ctrl-C
+    Dev(loom_local::DevArgs),
+}
+
+impl Command {
+    /// Carries out the command for the application whose root is an `R`, and reports any error.
+    pub fn run<R: Root>(self) -> ExitCode {
+        let application = application::<R>();
+        let result = match self {
+            Self::Node(args) => loom_node::run(*args, application),
+            Self::Dev(args) => loom_local::dev(args),
+        };
+        result.map_or_else(
+            |error| {
+                eprintln!("error: {error:#}");
+                ExitCode::FAILURE
+            },
+            |()| ExitCode::SUCCESS,
+        )
+    }
+}
+
+#[derive(Parser)]
+#[command(about = "An application on Loom. Start with `dev`.", long_about = None)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// The whole `main` of the application whose root is an `R`.
+pub fn main<R: Root>() -> ExitCode {
+    Arguments::parse().command.run::<R>()
+}

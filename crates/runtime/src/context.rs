@@ -1,0 +1,162 @@
+//! What the macros say about a type of context, and how its state is brought up to date before a method sees it.
+
+use loom_engine::{FieldId, Placement, Scope};
+use loom_protocol::Payload;
+
+use crate::access::Admission;
+use crate::fields::{Cell, FieldVisitor};
+use crate::invocation::{Invocation, Mode, fail};
+use crate::link::Link;
+use crate::schema::EventSchemas;
+use crate::{Applicant, Undelivered};
+
+/// An owner's way to call a context of type `C`, wherever it lives. It has `C`'s events and internal methods.
+///
+/// A method that returns an error has changed nothing, and its caller may go on.
+pub type Ref<C> = <C as Context>::Ref;
+
+/// A type of context. Written by [`#[loom::context]`](macro@crate::context).
+#[diagnostic::on_unimplemented(message = "`{Self}` is not a context", note = "put `#[loom::context]` on its struct")]
+pub trait Context: Events {
+    /// Its kind in paths.
+    const KIND: &str;
+    /// Its doc comment.
+    const DESCRIPTION: &str;
+    /// The kinds that may own it.
+    const OWNERS: &[&str];
+    /// The version of its state.
+    const VERSION: u32;
+    /// Whether clients can find it by name.
+    const FINDABLE: bool;
+    /// See [`Ref`].
+    type Ref;
+    /// Its methods, each handing its arguments to a `P`.
+    type Calls<P>;
+
+    #[doc(hidden)]
+    fn is_path(path: &str) -> bool;
+    #[doc(hidden)]
+    fn placement() -> Placement;
+    #[doc(hidden)]
+    fn may_subscribe(caller: Applicant<'_>) -> bool;
+    #[doc(hidden)]
+    fn may_find(caller: Applicant<'_>) -> bool;
+    #[doc(hidden)]
+    fn bind(scope: &Scope) -> Self;
+    #[doc(hidden)]
+    fn each_field(visitor: &mut impl FieldVisitor<Self>);
+    #[doc(hidden)]
+    fn reference(link: Link) -> Self::Ref;
+    #[doc(hidden)]
+    fn calls<P>(post: P) -> Self::Calls<P>;
+}
+
+/// A context's methods. Written by [`#[loom::events]`](macro@crate::events).
+#[diagnostic::on_unimplemented(
+    message = "the context `{Self}` has no methods",
+    note = "add `#[loom::events] impl {Self} {{}}`, even if it stays empty"
+)]
+pub trait Events: Sized + 'static {
+    #[doc(hidden)]
+    const UPGRADES: bool = false;
+    #[doc(hidden)]
+    fn upgrade_from(&self, _: &Scope, _: u32) {}
+    #[doc(hidden)]
+    fn admit_event(caller: Applicant<'_>, event: &str, args: &Payload) -> Admission;
+    #[doc(hidden)]
+    fn invoke_method(scope: &Scope, method: &str, args: &Payload, mode: Mode) -> Invocation;
+    #[doc(hidden)]
+    fn report_rejection(scope: &Scope, undelivered: &Undelivered) -> Option<Invocation>;
+    #[doc(hidden)]
+    fn describe_events(events: &mut EventSchemas<'_>);
+}
+
+/// The context at `/`, which names no owner. It stands for the whole application.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not the root of an application",
+    note = "the root is the `#[loom::context]` that names no `owner`"
+)]
+pub trait Root: Context {}
+
+/// A context that an `O` may own directly.
+#[diagnostic::on_unimplemented(
+    message = "a `{O}` can't own a `{Self}`",
+    note = "if it should, say so on `{Self}`: `#[loom::context(owner = {O})]`"
+)]
+pub trait OwnedBy<O>: Context {}
+
+/// A context that an `O` may own, at any depth.
+#[diagnostic::on_unimplemented(
+    message = "a `{O}` does not own a `{Self}`, so its events can't call one",
+    note = "an event calls only what its context owns; to anything else it can send a follow-up, with `cx.send`",
+    note = "`cx` knows its context only if it is declared as `cx: &Cx<Self>`"
+)]
+pub trait Beneath<O>: Context {}
+
+/// An `O`, or beneath one.
+pub trait Within<O> {}
+
+/// Absent for version 1, so that types which never change pay nothing.
+const VERSION_FIELD: FieldId = FieldId::of("$version");
+
+/// The context at `scope`, upgraded if its state is older than its code.
+#[inline]
+pub fn enter<C: Context>(scope: &Scope) -> C {
+    let context = C::bind(scope);
+    let stored = stored_version(scope);
+    if stored != C::VERSION {
+        upgrade(&context, scope, stored);
+    }
+    context
+}
+
+#[inline]
+pub(crate) fn stored_version(scope: &Scope) -> u32 {
+    Cell::new(scope, VERSION_FIELD, &[]).read().unwrap_or(1)
+}
+
+#[cold]
+fn upgrade<C: Context>(context: &C, scope: &Scope, stored: u32) {
+    if stored > C::VERSION {
+        fail(scope, format_args!("its state has version {stored}, and this build knows only {}", C::VERSION));
+    }
+    // The version goes first, so that nothing which the upgrade calls can start it again.
+    mark_current::<C>(scope);
+    context.upgrade_from(scope, stored);
+}
+
+/// Records that the state at `scope` has the version of this build.
+pub(crate) fn mark_current<C: Context>(scope: &Scope) {
+    Cell::new(scope, VERSION_FIELD, &[]).write(&C::VERSION);
+}
+
+/// A path's owner and the kind of its last segment. `None` for the root, which may also be written as empty text.
+pub fn split_last(path: &str) -> Option<(&str, &str)> {
+    let (owner, last) = path.rsplit_once('/')?;
+    Some((owner, last.split_once(':')?.0))
+}
+
+/// Fails the build if two fields, each a name and a [`Field::SLOT`](crate::Field::SLOT), would share their storage.
+pub const fn check_fields(mut fields: &[(&str, Option<&str>)]) {
+    while let [(name, slot), rest @ ..] = fields {
+        let id = FieldId::of(name).number();
+        assert!(id != VERSION_FIELD.number(), "a field's name has the same hash as one of Loom's own: rename it");
+        let mut others = rest;
+        while let [(other_name, other_slot), rest @ ..] = others {
+            assert!(id != FieldId::of(other_name).number(), "two fields' names have the same hash: rename the newer");
+            if let (Some(slot), Some(other)) = (slot, other_slot) {
+                let differ = loom_units::stable_hash(slot.as_bytes()) != loom_units::stable_hash(other.as_bytes());
+                assert!(differ, "a context has at most one `Outputs` field, and one `Children` field for each kind");
+            }
+            others = rest;
+        }
+        fields = rest;
+    }
+}
+
+/// Fails the build if a type's `version` and its `#[upgrade]` don't go together.
+pub const fn check_version(version: u32, upgrades: bool) {
+    assert!(version > 0, "versions count from 1");
+    assert!(version == 1 || upgrades, "a context with a `version` above 1 needs an `#[upgrade]` method");
+    assert!(version > 1 || !upgrades, "an `#[upgrade]` method never runs without `#[loom::context(version = 2)]`");
+}

@@ -1,0 +1,94 @@
+//! A handler's view of its event.
+
+use std::marker::PhantomData;
+
+use loom_engine::{FieldId, Scope};
+use loom_protocol::Caller;
+
+use crate::link::Link;
+use crate::{Address, Beneath, Context, Field, FollowUp, Ref, Timer};
+
+/// The event that is running: its time, its randomness, its caller, and what it may send.
+///
+/// A handler that wants one takes `cx: &Cx`, or `cx: &Cx<Self>` for the methods that need to know the context's type.
+pub struct Cx<C = ()> {
+    scope: Scope,
+    context: PhantomData<fn() -> C>,
+}
+
+/// What `Cx`'s parameter may be in a method of `C`. Any other type would let it reach what `C` does not own.
+#[diagnostic::on_unimplemented(message = "a method of `{C}` takes `&Cx` or `&Cx<Self>`, not `&Cx<{Self}>`")]
+pub trait ViewOf<C> {}
+
+impl<C: Context> ViewOf<C> for () {}
+impl<C: Context> ViewOf<C> for C {}
+
+/// The `Cx` for a method of `C`.
+#[inline]
+pub fn cx<C, V: ViewOf<C>>(scope: &Scope) -> Cx<V> {
+    Cx { scope: scope.clone(), context: PhantomData }
+}
+
+impl<C> Cx<C> {
+    /// Who sent the event. For a follow-up or a timer, the subject is the path of the context that sent or set it.
+    pub fn caller(&self) -> Caller {
+        self.scope.caller()
+    }
+
+    /// The event's time, in Unix ms. It stands still during the event.
+    pub fn now_ms(&self) -> u64 {
+        self.scope.now_ms()
+    }
+
+    /// 64 random bits, the same however often the handler is run. Not for secrets.
+    pub fn random(&self) -> u64 {
+        self.scope.random()
+    }
+
+    /// A random number in `0..bound`, or 0 if `bound` is 0.
+    pub fn random_below(&self, bound: u64) -> u64 {
+        ((u128::from(self.random()) * u128::from(bound)) >> 64) as u64
+    }
+
+    /// Like mapping `body` over `items` in order, except that their calls to other machines all travel together.
+    pub fn at_once<I, R>(&self, items: impl IntoIterator<Item = I>, body: impl FnMut(I) -> R) -> Vec<R> {
+        self.scope.at_once(items, body)
+    }
+
+    /// Sends a follow-up to any context: `cx.send(&account).deposit(5)`.
+    ///
+    /// It leaves if this event commits, and is then applied exactly once, after this context's earlier follow-ups to
+    /// the same receiver. If it is rejected, this context's `#[on_rejected]` method is told.
+    pub fn send<'a, T: Context>(&'a self, to: &'a Address<T>) -> T::Calls<FollowUp<'a>> {
+        T::calls(FollowUp { scope: &self.scope, to: to.path() })
+    }
+}
+
+impl<C: Context> Cx<C> {
+    /// This context's address.
+    pub fn address(&self) -> Address<C> {
+        Address::trusted(self.scope.path())
+    }
+
+    /// Whether `address` lies beneath this context, whether or not anything exists there.
+    pub fn owns<T: Beneath<C>>(&self, address: &Address<T>) -> bool {
+        let path = self.scope.path();
+        path != *address.path() && path.contains(address.path())
+    }
+
+    /// The context at `address`, if it exists and lies beneath this one. The owners in between are not visited.
+    pub fn owned<T: Beneath<C>>(&self, address: &Address<T>) -> Option<Ref<T>> {
+        let found = self.owns(address) && self.scope.exists(address.path());
+        found.then(|| T::reference(Link::new(&self.scope, self.scope.reach(address.path()))))
+    }
+
+    /// This context's durable timer with this name: `cx.timer("close").after(minute).close()`.
+    pub fn timer<'a>(&'a self, name: &'a str) -> Timer<'a, C> {
+        Timer::new(&self.scope, name)
+    }
+
+    /// A field as an older version declared it, for an `#[upgrade]` to read and clear.
+    pub fn former<F: Field<C>>(&self, name: &str) -> F {
+        F::bind(&self.scope, FieldId::of(name))
+    }
+}

@@ -1,0 +1,62 @@
+//! The types that a context's fields may have.
+//!
+//! A field is a handle on cells, not the data itself. An event locks, logs and undoes only the cells that it touches,
+//! so the choice of field decides what conflicts with what.
+
+mod cell;
+mod children;
+mod counter;
+mod map;
+mod outputs;
+mod recent;
+mod value;
+
+pub(crate) use cell::Cell;
+pub use children::{Children, Parcel};
+pub use counter::Counter;
+use loom_engine::{FieldId, Scope};
+pub use map::{Key, Map};
+pub use outputs::Outputs;
+pub use recent::Recent;
+use schemars::JsonSchema;
+pub use value::Value;
+
+use crate::Context;
+
+/// How many entries of a collection `inspect` shows.
+const MAX_INSPECTED: usize = 1_000;
+
+/// What a field of the context `C` may be.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` can't be a field of the context `{C}`",
+    note = "a field is a `Value<T>`, a `Map<K, V>`, a `Counter`, a `Recent<T, N>`, `Children<T>` or `Outputs<T>`"
+)]
+pub trait Field<C> {
+    /// What the field stands for, if that is something of which a context has only one.
+    const SLOT: Option<&str> = None;
+
+    #[doc(hidden)]
+    fn bind(scope: &Scope, id: FieldId) -> Self;
+    #[doc(hidden)]
+    fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>);
+}
+
+/// Walks a context's fields, without any state at hand.
+pub trait FieldVisitor<C> {
+    /// A field that holds data. `inspect` shows it to people, and never fails.
+    fn data(&mut self, _name: &'static str, _shape: &'static str, _inspect: fn(&Scope, FieldId) -> serde_json::Value) {}
+    /// A field of children.
+    fn children<T: Context>(&mut self, name: &'static str);
+    /// The field of outputs.
+    fn outputs<T: JsonSchema>(&mut self, _name: &'static str) {}
+}
+
+/// The start of a long list of names, and how many are left out.
+pub(crate) fn inspect_names(mut names: Vec<String>) -> serde_json::Value {
+    if names.len() > MAX_INSPECTED {
+        let more = names.len() - MAX_INSPECTED;
+        names.truncate(MAX_INSPECTED);
+        names.push(format!("… and {more} more"));
+    }
+    names.into()
+}

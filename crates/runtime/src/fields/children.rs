@@ -1,0 +1,155 @@
+//! The field through which a context creates, calls, deletes and hands over the contexts that it owns.
+
+use std::marker::PhantomData;
+
+use loom_engine::{FieldId, Scope};
+use loom_protocol::Path;
+use serde::{Deserialize, Serialize};
+
+use super::{Field, FieldVisitor};
+use crate::application::CREATED;
+use crate::context::mark_current;
+use crate::encoding::EMPTY_MAP;
+use crate::link::Link;
+use crate::{Address, Context, Name, OwnedBy, Ref, finding};
+
+/// The contexts of one kind that this context owns directly.
+pub struct Children<T> {
+    scope: Scope,
+    kind: PhantomData<fn() -> T>,
+}
+
+/// A context with all its state, its timers and all that it owns, between two owners.
+///
+/// It may be passed to and returned from `#[internal]` methods, and must be attached in the event that detached it.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+#[must_use = "a context that is detached and not attached is deleted"]
+pub struct Parcel<T> {
+    name: Name,
+    contents: loom_engine::Parcel,
+    /// Where the directory of names has been told to look for it, and for what it owns.
+    listed: Option<(Path, Vec<String>)>,
+    #[serde(skip)]
+    kind: PhantomData<fn() -> T>,
+}
+
+impl<T> Parcel<T> {
+    /// The context's name, which it keeps.
+    pub fn name(&self) -> &Name {
+        &self.name
+    }
+}
+
+impl<T: Context> Children<T> {
+    /// The child with this name.
+    #[inline]
+    pub fn get(&self, name: &str) -> Option<Ref<T>> {
+        self.contains(name).then(|| T::reference(self.link(name)))
+    }
+
+    /// Whether there is a child with this name.
+    #[inline]
+    pub fn contains(&self, name: &str) -> bool {
+        self.scope.has_child(T::KIND, name)
+    }
+
+    /// Every child's name, sorted. This conflicts with every creation and deletion.
+    pub fn names(&self) -> Vec<Name> {
+        self.scope.children(T::KIND).iter().filter_map(|name| name.parse().ok()).collect()
+    }
+
+    /// Runs `body` for every child, by name. Their calls to other machines all travel together.
+    pub fn at_once<R>(&self, mut body: impl FnMut(Ref<T>) -> R) -> Vec<R> {
+        self.scope.at_once(self.scope.children(T::KIND), |name| body(T::reference(self.link(&name))))
+    }
+
+    /// Creates a child whose fields have their defaults, or returns `None` if the name is taken. A method called on
+    /// the result gives it its first state, in the same event.
+    pub fn create(&self, name: &Name) -> Option<Ref<T>> {
+        if !self.scope.create_child(T::KIND, name) {
+            return None;
+        }
+        let link = self.link(name);
+        match &link {
+            _ if T::VERSION == 1 => {}
+            Link::Here(child) => mark_current::<T>(child),
+            Link::Elsewhere(child) => child.call(CREATED, vec![EMPTY_MAP]),
+        }
+        if T::FINDABLE {
+            finding::relist(&self.scope, &[String::new()], None, Some(&self.path(name)));
+        }
+        Some(T::reference(link))
+    }
+
+    /// The child with this name, created if there is none.
+    pub fn get_or_create(&self, name: &Name) -> Ref<T> {
+        self.get(name).or_else(|| self.create(name)).expect("a child either exists or can be created")
+    }
+
+    /// Deletes a child, with its timers and all that it owns. False if there is none.
+    pub fn delete(&self, name: &str) -> bool {
+        if !self.contains(name) {
+            return false;
+        }
+        let findable = finding::findable_within::<T>(|| self.link(name));
+        if !findable.is_empty() {
+            finding::relist(&self.scope, &findable, Some(&self.path(name)), None);
+        }
+        self.scope.delete_child(T::KIND, name)
+    }
+
+    /// Takes a child out, for `new_owner` to [`attach`](Self::attach). Calls to its old path are told where it went.
+    pub fn detach<O>(&self, name: &Name, new_owner: &Address<O>) -> Option<Parcel<T>>
+    where
+        T: OwnedBy<O>,
+    {
+        if !self.contains(name) {
+            return None;
+        }
+        let bound_for = new_owner.child::<T>(name);
+        let findable = finding::findable_within::<T>(|| self.link(name));
+        let listed = (!findable.is_empty()).then(|| {
+            finding::relist(&self.scope, &findable, Some(&self.path(name)), Some(bound_for.path()));
+            (bound_for.path().clone(), findable)
+        });
+        let contents = self.scope.detach_child(T::KIND, name, Some(bound_for.path()))?;
+        Some(Parcel { name: name.clone(), contents, listed, kind: PhantomData })
+    }
+
+    /// Makes a detached context a child of this one.
+    ///
+    /// # Errors
+    /// Hands the parcel back if its name is taken.
+    pub fn attach(&self, parcel: Parcel<T>) -> Result<Ref<T>, Parcel<T>> {
+        if !self.scope.attach_child(T::KIND, &parcel.name, &parcel.contents) {
+            return Err(parcel);
+        }
+        if let Some((bound_for, findable)) = &parcel.listed {
+            finding::relist(&self.scope, findable, Some(bound_for), Some(&self.path(&parcel.name)));
+        }
+        Ok(T::reference(self.link(&parcel.name)))
+    }
+
+    #[inline]
+    fn link(&self, name: &str) -> Link {
+        Link::new(&self.scope, self.scope.reach_child(T::KIND, name))
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.scope.path().child(T::KIND, name).expect("a child that exists has a well-formed name")
+    }
+}
+
+impl<C, T: OwnedBy<C>> Field<C> for Children<T> {
+    const SLOT: Option<&str> = Some(T::KIND);
+
+    #[inline]
+    fn bind(scope: &Scope, _: FieldId) -> Self {
+        Self { scope: scope.clone(), kind: PhantomData }
+    }
+
+    fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
+        visitor.children::<T>(name);
+    }
+}

@@ -1,0 +1,43 @@
+//! A field whose additions commute.
+
+use loom_engine::{FieldId, Scope};
+
+use super::{Cell, Field, FieldVisitor};
+
+/// A number that starts at 0. Events that only [`add`](Self::add) to it never wait for each other.
+pub struct Counter {
+    scope: Scope,
+    id: FieldId,
+}
+
+impl Counter {
+    /// Adds `amount`, which may be negative, without reading the sum. It wraps at the ends of `i64`.
+    #[inline]
+    pub fn add(&self, amount: i64) {
+        if amount != 0 {
+            self.scope.add(self.id, &[], amount);
+        }
+    }
+
+    /// The sum.
+    #[inline]
+    pub fn get(&self) -> i64 {
+        Cell::new(&self.scope, self.id, &[]).read().unwrap_or(0)
+    }
+
+    /// Returns the sum, and leaves 0.
+    pub fn take(&self) -> i64 {
+        Cell::new(&self.scope, self.id, &[]).take().unwrap_or(0)
+    }
+}
+
+impl<C> Field<C> for Counter {
+    #[inline]
+    fn bind(scope: &Scope, id: FieldId) -> Self {
+        Self { scope: scope.clone(), id }
+    }
+
+    fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
+        visitor.data(name, "counter", |scope, id| Cell::new(scope, id, &[]).inspect::<i64>());
+    }
+}

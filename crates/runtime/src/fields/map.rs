@@ -1,0 +1,162 @@
+//! A field with one cell for each key.
+
+use std::fmt::Display;
+use std::marker::PhantomData;
+
+use loom_engine::{FieldId, Scope};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::cell::{inspect, unreadable};
+use super::{Cell, Field, FieldVisitor, MAX_INSPECTED};
+use crate::encoding::decode;
+use crate::{Address, Context, Name, Text};
+
+/// A sorted map. Each entry is read, locked and logged on its own, so a large map costs an event nothing.
+pub struct Map<K, V> {
+    scope: Scope,
+    id: FieldId,
+    entries: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
+    /// The value at `key`.
+    #[inline]
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.at(key, |cell| cell.read())
+    }
+
+    /// Whether `key` has a value.
+    pub fn contains(&self, key: &K) -> bool {
+        self.scope.get(self.id, key.to_bytes().as_ref(), |bytes| bytes.is_some())
+    }
+
+    /// Sets the value at `key`, and returns the one that it replaces.
+    #[inline]
+    pub fn insert(&self, key: &K, value: V) -> Option<V> {
+        self.at(key, |cell| {
+            let former = cell.read();
+            cell.write(&value);
+            former
+        })
+    }
+
+    /// Changes the value at `key` in place, starting from the default if there is none. Returns what `change` does.
+    #[inline]
+    pub fn update<R>(&self, key: &K, change: impl FnOnce(&mut V) -> R) -> R
+    where
+        V: Default,
+    {
+        self.at(key, |cell| {
+            let mut value = cell.read().unwrap_or_default();
+            let result = change(&mut value);
+            cell.write(&value);
+            result
+        })
+    }
+
+    /// Removes and returns the value at `key`.
+    #[inline]
+    pub fn remove(&self, key: &K) -> Option<V> {
+        self.at(key, |cell| cell.take())
+    }
+
+    /// Every entry, by key. This conflicts with every change to the map.
+    pub fn entries(&self) -> Vec<(K, V)> {
+        let (mut entries, mut fault) = (Vec::new(), None);
+        self.scope.scan(self.id, |key, value| match (K::from_bytes(key), decode(value)) {
+            (Some(key), Ok(value)) => entries.push((key, value)),
+            (None, _) => fault = Some("a key is of another type".to_owned()),
+            (_, Err(error)) => fault = Some(error.to_string()),
+        });
+        fault.map_or(entries, |fault| unreadable(&self.scope, fault))
+    }
+
+    /// Removes and returns every entry.
+    pub fn take(&self) -> Vec<(K, V)> {
+        let entries = self.entries();
+        self.scope.clear(self.id);
+        entries
+    }
+
+    #[inline]
+    fn at<R>(&self, key: &K, body: impl FnOnce(Cell<'_>) -> R) -> R {
+        body(Cell::new(&self.scope, self.id, key.to_bytes().as_ref()))
+    }
+}
+
+impl<C, K: Key, V: Serialize + DeserializeOwned> Field<C> for Map<K, V> {
+    #[inline]
+    fn bind(scope: &Scope, id: FieldId) -> Self {
+        Self { scope: scope.clone(), id, entries: PhantomData }
+    }
+
+    fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
+        visitor.data(name, "map", |scope, id| {
+            let (mut shown, mut more) = (serde_json::Map::new(), 0);
+            scope.scan(id, |key, value| {
+                if shown.len() < MAX_INSPECTED {
+                    let key = K::from_bytes(key).map_or_else(|| key.escape_ascii().to_string(), |key| key.to_string());
+                    shown.insert(key, inspect::<V>(value));
+                } else {
+                    more += 1;
+                }
+            });
+            if more > 0 {
+                shown.insert("…".to_owned(), format!("and {more} more").into());
+            }
+            shown.into()
+        });
+    }
+}
+
+/// What a [`Map`] may be keyed by: names, text, addresses and integers.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` can't be the key of a `Map`",
+    note = "a key is a `Name`, a `String`, a `Text`, an `Address`, or an integer of 32 or 64 bits"
+)]
+pub trait Key: Sized + Display {
+    /// The stored form, which sorts as the keys do and must never change.
+    fn to_bytes(&self) -> impl AsRef<[u8]>;
+    /// The key with this stored form.
+    fn from_bytes(bytes: &[u8]) -> Option<Self>;
+}
+
+macro_rules! text_key {
+    ([$($generics:tt)*] $ty:ty, $key:ident => $text:expr) => {
+        impl<$($generics)*> Key for $ty {
+            #[inline]
+            fn to_bytes(&self) -> impl AsRef<[u8]> {
+                let $key = self;
+                $text.as_bytes()
+            }
+
+            fn from_bytes(bytes: &[u8]) -> Option<Self> {
+                str::from_utf8(bytes).ok()?.parse().ok()
+            }
+        }
+    };
+}
+
+text_key!([] Name, name => name);
+text_key!([] String, text => text);
+text_key!([const MAX: usize] Text<MAX>, text => text);
+text_key!([C: Context] Address<C>, address => address.path().as_str());
+
+// Each is stored at its widest, so that a key's type can grow. Flipping the sign bit makes negative numbers sort first.
+macro_rules! integer_key {
+    ($($ty:ty as $wide:ty),*) => {$(
+        impl Key for $ty {
+            #[inline]
+            fn to_bytes(&self) -> impl AsRef<[u8]> {
+                (<$wide>::from(*self) ^ <$wide>::MIN).to_be_bytes()
+            }
+
+            fn from_bytes(bytes: &[u8]) -> Option<Self> {
+                (<$wide>::from_be_bytes(bytes.try_into().ok()?) ^ <$wide>::MIN).try_into().ok()
+            }
+        }
+    )*};
+}
+
+integer_key!(u32 as u64, u64 as u64, i32 as i64, i64 as i64);

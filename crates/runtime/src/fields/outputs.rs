@@ -1,0 +1,39 @@
+//! The field through which a context speaks to its subscribers.
+
+use std::marker::PhantomData;
+
+use loom_engine::{FieldId, Scope};
+use schemars::JsonSchema;
+use serde::Serialize;
+
+use super::{Field, FieldVisitor};
+use crate::encoding::{Buffer, encode_into};
+
+/// What a context tells its subscribers, usually an enum.
+pub struct Outputs<T> {
+    scope: Scope,
+    outputs: PhantomData<fn(T)>,
+}
+
+impl<T: Serialize> Outputs<T> {
+    /// Sends `output` to every subscriber, if the event commits.
+    #[inline]
+    pub fn emit(&self, output: T) {
+        let mut bytes = Buffer::new();
+        encode_into(&mut bytes, &output);
+        self.scope.emit(&bytes);
+    }
+}
+
+impl<C, T: Serialize + JsonSchema> Field<C> for Outputs<T> {
+    const SLOT: Option<&str> = Some("$outputs");
+
+    #[inline]
+    fn bind(scope: &Scope, _: FieldId) -> Self {
+        Self { scope: scope.clone(), outputs: PhantomData }
+    }
+
+    fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
+        visitor.outputs::<T>(name);
+    }
+}

@@ -1,0 +1,60 @@
+//! A field of one cell.
+
+use std::marker::PhantomData;
+
+use loom_engine::{FieldId, Scope};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Cell, Field, FieldVisitor};
+
+/// One value, read and written whole. Until it is set, it is `T`'s default.
+pub struct Value<T> {
+    scope: Scope,
+    id: FieldId,
+    value: PhantomData<fn() -> T>,
+}
+
+impl<T: Serialize + DeserializeOwned + Default> Value<T> {
+    /// The value.
+    #[inline]
+    pub fn get(&self) -> T {
+        self.cell().read().unwrap_or_default()
+    }
+
+    /// Replaces the value.
+    #[inline]
+    pub fn set(&self, value: T) {
+        self.update(|stored| *stored = value);
+    }
+
+    /// Changes the value in place, and returns what `change` does.
+    #[inline]
+    pub fn update<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
+        let mut value = self.get();
+        let result = change(&mut value);
+        self.cell().write(&value);
+        result
+    }
+
+    /// Returns the value, and leaves the default.
+    pub fn take(&self) -> T {
+        self.cell().take().unwrap_or_default()
+    }
+
+    #[inline]
+    fn cell(&self) -> Cell<'_> {
+        Cell::new(&self.scope, self.id, &[])
+    }
+}
+
+impl<C, T: Serialize + DeserializeOwned + Default> Field<C> for Value<T> {
+    #[inline]
+    fn bind(scope: &Scope, id: FieldId) -> Self {
+        Self { scope: scope.clone(), id, value: PhantomData }
+    }
+
+    fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
+        visitor.data(name, "value", |scope, id| Cell::new(scope, id, &[]).inspect::<T>());
+    }
+}

@@ -1,0 +1,174 @@
+//! Finding a context by its name alone, whoever owns it now.
+//!
+//! The directory is [`BUCKETS`] system contexts under `/`, chosen by a hash of the kind and name, which move between
+//! shards like any others. No event waits for it: owners keep it up to date with follow-ups. Follow-ups of different
+//! senders arrive in any order, so an entry is not a path but a *count for each path*: a change of owner takes one from
+//! the old path and adds one to the new. Sums don't depend on order, and need neither clocks nor generations.
+//!
+//! What the directory says is a hint, a moment old. A client confirms it with [`HERE`], and follows `moved_to`.
+
+use std::collections::BTreeMap;
+
+use loom_engine::{FieldId, Reach, Scope};
+use loom_protocol::{Path, Payload};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
+use crate::fields::{Cell, FieldVisitor};
+use crate::invocation::{Invocation, fail};
+use crate::link::Link;
+use crate::{Context, Name};
+
+/// The kind of the directory's contexts.
+pub(crate) const KIND: &str = "loom.names";
+/// The root's event that asks the directory.
+pub(crate) const FIND: &str = "loom.find";
+/// Every findable context's event that does nothing, and so tells whether it is there.
+pub(crate) const HERE: &str = "loom.here";
+/// Asks a context on another shard for [`findable_within`].
+pub(crate) const WITHIN: &str = "loom.within";
+const RELIST: &str = "loom.relist";
+
+/// Part of the stored format. A bucket takes some 500 names for each million findable contexts.
+const BUCKETS: u64 = 2_048;
+const ENTRIES: FieldId = FieldId::of("entries");
+
+/// A kind and a name: the arguments of [`FIND`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    pub(crate) kind: Name,
+    name: Name,
+}
+
+#[derive(Serialize)]
+struct Found {
+    paths: Vec<Path>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Relisting {
+    from: Option<Path>,
+    to: Option<Path>,
+}
+
+/// How often each path was listed, less how often it was struck off.
+type Entry = BTreeMap<Path, i64>;
+
+impl Wanted {
+    pub(crate) fn bucket(&self) -> Path {
+        bucket(&self.key())
+    }
+
+    pub(crate) fn as_path(&self) -> Path {
+        Path::root().child(&self.kind, &self.name).expect("both parts are names")
+    }
+
+    fn key(&self) -> String {
+        key((&self.kind, &self.name))
+    }
+}
+
+fn key((kind, name): (&str, &str)) -> String {
+    [kind, ":", name].concat()
+}
+
+fn bucket(key: &str) -> Path {
+    let number = Name::from(loom_units::stable_hash(key.as_bytes()) % BUCKETS);
+    Path::root().child(KIND, &number).expect("a number is a name")
+}
+
+/// Tells the directory that the contexts at these `suffixes` of one path are now at those of another.
+pub(crate) fn relist(scope: &Scope, suffixes: &[String], from: Option<&Path>, to: Option<&Path>) {
+    for suffix in suffixes.iter().filter(|_| from != to) {
+        let extend = |path: &Path| Path::try_from([path.as_str(), suffix].concat()).ok();
+        let relisting = Relisting { from: from.and_then(extend), to: to.and_then(extend) };
+        if let Some(key) = relisting.key() {
+            scope.send(&bucket(&key), RELIST, encode(&relisting));
+        }
+    }
+}
+
+impl Relisting {
+    fn key(&self) -> Option<String> {
+        self.from.as_ref().or(self.to.as_ref())?.last().map(key)
+    }
+}
+
+/// Runs a method of one of the directory's contexts. They are never created, so none is asked whether it exists.
+pub(crate) fn invoke(scope: &Scope, path: &Path, method: &str, args: &Payload) -> Option<Invocation> {
+    (method == RELIST && path.last().is_some_and(|(kind, _)| kind == KIND)).then(|| {
+        let relisting: Relisting = decode_arguments(args)?;
+        let key = relisting.key().unwrap_or_default();
+        let cell = Cell::new(scope, ENTRIES, key.as_bytes());
+        let mut entry: Entry = cell.take().unwrap_or_default();
+        for (path, change) in [(relisting.from, -1), (relisting.to, 1)] {
+            if let Some(path) = path {
+                *entry.entry(path).or_default() += change;
+            }
+        }
+        entry.retain(|_, count| *count != 0);
+        if !entry.is_empty() {
+            cell.write(&entry);
+        }
+        Ok(Ok(vec![EMPTY_MAP]))
+    })
+}
+
+/// Runs [`FIND`] for the root, at the bucket's shard.
+pub(crate) fn find(root: &Scope, args: &Payload) -> Invocation {
+    let wanted: Wanted = decode_arguments(args)?;
+    root.begin(true);
+    let Reach::Here(bucket) = root.reach(&wanted.bucket()) else { fail(root, "a search ran away from its home") };
+    let entry: Entry = Cell::new(&bucket, ENTRIES, wanted.key().as_bytes()).read().unwrap_or_default();
+    let paths = entry.into_iter().filter(|(_, count)| *count > 0).map(|(path, _)| path).collect();
+    Ok(Ok(encode(&Found { paths })))
+}
+
+/// The findable contexts in a child's subtree, as suffixes of the child's path. It is visited only if it may own some.
+pub(crate) fn findable_within<C: Context>(link: impl FnOnce() -> Link) -> Vec<String> {
+    let mut survey = Survey { seen: smallvec::SmallVec::new(), found: false };
+    C::each_field(&mut survey);
+    if !survey.found {
+        return Vec::from_iter(C::FINDABLE.then(String::new));
+    }
+    match link() {
+        Link::Here(scope) => {
+            let mut walk = Walk { scope: &scope, suffixes: Vec::from_iter(C::FINDABLE.then(String::new)) };
+            C::each_field(&mut walk);
+            walk.suffixes
+        }
+        Link::Elsewhere(remote) => remote.call(WITHIN, vec![EMPTY_MAP]),
+    }
+}
+
+/// Works out whether any type beneath a type is findable.
+struct Survey {
+    seen: smallvec::SmallVec<[&'static str; 8]>,
+    found: bool,
+}
+
+impl<C> FieldVisitor<C> for Survey {
+    fn children<T: Context>(&mut self, _: &'static str) {
+        self.found |= T::FINDABLE;
+        if !self.seen.contains(&T::KIND) {
+            self.seen.push(T::KIND);
+            T::each_field(self);
+        }
+    }
+}
+
+struct Walk<'a> {
+    scope: &'a Scope,
+    suffixes: Vec<String>,
+}
+
+impl<C> FieldVisitor<C> for Walk<'_> {
+    fn children<T: Context>(&mut self, _: &'static str) {
+        let scope = self.scope;
+        let found = scope.at_once(scope.children(T::KIND), |name| {
+            let within = findable_within::<T>(|| Link::new(scope, scope.reach_child(T::KIND, &name)));
+            within.into_iter().map(move |suffix| format!("/{}:{name}{suffix}", T::KIND))
+        });
+        self.suffixes.extend(found.into_iter().flatten());
+    }
+}

@@ -1,0 +1,141 @@
+//! From what a method returns to what its caller gets.
+
+use std::any::TypeId;
+use std::fmt::Display;
+use std::marker::PhantomData;
+
+use loom_engine::{Failure, Scope};
+use loom_protocol::{CallError, ErrorCode, Rejection};
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Context;
+use crate::encoding::{EMPTY_MAP, encode};
+
+/// Why a method may fail. Written by [`#[loom::refusal]`](macro@crate::refusal).
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` can't be the error of a handler",
+    note = "clients match on codes, so a handler's error is an enum marked `#[loom::refusal]`"
+)]
+pub trait Refuse: Serialize + DeserializeOwned {
+    /// Every code that it may have.
+    const CODES: &[&str];
+
+    /// What the client is told.
+    fn rejection(&self) -> Rejection;
+}
+
+/// A method that never started, or what came of it.
+pub type Invocation = Result<Result<Vec<u8>, Rejection>, CallError>;
+
+/// An [`Invocation`] as the engine wants it.
+#[inline]
+pub(crate) fn flatten(invocation: Invocation) -> Result<Vec<u8>, Failure> {
+    invocation.map_err(Failure::Refused)?.map_err(Failure::Rejected)
+}
+
+/// On whose behalf a method is invoked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    /// As a whole event, which an error rejects.
+    Event,
+    /// For an owner on another shard, who gets the return value as it is, error or not.
+    Owner,
+}
+
+impl Mode {
+    /// Starts the name of a method that is called by an owner. No event's name does, so no client can pose as one.
+    pub(crate) const OWNER_PREFIX: &str = "^";
+
+    /// Checks that the context exists. As on the owner's own shard, only a whole event can be read-only.
+    #[inline]
+    pub fn begin(self, scope: &Scope, read_only: bool) {
+        scope.begin(read_only && self == Self::Event);
+    }
+}
+
+/// Treats a return type as a `Result` if it is one, under whatever alias: inherent functions win over [`Plain`]'s.
+pub struct Returns<R>(PhantomData<R>);
+
+impl<T, E> Returns<Result<T, E>> {
+    /// Runs a method for an owner.
+    #[inline]
+    pub fn attempt(scope: &Scope, method: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+        scope.undo_on_error(method)
+    }
+
+    /// Runs an invoked method, and encodes what it returns.
+    #[inline]
+    pub fn answer(scope: &Scope, mode: Mode, method: impl FnOnce() -> Result<T, E>) -> Result<Vec<u8>, Rejection>
+    where
+        T: Serialize + 'static,
+        E: Refuse,
+    {
+        match mode {
+            Mode::Event => method().map(|result| encode_result(&result)).map_err(|refusal| refusal.rejection()),
+            Mode::Owner => Ok(encode(&scope.undo_on_error(method))),
+        }
+    }
+
+    /// The result's schema, and the codes of the rejections.
+    pub fn describe(generator: &mut SchemaGenerator) -> (Schema, &'static [&'static str])
+    where
+        T: JsonSchema + 'static,
+        E: Refuse,
+    {
+        (result_schema::<T>(generator), E::CODES)
+    }
+}
+
+/// The functions of [`Returns`], for a method that can't fail.
+pub trait Plain<R> {
+    /// Runs a method for an owner.
+    #[inline]
+    fn attempt(_: &Scope, method: impl FnOnce() -> R) -> R {
+        method()
+    }
+
+    /// Runs an invoked method, and encodes what it returns.
+    #[inline]
+    fn answer(_: &Scope, mode: Mode, method: impl FnOnce() -> R) -> Result<Vec<u8>, Rejection>
+    where
+        R: Serialize + 'static,
+    {
+        let result = method();
+        Ok(if mode == Mode::Event { encode_result(&result) } else { encode(&result) })
+    }
+
+    /// The result's schema, and no codes.
+    fn describe(generator: &mut SchemaGenerator) -> (Schema, &'static [&'static str])
+    where
+        R: JsonSchema + 'static,
+    {
+        (result_schema::<R>(generator), &[])
+    }
+}
+
+impl<R> Plain<R> for Returns<R> {}
+
+/// No result is `{}`, not null, so that a later version can add to it.
+#[inline]
+fn encode_result<T: Serialize + 'static>(result: &T) -> Vec<u8> {
+    if TypeId::of::<T>() == TypeId::of::<()>() { vec![EMPTY_MAP] } else { encode(result) }
+}
+
+fn result_schema<T: JsonSchema + 'static>(generator: &mut SchemaGenerator) -> Schema {
+    let is_unit = TypeId::of::<T>() == TypeId::of::<()>();
+    if is_unit { json_schema!({ "type": "object", "properties": {} }) } else { generator.subschema_for::<T>() }
+}
+
+/// The error for an event that `C` lacks.
+#[cold]
+pub fn unknown_event<C: Context>(event: &str) -> CallError {
+    CallError::new(ErrorCode::UnknownEvent, format!("a context of kind `{}` has no event `{event:.64}`", C::KIND))
+}
+
+/// Rejects the event with `handler_failed`, naming the context.
+#[cold]
+pub(crate) fn fail(scope: &Scope, reason: impl Display) -> ! {
+    scope.abort(Rejection::new("handler_failed", format!("{}: {reason}", scope.path())))
+}

@@ -1,0 +1,84 @@
+//! Write an application as a tree of contexts, and run it on a replicated cluster.
+//!
+//! A context is a struct and an event is a method. An event is atomic and durable, is applied exactly once, and may
+//! call the contexts that its own context owns, wherever they live. This is a whole application:
+//!
+//! ```no_run
+//! use loom::prelude::*;
+//!
+//! #[loom::context]
+//! struct Visits {
+//!     count: Counter,
+//! }
+//!
+//! #[loom::events]
+//! impl Visits {
+//!     #[event]
+//!     fn visit(&self) -> i64 {
+//!         self.count.add(1);
+//!         self.count.get()
+//!     }
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     loom::main::<Visits>()
+//! }
+//! ```
+//!
+//! Handlers do no I/O and may be run more than once: they take time, randomness and the caller from [`Cx`], and must
+//! not catch panics, since Loom suspends them by unwinding. An error or a panic undoes everything that they did.
+
+mod access;
+mod address;
+mod application;
+mod command;
+mod context;
+mod cx;
+mod encoding;
+mod fields;
+mod finding;
+mod invocation;
+mod link;
+mod post;
+mod schema;
+pub mod testing;
+mod values;
+
+pub use access::Applicant;
+pub use address::{Address, BadAddress};
+pub use application::application;
+pub use command::{Command, main};
+pub use context::{Beneath, Context, Events, OwnedBy, Ref, Root};
+pub use cx::Cx;
+pub use fields::{Children, Counter, Field, Key, Map, Outputs, Parcel, Recent, Value};
+pub use invocation::Refuse;
+pub use loom_engine::{Application, Placement};
+pub use loom_macros::{context, data, events, refusal};
+pub use loom_protocol::{Caller, Path, Rejection, Role};
+pub use post::{Alarm, FollowUp, Timer, Undelivered};
+pub use values::{Bounded, Name, OutOfRange, Text};
+pub use {schemars, serde};
+
+/// What nearly every application uses.
+pub mod prelude {
+    pub use crate::{
+        Address, Bounded, Children, Counter, Cx, Map, Name, Outputs, Parcel, Recent, Ref, Text, Undelivered, Value,
+    };
+}
+
+/// What the macros' output refers to. It may change in any release.
+#[doc(hidden)]
+pub mod generated {
+    pub use loom_engine::{FieldId, Scope};
+    pub use loom_protocol::Payload;
+
+    pub use crate::access::{Admission, home, permit};
+    pub use crate::context::{Within, check_fields, check_version, enter, split_last};
+    pub use crate::cx::cx;
+    pub use crate::encoding::{Arguments, decode_arguments, encode};
+    pub use crate::fields::FieldVisitor;
+    pub use crate::invocation::{Invocation, Mode, Plain, Returns, unknown_event};
+    pub use crate::link::Link;
+    pub use crate::post::{Post, arguments_of};
+    pub use crate::schema::EventSchemas;
+}

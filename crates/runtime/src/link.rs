@@ -1,0 +1,44 @@
+//! The inside of a typed reference: where an owned context is, and how to call it if that is another shard.
+
+use loom_engine::{Reach, Scope};
+use loom_protocol::Path;
+use serde::de::DeserializeOwned;
+
+use crate::encoding::decode;
+use crate::invocation::{Mode, fail};
+
+/// Where an owned context is.
+#[derive(Clone)]
+pub enum Link {
+    /// On this shard: its methods are called directly, and nothing is encoded.
+    Here(Scope),
+    /// On another.
+    Elsewhere(Remote),
+}
+
+/// An owned context on another shard.
+#[derive(Clone)]
+pub struct Remote {
+    owner: Scope,
+    path: Path,
+}
+
+impl Link {
+    #[inline]
+    pub(crate) fn new(owner: &Scope, reach: Reach) -> Self {
+        match reach {
+            Reach::Here(scope) => Self::Here(scope),
+            Reach::Elsewhere(path) => Self::Elsewhere(Remote { owner: owner.clone(), path }),
+        }
+    }
+}
+
+impl Remote {
+    /// Calls a method with encoded arguments, and decodes what it returns.
+    pub fn call<R: DeserializeOwned>(&self, method: &str, args: Vec<u8>) -> R {
+        let answer = self.owner.call(&self.path, &[Mode::OWNER_PREFIX, method].concat(), args);
+        decode(&answer).unwrap_or_else(|error| {
+            fail(&self.owner, format_args!("what `{method}` returned at {} can't be read: {error}", self.path))
+        })
+    }
+}

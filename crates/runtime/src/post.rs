@@ -1,0 +1,134 @@
+//! Calls that happen later, as events of their own: follow-ups and timers.
+//!
+//! The macros give each context a `Calls<P>` type whose methods encode their arguments and hand them to a `P`. So one
+//! set of typed methods serves every way of sending.
+
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use loom_engine::Scope;
+use loom_protocol::{Encoding, Path, Payload, Rejection};
+use serde::de::DeserializeOwned;
+
+use crate::{Address, Context};
+
+/// Takes a call, and delivers it.
+pub trait Post {
+    /// What the sender gets for a method that returns an `R`.
+    type Answer<R>;
+
+    /// Delivers one call.
+    fn post<R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> Self::Answer<R>;
+}
+
+/// Sends a call once the running event has committed. See [`Cx::send`](crate::Cx::send).
+pub struct FollowUp<'a> {
+    pub(crate) scope: &'a Scope,
+    pub(crate) to: &'a Path,
+}
+
+impl Post for FollowUp<'_> {
+    type Answer<R> = ();
+
+    fn post<R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
+        self.scope.send(self.to, method, args);
+    }
+}
+
+/// One of a context's durable timers. Setting it replaces what it was set to, if the event commits.
+///
+/// It fires exactly once for each time that it is due, as an event of its own, whether or not its context is in memory.
+#[must_use = "a timer is set by `after`, `at` or `every`, and then the method that it is to call"]
+pub struct Timer<'a, C> {
+    scope: &'a Scope,
+    name: &'a str,
+    context: PhantomData<fn() -> C>,
+}
+
+impl<'a, C: Context> Timer<'a, C> {
+    pub(crate) fn new(scope: &'a Scope, name: &'a str) -> Self {
+        Self { scope, name, context: PhantomData }
+    }
+
+    /// Fires once, this long after the event's time.
+    pub fn after(self, delay: Duration) -> C::Calls<Alarm<'a>> {
+        let due = self.scope.now_ms().saturating_add(whole_ms(delay));
+        self.at(due)
+    }
+
+    /// Fires once, at this time in Unix ms.
+    pub fn at(self, unix_ms: u64) -> C::Calls<Alarm<'a>> {
+        C::calls(Alarm { scope: self.scope, name: self.name, due: unix_ms, every: None })
+    }
+
+    /// Fires after each `period`, until it is cancelled.
+    pub fn every(self, period: Duration) -> C::Calls<Alarm<'a>> {
+        let period = whole_ms(period).max(1);
+        let due = self.scope.now_ms().saturating_add(period);
+        C::calls(Alarm { scope: self.scope, name: self.name, due, every: Some(period) })
+    }
+
+    /// Cancels the timer. False if it was not set.
+    pub fn cancel(self) -> bool {
+        self.scope.cancel_timer(self.name)
+    }
+}
+
+/// Rounded up, so that no timer is early.
+fn whole_ms(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX)
+}
+
+/// Makes a call when a [`Timer`] is due.
+pub struct Alarm<'a> {
+    scope: &'a Scope,
+    name: &'a str,
+    due: u64,
+    every: Option<u64>,
+}
+
+impl Post for Alarm<'_> {
+    type Answer<R> = ();
+
+    fn post<R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
+        let args = Payload { encoding: Encoding::Binary, bytes: args };
+        let timer = loom_engine::Timer { due: self.due, every: self.every, method: method.into(), args };
+        self.scope.set_timer(self.name, &timer);
+    }
+}
+
+/// A follow-up that its receiver rejected, as an `#[on_rejected]` method is told of it.
+#[derive(Clone, Debug)]
+pub struct Undelivered(pub(crate) loom_engine::Undelivered);
+
+impl Undelivered {
+    /// The receiver.
+    pub fn to(&self) -> &Path {
+        &self.0.to
+    }
+
+    /// The receiver, if it is a `C`.
+    pub fn address<C: Context>(&self) -> Option<Address<C>> {
+        self.to().clone().try_into().ok()
+    }
+
+    /// The method that it was to run.
+    pub fn event(&self) -> &str {
+        &self.0.event
+    }
+
+    /// Why it was rejected.
+    pub fn rejection(&self) -> &Rejection {
+        &self.0.rejection
+    }
+
+    /// Whether it was this method of a `C`.
+    pub fn was<C: Context>(&self, method: &str) -> bool {
+        self.event() == method && C::is_path(self.to().as_str())
+    }
+}
+
+/// The arguments that a rejected follow-up had.
+pub fn arguments_of(undelivered: &Undelivered) -> &Payload {
+    &undelivered.0.args
+}

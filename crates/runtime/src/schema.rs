@@ -1,0 +1,95 @@
+//! Describes an application's contexts and events with JSON Schema, for generated clients and for tools.
+
+use loom_engine::{FieldId, Scope};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde_json::{Map, Value, json};
+
+use crate::fields::FieldVisitor;
+use crate::{Context, Root};
+
+/// The answer to `GET /v1/schema`.
+pub(crate) fn describe<R: Root>() -> String {
+    let (mut generator, mut contexts) = (SchemaGenerator::default(), Map::new());
+    describe_context::<R>(&mut generator, &mut contexts);
+    let document = json!({
+        "$schema": "https://json-schema.org/draft/2020-12/schema",
+        "title": std::any::type_name::<R>().split("::").next(),
+        "root": R::KIND,
+        "contexts": contexts,
+        "$defs": generator.take_definitions(true),
+    });
+    document.to_string()
+}
+
+fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut Map<String, Value>) {
+    if contexts.contains_key(C::KIND) {
+        return;
+    }
+    // Entered at once, since a type may own its own kind.
+    contexts.insert(C::KIND.to_owned(), Value::Null);
+    let mut events = EventSchemas { generator, events: Map::new() };
+    C::describe_events(&mut events);
+    let events = events.events;
+    let mut fields = FieldSchemas { generator, contexts, shapes: Map::new(), outputs: None };
+    C::each_field(&mut fields);
+    let context = json!({
+        "description": C::DESCRIPTION,
+        "owners": C::OWNERS,
+        "version": C::VERSION,
+        "findable": C::FINDABLE,
+        "fields": fields.shapes,
+        "events": events,
+        "outputs": fields.outputs,
+    });
+    contexts.insert(C::KIND.to_owned(), context);
+}
+
+/// Collects the events of one type of context.
+pub struct EventSchemas<'a> {
+    generator: &'a mut SchemaGenerator,
+    events: Map<String, Value>,
+}
+
+impl EventSchemas<'_> {
+    /// Adds an event whose arguments are an `A`. `returns` gives its result's schema and its rejections' codes.
+    pub fn add<A: JsonSchema>(
+        &mut self,
+        name: &str,
+        description: &str,
+        read_only: bool,
+        returns: fn(&mut SchemaGenerator) -> (Schema, &'static [&'static str]),
+    ) {
+        let (result, rejections) = returns(self.generator);
+        let event = json!({
+            "description": description,
+            "read_only": read_only,
+            "args": A::json_schema(self.generator),
+            "result": result,
+            "rejections": rejections,
+        });
+        self.events.insert(name.to_owned(), event);
+    }
+}
+
+struct FieldSchemas<'a> {
+    generator: &'a mut SchemaGenerator,
+    contexts: &'a mut Map<String, Value>,
+    shapes: Map<String, Value>,
+    outputs: Option<Schema>,
+}
+
+impl<C> FieldVisitor<C> for FieldSchemas<'_> {
+    fn data(&mut self, name: &'static str, shape: &'static str, _: fn(&Scope, FieldId) -> Value) {
+        self.shapes.insert(name.to_owned(), shape.into());
+    }
+
+    fn children<T: Context>(&mut self, name: &'static str) {
+        self.shapes.insert(name.to_owned(), "children".into());
+        describe_context::<T>(self.generator, self.contexts);
+    }
+
+    fn outputs<T: JsonSchema>(&mut self, name: &'static str) {
+        self.shapes.insert(name.to_owned(), "outputs".into());
+        self.outputs = Some(self.generator.subschema_for::<T>());
+    }
+}

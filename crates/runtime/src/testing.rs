@@ -1,0 +1,211 @@
+//! Runs an application's events in a plain `#[test]`: the real engine, in memory, with a fake clock and no cluster.
+
+use std::cell::RefCell;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_engine::{Application, Failure, Placement, Scope, Standalone, Undelivered};
+use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Role};
+use serde::de::DeserializeOwned;
+pub use serde_json::{Value, json};
+
+use crate::encoding::decode;
+use crate::invocation::Mode;
+use crate::post::Post;
+use crate::{Address, Context, Root, application};
+
+/// Where the fake clock starts: the first moment of 2030, in Unix ms.
+pub const START_MS: u64 = 1_893_456_000_000;
+
+/// A world of the application whose root is an `R`. Every call returns once all its follow-ups have run.
+pub struct Sandbox<R> {
+    engine: RefCell<Standalone>,
+    code: Arc<Build>,
+    root: PhantomData<fn() -> R>,
+}
+
+/// Why a client's call gave no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct Declined {
+    /// The code of the rejection, or of the error.
+    pub code: String,
+    /// For people.
+    pub message: String,
+    /// Where the context went, if it changed owner.
+    pub moved_to: Option<Path>,
+}
+
+impl<R: Root> Sandbox<R> {
+    /// A world with nothing but its root.
+    pub fn new() -> Self {
+        let code = Arc::new(Build(application::<R>().into()));
+        Self { engine: Standalone::new(code.clone(), START_MS).into(), code, root: PhantomData }
+    }
+
+    /// The root's methods, internal ones too. See [`Self::at`].
+    pub fn root(&self) -> R::Calls<Direct<'_>> {
+        self.at::<R>("/")
+    }
+
+    /// The methods of the context at `path`, internal ones too, each returning just what it is declared to.
+    ///
+    /// They panic if the context is missing or the handler fails. To expect that, use [`Self::call`].
+    #[track_caller]
+    pub fn at<C: Context>(&self, path: &str) -> C::Calls<Direct<'_>> {
+        let address: Address<C> = parse(path);
+        C::calls(Direct { engine: &self.engine, to: address.path().clone() })
+    }
+
+    /// Sends an event in JSON, as one of the application's servers would.
+    #[track_caller]
+    pub fn call(&self, to: &str, event: &str, args: Value) -> Result<Value, Declined> {
+        self.call_from(&server(), to, event, &args)
+    }
+
+    /// Sends an event in JSON, with the token of the player `subject`.
+    #[track_caller]
+    pub fn call_as(&self, subject: &str, to: &str, event: &str, args: Value) -> Result<Value, Declined> {
+        self.call_from(&player(subject), to, event, &args)
+    }
+
+    /// Whether the player `subject` may subscribe to `context`.
+    #[track_caller]
+    pub fn may_subscribe(&self, subject: &str, context: &str) -> bool {
+        self.code.may_subscribe(&player(subject), &parse(context))
+    }
+
+    /// What `context` has emitted, oldest first.
+    #[track_caller]
+    pub fn outputs(&self, context: &str) -> Vec<Value> {
+        self.engine.borrow_mut().outputs(&parse(context), 1).iter().map(|output| read(&output.data)).collect()
+    }
+
+    /// The fields of `context`, as `loom inspect` shows them.
+    #[track_caller]
+    pub fn inspect(&self, context: &str) -> Value {
+        let direct = Direct { engine: &self.engine, to: parse(context) };
+        serde_json::from_str(&direct.post::<String>(INSPECT, Vec::new())).expect("an application inspects in JSON")
+    }
+
+    /// Moves the clock on, firing timers as their times pass.
+    pub fn advance(&self, by: Duration) {
+        self.engine.borrow_mut().advance(by);
+    }
+
+    /// The same world under another build of the application, to test that its state survives the change.
+    pub fn upgrade<New: Root>(self) -> Sandbox<New> {
+        *self.code.0.write().expect("nothing panics while the build is replaced") = application::<New>();
+        Sandbox { engine: self.engine, code: self.code, root: PhantomData }
+    }
+
+    #[track_caller]
+    fn call_from(&self, caller: &Caller, to: &str, event: &str, args: &Value) -> Result<Value, Declined> {
+        let args = Payload { encoding: Encoding::Json, bytes: args.to_string().into_bytes() };
+        settle(self.engine.borrow_mut().call(caller, &parse(to), event, args))
+    }
+}
+
+impl<R: Root> Default for Sandbox<R> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+/// Runs a call at once, as an owner of the context would.
+pub struct Direct<'a> {
+    engine: &'a RefCell<Standalone>,
+    to: Path,
+}
+
+impl Post for Direct<'_> {
+    type Answer<T> = T;
+
+    fn post<T: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> T {
+        let args = Payload { encoding: Encoding::Binary, bytes: args };
+        let outcome = self.engine.borrow_mut().call(&tester(), &self.to, &[Mode::OWNER_PREFIX, method].concat(), args);
+        settle(outcome).unwrap_or_else(|declined| panic!("`{method}` at {}: {declined}", self.to))
+    }
+}
+
+#[track_caller]
+fn parse<T: std::str::FromStr<Err: std::fmt::Display>>(path: &str) -> T {
+    match path.parse() {
+        Ok(parsed) => parsed,
+        Err(error) => panic!("{path}: {error}"),
+    }
+}
+
+fn server() -> Caller {
+    Caller { subject: "test".into(), role: Role::Server }
+}
+
+/// The one caller who may use internal methods.
+fn tester() -> Caller {
+    Caller { subject: "test".into(), role: Role::Operator }
+}
+
+fn player(subject: &str) -> Caller {
+    Caller { subject: subject.into(), role: Role::Player }
+}
+
+fn read<T: DeserializeOwned>(payload: &Payload) -> T {
+    decode(&payload.bytes).expect("results and outputs can be read back")
+}
+
+fn settle<T: DeserializeOwned>(outcome: Outcome) -> Result<T, Declined> {
+    match outcome {
+        Outcome::Ok(_, result) => Ok(read(&result)),
+        Outcome::Rejected(_, it) => Err(Declined { code: it.code.into(), message: it.message, moved_to: it.moved_to }),
+        Outcome::Error(error) => {
+            let code = json!(error.code).as_str().unwrap_or_default().to_owned();
+            Err(Declined { code, message: error.message, moved_to: None })
+        }
+    }
+}
+
+const INSPECT: &str = "loom.inspect";
+
+/// The application under test, which can be replaced, and which lets the [`tester`] in.
+struct Build(std::sync::RwLock<Arc<dyn Application>>);
+
+impl Build {
+    fn current(&self) -> Arc<dyn Application> {
+        self.0.read().expect("nothing panics while the build is replaced").clone()
+    }
+}
+
+impl Application for Build {
+    fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Result<Option<Path>, CallError> {
+        if *caller == tester() { Ok(None) } else { self.current().admit(caller, to, event, args) }
+    }
+
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+        self.current().may_subscribe(caller, context)
+    }
+
+    fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
+        if method.strip_prefix(Mode::OWNER_PREFIX) == Some(INSPECT) {
+            scope.begin(true);
+            return Ok(crate::encoding::encode(&self.inspect(scope)));
+        }
+        self.current().invoke(scope, method, args)
+    }
+
+    fn report(&self, scope: Scope, undelivered: &Undelivered) -> Result<(), Failure> {
+        self.current().report(scope, undelivered)
+    }
+
+    fn placement(&self, kind: &str) -> Placement {
+        self.current().placement(kind)
+    }
+
+    fn schema(&self) -> String {
+        self.current().schema()
+    }
+
+    fn inspect(&self, scope: Scope) -> String {
+        self.current().inspect(scope)
+    }
+}

@@ -1,0 +1,146 @@
+//! Argument types that check themselves, so that a handler never sees a malformed value: the caller gets `bad_request`.
+
+use std::borrow::{Borrow, Cow};
+use std::fmt;
+use std::ops::Deref;
+use std::str::FromStr;
+
+use compact_str::CompactString;
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::{Deserialize, Serialize};
+
+/// What may name a context: 1 to 64 of `A-Z a-z 0-9 _ . -`. Up to 24 bytes take no allocation.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "CompactString")]
+pub struct Name(CompactString);
+
+/// Text of at most `MAX` bytes.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "CompactString")]
+pub struct Text<const MAX: usize>(CompactString);
+
+/// An integer from `MIN` to `MAX`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "i64")]
+pub struct Bounded<const MIN: i64, const MAX: i64>(i64);
+
+/// A value that a [`Name`], a [`Text`] or a [`Bounded`] can't hold.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OutOfRange {
+    /// Not a name.
+    #[error("a name is 1 to 64 of `A-Z a-z 0-9 _ . -`")]
+    Name,
+    /// Longer than this.
+    #[error("the text is longer than {0} bytes")]
+    Text(usize),
+    /// Not between these.
+    #[error("the number is not from {0} to {1}")]
+    Number(i64, i64),
+}
+
+impl TryFrom<CompactString> for Name {
+    type Error = OutOfRange;
+
+    fn try_from(text: CompactString) -> Result<Self, OutOfRange> {
+        if loom_protocol::is_name(&text) { Ok(Self(text)) } else { Err(OutOfRange::Name) }
+    }
+}
+
+impl<const MAX: usize> TryFrom<CompactString> for Text<MAX> {
+    type Error = OutOfRange;
+
+    fn try_from(text: CompactString) -> Result<Self, OutOfRange> {
+        if text.len() <= MAX { Ok(Self(text)) } else { Err(OutOfRange::Text(MAX)) }
+    }
+}
+
+impl<const MIN: i64, const MAX: i64> TryFrom<i64> for Bounded<MIN, MAX> {
+    type Error = OutOfRange;
+
+    fn try_from(number: i64) -> Result<Self, OutOfRange> {
+        if (MIN..=MAX).contains(&number) { Ok(Self(number)) } else { Err(OutOfRange::Number(MIN, MAX)) }
+    }
+}
+
+impl<const MIN: i64, const MAX: i64> Bounded<MIN, MAX> {
+    /// The number.
+    pub fn get(self) -> i64 {
+        self.0
+    }
+}
+
+impl From<u64> for Name {
+    fn from(number: u64) -> Self {
+        Self(compact_str::ToCompactString::to_compact_string(&number))
+    }
+}
+
+macro_rules! behaves_like_str {
+    ([$($generics:tt)*] $ty:ty) => {
+        impl<$($generics)*> FromStr for $ty {
+            type Err = OutOfRange;
+
+            fn from_str(text: &str) -> Result<Self, OutOfRange> {
+                CompactString::new(text).try_into()
+            }
+        }
+
+        impl<$($generics)*> Deref for $ty {
+            type Target = str;
+
+            #[inline]
+            fn deref(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl<$($generics)*> AsRef<str> for $ty {
+            fn as_ref(&self) -> &str {
+                self
+            }
+        }
+
+        impl<$($generics)*> Borrow<str> for $ty {
+            fn borrow(&self) -> &str {
+                self
+            }
+        }
+
+        impl<$($generics)*> fmt::Display for $ty {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(self)
+            }
+        }
+
+        impl<$($generics)*> fmt::Debug for $ty {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Debug::fmt(&self.0, f)
+            }
+        }
+    };
+}
+
+behaves_like_str!([] Name);
+behaves_like_str!([const MAX: usize] Text<MAX>);
+
+macro_rules! has_schema {
+    ([$($generics:tt)*] $ty:ty, $schema:tt) => {
+        impl<$($generics)*> JsonSchema for $ty {
+            fn inline_schema() -> bool {
+                true
+            }
+
+            fn schema_name() -> Cow<'static, str> {
+                std::any::type_name::<Self>().into()
+            }
+
+            fn json_schema(_: &mut SchemaGenerator) -> Schema {
+                json_schema!($schema)
+            }
+        }
+    };
+}
+
+has_schema!([] Name, { "type": "string", "pattern": "^[A-Za-z0-9_.-]{1,64}$" });
+has_schema!([const MAX: usize] Text<MAX>, { "type": "string", "maxLength": MAX });
+has_schema!([const MIN: i64, const MAX: i64] Bounded<MIN, MAX>, { "type": "integer", "minimum": MIN, "maximum": MAX });
