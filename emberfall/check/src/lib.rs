@@ -9,6 +9,8 @@ mod history;
 mod model;
 mod parts;
 mod report;
+#[cfg(test)]
+mod tests;
 
 pub use checks::{Limits, Patience, check, closing_reads};
 pub use history::*;

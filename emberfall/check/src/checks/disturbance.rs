@@ -1,6 +1,7 @@
 //! Faults and moves as the same thing: for a while, some contexts may keep their events waiting. This module tells
 //! those events from bystanders, which may not wait.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_units::{HashMap, HashSet};
@@ -70,8 +71,8 @@ pub(super) struct Timeline<'a> {
 
 /// How the bystanders of one disturbance fared.
 pub(super) struct Bystanders<'a> {
-    pub(super) count: u64,
-    pub(super) longest: Duration,
+    /// How long each took, by the second of the disturbance in which it was sent.
+    waits: BTreeMap<u64, Vec<Duration>>,
     pub(super) limit: Duration,
     /// Those that took longer than the limit, first sent first.
     pub(super) stalled: Vec<&'a Record>,
@@ -124,7 +125,7 @@ impl<'a> Timeline<'a> {
                 .for_each(|part| held.mark(part, record.sent.minus(margin)..=record.ended.plus(margin)));
         }
 
-        let mut found = Bystanders { count: 0, longest: Duration::ZERO, limit, stalled: Vec::new() };
+        let mut found = Bystanders { waits: BTreeMap::new(), limit, stalled: Vec::new() };
         let mut excused_until: HashMap<Client, Time> = HashMap::default();
         for record in self.sent_between(earliest, subject.to) {
             let excused = needy(record)
@@ -135,14 +136,25 @@ impl<'a> Timeline<'a> {
                 let until = excused_until.entry(record.client).or_default();
                 *until = record.ended.max(*until);
             } else if record.ended >= subject.from {
-                found.count += 1;
-                found.longest = found.longest.max(record.wait());
+                found.waits.entry(record.sent.since(subject.from).as_secs()).or_default().push(record.wait());
                 let allowance = if record.node.is_none() && faulty(record) { LEAVING_A_NODE } else { Duration::ZERO };
                 if record.wait() > limit + allowance {
                     found.stalled.push(record);
                 }
             }
         }
+        found.waits.values_mut().for_each(|waits| waits.sort_unstable());
         found
+    }
+}
+
+impl Bystanders<'_> {
+    pub(super) fn count(&self) -> u64 {
+        self.waits.values().map(|waits| waits.len() as u64).sum()
+    }
+
+    /// The wait that this many in a hundred stayed within, in the worst second.
+    pub(super) fn percentile(&self, percent: usize) -> Duration {
+        self.waits.values().map(|waits| waits[(waits.len() * percent).div_ceil(100) - 1]).max().unwrap_or_default()
     }
 }

@@ -9,7 +9,7 @@ use super::disturbance::{Disturbance, Timeline};
 use super::{Patience, Run};
 use crate::history::LONGEST_WAIT;
 use crate::parts::Part;
-use crate::{Check, Fault, Move, Time};
+use crate::{Check, Event, Fault, Move, Time};
 
 /// "A move pauses its context for under 300 ms at p99."
 const LONGEST_PAUSE: Duration = Duration::from_millis(300);
@@ -64,16 +64,20 @@ fn bystanders(timeline: &Timeline<'_>, faults: &[Fault], patience: &Patience) ->
     let subjects = &timeline.disturbances[..faults.len()];
     let found: Vec<_> = subjects.par_iter().map(|fault| timeline.bystanders(fault, patience.beside_a_fault)).collect();
     for (Fault { what, node, from, .. }, found) in faults.iter().zip(&found) {
-        check.examined += found.count;
+        check.examined += found.count();
         if let Some(first) = found.stalled.first() {
-            let (stalled, count, limit) = (found.stalled.len(), found.count, found.limit);
+            let (stalled, count, limit) = (found.stalled.len(), found.count(), found.limit);
             check.violate(|| {
                 format!("after the {what} of {node} at {from:?}, {stalled} of {count} bystanders took over {limit:.0?}\n  {first}")
             });
         }
     }
-    if let Some(worst) = found.iter().filter(|found| found.count > 0).max_by_key(|found| found.longest) {
-        check.notes.push(format!("the slowest took {:.1?}, against a limit of {:.0?}", worst.longest, worst.limit));
+    if let Some(worst) = found.iter().filter(|_| check.examined > 0).max_by_key(|found| found.percentile(100)) {
+        let p99 = found.iter().map(|found| found.percentile(99)).max().unwrap_or_default();
+        let (slowest, limit) = (worst.percentile(100), worst.limit);
+        check.notes.push(format!(
+            "p99 was {p99:.1?} in the worst second; the slowest took {slowest:.1?} of {limit:.0?} allowed"
+        ));
     }
     check
 }
@@ -121,7 +125,7 @@ fn longest_silence(timeline: &Timeline<'_>, moved: &Move) -> Duration {
         return Duration::ZERO;
     }
     let context = Part::at(&moved.context);
-    let within = |event: &crate::Event| {
+    let within = |event: &Event| {
         event.passes().next().is_none() && event.parts().all(|part| part.lineage().any(|outer| outer == context))
     };
     let mut changes: Vec<(Time, bool)> = (timeline

@@ -67,7 +67,7 @@ impl History {
             let checksum = u32::from_le_bytes(read_array(&mut file)?);
             let mut bytes = Vec::new();
             file.by_ref().take(length.into()).read_to_end(&mut bytes)?;
-            if crc32fast::hash(&bytes) != checksum {
+            if bytes.len() != length as usize || crc32fast::hash(&bytes) != checksum {
                 return Err(FileError::Damaged);
             }
             match postcard::from_bytes(&bytes).map_err(|_| FileError::Damaged)? {
