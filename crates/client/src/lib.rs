@@ -1,5 +1,49 @@
 //! The Rust client for Loom.
+//!
+//! A [`Client`] keeps a few connections to a cluster. It reconnects, sends unanswered calls again in order and resumes
+//! subscriptions, so a failing node costs its user time and nothing else.
+//!
+//! ```no_run
+//! use loom_client::{Client, Settings, Update};
+//! use serde_json::{Value, json};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(Settings::new(["127.0.0.1:7700", "127.0.0.1:7701"])).await?;
+//! let room = "/region:7/room:12".parse()?;
+//! let mut outputs = client.subscribe(&room, None).await?;
+//!
+//! // A session's events take effect in the order of these lines, though both are in flight at once.
+//! let session = client.session();
+//! let said = session.call::<Value>(&room, "say", &json!({"player": "99", "text": "hello"}));
+//! let seen = session.call::<Value>(&room, "look", &json!({}));
+//! println!("{} then {}", said.await?.stamp, seen.await?.value);
+//!
+//! while let Update::Output(output) = outputs.next().await? {
+//!     println!("{}", output.data.to_json()?);
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! [`Operator`] makes the operator's calls. [`Outbox`] is the ordering rule alone, for programs with their own I/O.
 
+mod client;
+mod clock;
+mod error;
+mod hub;
+mod link;
+mod operator;
 mod outbox;
+mod session;
+mod settings;
+mod subscription;
+mod token;
+mod transport;
 
+pub use client::Client;
+pub use error::Error;
+pub use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Output, Path, Payload, Rejection, Stamp};
+pub use operator::{Move, NodeStatus, Operator, Placement, Status};
 pub use outbox::{Outbox, Sending};
+pub use session::{Answer, Committed, MAX_OPEN_CALLS, Session};
+pub use settings::Settings;
+pub use subscription::{Subscription, Update};

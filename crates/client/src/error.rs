@@ -1,0 +1,71 @@
+//! Everything that the client can't put right by itself.
+
+use loom_protocol::{BadPayload, CallError, Path, Rejection, Stamp};
+
+/// Why a call, a subscription or an operator's request failed.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The event took its place in the order and changed nothing.
+    #[error("rejected ({}): {}", .rejection.code, .rejection.message)]
+    Rejected {
+        /// Its place in the order.
+        stamp: Stamp,
+        /// The reason.
+        rejection: Box<Rejection>,
+    },
+    /// A final error. After `unauthorized`, `forbidden` or `expired`, an earlier copy may have taken effect.
+    #[error("refused ({}): {}", .0.code.as_str(), .0.message)]
+    Refused(CallError),
+    /// The arguments could not be encoded, so nothing was sent.
+    #[error("the arguments can't be encoded: {0}")]
+    BadArguments(BadPayload),
+    /// The event committed, but its result is not of the type asked for.
+    #[error("the event committed at {stamp}, but its result can't be read: {fault}")]
+    UnexpectedResult {
+        /// Its place in the order.
+        stamp: Stamp,
+        /// How the result differs.
+        fault: BadPayload,
+    },
+    /// The session has [`MAX_OPEN_CALLS`](crate::MAX_OPEN_CALLS) unanswered calls, so this one was not sent.
+    #[error("the session has too many unanswered calls; await some before sending more")]
+    Backlog,
+    /// One client has one subscription to a context at a time.
+    #[error("this client is already subscribed to {0}")]
+    AlreadySubscribed(Path),
+    /// No node answered. Has each address tried, with what went wrong.
+    #[error("no node answers: {0}")]
+    Unreachable(String),
+    /// A node refused an operator's request.
+    #[error("{message} ({code})")]
+    Operator {
+        /// The HTTP status.
+        status: u16,
+        /// For programs.
+        code: String,
+        /// For people.
+        message: String,
+    },
+    /// A node's answer to an operator's request was lost or can't be read. The request may have taken effect.
+    #[error("no readable answer came: {0}")]
+    NoAnswer(String),
+    /// The [`Settings`](crate::Settings) can't work.
+    #[error("bad settings: {0}")]
+    BadSettings(String),
+    /// The runtime that the client ran on has shut down.
+    #[error("the client has stopped")]
+    Stopped,
+}
+
+impl Error {
+    /// The code of a rejection or a refusal.
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Rejected { rejection, .. } => Some(&rejection.code),
+            Self::Refused(error) => Some(error.code.as_str()),
+            Self::Operator { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The one task that owns a client's state. Handles send it commands and links send it news; it never waits for
+//! either, so the order in which it puts calls on the wire is plain to see.
+
+mod calls;
+mod nodes;
+mod watches;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_protocol::{NodeMessage, Path};
+use loom_units::Moment;
+use tokio::sync::{mpsc, oneshot};
+
+use self::calls::Calls;
+pub(crate) use self::calls::{Request, SessionId};
+use self::nodes::Nodes;
+pub(crate) use self::watches::Subscriber;
+use self::watches::Watches;
+use crate::Error;
+use crate::link::{News, NodeIndex};
+use crate::transport::Transport;
+
+/// How often the hub looks for things that are overdue.
+const TICK: Duration = Duration::from_millis(50);
+/// How soon it looks again when a link has no room.
+const CONGESTION_WAIT: Duration = Duration::from_millis(1);
+/// When this much news is queued, links stop reading.
+const QUEUED_NEWS: usize = 256;
+/// The most commands taken in one turn.
+const COMMANDS_PER_TURN: usize = 1024;
+
+/// The queue of these needs no bound of its own: sessions bound their calls, and other commands come one to a handle.
+pub(crate) enum Command {
+    Call(SessionId, Request),
+    EndSession(SessionId),
+    Subscribe(Path, Subscriber),
+    /// Answers once a connection is open, or every address has failed.
+    AwaitConnection(oneshot::Sender<Result<(), Error>>),
+}
+
+struct Hub {
+    transport: Arc<Transport>,
+    nodes: Nodes,
+    calls: Calls,
+    watches: Watches,
+    awaiting_connection: Option<oneshot::Sender<Result<(), Error>>>,
+    next_tick: Moment,
+}
+
+/// Starts a hub, which runs until every sender is dropped.
+pub(crate) fn spawn(transport: Arc<Transport>) -> mpsc::UnboundedSender<Command> {
+    let (commands, queued_commands) = mpsc::unbounded_channel();
+    let (news, queued_news) = mpsc::channel(QUEUED_NEWS);
+    let hub = Hub {
+        nodes: Nodes::new(transport.clone(), news),
+        transport,
+        calls: Calls::new(),
+        watches: Watches::default(),
+        awaiting_connection: None,
+        next_tick: Moment(0),
+    };
+    tokio::spawn(hub.run(queued_commands, queued_news));
+    commands
+}
+
+impl Hub {
+    async fn run(
+        mut self,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+        mut news: mpsc::Receiver<(NodeIndex, News)>,
+    ) {
+        let mut batch = Vec::new();
+        loop {
+            let wait = self.turn();
+            tokio::select! {
+                count = commands.recv_many(&mut batch, COMMANDS_PER_TURN) => {
+                    if count == 0 {
+                        return;
+                    }
+                    let now = self.transport.clock.moment();
+                    batch.drain(..).for_each(|command| self.handle_command(now, command));
+                }
+                Some((node, news)) = news.recv() => self.handle_news(node, news),
+                () = tokio::time::sleep(wait) => {}
+            }
+        }
+    }
+
+    fn handle_command(&mut self, now: Moment, command: Command) {
+        match command {
+            Command::Call(session, request) => self.calls.handle_request(now, session, request, &self.nodes),
+            Command::EndSession(session) => self.calls.handle_end(session),
+            Command::Subscribe(context, subscriber) => self.watches.add(now, context, subscriber, &mut self.nodes),
+            Command::AwaitConnection(answer) => self.awaiting_connection = Some(answer),
+        }
+    }
+
+    fn handle_news(&mut self, node: NodeIndex, news: News) {
+        let now = self.transport.clock.moment();
+        match news {
+            News::Opened(frames) => self.nodes.handle_opened(now, node, frames),
+            News::Closed(why) => {
+                self.nodes.handle_closed(now, node, why);
+                self.calls.handle_closed(node);
+                self.watches.handle_closed(node);
+            }
+            News::Messages(messages) => {
+                for message in messages {
+                    match message {
+                        NodeMessage::Reply(reply) => self.calls.handle_reply(now, node, reply, &mut self.nodes),
+                        other => self.watches.handle_message(node, other, &mut self.nodes),
+                    }
+                }
+                return;
+            }
+        }
+        self.next_tick = now;
+    }
+
+    /// Sends what can be sent, and returns how long to sleep at most.
+    fn turn(&mut self) -> Duration {
+        let now = self.transport.clock.moment();
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.nodes.tick(now);
+            self.calls.tick(now, &mut self.nodes);
+            self.watches.tick(now, &mut self.nodes);
+        }
+        if let Some(verdict) = self.awaiting_connection.as_ref().and_then(|_| self.nodes.reachability())
+            && let Some(answer) = self.awaiting_connection.take()
+        {
+            let _ = answer.send(verdict);
+        }
+        let next_send = self.calls.send(now, &self.transport.clock, &mut self.nodes);
+        let next_flush = if self.nodes.flush(now) { Moment::NEVER } else { now + CONGESTION_WAIT };
+        self.next_tick.min(next_send).min(next_flush) - now
+    }
+}

@@ -1,0 +1,175 @@
+//! Keeps each subscription's place, so that it can be asked for again from there: on another node, or once a slow
+//! reader has caught up.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use loom_protocol::{ClientMessage, NodeMessage, Path};
+use loom_units::Moment;
+use tokio::sync::{mpsc, oneshot};
+
+use super::nodes::Nodes;
+use crate::link::NodeIndex;
+use crate::{Error, Update};
+
+/// A request that has had no answer for this long is made again.
+const OVERDUE: Duration = Duration::from_secs(6);
+
+/// The hub's end of a [`Subscription`](crate::Subscription).
+pub(crate) struct Subscriber {
+    /// The next output wanted. Unknown until confirmed, if that is "from now on".
+    pub(crate) next: Option<u64>,
+    /// Told the number of the first output, once.
+    pub(crate) confirmed: Option<oneshot::Sender<u64>>,
+    /// Its last place is kept for an error.
+    pub(crate) updates: mpsc::Sender<Result<Update, Error>>,
+}
+
+#[derive(Default)]
+pub(super) struct Watches(HashMap<Path, Watch>);
+
+struct Watch {
+    subscriber: Subscriber,
+    state: State,
+}
+
+/// Messages do not say which request they answer. So there is one request at a time, and it is never withdrawn before
+/// its answer: then whatever comes before that answer belongs to an earlier one.
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Unasked,
+    Asked {
+        node: NodeIndex,
+        at: Moment,
+    },
+    /// Asked for a subscriber that has since been replaced.
+    Superseded {
+        node: NodeIndex,
+        at: Moment,
+    },
+    Flowing {
+        node: NodeIndex,
+    },
+}
+
+impl State {
+    fn node(self) -> Option<NodeIndex> {
+        match self {
+            Self::Unasked => None,
+            Self::Asked { node, .. } | Self::Superseded { node, .. } | Self::Flowing { node } => Some(node),
+        }
+    }
+}
+
+impl Watches {
+    pub(super) fn add(&mut self, now: Moment, context: Path, subscriber: Subscriber, nodes: &mut Nodes) {
+        let mut watch = Watch { subscriber, state: State::Unasked };
+        match self.0.get_mut(&context) {
+            Some(old) if !old.subscriber.updates.is_closed() => return watch.fail(Error::AlreadySubscribed(context)),
+            Some(Watch { state: State::Asked { node, at } | State::Superseded { node, at }, .. }) => {
+                watch.state = State::Superseded { node: *node, at: *at };
+            }
+            Some(old) => old.withdraw(&context, nodes),
+            None => {}
+        }
+        watch.ask_if_due(now, &context, nodes);
+        self.0.insert(context, watch);
+    }
+
+    pub(super) fn handle_message(&mut self, node: NodeIndex, message: NodeMessage, nodes: &mut Nodes) {
+        let context = match &message {
+            NodeMessage::Output(output) => &output.context,
+            NodeMessage::Subscribed { context, .. } | NodeMessage::Gap { context, .. } => context,
+            NodeMessage::Error { context: Some(context), .. } => context,
+            NodeMessage::Error { error, .. } => return tracing::warn!(%error, "a node refused a frame"),
+            NodeMessage::Hello { .. } | NodeMessage::Reply(_) => return,
+        };
+        let Some(watch) = self.0.get_mut(context).filter(|watch| watch.state.node() == Some(node)) else { return };
+        match (&message, watch.state) {
+            (NodeMessage::Subscribed { .. } | NodeMessage::Error { .. }, State::Superseded { .. }) => {
+                watch.withdraw(context, nodes);
+            }
+            (NodeMessage::Error { error, .. }, _) if error.code.is_retryable() => watch.state = State::Unasked,
+            (NodeMessage::Error { error, .. }, _) => {
+                watch.fail(Error::Refused(error.clone()));
+                self.0.remove(context);
+            }
+            (&NodeMessage::Subscribed { next, .. }, State::Asked { .. }) => {
+                watch.state = State::Flowing { node };
+                let first = *watch.subscriber.next.get_or_insert(next);
+                watch.skip_to(next, context, nodes);
+                watch.subscriber.confirmed.take().map(|confirmed| confirmed.send(first));
+            }
+            (&NodeMessage::Gap { next, .. }, State::Flowing { .. }) => watch.skip_to(next, context, nodes),
+            (NodeMessage::Output(output), State::Flowing { .. }) => match watch.subscriber.next {
+                Some(next) if output.n == next => {
+                    watch.deliver(Update::Output(output.clone()), next + 1, context, nodes)
+                }
+                Some(next) if output.n > next => watch.withdraw(context, nodes),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_closed(&mut self, node: NodeIndex) {
+        for watch in self.0.values_mut().filter(|watch| watch.state.node() == Some(node)) {
+            watch.state = State::Unasked;
+        }
+    }
+
+    /// Drops subscriptions that nobody reads, and brings the others to the home node.
+    pub(super) fn tick(&mut self, now: Moment, nodes: &mut Nodes) {
+        self.0.retain(|context, watch| {
+            let is_wanted = !watch.subscriber.updates.is_closed();
+            match watch.state {
+                State::Flowing { node } if !is_wanted || Some(node) != nodes.home() => watch.withdraw(context, nodes),
+                State::Asked { node, at } | State::Superseded { node, at } if now - at > OVERDUE => {
+                    watch.withdraw(context, nodes);
+                    nodes.suspect(now, node);
+                }
+                _ => {}
+            }
+            if is_wanted {
+                watch.ask_if_due(now, context, nodes);
+            }
+            is_wanted || watch.state != State::Unasked
+        });
+    }
+}
+
+impl Watch {
+    fn ask_if_due(&mut self, now: Moment, context: &Path, nodes: &mut Nodes) {
+        let updates = &self.subscriber.updates;
+        let is_due = self.state == State::Unasked && updates.capacity() > updates.max_capacity() / 2;
+        if let Some(node) = nodes.home().filter(|_| is_due) {
+            nodes.send(node, &ClientMessage::Subscribe { context: context.clone(), from: self.subscriber.next });
+            self.state = State::Asked { node, at: now };
+        }
+    }
+
+    fn withdraw(&mut self, context: &Path, nodes: &mut Nodes) {
+        if let Some(node) = std::mem::replace(&mut self.state, State::Unasked).node() {
+            nodes.send(node, &ClientMessage::Unsubscribe(context.clone()));
+        }
+    }
+
+    fn skip_to(&mut self, next: u64, context: &Path, nodes: &mut Nodes) {
+        if self.subscriber.next < Some(next) {
+            self.deliver(Update::Gap { next }, next, context, nodes);
+        }
+    }
+
+    /// If the reader is too far behind, stops the flow instead. The node keeps what the reader has not had.
+    fn deliver(&mut self, update: Update, next: u64, context: &Path, nodes: &mut Nodes) {
+        if self.subscriber.updates.capacity() > 1 && self.subscriber.updates.try_send(Ok(update)).is_ok() {
+            self.subscriber.next = Some(next);
+        } else {
+            self.withdraw(context, nodes);
+        }
+    }
+
+    fn fail(&self, error: Error) {
+        let _ = self.subscriber.updates.try_send(Err(error));
+    }
+}

@@ -1,0 +1,168 @@
+//! One WebSocket to one node. It moves frames, presents tokens and notices silence; the hub decides all else.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use loom_protocol::{ClientMessage, Encoding, NodeMessage};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
+use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+
+use crate::transport::{ByteStream, Fault, Transport};
+
+/// From dialling to `hello`. The hub does not wait this long before it tries another node as well.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node is left after this many pings in a row go unanswered. Counting them, and not the time, keeps a pause of
+/// this process from being blamed on the node.
+const UNANSWERED_PINGS: u32 = 4;
+/// When this many frames wait to be written, the hub holds calls back.
+const QUEUED_FRAMES: usize = 64;
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+type Socket = WebSocketStream<Box<dyn ByteStream>>;
+
+/// A position in the hub's list of nodes.
+pub(crate) type NodeIndex = usize;
+
+/// What a link tells the hub. `Closed` is always its last word.
+pub(crate) enum News {
+    /// Dropping the sender closes the link.
+    Opened(mpsc::Sender<Vec<u8>>),
+    Messages(Vec<NodeMessage>),
+    Closed(String),
+}
+
+pub(crate) struct Link {
+    pub(crate) node: NodeIndex,
+    pub(crate) address: String,
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) hub: mpsc::Sender<(NodeIndex, News)>,
+}
+
+impl Link {
+    pub(crate) async fn run(self) {
+        let Err(fault) = tokio::select! {
+            ended = self.serve() => ended,
+            () = self.hub.closed() => return,
+        };
+        tracing::debug!(address = self.address, %fault, "a connection ended");
+        let _ = self.tell(News::Closed(fault.to_string())).await;
+    }
+
+    async fn serve(&self) -> Result<Infallible, Fault> {
+        let token = self.transport.token().await?;
+        let socket = timeout(OPENING_TIMEOUT, self.open(token.as_deref())).await.map_err(|_| "no `hello` came")??;
+        let (sink, stream) = socket.split();
+        let (frames, queued_frames) = mpsc::channel(QUEUED_FRAMES);
+        let (urgent, queued_urgent) = mpsc::channel(2);
+        self.tell(News::Opened(frames)).await?;
+        tokio::select! {
+            ended = self.read(stream, &urgent) => ended,
+            ended = self.write(sink, queued_frames, queued_urgent) => ended,
+            ended = self.renew(token, &urgent) => ended,
+        }
+    }
+
+    async fn open(&self, token: Option<&str>) -> Result<Socket, Fault> {
+        let mut request = ClientRequestBuilder::new(format!("ws://{}/v1/ws", self.address).parse()?)
+            .with_sub_protocol(self.encoding().subprotocol());
+        if let Some(token) = token {
+            request = request.with_header("authorization", format!("Bearer {token}"));
+        }
+        let config = WebSocketConfig::default().read_buffer_size(16 << 10).max_frame_size(Some(64 << 20));
+        let stream = self.transport.dial(&self.address).await?;
+        let (mut socket, _) = client_async_with_config(request, stream, Some(config)).await?;
+        let first = socket.next().await.ok_or("closed before `hello`")??;
+        match self.decode(&first)?.first() {
+            Some(NodeMessage::Hello { time, .. }) => self.transport.clock.correct(*time),
+            Some(NodeMessage::Error { error, .. }) => return Err(error.clone().into()),
+            _ => return Err("the first message is not `hello`".into()),
+        }
+        Ok(socket)
+    }
+
+    async fn read(&self, mut stream: SplitStream<Socket>, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
+        let interval = self.transport.settings.silence / (UNANSWERED_PINGS + 1);
+        let mut pings = 0;
+        loop {
+            let Ok(message) = timeout(interval, stream.next()).await else {
+                if pings == UNANSWERED_PINGS {
+                    return Err("the node is silent".into());
+                }
+                pings += 1;
+                // If the queue is full the writer is stuck, and a ping would not get out either.
+                let _ = urgent.try_send(Message::Ping(Default::default()));
+                continue;
+            };
+            pings = 0;
+            let messages = self.decode(&message.ok_or("closed by the node")??)?;
+            if !messages.is_empty() {
+                self.tell(News::Messages(messages)).await?;
+            }
+        }
+    }
+
+    async fn write(
+        &self,
+        mut sink: SplitSink<Socket, Message>,
+        mut frames: mpsc::Receiver<Vec<u8>>,
+        mut urgent: mpsc::Receiver<Message>,
+    ) -> Result<Infallible, Fault> {
+        loop {
+            let message = tokio::select! {
+                biased;
+                Some(message) = urgent.recv() => message,
+                frame = frames.recv() => self.wrap(frame.ok_or("no longer needed")?)?,
+            };
+            sink.send(message).await?;
+        }
+    }
+
+    /// Presents each new token. Without one the link ends, so that calls wait and are not refused.
+    async fn renew(&self, token: Option<String>, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
+        let Some(mut presented) = token else { return std::future::pending().await };
+        loop {
+            sleep(TOKEN_CHECK_INTERVAL).await;
+            if let Some(token) = self.transport.token().await?.filter(|token| *token != presented) {
+                let mut frame = Vec::new();
+                let start = self.encoding().open_frame(&mut frame);
+                self.encoding().append_client_message(&ClientMessage::Auth(token.clone()), &mut frame);
+                self.encoding().close_frame(start, &mut frame);
+                urgent.send(self.wrap(frame)?).await?;
+                presented = token;
+            }
+        }
+    }
+
+    fn decode(&self, frame: &Message) -> Result<Vec<NodeMessage>, Fault> {
+        let (encoding, bytes) = match frame {
+            Message::Text(text) => (Encoding::Json, text.as_bytes()),
+            Message::Binary(bytes) => (Encoding::Binary, &bytes[..]),
+            Message::Close(Some(close)) => return Err(format!("closed by the node: {}", close.reason).into()),
+            _ => return Ok(Vec::new()),
+        };
+        let mut messages = Vec::new();
+        encoding.decode_node_frame(bytes, |message| messages.push(message))?;
+        Ok(messages)
+    }
+
+    fn wrap(&self, frame: Vec<u8>) -> Result<Message, Fault> {
+        Ok(match self.encoding() {
+            Encoding::Json => Message::text(String::from_utf8(frame)?),
+            Encoding::Binary => Message::binary(frame),
+        })
+    }
+
+    fn encoding(&self) -> Encoding {
+        self.transport.settings.encoding
+    }
+
+    async fn tell(&self, news: News) -> Result<(), Fault> {
+        self.hub.send((self.node, news)).await.map_err(|_| "the client is gone".into())
+    }
+}

@@ -1,0 +1,206 @@
+//! The operator's calls, over HTTP. `docs/operator-api.md` has every field; the types here have those of
+//! `docs/protocol.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use loom_protocol::Path;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::transport::{ByteStream, Fault, Transport};
+use crate::{Error, Settings};
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// For a `GET`. A `POST` has no limit, since a drain takes as long as it takes.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_RESPONSE_BYTES: usize = 256 << 20;
+
+/// Sends requests to the first node that can be reached, and stays with it. Cheap to clone.
+#[derive(Clone)]
+pub struct Operator {
+    transport: Arc<Transport>,
+    /// The position of the address that last answered.
+    preferred: Arc<AtomicUsize>,
+}
+
+/// The answer to [`Operator::status`].
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    /// Whether the cluster is founded and every context is served.
+    pub ready: bool,
+    /// How many more machines may be lost right now.
+    pub tolerates: i64,
+    /// Every node that is known.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// One node in a [`Status`].
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeStatus {
+    /// Its name.
+    pub name: String,
+    /// The `host:port` that clients dial.
+    pub address: String,
+    /// `up`, `down` or `draining`.
+    pub state: String,
+    /// How many contexts it hosts.
+    pub contexts: u64,
+    /// Its present load.
+    pub events_per_s: f64,
+}
+
+/// Where a context lives.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Placement {
+    /// The node that runs its events.
+    pub node: String,
+    /// That node's `host:port`.
+    pub address: String,
+    /// The nodes that hold its copies.
+    pub copies: Vec<String>,
+}
+
+/// A move that has happened.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Move {
+    /// What moved.
+    pub context: Path,
+    /// The node that it left.
+    pub from: String,
+    /// The node that it went to.
+    pub to: String,
+    /// When, in Unix ms.
+    pub at: u64,
+    /// How long its events waited.
+    pub pause_ms: f64,
+    /// The reason, such as `hot` or `operator`.
+    pub why: String,
+}
+
+impl Operator {
+    /// Opens no connection yet.
+    pub fn new(settings: Settings) -> Result<Self, Error> {
+        Ok(Self { transport: Transport::new(settings)?, preferred: Arc::default() })
+    }
+
+    /// Founds the cluster, to survive the loss of `tolerate` machines (by default, two).
+    pub async fn init(&self, tolerate: Option<u8>) -> Result<(), Error> {
+        let body = tolerate.map_or(json!({}), |tolerate| json!({"tolerate": tolerate}));
+        self.post::<Value>("init", &body).await.map(drop)
+    }
+
+    /// The cluster's health and nodes.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get("status", &[]).await
+    }
+
+    /// Where a context lives.
+    pub async fn locate(&self, context: &Path) -> Result<Placement, Error> {
+        self.get("where", &[("context", context.as_str())]).await
+    }
+
+    /// Moves a context to a node, and returns how long its events waited.
+    pub async fn move_context(&self, context: &Path, node: &str) -> Result<Duration, Error> {
+        let answer: Value = self.post("move", &json!({"context": context, "node": node})).await?;
+        let pause = answer["pause_ms"].as_f64().and_then(|ms| Duration::try_from_secs_f64(ms / 1000.0).ok());
+        pause.ok_or_else(|| Error::NoAnswer("`pause_ms` is missing".into()))
+    }
+
+    /// The whole cluster's recent moves, oldest first.
+    pub async fn moves(&self) -> Result<Vec<Move>, Error> {
+        #[derive(Deserialize)]
+        struct Moves {
+            moves: Vec<Move>,
+        }
+        self.get("moves", &[("all", "true")]).await.map(|Moves { moves }| moves)
+    }
+
+    /// Empties a node, and returns when it can be stopped without a client noticing.
+    pub async fn drain(&self, node: &str) -> Result<(), Error> {
+        self.post::<Value>("drain", &json!({"node": node})).await.map(drop)
+    }
+
+    /// Gets `/v1/ENDPOINT`. If a node fails meanwhile, asks the next.
+    pub async fn get<T: DeserializeOwned>(&self, endpoint: &str, query: &[(&str, &str)]) -> Result<T, Error> {
+        let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(query).finish();
+        let separator = if query.is_empty() { "" } else { "?" };
+        self.request(&format!("/v1/{endpoint}{separator}{query}"), None).await
+    }
+
+    /// Posts to `/v1/ENDPOINT`. Once a node may have had the request, it is not sent to another.
+    pub async fn post<T: DeserializeOwned>(&self, endpoint: &str, body: &Value) -> Result<T, Error> {
+        self.request(&format!("/v1/{endpoint}"), Some(body)).await
+    }
+
+    async fn request<T: DeserializeOwned>(&self, target: &str, body: Option<&Value>) -> Result<T, Error> {
+        let addresses = &self.transport.settings.addresses;
+        let first = self.preferred.load(Ordering::Relaxed);
+        let mut faults = Vec::new();
+        for index in (first..addresses.len()).chain(0..first) {
+            let address = &addresses[index];
+            let answer = match within(DIAL_TIMEOUT, self.transport.dial(address)).await {
+                Ok(stream) if body.is_some() => {
+                    let answer = self.exchange(stream, address, target, body).await;
+                    Ok(answer.map_err(|fault| Error::NoAnswer(format!("{address}: {fault}")))?)
+                }
+                Ok(stream) => within(READ_TIMEOUT, self.exchange(stream, address, target, None)).await,
+                Err(fault) => Err(fault),
+            };
+            match answer {
+                Ok((status, body)) => {
+                    self.preferred.store(index, Ordering::Relaxed);
+                    return interpret(status, &body);
+                }
+                Err(fault) => faults.push(format!("{address}: {fault}")),
+            }
+        }
+        Err(Error::Unreachable(faults.join("; ")))
+    }
+
+    async fn exchange(
+        &self,
+        stream: Box<dyn ByteStream>,
+        address: &str,
+        target: &str,
+        body: Option<&Value>,
+    ) -> Result<(StatusCode, Bytes), Fault> {
+        let mut request = match body {
+            Some(_) => Request::post(target).header("content-type", "application/json"),
+            None => Request::get(target),
+        };
+        if let Some(token) = self.transport.token().await? {
+            request = request.header("authorization", format!("Bearer {token}"));
+        }
+        let body = Full::new(Bytes::from(body.map(Value::to_string).unwrap_or_default()));
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        // It ends by itself when the sender and the response are dropped.
+        tokio::spawn(connection);
+        let (head, body) = sender.send_request(request.header("host", address).body(body)?).await?.into_parts();
+        Ok((head.status, Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes()))
+    }
+}
+
+async fn within<T>(limit: Duration, work: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+    timeout(limit, work).await.map_err(|_| "timed out")?
+}
+
+fn interpret<T: DeserializeOwned>(status: StatusCode, body: &[u8]) -> Result<T, Error> {
+    if status.is_success() {
+        return serde_json::from_slice(body).map_err(|error| Error::NoAnswer(error.to_string()));
+    }
+    let answer: Value = serde_json::from_slice(body).unwrap_or_default();
+    let field = |name: &str| answer["error"][name].as_str().map(str::to_owned);
+    Err(Error::Operator {
+        status: status.as_u16(),
+        code: field("code").unwrap_or_else(|| format!("http_{}", status.as_u16())),
+        message: field("message").unwrap_or_else(|| status.to_string()),
+    })
+}

@@ -1,0 +1,134 @@
+//! One sender of events: what the protocol calls a `client`.
+
+use std::sync::Arc;
+
+use loom_protocol::{CallError, Encoding, ErrorCode, MAX_CALL_BYTES, Outcome, Path, Payload, Stamp};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::hub::{Command, Request, SessionId};
+use crate::{Client, Error};
+
+/// The most unanswered calls that a session holds. A further one fails with [`Error::Backlog`].
+pub const MAX_OPEN_CALLS: usize = 4096;
+
+/// How many times [`Session::call_following`] goes on to a new path.
+const MAX_HOPS: usize = 8;
+
+/// Sends events, each of which takes effect at most once, in the order that they were sent. Clones share that order.
+///
+/// An event is queued when the method is called, not when its future is first polled. Dropping the future does not
+/// cancel the event: it is repeated until it has an outcome, so that the session's later events never pass it. To
+/// stop waiting, wrap the future in a timeout.
+#[derive(Clone)]
+pub struct Session(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    id: SessionId,
+    places: Arc<Semaphore>,
+}
+
+/// The result of an event that committed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committed<R> {
+    /// The event's place in the order.
+    pub stamp: Stamp,
+    /// What its handler returned.
+    pub value: R,
+}
+
+impl Session {
+    pub(crate) fn new(client: Client, id: SessionId) -> Self {
+        Self(Arc::new(Shared { client, id, places: Arc::new(Semaphore::new(MAX_OPEN_CALLS)) }))
+    }
+
+    /// Sends an event, and reads its result as `R`.
+    pub fn call<R: DeserializeOwned + 'static>(
+        &self,
+        to: &Path,
+        event: &str,
+        args: &(impl Serialize + ?Sized),
+    ) -> Answer<R> {
+        let args = Payload::from_value(self.0.client.encoding(), args).map_err(Error::BadArguments);
+        let sent = args.map(|args| self.send(to, event, args));
+        Box::pin(async move { typed(sent?.await?) })
+    }
+
+    /// Like [`Session::call`], but if the target has changed owner, sends a new event to where it went and updates
+    /// `to`. That event takes its turn after whatever the session has sent meanwhile.
+    pub async fn call_following<R: DeserializeOwned>(
+        &self,
+        to: &mut Path,
+        event: &str,
+        args: &(impl Serialize + ?Sized),
+    ) -> Result<Committed<R>, Error> {
+        let args = Payload::from_value(self.0.client.encoding(), args).map_err(Error::BadArguments)?;
+        let mut outcome = self.send(to, event, args.clone()).await?;
+        for _ in 0..MAX_HOPS {
+            let Outcome::Rejected(_, rejection) = &outcome else { break };
+            let Some(moved_to) = &rejection.moved_to else { break };
+            to.clone_from(moved_to);
+            outcome = self.send(to, event, args.clone()).await?;
+        }
+        typed(outcome)
+    }
+
+    /// Sends an event whose arguments are already encoded. The outcome is never a retryable error.
+    pub fn send(&self, to: &Path, event: &str, args: Payload) -> impl Future<Output = Result<Outcome, Error>> + use<> {
+        let queued = self.sendable(event, args).and_then(|args| {
+            let place = self.0.places.clone().try_acquire_owned().map_err(|_| Error::Backlog)?;
+            let (waiter, outcome) = oneshot::channel();
+            let request = Request { to: to.clone(), event: event.into(), args, waiter, place };
+            self.0.client.command(Command::Call(self.0.id, request));
+            Ok(outcome)
+        });
+        let keeps_running = self.0.client.clone();
+        async move {
+            let outcome = queued?.await.map_err(|_| Error::Stopped);
+            drop(keeps_running);
+            outcome
+        }
+    }
+
+    /// Catches what would make a node close the connection, for then the call would be repeated for ever.
+    fn sendable(&self, event: &str, mut args: Payload) -> Result<Payload, Error> {
+        let encoding = self.0.client.encoding();
+        if args.encoding != encoding {
+            let mut bytes = Vec::new();
+            args.write_as(encoding, &mut bytes).map_err(Error::BadArguments)?;
+            args = Payload { encoding, bytes };
+        } else if encoding == Encoding::Json {
+            args.to_value::<&serde_json::value::RawValue>().map_err(Error::BadArguments)?;
+        }
+        if event.len() + args.bytes.len() > MAX_CALL_BYTES {
+            return Err(Error::Refused(CallError::new(ErrorCode::TooLarge, "the call is over 1 MiB")));
+        }
+        Ok(args)
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.client.command(Command::EndSession(self.id));
+    }
+}
+
+/// The result of a call that has been queued. It borrows nothing, so many can be kept and awaited later.
+pub type Answer<R> = std::pin::Pin<Box<dyn Future<Output = Result<Committed<R>, Error>> + Send>>;
+
+fn typed<R: DeserializeOwned>(outcome: Outcome) -> Result<Committed<R>, Error> {
+    match outcome {
+        Outcome::Ok(stamp, result) => match result.to_value() {
+            Ok(value) => Ok(Committed { stamp, value }),
+            // A type meant for JSON, such as `serde_json::Value`, can't take keys that are numbers.
+            Err(fault) => (result.to_json().ok())
+                .and_then(|json| serde_json::from_value(json).ok())
+                .map(|value| Committed { stamp, value })
+                .ok_or(Error::UnexpectedResult { stamp, fault }),
+        },
+        Outcome::Rejected(stamp, rejection) => Err(Error::Rejected { stamp, rejection }),
+        Outcome::Error(error) => Err(Error::Refused(*error)),
+    }
+}

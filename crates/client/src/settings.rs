@@ -1,0 +1,85 @@
+//! Where a cluster is, and how to talk to it.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{FutureExt, TryFutureExt};
+use loom_protocol::Encoding;
+
+use crate::token::TokenSource;
+
+/// The settings of a [`Client`](crate::Client) or an [`Operator`](crate::Operator). Not `Debug`: it holds a token.
+#[derive(Clone)]
+#[must_use]
+pub struct Settings {
+    pub(crate) addresses: Vec<String>,
+    pub(crate) encoding: Encoding,
+    pub(crate) trust: Option<Trust>,
+    pub(crate) token_source: Option<TokenSource>,
+    pub(crate) silence: Duration,
+    pub(crate) max_connections: usize,
+}
+
+/// Whose certificates to accept.
+#[derive(Clone)]
+pub(crate) enum Trust {
+    Authority(Vec<u8>),
+    System,
+}
+
+impl Settings {
+    /// Starts from some nodes' `host:port`, with the binary encoding, no TLS and no token.
+    pub fn new(addresses: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            addresses: addresses.into_iter().map(Into::into).collect(),
+            encoding: Encoding::Binary,
+            trust: None,
+            token_source: None,
+            silence: Duration::from_secs(1),
+            max_connections: 64,
+        }
+    }
+
+    /// Sets the encoding of connections and arguments.
+    pub fn encoding(self, encoding: Encoding) -> Self {
+        Self { encoding, ..self }
+    }
+
+    /// Uses TLS, and trusts only this authority: the contents of a cluster's `ca.pem`.
+    pub fn authority(self, pem: impl Into<Vec<u8>>) -> Self {
+        Self { trust: Some(Trust::Authority(pem.into())), ..self }
+    }
+
+    /// Uses TLS, and trusts the operating system's authorities.
+    pub fn system_authorities(self) -> Self {
+        Self { trust: Some(Trust::System), ..self }
+    }
+
+    /// Presents this token for as long as the client runs.
+    pub fn token(self, token: impl Into<String>) -> Self {
+        let token = token.into();
+        self.token_source(move || std::future::ready(Ok::<_, String>(token.clone())))
+    }
+
+    /// Gets tokens from `fetch`: at first, and whenever half of a token's life has passed.
+    pub fn token_source<F, E>(self, fetch: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<String, E>> + Send + 'static,
+        E: Display,
+    {
+        Self { token_source: Some(Arc::new(move || fetch().map_err(|error| error.to_string()).boxed())), ..self }
+    }
+
+    /// Leaves a node that has been silent for this long, pings notwithstanding. The default is a second; raise it
+    /// where one call or result takes longer than that to cross the network.
+    pub fn silence(self, silence: Duration) -> Self {
+        Self { silence, ..self }
+    }
+
+    /// Opens connections to follow `via` only while there are fewer than this. The default is 64. Use 1 where only
+    /// the given addresses can be reached, such as behind a load balancer.
+    pub fn max_connections(self, max_connections: usize) -> Self {
+        Self { max_connections, ..self }
+    }
+}

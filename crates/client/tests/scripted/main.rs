@@ -1,0 +1,221 @@
+//! What the client puts on the wire, against a node that does exactly what each test says.
+
+mod node;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use loom_client::{Answer, Client, Encoding, Error, MAX_OPEN_CALLS, Path, Session, Settings, Subscription, Update};
+use node::{CLUSTER_TIME, Connection, Node};
+use serde_json::{Value, json};
+
+fn call(session: &Session) -> Answer<u64> {
+    session.call(&Path::root(), "e", &json!({}))
+}
+
+fn without_ack(mut call: Value) -> Value {
+    call.as_object_mut().unwrap().remove("ack");
+    call
+}
+
+async fn subscribe(client: &Client, connection: &mut Connection, next: u64) -> Subscription {
+    let confirm = async {
+        assert_eq!(connection.receive().await, json!({"op": "subscribe", "context": "/"}));
+        connection.send(json!({"op": "subscribed", "context": "/", "next": next}));
+    };
+    let root = Path::root();
+    tokio::join!(client.subscribe(&root, None), confirm).0.unwrap()
+}
+
+async fn next_number(subscription: &mut Subscription) -> u64 {
+    match subscription.next().await.unwrap() {
+        Update::Output(output) => output.n,
+        gap => panic!("{gap:?}"),
+    }
+}
+
+#[tokio::test]
+async fn unanswered_calls_are_repeated_unchanged_and_in_order() {
+    let (node, client, mut connection) = Node::with_client().await;
+    let session = client.session();
+    let [first, second, third] = [(); 3].map(|()| call(&session));
+    let sent = [connection.receive().await, connection.receive().await, connection.receive().await];
+    assert!(sent[0]["at"].as_u64().unwrap().abs_diff(CLUSTER_TIME) < 600_000, "`at` follows `hello`");
+
+    connection.reply(&sent[1], json!({"ok": 2}));
+    connection.refuse_for_now(&sent[0]);
+    assert_eq!([connection.receive().await, connection.receive().await], [sent[0].clone(), sent[2].clone()]);
+    connection.reply(&sent[0], json!({"ok": 1}));
+    assert_eq!((first.await.unwrap().value, second.await.unwrap().value), (1, 2));
+
+    drop(connection);
+    let mut connection = node.accept().await;
+    let again = connection.receive().await;
+    assert_eq!(again["ack"], 2);
+    assert_eq!(without_ack(again), sent[2]);
+    connection.reply(&sent[2], json!({"rejected": {"code": "no", "message": ""}}));
+    assert_eq!(third.await.unwrap_err().code(), Some("no"));
+}
+
+#[tokio::test]
+async fn a_silent_node_is_left() {
+    let node = Node::new().await;
+    let client = Client::start(node.settings().silence(Duration::from_secs(1))).unwrap();
+    node.accept().await.fall_silent();
+    let _answer = call(&client.session());
+    assert_eq!(node.accept().await.receive().await["seq"], 1);
+}
+
+#[tokio::test]
+async fn a_node_that_only_refuses_is_left() {
+    let nodes = [Node::new().await, Node::new().await];
+    let client = Client::start(Settings::new(nodes.iter().map(|node| &node.address)).encoding(Encoding::Json)).unwrap();
+    let answer = call(&client.session());
+    let calls_seen_by = std::sync::OnceLock::new();
+    let serve = async |node: &Node| {
+        loop {
+            let mut connection = node.accept().await;
+            while let Ok(call) = tokio::time::timeout(Duration::from_secs(20), connection.receive()).await {
+                if *calls_seen_by.get_or_init(|| node.address.clone()) == node.address {
+                    connection.refuse_for_now(&call);
+                } else {
+                    connection.reply(&call, json!({"ok": 1}));
+                }
+            }
+        }
+    };
+    tokio::select! {
+        answer = answer => assert_eq!(answer.unwrap().value, 1),
+        _ = async { tokio::join!(serve(&nodes[0]), serve(&nodes[1])) } => {}
+    }
+}
+
+#[tokio::test]
+async fn via_is_followed_only_with_nothing_in_flight() {
+    let (_near, client, mut old) = Node::with_client().await;
+    let far = Node::new().await;
+    let session = client.session();
+    let (first, second) = (call(&session), call(&session));
+    let sent = [old.receive().await, old.receive().await];
+    old.reply(&sent[0], json!({"ok": 1, "via": far.address}));
+    first.await.unwrap();
+    let mut new = far.accept().await;
+
+    // Another session shows when the new connection is in use.
+    let probe = client.session();
+    loop {
+        let answer = call(&probe);
+        let (connection, message, is_new) = tokio::select! {
+            message = old.receive() => (&old, message, false),
+            message = new.receive() => (&new, message, true),
+        };
+        connection.reply(&message, json!({"ok": 0}));
+        if answer.await.is_ok() && is_new {
+            break;
+        }
+    }
+
+    let third = call(&session);
+    let behind = old.receive().await;
+    [&sent[1], &behind].into_iter().for_each(|call| old.reply(call, json!({"ok": 1})));
+    let _ = (second.await.unwrap(), third.await.unwrap(), call(&session));
+    assert_eq!(new.receive().await["seq"], 4);
+}
+
+#[tokio::test]
+async fn a_context_that_changed_owner_is_followed_on_request() {
+    let (_node, client, mut connection) = Node::with_client().await;
+    let serve = async {
+        let moved = json!({"rejected": {"code": "no_such_context", "message": "", "moved_to": "/b:1"}});
+        let first = connection.receive().await;
+        connection.reply(&first, moved);
+        let second = connection.receive().await;
+        assert_eq!((&second["to"], &second["seq"]), (&json!("/b:1"), &json!(2)));
+        connection.reply(&second, json!({"ok": 7}));
+    };
+    let (session, mut path) = (client.session(), "/a:1".parse().unwrap());
+    let (answer, ()) = tokio::join!(session.call_following::<u64>(&mut path, "e", &()), serve);
+    assert_eq!((answer.unwrap().value, path.as_str()), (7, "/b:1"));
+}
+
+#[tokio::test]
+async fn a_subscription_resumes_where_it_stopped() {
+    let (node, client, mut connection) = Node::with_client().await;
+    let mut outputs = subscribe(&client, &mut connection, 41).await;
+    assert!(matches!(client.subscribe(&Path::root(), None).await, Err(Error::AlreadySubscribed(_))));
+    connection.emit([41, 41, 42]);
+    assert_eq!([next_number(&mut outputs).await, next_number(&mut outputs).await], [41, 42]);
+
+    drop(connection);
+    let mut connection = node.accept().await;
+    assert_eq!(connection.receive().await["from"], 43);
+    connection
+        .send(json!([{"op": "subscribed", "context": "/", "next": 43}, {"op": "gap", "context": "/", "next": 97}]));
+    connection.emit([97]);
+    assert_eq!(outputs.next().await, Ok(Update::Gap { next: 97 }));
+    assert_eq!(next_number(&mut outputs).await, 97);
+
+    drop(outputs);
+    assert_eq!(connection.receive().await["op"], "unsubscribe");
+}
+
+#[tokio::test]
+async fn a_slow_reader_stops_the_flow_and_misses_nothing() {
+    const COUNT: u64 = 10_000;
+    let (_node, client, mut connection) = Node::with_client().await;
+    let mut outputs = subscribe(&client, &mut connection, 1).await;
+    connection.emit(1..=COUNT);
+    assert_eq!(connection.receive().await["op"], "unsubscribe");
+    let resume = async {
+        let from = connection.receive().await["from"].as_u64().unwrap();
+        connection.send(json!({"op": "subscribed", "context": "/", "next": from}));
+        connection.emit(from..=COUNT);
+    };
+    let read = async {
+        for n in 1..=COUNT {
+            assert_eq!(next_number(&mut outputs).await, n);
+        }
+    };
+    tokio::join!(resume, read);
+}
+
+#[tokio::test]
+async fn a_token_is_renewed_on_the_open_connection() {
+    let node = Node::new().await;
+    let claims = BASE64_URL_SAFE_NO_PAD.encode(json!({"exp": CLUSTER_TIME / 1000 + 2}).to_string());
+    let made = AtomicU32::new(0);
+    let fetch =
+        move || std::future::ready(Ok::<_, String>(format!("h.{claims}.{}", made.fetch_add(1, Ordering::Relaxed))));
+    let _client = Client::start(node.settings().token_source(fetch)).unwrap();
+    let mut connection = node.accept().await;
+    assert!(connection.authorization.as_ref().unwrap().ends_with(".0"));
+    assert!(connection.receive().await["token"].as_str().unwrap().ends_with(".1"));
+}
+
+#[tokio::test]
+async fn only_the_given_authority_is_trusted() {
+    let [own, foreign] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder = rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+    let key = own.signing_key.serialize_der().try_into().unwrap();
+    let mut node = Node::new().await;
+    node.tls = Some(builder.with_no_client_auth().with_single_cert(vec![own.cert.der().clone()], key).unwrap().into());
+
+    let (trusting, _) = tokio::join!(Client::connect(node.settings().authority(own.cert.pem())), node.accept());
+    drop(trusting.unwrap());
+    let (wary, ()) =
+        tokio::join!(Client::connect(node.settings().authority(foreign.cert.pem())), node.fail_handshake());
+    assert!(matches!(wary, Err(Error::Unreachable(why)) if why.contains("certificate")));
+}
+
+#[tokio::test]
+async fn what_can_never_be_sent_fails_at_once() {
+    let node = Node::new().await;
+    let session = Client::start(node.settings()).unwrap().session();
+    let huge = session.call::<u64>(&Path::root(), "e", &"x".repeat(2 << 20));
+    assert_eq!(huge.await.unwrap_err().code(), Some("too_large"));
+    (0..MAX_OPEN_CALLS).for_each(|_| drop(call(&session)));
+    assert_eq!(call(&session).await, Err(Error::Backlog));
+}
