@@ -86,8 +86,8 @@ pub struct CopyView {
     pub receiving_snapshot: bool,
 }
 
-/// How far a copy's disk can be trusted. All but a voter are *silent* until a leader admits them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How far a copy's disk can be trusted, best first. All but a voter are *silent* until a leader admits them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     /// It holds all that it ever acknowledged.
     Voter,

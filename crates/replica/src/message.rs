@@ -1,0 +1,147 @@
+//! What copies of one shard say to each other. The packet that carries a message gives it a version and a checksum.
+
+use bytes::Bytes;
+use loom_units::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Standing;
+use crate::log::Position;
+use crate::saved::Checkpoint;
+
+/// From one copy to another of the same shard. The lane adds the shard's id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from_nonce: u64,
+    /// Zero if the sender has never heard from the receiver.
+    pub(crate) to_nonce: u64,
+    /// The sender's term; in a pre-vote and its grant, the term that would follow.
+    pub(crate) term: u64,
+    pub(crate) standing: Standing,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    /// Whether a node with no copy of the shard should make one with [`crate::Replica::empty`]. If not, it drops this.
+    pub fn creates_copy(&self) -> bool {
+        match &self.body {
+            Body::Append(_) => true,
+            Body::Presence(presence) => presence.asks && presence.is_voter,
+            _ => false,
+        }
+    }
+
+    /// The message's name in `docs/replication.md`, for traces.
+    pub fn name(&self) -> &'static str {
+        match &self.body {
+            Body::Append(append) if append.entries.is_empty() => "heartbeat",
+            Body::Append(_) => "append",
+            Body::Ack(_) => "ack",
+            Body::Mismatch { .. } => "mismatch",
+            Body::Presence(_) => "presence",
+            Body::AskVote { kind: Ballot::Pre, .. } => "ask-pre-vote",
+            Body::AskVote { .. } => "ask-vote",
+            Body::Vote { pre: true, .. } => "pre-vote",
+            Body::Vote { .. } => "vote",
+            Body::RollCall { .. } => "roll-call",
+            Body::Here => "here",
+            Body::TakeOver { .. } => "take-over",
+            Body::Chunk(_) => "chunk",
+            Body::WantChunk { .. } => "want-chunk",
+            Body::Removed { .. } => "removed",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Append(Append),
+    Ack(Ack),
+    /// The follower lacks the entry at index `previous`. The logs agree at `hint` at the latest.
+    Mismatch {
+        previous: u64,
+        hint: Position,
+    },
+    Presence(Box<Presence>),
+    AskVote {
+        kind: Ballot,
+        last: Position,
+    },
+    Vote {
+        pre: bool,
+        granted: bool,
+    },
+    /// Asks for the vote of any copy, silent or not.
+    RollCall {
+        last: Position,
+    },
+    /// Grants a roll call.
+    Here,
+    /// The leader has stepped down in the receiver's favour. The nonces save it a round trip.
+    TakeOver {
+        nonces: Vec<(NodeId, u64)>,
+    },
+    Chunk(Box<Chunk>),
+    /// The chunks before `number` are stored. Zero asks for a fresh start.
+    WantChunk {
+        snapshot: u64,
+        number: u64,
+    },
+    /// The committed membership with this version leaves the receiver out.
+    Removed {
+        version: u64,
+    },
+}
+
+/// New entries or, with none, a heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub(crate) previous: Position,
+    /// Each one's term and data.
+    pub(crate) entries: Vec<(u64, Bytes)>,
+    pub(crate) committed: u64,
+    /// Admits a silent copy for this term. It may vote once it holds the entry with this index, committed.
+    pub(crate) admission: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    /// The logs agree up to here.
+    pub(crate) agreed: u64,
+    /// And up to here that is durable.
+    pub(crate) flushed: u64,
+    pub(crate) members_version: u64,
+}
+
+/// A copy's account of itself: a request to rejoin, and what a roll call is planned from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Presence {
+    /// Whether the receiver should answer with its own.
+    pub(crate) asks: bool,
+    /// Whether the sender is among the voters that it knows of.
+    pub(crate) is_voter: bool,
+    pub(crate) has_leader: bool,
+    pub(crate) last: Position,
+    pub(crate) committed: Position,
+    /// The nodes that an operator has declared lost.
+    pub(crate) lost: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ballot {
+    Pre,
+    Ordinary,
+    /// At the last leader's request, so nobody's trust in that leader stands in the way.
+    Transfer,
+}
+
+/// Some pages of a snapshot. They are read while the log moves on, and are right once it is replayed from `base`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    /// Rises within a term.
+    pub(crate) snapshot: u64,
+    pub(crate) number: u64,
+    pub(crate) base: Checkpoint,
+    /// A payload of writes.
+    pub(crate) pages: Bytes,
+    pub(crate) is_last: bool,
+}

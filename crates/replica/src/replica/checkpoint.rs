@@ -1,0 +1,177 @@
+//! From committed entries to pending changes, from those to the page store, and then trimming the log.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use loom_units::{Moment, Random};
+
+use super::Replica;
+use super::writer::PageTicket;
+use crate::log::ENTRY_OVERHEAD_BYTES;
+use crate::payload::{self, Payload};
+use crate::saved::{self, Checkpoint};
+use crate::{Changes, DiskError, LogEntry, LogJob, Members, PageJob};
+
+/// One poll applies about this much, compressed, so that a long replay does not starve the lane's other shards.
+const APPLY_BYTES_PER_POLL: usize = 512 << 10;
+/// Pending changes may grow to this many times their usual limit while a slow checkpoint runs. Then a follower stops
+/// applying, and a leader has no room.
+const PENDING_OVERDRAFT: usize = 4;
+/// A follower that is sent a snapshot may hold back this many times the usual amount of log.
+const SNAPSHOT_RETENTION: u64 = 4;
+
+pub(super) struct Checkpoints {
+    /// The last entry that the page store covers.
+    pub(super) covered: u64,
+    /// All that was ever applied, before compression. Differences of it measure stretches of the log.
+    applied_bytes: u64,
+    /// `applied_bytes` at the last freeze.
+    frozen_bytes: u64,
+    /// `applied_bytes` at the log's floor.
+    floor_bytes: u64,
+    first_change: Option<Moment>,
+    /// The share of each limit, in percent, that starts the next one. It differs so that copies don't coincide.
+    percent: u32,
+    running: Option<Running>,
+    /// Finished checkpoints that the log has not been trimmed to, each with `applied_bytes` at its entry.
+    untrimmed: VecDeque<(u64, u64)>,
+}
+
+struct Running {
+    checkpoint: Checkpoint,
+    /// Until they are submitted.
+    changes: Option<Arc<Changes>>,
+    paced: bool,
+}
+
+impl Checkpoints {
+    pub(super) fn new(covered: u64, random: &mut Random) -> Self {
+        Self {
+            covered,
+            applied_bytes: 0,
+            frozen_bytes: 0,
+            floor_bytes: 0,
+            first_change: None,
+            percent: draw_percent(random),
+            running: None,
+            untrimmed: VecDeque::new(),
+        }
+    }
+}
+
+fn draw_percent(random: &mut Random) -> u32 {
+    60 + random.below(41) as u32
+}
+
+impl Replica {
+    pub(super) fn apply_committed(&mut self, now: Moment) -> Moment {
+        let may_apply =
+            |copy: &Self| copy.applied() < copy.committed() && (copy.lead.is_some() || !copy.is_page_store_behind());
+        if !may_apply(self) {
+            return Moment::NEVER;
+        }
+        self.checkpoints.first_change.get_or_insert(now);
+        let entries = self.log().read(self.applied() + 1, self.committed(), APPLY_BYTES_PER_POLL);
+        match entries.and_then(|entries| entries.iter().try_for_each(|entry| self.apply(now, entry))) {
+            Ok(()) if may_apply(self) => now,
+            Ok(()) => Moment::NEVER,
+            Err(error) => self.note_failed_read(now, &error),
+        }
+    }
+
+    fn apply(&mut self, now: Moment, entry: &LogEntry) -> Result<(), DiskError> {
+        match payload::decode(&entry.data, &mut self.scratch)? {
+            Payload::Writes(batch) => {
+                self.pages.apply(batch)?;
+                self.checkpoints.applied_bytes += batch.len() as u64;
+            }
+            Payload::Members(members) => self.adopt_members(now, Members { version: entry.index, ..members }),
+        }
+        self.checkpoints.applied_bytes += ENTRY_OVERHEAD_BYTES as u64;
+        self.raft.raft_log.applied = entry.index;
+        Ok(())
+    }
+
+    pub(super) fn is_page_store_behind(&self) -> bool {
+        self.checkpoints.running.is_some()
+            && self.pages.pending_bytes() > self.host.settings.checkpoint_pending_bytes * PENDING_OVERDRAFT
+    }
+
+    /// What a checkpoint or snapshot begun now would cover.
+    pub(super) fn applied_checkpoint(&self) -> Checkpoint {
+        Checkpoint { position: self.log().position(self.applied()), members: self.members.clone() }
+    }
+
+    pub(super) fn poll_checkpoints(&mut self, now: Moment) -> Moment {
+        let deadline = self.freeze_if_due(now);
+        // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
+        if let Some(running) = &mut self.checkpoints.running
+            && running.checkpoint.position.index <= self.writer.flushed
+            && let Some(changes) = running.changes.take()
+        {
+            let job = PageJob::Fold { changes, record: Some(saved::encode(&running.checkpoint)), paced: running.paced };
+            self.submit_pages(job, PageTicket::Checkpoint);
+        }
+        self.trim(now);
+        let peers = self.lead.iter().flat_map(|lead| &lead.peers);
+        let unwanted = peers.map(|peer| peer.matched).fold(self.applied(), u64::min);
+        let most = self.host.settings.cache_bytes.max(self.host.settings.backlog_bytes);
+        self.raft.raft_log.store.evict(self.writer.flushed, unwanted, most);
+        deadline
+    }
+
+    fn freeze_if_due(&mut self, now: Moment) -> Moment {
+        let (settings, state) = (&self.host.settings, &self.checkpoints);
+        let (None, Some(first_change)) = (&state.running, state.first_change) else { return Moment::NEVER };
+        let log_percent =
+            (state.applied_bytes - state.frozen_bytes) * 100 / settings.checkpoint_log_bytes.max(1) as u64;
+        let pending_percent = self.pages.pending_bytes() * 100 / settings.checkpoint_pending_bytes.max(1);
+        let fullness = log_percent.max(pending_percent as u64);
+        let due = first_change + settings.checkpoint_age * state.percent / 100;
+        if fullness < u64::from(state.percent) && now < due {
+            return due;
+        }
+        // Well past the limit means that the last one was too slow.
+        let paced = fullness < 150;
+        let running = Running { checkpoint: self.applied_checkpoint(), changes: Some(self.pages.freeze()), paced };
+        let state = &mut self.checkpoints;
+        state.running = Some(running);
+        state.frozen_bytes = state.applied_bytes;
+        state.first_change = None;
+        state.percent = draw_percent(&mut self.random);
+        Moment::NEVER
+    }
+
+    pub(super) fn finish_checkpoint(&mut self) {
+        let state = &mut self.checkpoints;
+        let Some(running) = state.running.take() else { return };
+        state.covered = running.checkpoint.position.index;
+        state.untrimmed.push_back((state.covered, state.frozen_bytes));
+        self.pages.thaw();
+        self.counters.checkpoints += 1;
+    }
+
+    /// Trims to the latest checkpoint that no follower is behind, or that one is too far behind to wait for.
+    fn trim(&mut self, now: Moment) {
+        let state = &mut self.checkpoints;
+        let mut floor = None;
+        while let Some(&(index, bytes)) = state.untrimmed.front() {
+            let retained = state.untrimmed.back().map_or(0, |(_, newest)| newest - state.floor_bytes);
+            let allowed = self.host.settings.retained_log_bytes as u64;
+            let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| match &peer.snapshot {
+                Some(snapshot) => snapshot.base_index() < index && retained <= allowed * SNAPSHOT_RETENTION,
+                None => peer.matched < index && retained <= allowed,
+            });
+            if is_wanted {
+                break;
+            }
+            state.untrimmed.pop_front();
+            state.floor_bytes = bytes;
+            floor = Some(index);
+        }
+        if let Some(floor) = floor {
+            self.raft.raft_log.store.trim(floor);
+            self.submit_housekeeping(now, LogJob::Trim(floor));
+        }
+    }
+}

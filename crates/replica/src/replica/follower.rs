@@ -1,0 +1,120 @@
+//! Taking a leader's entries, acknowledging them, and earning back the vote after a restart.
+
+use loom_units::{Moment, NodeId};
+use raft::StateRole;
+
+use super::Replica;
+use crate::log::{Position, outline};
+use crate::message::{Ack, Append, Body};
+use crate::saved::Contents;
+use crate::{LogEntry, Standing};
+
+/// A copy's dealings with the leader of one term. A new term starts afresh, which is what ends an admission.
+pub(super) struct Following {
+    pub(super) term: u64,
+    /// The entry that a silent copy was admitted for.
+    pub(super) admission: Option<u64>,
+    /// The log is known to agree with the leader's up to here.
+    pub(super) agreed: u64,
+    pub(super) owes_ack: bool,
+    acknowledged: u64,
+    acknowledged_at: Moment,
+}
+
+impl Following {
+    pub(super) fn new(term: u64) -> Self {
+        Self { term, admission: None, agreed: 0, owes_ack: false, acknowledged: 0, acknowledged_at: Moment(0) }
+    }
+}
+
+impl Replica {
+    /// Accepts the sender as the leader of `term`, which is at least this copy's.
+    pub(super) fn follow(&mut self, now: Moment, leader: NodeId, term: u64) {
+        if term > self.raft.term || self.raft.state != StateRole::Follower {
+            self.become_follower(now, term);
+        }
+        self.raft.leader_id = leader.0;
+        self.trust_leader(now);
+    }
+
+    pub(super) fn may_acknowledge(&self) -> bool {
+        self.standing == Standing::Voter || self.following.admission.is_some()
+    }
+
+    pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: u64, append: Append) {
+        self.follow(now, from, term);
+        if let Some(index) = append.admission.filter(|_| !self.may_acknowledge()) {
+            self.following.admission = Some(index);
+            self.admitted_at = index;
+            // Whatever vote it may have forgotten in this term, it casts no other.
+            self.raft.vote = from.0;
+            if self.contents == Contents::Damaged {
+                self.clear(now);
+            }
+        }
+        if !self.may_acknowledge() {
+            self.send_presence(from, false);
+        } else if self.contents == Contents::Whole {
+            self.take_entries(now, from, append);
+        } else if append.previous.index > 0 {
+            self.send(from, Body::Mismatch { previous: append.previous.index, hint: Position::default() });
+        } else if self.incoming.is_some() {
+            // This leader still has the whole log, and will send that in place of the rest of a snapshot.
+            self.clear(now);
+        }
+    }
+
+    fn take_entries(&mut self, now: Moment, from: NodeId, append: Append) {
+        let Append { mut previous, mut entries, committed, .. } = append;
+        let is_heartbeat = entries.is_empty();
+        if previous.index < self.committed() {
+            // Committed entries agree with every later leader's, and may have been trimmed here.
+            entries.drain(..entries.len().min((self.committed() - previous.index) as usize));
+            previous = self.log().position(self.committed());
+        }
+        let indexes = previous.index.saturating_add(1)..;
+        let outlines: Vec<_> =
+            entries.iter().zip(indexes.clone()).map(|(&(term, _), index)| outline(Position { term, index })).collect();
+        let matched = (previous.index <= self.log().last().index)
+            .then(|| self.raft.raft_log.maybe_append(previous.index, previous.term, committed, &outlines));
+        let Some((first_new, agreed)) = matched.flatten() else {
+            let hint = self.log().position(self.log().last_possible_match(previous));
+            return self.send(from, Body::Mismatch { previous: previous.index, hint });
+        };
+        if first_new != 0 {
+            for ((term, data), index) in entries.into_iter().zip(indexes).filter(|(_, index)| *index >= first_new) {
+                self.store(LogEntry { index, term, data });
+            }
+            let last = self.log().last();
+            self.raft.raft_log.stable_entries(last.index, last.term);
+        }
+        let following = &mut self.following;
+        following.agreed = following.agreed.max(agreed);
+        // New entries are acknowledged when flushed; but a slow disk must not look like a dead node meanwhile.
+        let is_overdue = now - following.acknowledged_at >= self.host.settings.heartbeat * 2;
+        following.owes_ack |= is_heartbeat || first_new == 0 || is_overdue;
+    }
+
+    /// An admitted copy is no longer stale once it holds the entry that it was admitted for, and votes once that is
+    /// committed. The new standing is written together with the entry, or after it.
+    pub(super) fn improve_standing(&mut self) {
+        if let Some(index) = self.following.admission.filter(|index| self.following.agreed >= *index) {
+            let earned = if self.committed() >= index { Standing::Voter } else { Standing::Unproven };
+            self.standing = self.standing.min(earned);
+        }
+    }
+
+    pub(super) fn poll_follower(&mut self, now: Moment) {
+        let Some(leader) = self.leader().filter(|_| self.lead.is_none()) else { return };
+        let agreed = self.following.agreed;
+        let flushed = agreed.min(self.writer.flushed);
+        #[cfg(feature = "planted")]
+        let flushed = if crate::planted::is_planted(crate::planted::Bug::SkippedFlush) { agreed } else { flushed };
+        if self.following.owes_ack || flushed > self.following.acknowledged {
+            self.following.owes_ack = false;
+            self.following.acknowledged = flushed;
+            self.following.acknowledged_at = now;
+            self.send(leader, Body::Ack(Ack { agreed, flushed, members_version: self.members.version }));
+        }
+    }
+}

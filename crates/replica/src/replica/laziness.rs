@@ -1,0 +1,70 @@
+//! Which followers are sent entries at once.
+//!
+//! A message costs far more than the bytes in it, and a commit needs only two of four followers. The other two get
+//! the same entries a little later, merged. When a commit is late everyone is sent everything until it comes, and
+//! whoever is then furthest ahead becomes eager.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use loom_units::Moment;
+
+use super::peer::Peer;
+use crate::{Members, Replication};
+
+pub(super) struct Laziness {
+    /// For each round of uncommitted entries, its last index and when it was offered.
+    rounds: VecDeque<(u64, Moment)>,
+    /// A running average of the time to commit.
+    usual: Duration,
+    /// Nothing is held back until this entry is committed.
+    race_until: u64,
+}
+
+impl Laziness {
+    /// A term starts with a race, which finds the first eager followers.
+    pub(super) fn new(first_index: u64) -> Self {
+        Self { rounds: VecDeque::new(), usual: Duration::ZERO, race_until: first_index }
+    }
+
+    pub(super) fn note_entries(&mut self, now: Moment, last_index: u64, committed: u64) {
+        if last_index > self.rounds.back().map_or(committed, |(index, _)| *index) {
+            self.rounds.push_back((last_index, now));
+        }
+    }
+
+    pub(super) fn note_commit(&mut self, now: Moment, committed: u64, peers: &mut [Peer], members: &Members) {
+        while let Some((_, offered)) = self.rounds.pop_front_if(|(index, _)| *index <= committed) {
+            // Capped, so that one stall does not teach the leader to put up with the next.
+            let taken = (now - offered).min(self.usual * 2 + Duration::from_millis(2));
+            self.usual = (self.usual * 7 + taken) / 8;
+        }
+        peers.sort_by_key(|peer| Reverse((members.voters.contains(&peer.node), peer.matched, peer.is_eager)));
+        for (rank, peer) in peers.iter_mut().enumerate() {
+            peer.is_eager = rank + 1 < members.quorum();
+        }
+    }
+
+    /// When the oldest uncommitted round counts as late, unless that no longer matters.
+    pub(super) fn late_at(&self, replication: Replication, committed: u64) -> Moment {
+        match (replication, self.rounds.front()) {
+            (Replication::Lazy { patience, .. }, Some((_, offered))) if committed >= self.race_until => {
+                *offered + self.usual + patience
+            }
+            _ => Moment::NEVER,
+        }
+    }
+
+    pub(super) fn race(&mut self, until: u64) {
+        self.race_until = until;
+    }
+
+    /// How long entries are held back from a follower that is not eager.
+    pub(super) fn hold(&self, replication: Replication, committed: u64) -> Duration {
+        match replication {
+            Replication::Lazy { hold, .. } if committed >= self.race_until => hold,
+            _ => Duration::ZERO,
+        }
+    }
+}

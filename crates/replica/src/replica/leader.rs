@@ -1,0 +1,267 @@
+//! Leading: sending entries, counting acknowledgements, admitting silent copies, and knowing when to stop.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use loom_units::{Moment, NodeId};
+use raft::eraftpb::Entry;
+
+use super::Replica;
+use super::laziness::Laziness;
+use super::peer::{Admission, Peer};
+use super::transfer::Transfer;
+use crate::log::{ENTRY_OVERHEAD_BYTES, Position};
+use crate::message::{Ack, Append, Body};
+use crate::{DiskError, LogEntry, Standing};
+
+/// A leader whose own flush has taken this many election timeouts, while others commit, hands over.
+const STUCK_DISK_TIMEOUTS: u32 = 6;
+
+/// What a leader keeps for its term.
+pub(super) struct Lead {
+    /// The first entry of the term.
+    pub(super) first_index: u64,
+    pub(super) peers: Vec<Peer>,
+    /// The copies that the roll call named, this one too, until all of them hold the first entry.
+    pub(super) named: Vec<NodeId>,
+    /// The last entry of this term that changes the membership.
+    pub(super) change_index: u64,
+    /// Removed copies that have not been told.
+    pub(super) dismissed: Vec<NodeId>,
+    pub(super) transfer: Option<Transfer>,
+    /// What was committed at the last tick but one, and at the last. A follower that holds the former keeps up.
+    pub(super) recent_commits: [u64; 2],
+    pub(super) snapshots_begun: u64,
+    laziness: Laziness,
+    tick_at: Moment,
+}
+
+impl Lead {
+    pub(super) fn peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.node == node)
+    }
+
+    pub(super) fn peer_mut(&mut self, node: NodeId) -> Option<&mut Peer> {
+        self.peers.iter_mut().find(|peer| peer.node == node)
+    }
+}
+
+impl Replica {
+    /// `raft` has just made this copy leader and added an empty entry; by a roll call if any copies are `named`.
+    pub(super) fn take_lead(&mut self, now: Moment, named: Vec<NodeId>) {
+        let first_index = self.adopt_own_entry(Bytes::new());
+        tracing::info!(shard = ?self.shard, term = self.raft.term, by_roll_call = !named.is_empty(), "leading");
+        self.counters.elections += 1;
+        self.trust_leader(now);
+        let others = self.members.all().filter(|node| *node != self.host.node);
+        let mut peers: Vec<_> = others.map(|node| Peer::new(now, node, first_index)).collect();
+        for peer in peers.iter_mut().filter(|peer| named.contains(&peer.node)) {
+            peer.admission = Admission::Granted(first_index);
+        }
+        if !named.is_empty() {
+            self.following.admission = Some(first_index);
+            self.following.agreed = first_index;
+        }
+        self.lead = Some(Lead {
+            first_index,
+            peers,
+            named,
+            change_index: 0,
+            dismissed: Vec::new(),
+            transfer: None,
+            recent_commits: [first_index; 2],
+            snapshots_begun: 0,
+            laziness: Laziness::new(first_index),
+            tick_at: self.next_tick(now),
+        });
+    }
+
+    pub(super) fn append_own(&mut self, data: Bytes) -> u64 {
+        assert!(self.raft.append_entry(&mut [Entry::default()]), "`raft` is given no limit on uncommitted entries");
+        self.adopt_own_entry(data)
+    }
+
+    /// Gives its data to the entry that `raft` has just added.
+    fn adopt_own_entry(&mut self, data: Bytes) -> u64 {
+        let (index, term) = (self.raft.raft_log.last_index(), self.raft.term);
+        self.store(LogEntry { index, term, data });
+        self.raft.raft_log.stable_entries(index, term);
+        index
+    }
+
+    /// Stops leading or standing, and spares the followers their timeout.
+    pub(super) fn resign(&mut self, now: Moment) {
+        let was_leading = self.lead.is_some();
+        self.become_follower(now, self.raft.term);
+        if was_leading {
+            self.announce(false);
+        }
+    }
+
+    /// Starts the admission of a silent copy. Committing a fresh entry without it proves that this leader was still
+    /// current after the copy restarted, and so holds all that the copy may have acknowledged and forgotten.
+    pub(super) fn bar_if_silent(&mut self, node: NodeId) {
+        let is_silent = self.post.standing_of(node).is_some_and(|standing| standing != Standing::Voter);
+        let fresh_index = self.log().last().index + 1;
+        let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(node)) else { return };
+        if is_silent && peer.admission == Admission::Unneeded {
+            peer.restart(fresh_index);
+            peer.owes_heartbeat = false;
+            peer.admission = Admission::Barred(fresh_index);
+            self.append_own(Bytes::new());
+        } else if !is_silent && peer.is_barred() {
+            peer.admission = Admission::Unneeded;
+        }
+    }
+
+    pub(super) fn handle_ack(&mut self, now: Moment, from: NodeId, ack: Ack) {
+        self.bar_if_silent(from);
+        let last_index = self.log().last().index;
+        let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
+        if let Some(peer) = peer.filter(|peer| !peer.is_barred() && ack.agreed <= last_index) {
+            peer.note_ack(now, ack);
+        }
+    }
+
+    pub(super) fn handle_mismatch(&mut self, now: Moment, from: NodeId, previous: u64, hint: Position) {
+        let log = &self.raft.raft_log.store;
+        let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(from)) else { return };
+        peer.answered = now;
+        let is_current = if peer.is_probing { previous == peer.next - 1 } else { previous < peer.next };
+        if !is_current || previous <= peer.matched || peer.snapshot.is_some() || peer.is_barred() {
+            return;
+        }
+        if previous <= log.floor() {
+            self.begin_snapshot(now, from);
+        } else {
+            peer.probe(log.last_possible_match(hint).clamp(peer.matched, previous - 1));
+        }
+    }
+
+    pub(super) fn advance_commit(&mut self, now: Moment) {
+        let Some(lead) = &mut self.lead else { return };
+        let flushed = self.writer.flushed;
+        let held_by = |node: NodeId| lead.peer(node).map_or(flushed, |peer| peer.matched);
+        if lead.named.iter().any(|node| held_by(*node) < lead.first_index) {
+            return;
+        }
+        let before = self.raft.raft_log.committed;
+        for (id, progress) in self.raft.mut_prs().iter_mut() {
+            progress.matched = held_by(NodeId(*id));
+        }
+        self.raft.maybe_commit();
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::CommitOnTwo) {
+            let furthest = lead.peers.iter().map(|peer| peer.matched).max().unwrap_or(0);
+            let term = self.raft.term;
+            self.raft.raft_log.maybe_commit(furthest.min(flushed), term);
+        }
+        lead.named.clear();
+        let committed = self.raft.raft_log.committed;
+        if committed > before {
+            lead.laziness.note_commit(now, committed, &mut lead.peers, &self.members);
+        }
+    }
+
+    pub(super) fn poll_lead(&mut self, now: Moment) -> Moment {
+        if self.lead.as_ref().is_some_and(|lead| now >= lead.tick_at) {
+            self.tick(now);
+            if self.lead.is_none() {
+                return now;
+            }
+        }
+        let (replication, committed) = (self.host.settings.replication, self.committed());
+        let Some(mut lead) = self.lead.take() else { return Moment::NEVER };
+        let last_index = self.log().last().index;
+        lead.laziness.note_entries(now, last_index, committed);
+        if now >= lead.laziness.late_at(replication, committed) {
+            lead.laziness.race(last_index);
+            self.counters.early_releases += 1;
+        }
+        let hold = if lead.transfer.is_some() { Duration::ZERO } else { lead.laziness.hold(replication, committed) };
+        let deadline = lead.tick_at.min(lead.laziness.late_at(replication, committed));
+        let fed = lead.peers.iter_mut().try_fold(deadline, |due, peer| Ok(due.min(self.feed(now, peer, hold)?)));
+        self.lead = Some(lead);
+        fed.unwrap_or_else(|error| self.note_failed_read(now, &error))
+    }
+
+    /// Ticks fall on a grid, so that a node wakes once for all of its groups.
+    fn next_tick(&self, now: Moment) -> Moment {
+        let interval = (self.host.settings.heartbeat.as_nanos() as u64).max(1);
+        Moment((now.0 / interval + 1) * interval)
+    }
+
+    fn tick(&mut self, now: Moment) {
+        let (tick_at, committed, timeout) =
+            (self.next_tick(now), self.committed(), self.host.settings.election_timeout);
+        let Some(lead) = &mut self.lead else { return };
+        lead.tick_at = tick_at;
+        lead.recent_commits = [lead.recent_commits[1], committed];
+        for peer in &mut lead.peers {
+            peer.owes_heartbeat |= !std::mem::take(&mut peer.was_fed);
+        }
+        let answers = |node: &NodeId| lead.peer(*node).is_none_or(|peer| now - peer.answered < timeout * 8 / 5);
+        let has_quorum = self.members.voters.iter().filter(|node| answers(node)).count() >= self.members.quorum();
+        if !has_quorum || !lead.named.iter().all(answers) {
+            tracing::warn!(shard = ?self.shard, "too few copies answer");
+            self.resign(now);
+        } else if committed > self.writer.flushed
+            && self.writer.busy_since().is_some_and(|since| now - since > timeout * STUCK_DISK_TIMEOUTS)
+            && self.transfer_leadership(now, None).is_ok()
+        {
+            tracing::warn!(shard = ?self.shard, "handing over, because this disk is far slower than the others");
+        }
+    }
+
+    /// Sends one follower what is due, and returns when more will be.
+    fn feed(&mut self, now: Moment, peer: &mut Peer, hold: Duration) -> Result<Moment, DiskError> {
+        if let Admission::Barred(index) = peer.admission
+            && self.applied() >= index
+        {
+            peer.admission = Admission::Granted(index);
+            peer.owes_heartbeat = true;
+        }
+        if peer.next <= self.log().floor() {
+            peer.snapshot = None;
+            peer.probe(self.log().floor());
+        }
+        let mut due = self.send_chunk(now, peer)?;
+        let last_index = self.log().last().index;
+        let (window_bytes, message_bytes) = (self.host.settings.window_bytes, self.host.settings.message_bytes);
+        while peer.next <= last_index && peer.takes_entries(window_bytes) {
+            let release = *peer.waiting_since.get_or_insert(now) + hold;
+            let fills_message = self.log().bytes_after(peer.next - 1).is_none_or(|bytes| bytes >= message_bytes);
+            if !(peer.is_eager || peer.owes_heartbeat || fills_message || now >= release) {
+                due = due.min(release);
+                break;
+            }
+            let entries = self.log().read(peer.next, last_index, message_bytes)?;
+            let bytes = entries.iter().map(|entry| entry.data.len() + ENTRY_OVERHEAD_BYTES).sum();
+            if peer.next < self.log().first_cached() {
+                self.counters.repair_bytes_read += bytes as u64;
+                self.counters.repair_bytes_sent += bytes as u64;
+            }
+            let sent_index = peer.next - 1 + entries.len() as u64;
+            self.send_append(peer, entries);
+            peer.note_sent(sent_index, bytes);
+        }
+        if peer.next > last_index {
+            peer.waiting_since = None;
+        }
+        if peer.owes_heartbeat {
+            self.send_append(peer, Vec::new());
+        }
+        Ok(due)
+    }
+
+    fn send_append(&mut self, peer: &mut Peer, entries: Vec<LogEntry>) {
+        peer.owes_heartbeat = false;
+        let append = Append {
+            previous: self.log().position(peer.next - 1),
+            entries: entries.into_iter().map(|entry| (entry.term, entry.data)).collect(),
+            committed: self.committed(),
+            admission: if let Admission::Granted(index) = peer.admission { Some(index) } else { None },
+        };
+        self.send(peer.node, Body::Append(append));
+    }
+}

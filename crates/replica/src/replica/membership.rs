@@ -1,0 +1,147 @@
+//! Adding, removing and replacing copies, one voter at a time.
+//!
+//! A replacement goes from five voters to five and a learner, to six, to five. A commit needs three, three, four and
+//! three disks. Each step is an entry that holds the whole membership and what is still to do, so any leader can carry
+//! on; it takes effect when applied, and the next is not proposed before that.
+
+use loom_units::{Moment, NodeId};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+
+use super::Replica;
+use super::peer::Peer;
+use crate::message::Body;
+use crate::{Members, Refusal, payload};
+
+impl Replica {
+    /// Adds `new` as a learner, makes it a voter once it has caught up, then removes `old`. Later leaders carry it on.
+    pub fn replace_copy(&mut self, old: NodeId, new: NodeId) -> Result<(), Refusal> {
+        self.add_learner(new, Some(old))
+    }
+
+    /// Adds a learner, and makes it a voter once it has caught up.
+    pub fn add_copy(&mut self, new: NodeId) -> Result<(), Refusal> {
+        self.add_learner(new, None)
+    }
+
+    /// Removes a voter; or the learner, which calls off its addition or replacement.
+    pub fn remove_copy(&mut self, old: NodeId) -> Result<(), Refusal> {
+        self.check_may_change()?;
+        let leaving = match self.members.learner {
+            Some(learner) if learner == old => None,
+            Some(_) => return Err(Refusal::Busy),
+            None if !self.members.voters.contains(&old) || self.members.voters.len() == 1 => {
+                return Err(Refusal::WrongMembers);
+            }
+            None if !self.can_do_without(self.heard, old) => return Err(Refusal::Unhealthy),
+            None => Some(old),
+        };
+        self.propose_members(&Members { learner: None, leaving, ..self.members.clone() });
+        Ok(())
+    }
+
+    fn add_learner(&mut self, new: NodeId, leaving: Option<NodeId>) -> Result<(), Refusal> {
+        self.check_may_change()?;
+        if self.is_changing() {
+            return Err(Refusal::Busy);
+        }
+        if new.0 == 0 || self.members.contains(new) || leaving.is_some_and(|old| !self.members.contains(old)) {
+            return Err(Refusal::WrongMembers);
+        }
+        self.propose_members(&Members { learner: Some(new), leaving, ..self.members.clone() });
+        Ok(())
+    }
+
+    fn check_may_change(&self) -> Result<(), Refusal> {
+        self.serving_term().ok_or(Refusal::NotServing)?;
+        if self.is_transferring() || self.has_unapplied_change() { Err(Refusal::Busy) } else { Ok(()) }
+    }
+
+    fn has_unapplied_change(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.change_index > self.applied())
+    }
+
+    pub(super) fn is_changing(&self) -> bool {
+        self.members.learner.is_some() || self.members.leaving.is_some() || self.has_unapplied_change()
+    }
+
+    fn propose_members(&mut self, members: &Members) {
+        let index = self.append_own(payload::encode_members(members));
+        if let Some(lead) = &mut self.lead {
+            lead.change_index = index;
+        }
+    }
+
+    /// Whether the other voters have a healthy majority among them.
+    fn can_do_without(&self, now: Moment, old: NodeId) -> bool {
+        let others = self.members.voters.iter().filter(|node| **node != old);
+        others.clone().filter(|node| self.is_healthy(now, **node)).count() > others.count() / 2
+    }
+
+    /// Takes the next step of a change, if it is due.
+    pub(super) fn steer_membership(&mut self, now: Moment) {
+        if let Some(lead) = &mut self.lead
+            && self.writer.flushed_members_version == self.members.version
+        {
+            std::mem::take(&mut lead.dismissed).into_iter().for_each(|node| self.tell_if_removed(node));
+        }
+        if !self.is_changing() || self.check_may_change().is_err() {
+            return;
+        }
+        let mut next = self.members.clone();
+        if let Some(learner) = next.learner.take() {
+            let peer = self.lead.as_ref().and_then(|lead| lead.peer(learner));
+            if self.is_healthy(now, learner) && peer.is_some_and(|peer| peer.members_version == next.version) {
+                next.voters.push(learner);
+                next.voters.sort_unstable();
+                self.propose_members(&next);
+            }
+        } else if let Some(old) = next.leaving.take().filter(|old| self.can_do_without(now, *old)) {
+            if old != self.host.node {
+                next.voters.retain(|node| *node != old);
+                self.propose_members(&next);
+            } else if let Err(refusal) = self.transfer_leadership(now, None) {
+                tracing::debug!(shard = ?self.shard, %refusal, "this copy can't leave yet");
+            }
+        }
+    }
+
+    pub(super) fn adopt_members(&mut self, now: Moment, members: Members) {
+        let old = std::mem::replace(&mut self.members, members);
+        let is_voter = self.members.voters.contains(&self.host.node);
+        // Votes gathered so far were counted against the old voters.
+        if self.lead.is_some() && !is_voter || self.lead.is_none() && self.raft.state != raft::StateRole::Follower {
+            self.resign(now);
+        }
+        let added = self.members.voters.iter().filter(|node| !old.voters.contains(node));
+        let removed = old.voters.iter().filter(|node| !self.members.voters.contains(node));
+        let changes = added.map(|node| (ConfChangeType::AddNode, node));
+        for (change_type, node) in changes.chain(removed.map(|node| (ConfChangeType::RemoveNode, node))) {
+            let change = ConfChangeSingle { change_type, node_id: node.0, ..ConfChangeSingle::default() };
+            let change = ConfChangeV2 { changes: vec![change].into(), ..ConfChangeV2::default() };
+            self.raft.apply_conf_change(&change).expect("a committed membership has a voter");
+        }
+        let next = self.log().last().index + 1;
+        let Some(lead) = &mut self.lead else { return };
+        lead.dismissed.extend(old.all().filter(|node| !self.members.contains(*node)));
+        lead.peers.retain(|peer| self.members.contains(peer.node));
+        let joined = self.members.all().filter(|node| !old.contains(*node));
+        lead.peers.extend(joined.map(|node| Peer::new(now, node, next)));
+        lead.peers.iter_mut().for_each(|peer| peer.owes_heartbeat = true);
+    }
+
+    /// Not before the change is durable here: after a restart this copy might otherwise wait for one that is gone.
+    pub(super) fn tell_if_removed(&mut self, node: NodeId) {
+        if !self.members.contains(node) && self.writer.flushed_members_version == self.members.version {
+            self.send(node, Body::Removed { version: self.members.version });
+        }
+    }
+
+    pub(super) fn handle_removed(&mut self, now: Moment, version: u64) {
+        // A membership from before this copy joined leaves it out too. Replay may yet show that it joined again.
+        let is_replaying = self.applied() < self.committed() && self.committed() > version;
+        if version >= self.members.version && version > self.admitted_at && !is_replaying {
+            tracing::info!(shard = ?self.shard, "this copy was removed from its group");
+            self.destroy_at(now);
+        }
+    }
+}

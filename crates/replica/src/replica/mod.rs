@@ -1,0 +1,243 @@
+//! The copy itself: its interface, and the order in which its parts take their turns.
+//!
+//! `raft` decides votes, log conflicts and commits. It is never ticked: every timeout here is a deadline, so an idle
+//! copy sleeps and a seed reproduces a run.
+
+mod checkpoint;
+mod election;
+mod follower;
+mod laziness;
+mod leader;
+mod membership;
+mod peer;
+mod rebuild;
+mod report;
+mod roll_call;
+mod snapshot;
+mod start;
+mod transfer;
+mod writer;
+
+use std::time::Duration;
+
+use loom_units::{Moment, NodeId, Random, ShardId};
+use raft::{Raft, StateRole};
+
+use self::checkpoint::Checkpoints;
+use self::election::Campaign;
+use self::follower::Following;
+use self::leader::Lead;
+use self::rebuild::{Incoming, Life};
+use self::writer::Writer;
+use crate::log::Log;
+use crate::message::{Ballot, Body, Message};
+use crate::post::Post;
+use crate::saved::Contents;
+use crate::{Counters, DiskError, Host, Members, Pages, Refusal, Standing, payload};
+
+/// One copy of a shard.
+///
+/// Call any `handle_*` methods and commands, then [`Self::poll`], then look at [`Self::serving_term`] and
+/// [`Self::applied`].
+pub struct Replica {
+    host: Host,
+    shard: ShardId,
+    random: Random,
+    life: Life,
+    raft: Raft<Log>,
+    writer: Writer,
+    post: Post,
+    pages: Pages,
+    checkpoints: Checkpoints,
+    /// As of the last applied entry.
+    members: Members,
+    standing: Standing,
+    contents: Contents,
+    admitted_at: u64,
+    campaign: Campaign,
+    /// What holds for the current term only.
+    following: Following,
+    lead: Option<Lead>,
+    incoming: Option<Incoming>,
+    /// When any other copy was last heard from.
+    heard: Moment,
+    /// Reused for compression, both ways.
+    scratch: Vec<u8>,
+    counters: Counters,
+}
+
+impl Replica {
+    /// A message from another copy.
+    pub fn handle_message(&mut self, now: Moment, from: NodeId, message: Message) {
+        // A copy that can't write keeps quiet, and so is treated like a dead one until it can.
+        if self.life != Life::Running || self.writer.trouble().is_some() || from == self.host.node || from.0 == 0 {
+            return;
+        }
+        self.heard = now;
+        if self.post.hear(now, from, &message, &self.members) {
+            self.note_restart(now, from);
+        }
+        let is_for_any_life = matches!(message.body, Body::Presence(_) | Body::AskVote { kind: Ballot::Pre, .. });
+        let term = message.term;
+        match message.body {
+            _ if message.to_nonce != self.post.nonce && !is_for_any_life => self.send_presence(from, false),
+            Body::Presence(presence) => self.handle_presence(now, from, term, &presence),
+            Body::AskVote { kind, last } => self.handle_ask_vote(now, from, term, kind, last),
+            Body::Vote { pre, granted } => self.handle_vote(now, from, term, pre, granted),
+            Body::RollCall { last } => self.handle_roll_call(now, from, term, last),
+            Body::Removed { version } => self.handle_removed(now, version),
+            Body::Append(_) | Body::Chunk(_) if term < self.raft.term => self.send_presence(from, false),
+            Body::Append(append) => self.handle_append(now, from, term, append),
+            Body::Chunk(chunk) => self.handle_chunk(now, from, term, *chunk),
+            _ if term != self.raft.term => {}
+            Body::Ack(ack) => self.handle_ack(now, from, ack),
+            Body::Mismatch { previous, hint } => self.handle_mismatch(now, from, previous, hint),
+            Body::WantChunk { snapshot, number } => self.handle_want_chunk(now, from, snapshot, number),
+            Body::Here => self.handle_here(now, from),
+            Body::TakeOver { nonces } => self.handle_take_over(now, &nonces),
+        }
+    }
+
+    /// The node's process is certainly gone.
+    pub fn handle_refused(&mut self, now: Moment, node: NodeId) {
+        if let Some(contact) = self.post.contact_mut(node) {
+            contact.heard = None;
+            contact.report = None;
+        }
+        if self.lead.is_none() && self.leader() == Some(node) {
+            self.lose_leader(now);
+        }
+    }
+
+    /// Writes, applies and sends what is due. Returns when to call again at the latest, which may be now.
+    pub fn poll(&mut self, now: Moment, out: &mut Vec<(NodeId, Message)>) -> Moment {
+        if let Some(reason) = self.pages.take_damage() {
+            self.note_damage(now, &reason);
+        }
+        if self.life != Life::Running {
+            return Moment::NEVER;
+        }
+        let mut deadline = self.poll_transfer(now);
+        self.advance_commit(now);
+        deadline = deadline.min(self.apply_committed(now));
+        self.improve_standing();
+        deadline = deadline.min(self.poll_campaign(now));
+        self.steer_membership(now);
+        deadline = deadline.min(self.poll_lead(now));
+        self.poll_follower(now);
+        self.write(now);
+        deadline = deadline.min(self.poll_checkpoints(now));
+        self.post.deliver(self.standing, out);
+        if self.is_drained() { now } else { deadline }
+    }
+
+    /// Appends an encoded `loom_pages::Batch`, which may be empty, and returns its index. It is committed once
+    /// [`Self::applied`] reaches that index while [`Self::serving_term`] is unchanged.
+    pub fn propose(&mut self, batch: &[u8]) -> Result<u64, Refusal> {
+        self.serving_term().ok_or(Refusal::NotServing)?;
+        if self.is_transferring() {
+            return Err(Refusal::Busy);
+        }
+        let data = payload::encode_writes(batch, &mut self.scratch);
+        Ok(self.append_own(data))
+    }
+
+    /// Whether a leader's backlog is within its bound. A proposal is taken even if not.
+    pub fn has_room(&self) -> bool {
+        let backlog = self.log().bytes_after(self.applied().min(self.writer.flushed));
+        backlog.is_some_and(|bytes| bytes < self.host.settings.backlog_bytes) && !self.is_page_store_behind()
+    }
+
+    /// The term, if this copy leads and has applied an entry of that term. Once it ends, a term never serves again.
+    pub fn serving_term(&self) -> Option<u64> {
+        self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| self.raft.term)
+    }
+
+    /// The last entry that [`Self::pages`] reflects. At a leader it rises only in [`Self::poll`].
+    pub fn applied(&self) -> u64 {
+        self.raft.raft_log.applied
+    }
+
+    /// Who leads, as far as this copy knows.
+    pub fn leader(&self) -> Option<NodeId> {
+        (self.raft.leader_id != raft::INVALID_ID).then_some(NodeId(self.raft.leader_id))
+    }
+
+    /// Whose copy this is.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The committed membership.
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    /// A handle that stays good for this copy's life. Only a serving leader's pages are sure to be whole and current.
+    pub fn pages(&self) -> Pages {
+        self.pages.clone()
+    }
+
+    fn log(&self) -> &Log {
+        &self.raft.raft_log.store
+    }
+
+    fn committed(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    fn send(&mut self, to: NodeId, body: Body) {
+        self.post.send(to, self.raft.term, body);
+    }
+
+    /// A random duration up to `most`.
+    fn jitter(&mut self, most: Duration) -> Duration {
+        Duration::from_nanos(self.random.below(most.as_nanos() as u64))
+    }
+
+    /// Ends any leadership or candidacy, and moves on to `term` if it is later.
+    fn become_follower(&mut self, now: Moment, term: u64) {
+        self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
+        self.follow_raft(now);
+    }
+
+    /// Brings everything else into line after `raft` may have changed its term or role.
+    fn follow_raft(&mut self, now: Moment) {
+        if self.following.term != self.raft.term {
+            self.following = Following::new(self.raft.term);
+        }
+        if self.raft.state != StateRole::Candidate {
+            self.campaign.roll = None;
+        }
+        match (self.raft.state == StateRole::Leader, self.lead.is_some()) {
+            (true, false) => self.take_lead(now, Vec::new()),
+            (false, true) => {
+                tracing::info!(shard = ?self.shard, term = self.raft.term, "no longer leading");
+                self.lead = None;
+                self.postpone_election(now);
+            }
+            _ => {}
+        }
+    }
+
+    /// Another copy has begun a new life, and may hold less than it said.
+    fn note_restart(&mut self, now: Moment, node: NodeId) {
+        let named_as_candidate = self.campaign.roll.as_ref().is_some_and(|roll| roll.names(node));
+        if named_as_candidate || self.lead.as_ref().is_some_and(|lead| lead.named.contains(&node)) {
+            self.become_follower(now, self.raft.term);
+        }
+        let next = self.log().last().index + 1;
+        if let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(node)) {
+            peer.restart(next);
+            self.bar_if_silent(node);
+        }
+    }
+
+    /// Deals with a failed read, and returns when to try again.
+    fn note_failed_read(&mut self, now: Moment, error: &DiskError) -> Moment {
+        if let DiskError::Damaged(reason) = error {
+            self.note_damage(now, reason);
+        }
+        now + self.host.settings.heartbeat
+    }
+}

@@ -1,0 +1,169 @@
+//! Giving up a copy's contents: for a snapshot, because they are damaged, or because the copy is no longer wanted.
+//!
+//! The state is first marked `Partial`, then the log is cleared, then the pages. A crash at any point leaves a copy
+//! that starts empty and clears again. Its term, vote and standing are kept: it lacks a committed entry, so the three
+//! disks that committed that entry hold all that this copy gives up.
+
+use std::sync::Arc;
+
+use loom_pages::Malformed;
+use loom_units::{Moment, NodeId};
+
+use super::writer::{LogTicket, PageTicket};
+use super::{Following, Replica};
+use crate::log::{Log, Position};
+use crate::message::{Body, Chunk};
+use crate::payload::{self, Payload};
+use crate::post::Post;
+use crate::saved::{self, Checkpoint, Contents};
+use crate::{Changes, LogJob, Members, PageJob, Standing};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Life {
+    Running,
+    Destroying,
+    Destroyed,
+}
+
+/// A snapshot that is being received.
+pub(super) struct Incoming {
+    /// The leader's term, and its number for the snapshot.
+    id: (u64, u64),
+    base: Checkpoint,
+    /// How many chunks are stored.
+    stored: u64,
+    /// The first chunk, while the old contents are cleared.
+    waiting: Option<Chunk>,
+    /// Set while a chunk is being stored: whether it is the last.
+    storing: Option<bool>,
+}
+
+impl Replica {
+    /// Erases this copy, as it does by itself on learning that it was removed from the group.
+    pub fn destroy(&mut self) {
+        self.destroy_at(self.heard);
+    }
+
+    /// Whether this copy has been erased from the disk. The lane then drops it.
+    pub fn is_destroyed(&self) -> bool {
+        self.life == Life::Destroyed
+    }
+
+    pub(super) fn destroy_at(&mut self, now: Moment) {
+        if self.life == Life::Running {
+            self.life = Life::Destroying;
+            self.standing = Standing::KnownStale;
+            self.become_follower(now, self.raft.term);
+            self.clear(now);
+        }
+    }
+
+    pub(super) fn note_damage(&mut self, now: Moment, reason: &str) {
+        if self.members.voters == [self.host.node] {
+            tracing::error!(shard = ?self.shard, reason, "the only copy of this shard is damaged");
+        } else if self.contents == Contents::Whole {
+            self.set_aside(now, reason);
+        }
+    }
+
+    /// Begins a new life as an empty, silent copy, leaving what is on the disk until a leader admits it.
+    pub(super) fn set_aside(&mut self, now: Moment, reason: &str) {
+        tracing::error!(shard = ?self.shard, reason, "this copy is damaged, and will be rebuilt from the others");
+        self.become_follower(now, self.raft.term);
+        self.standing = Standing::KnownStale;
+        self.following = Following::new(self.raft.term);
+        self.post = Post::new(self.random.next_u64());
+        self.announce(false);
+        self.forget_contents(now, Contents::Damaged);
+    }
+
+    pub(super) fn clear(&mut self, now: Moment) {
+        self.forget_contents(now, Contents::Partial);
+        self.submit_log(now, LogJob::Clear, LogTicket::Clear);
+    }
+
+    fn forget_contents(&mut self, now: Moment, contents: Contents) {
+        self.contents = contents;
+        self.incoming = None;
+        self.restart_from(now, Log::new(self.host.disk.clone(), self.shard, Position::default()), Members::default());
+        self.write(now);
+    }
+
+    pub(super) fn finish_clearing(&mut self, now: Moment) {
+        if self.life == Life::Destroying {
+            self.submit_log(now, LogJob::Remove, LogTicket::Remove);
+        } else if let Some(chunk) = self.incoming.as_mut().and_then(|incoming| incoming.waiting.take()) {
+            self.store_chunk(now, &chunk);
+        } else {
+            self.contents = Contents::Whole;
+            self.pages.reset(true);
+        }
+    }
+
+    pub(super) fn handle_chunk(&mut self, now: Moment, from: NodeId, term: u64, chunk: Chunk) {
+        self.follow(now, from, term);
+        if !self.may_acknowledge() {
+            return self.send_presence(from, false);
+        }
+        let (id, base) = ((term, chunk.snapshot), chunk.base.position);
+        if base.index <= self.committed() || self.raft.raft_log.match_term(base.index, base.term) {
+            self.following.agreed = self.following.agreed.max(base.index);
+            self.following.owes_ack = true;
+            return;
+        }
+        match &self.incoming {
+            Some(incoming) if incoming.id > id => {}
+            Some(incoming) if incoming.id == id && (incoming.waiting.is_some() || incoming.storing.is_some()) => {}
+            Some(incoming) if incoming.id == id && incoming.stored == chunk.number => self.store_chunk(now, &chunk),
+            Some(incoming) if incoming.id == id => {
+                self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: incoming.stored });
+            }
+            _ if chunk.number > 0 => self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: 0 }),
+            _ => {
+                self.clear(now);
+                let base = chunk.base.clone();
+                self.incoming = Some(Incoming { id, base, stored: 0, waiting: Some(chunk), storing: None });
+            }
+        }
+    }
+
+    fn store_chunk(&mut self, now: Moment, chunk: &Chunk) {
+        let (Ok(changes), Some(incoming)) = (unpack(chunk, &mut self.scratch), &mut self.incoming) else {
+            return self.clear(now);
+        };
+        incoming.storing = Some(chunk.is_last);
+        let record = chunk.is_last.then(|| saved::encode(&incoming.base));
+        self.submit_pages(PageJob::Fold { changes: Arc::new(changes), record, paced: false }, PageTicket::Chunk);
+    }
+
+    pub(super) fn finish_chunk(&mut self, now: Moment) {
+        let Some(mut incoming) = self.incoming.take() else { return };
+        let (term, snapshot) = incoming.id;
+        let leader = self.leader().filter(|_| term == self.raft.term);
+        if incoming.storing.take() != Some(true) {
+            incoming.stored += 1;
+            if let Some(leader) = leader {
+                self.send(leader, Body::WantChunk { snapshot, number: incoming.stored });
+            }
+            self.incoming = Some(incoming);
+            return;
+        }
+        let Checkpoint { position, members } = incoming.base;
+        self.contents = Contents::Whole;
+        self.restart_from(now, Log::new(self.host.disk.clone(), self.shard, position), members);
+        self.counters.snapshots_installed += 1;
+        if leader.is_some() {
+            self.following.agreed = position.index;
+        }
+    }
+}
+
+fn unpack(chunk: &Chunk, scratch: &mut Vec<u8>) -> Result<Changes, Malformed> {
+    let Payload::Writes(batch) = payload::decode(&chunk.pages, scratch)? else { return Err(Malformed) };
+    let mut changes = Changes::default();
+    for run in loom_pages::runs(batch) {
+        let (key, run) = run?;
+        changes.add(key, run)?;
+    }
+    Ok(changes)
+}

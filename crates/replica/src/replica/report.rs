@@ -1,0 +1,60 @@
+//! A copy's account of its group, for the cluster layer and for its own decisions about membership.
+
+use loom_units::{Moment, NodeId};
+
+use super::Replica;
+use crate::{CopyView, Standing, View};
+
+impl Replica {
+    /// What this copy knows of its group.
+    pub fn view(&self, now: Moment) -> View {
+        View {
+            term: self.raft.term,
+            leader: self.leader(),
+            members: self.members.clone(),
+            changing: self.is_changing(),
+            copies: self.members.all().map(|node| self.copy_view(now, node)).collect(),
+            roll_call: self.roll_call_view(now),
+            standing: self.standing,
+            committed: self.committed(),
+            applied: self.applied(),
+            checkpointed: self.checkpoints.covered,
+            disk_trouble: self.writer.trouble().cloned(),
+            counters: self.counters,
+        }
+    }
+
+    pub(super) fn is_healthy(&self, now: Moment, node: NodeId) -> bool {
+        self.copy_view(now, node).healthy
+    }
+
+    fn copy_view(&self, now: Moment, node: NodeId) -> CopyView {
+        if node == self.host.node {
+            return CopyView {
+                node,
+                nonce: self.post.nonce,
+                standing: Some(self.standing),
+                reachable: true,
+                healthy: self.standing == Standing::Voter && self.writer.trouble().is_none(),
+                lag: self.committed().saturating_sub(self.writer.flushed),
+                receiving_snapshot: self.incoming.is_some(),
+            };
+        }
+        let is_recent = |then: Moment| now - then < self.host.settings.election_timeout * 2;
+        let standing = self.post.standing_of(node);
+        let reachable = self.post.contact(node).and_then(|contact| contact.heard).is_some_and(is_recent);
+        let peer = self.lead.as_ref().and_then(|lead| lead.peer(node));
+        let keeps_up = self.lead.as_ref().zip(peer).is_none_or(|(lead, peer)| {
+            is_recent(peer.answered) && peer.snapshot.is_none() && peer.matched >= lead.recent_commits[0]
+        });
+        CopyView {
+            node,
+            nonce: self.post.nonce_of(node),
+            standing,
+            reachable,
+            healthy: reachable && standing == Some(Standing::Voter) && keeps_up,
+            lag: peer.map_or(0, |peer| self.committed().saturating_sub(peer.matched)),
+            receiving_snapshot: peer.is_some_and(|peer| peer.snapshot.is_some()),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Electing a leader when too few copies may vote: after most have rebooted, and when a shard is founded.
+//!
+//! A silent copy may have forgotten entries and votes, so no majority that includes one proves anything. But as long
+//! as no more disks are lost than the group tolerates, *some* copy has each committed entry. So the candidate asks
+//! every copy and needs every answer, and commits nothing until all hold its first entry.
+
+use loom_units::{Moment, NodeId};
+
+use super::Replica;
+use super::start::FOUNDING;
+use crate::log::Position;
+use crate::message::{Body, Presence};
+use crate::post::Report;
+use crate::{RollCallView, Standing};
+
+/// A roll call in progress: each other copy that it names, and whether that copy has granted it.
+pub(super) struct Roll(Vec<(NodeId, bool)>);
+
+impl Roll {
+    pub(super) fn names(&self, node: NodeId) -> bool {
+        self.0.iter().any(|(named, _)| *named == node)
+    }
+}
+
+/// What the voters' recent presences add up to.
+#[derive(Default)]
+struct Census {
+    present: Vec<NodeId>,
+    absent: Vec<NodeId>,
+    stale: Vec<NodeId>,
+    voting: usize,
+    best: Position,
+    someone_has_leader: bool,
+}
+
+impl Replica {
+    /// An operator's word that these nodes' disks are gone for good. Any one copy may be told. It holds until the
+    /// group has a leader.
+    ///
+    /// A roll call then goes ahead without those that don't answer, if that is sure to lose nothing. Naming more
+    /// known-stale copies than the group tolerates accepts the best log that is left, which may lack commits.
+    pub fn declare_lost(&mut self, nodes: &[NodeId]) {
+        for node in nodes {
+            if self.lead.is_none() && self.members.voters.contains(node) && !self.campaign.lost.contains(node) {
+                self.campaign.lost.push(*node);
+            }
+        }
+    }
+
+    pub(super) fn announce(&mut self, asks: bool) {
+        for node in self.members.clone().all() {
+            if node != self.host.node {
+                self.send_presence(node, asks && self.members.voters.contains(&node));
+            }
+        }
+    }
+
+    pub(super) fn send_presence(&mut self, to: NodeId, asks: bool) {
+        let presence = Presence {
+            asks,
+            is_voter: self.members.voters.contains(&self.host.node),
+            has_leader: self.leader().is_some(),
+            last: self.log().last(),
+            committed: self.log().position(self.committed()),
+            lost: self.campaign.lost.clone(),
+        };
+        self.send(to, Body::Presence(Box::new(presence)));
+    }
+
+    pub(super) fn handle_presence(&mut self, now: Moment, from: NodeId, term: u64, presence: &Presence) {
+        if self.lead.is_none() {
+            // Without this, copies that disagree on whether a change of membership is committed may never elect.
+            self.raft.raft_log.maybe_commit(presence.committed.index, presence.committed.term);
+        }
+        if !self.members.contains(from) && self.members.version != 0 {
+            self.tell_if_removed(from);
+        } else if term > self.raft.term {
+            self.become_follower(now, term);
+        } else if term == self.raft.term && self.leader() == Some(from) && !presence.has_leader {
+            self.lose_leader(now);
+        }
+        if let Some(contact) = self.post.contact_mut(from) {
+            contact.report = Some(Report { at: now, last: presence.last, has_leader: presence.has_leader });
+        }
+        self.bar_if_silent(from);
+        if presence.asks {
+            self.send_presence(from, false);
+        }
+        if self.leader().is_none() {
+            self.declare_lost(&presence.lost);
+            if self.campaign.candidacies == 0 && self.raft.vote == raft::INVALID_ID && self.plan_roll(now).is_some() {
+                self.campaign.at = self.campaign.at.min(now + self.stagger());
+            }
+        }
+    }
+
+    fn census(&self, now: Moment) -> Census {
+        let own = Report { at: now, last: self.log().last(), has_leader: self.leader().is_some() };
+        let is_recent = |report: &Report| now - report.at < self.host.settings.election_timeout * 2;
+        let mut census = Census::default();
+        for &node in &self.members.voters {
+            let known = match self.post.contact(node) {
+                _ if node == self.host.node => Some((self.standing, own)),
+                contact => contact.and_then(|contact| contact.standing.zip(contact.report.filter(is_recent))),
+            };
+            let Some((standing, report)) = known else {
+                census.absent.push(node);
+                continue;
+            };
+            census.present.push(node);
+            census.stale.extend((standing == Standing::KnownStale).then_some(node));
+            census.voting += usize::from(standing == Standing::Voter);
+            census.best = census.best.max(report.last);
+            census.someone_has_leader |= report.has_leader;
+        }
+        census
+    }
+
+    fn needs_roll_call(&self, census: &Census) -> bool {
+        self.members.version != 0 && !census.someone_has_leader && census.voting < self.members.quorum()
+    }
+
+    /// Whose loss an operator must have declared for a roll call to go ahead, or `None` if no word would do.
+    fn losses_to_declare<'a>(&self, census: &'a Census) -> Option<&'a [NodeId]> {
+        let is_founding = self.committed() <= FOUNDING.index;
+        if census.absent.len() + census.stale.len() <= self.members.tolerance() {
+            Some(&census.absent)
+        } else if !census.absent.is_empty() {
+            None
+        } else if is_founding {
+            Some(&[])
+        } else {
+            // Otherwise a copy that was replaced long ago could revive its old state among its emptied fellows.
+            Some(&census.stale)
+        }
+    }
+
+    /// The copies to name, if this one can hold a roll call now.
+    fn plan_roll(&self, now: Moment) -> Option<Vec<NodeId>> {
+        let census = self.census(now);
+        let is_allowed = self.losses_to_declare(&census)?.iter().all(|node| self.campaign.lost.contains(node));
+        (is_allowed && self.needs_roll_call(&census) && self.log().last() >= census.best).then_some(census.present)
+    }
+
+    pub(super) fn roll_call_view(&self, now: Moment) -> Option<RollCallView> {
+        let census = self.census(now);
+        let undeclared =
+            |nodes: &[NodeId]| nodes.iter().copied().filter(|node| !self.campaign.lost.contains(node)).collect();
+        (self.leader().is_none() && self.needs_roll_call(&census)).then(|| match self.losses_to_declare(&census) {
+            Some(losses) => RollCallView {
+                awaited: undeclared(&census.absent),
+                stale: census.stale.clone(),
+                could_declare_lost: undeclared(losses),
+            },
+            None => RollCallView { awaited: census.absent.clone(), stale: census.stale.clone(), ..Default::default() },
+        })
+    }
+
+    /// Starts a roll call, if one is needed and allowed.
+    pub(super) fn try_roll_call(&mut self, now: Moment) -> bool {
+        let Some(mut named) = self.plan_roll(now) else { return false };
+        named.retain(|node| *node != self.host.node);
+        // Presences have already raised this copy's term to the highest of theirs.
+        self.raft.become_candidate();
+        self.follow_raft(now);
+        tracing::info!(shard = ?self.shard, term = self.raft.term, "holding a roll call");
+        for &node in &named {
+            self.post.send_after_flush(node, self.raft.term, Body::RollCall { last: self.log().last() });
+        }
+        self.campaign.roll = Some(Roll(named.into_iter().map(|node| (node, false)).collect()));
+        self.campaign.candidacies += 1;
+        self.allow_time_for_votes(now);
+        self.count_roll(now);
+        true
+    }
+
+    pub(super) fn handle_roll_call(&mut self, now: Moment, from: NodeId, term: u64, last: Position) {
+        // Strictly above, because a silent copy can't know whom it voted for in its own term.
+        if term <= self.raft.term || last < self.log().last() || self.has_living_leader(now) {
+            return self.send_presence(from, false);
+        }
+        self.become_follower(now, term);
+        self.raft.vote = from.0;
+        self.postpone_election(now);
+        self.post.send_after_flush(from, term, Body::Here);
+    }
+
+    pub(super) fn handle_here(&mut self, now: Moment, from: NodeId) {
+        for (node, granted) in self.campaign.roll.iter_mut().flat_map(|roll| &mut roll.0) {
+            *granted |= *node == from;
+        }
+        self.count_roll(now);
+    }
+
+    fn count_roll(&mut self, now: Moment) {
+        if let Some(roll) = self.campaign.roll.take_if(|roll| roll.0.iter().all(|(_, granted)| *granted)) {
+            self.raft.become_leader();
+            self.take_lead(now, roll.0.into_iter().map(|(node, _)| node).chain([self.host.node]).collect());
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Sending the pages to a follower that needs entries which have been trimmed.
+//!
+//! Nothing is frozen for this. Each chunk is read from the live pages when its turn comes, and since writes are blind,
+//! replaying the log from where the snapshot began makes them all agree. One chunk is in flight at a time.
+
+use std::time::Duration;
+
+use loom_units::{Moment, NodeId};
+
+use super::Replica;
+use super::peer::Peer;
+use crate::message::{Body, Chunk};
+use crate::saved::Checkpoint;
+use crate::{DiskError, payload};
+
+pub(super) struct Outgoing {
+    id: u64,
+    base: Checkpoint,
+    /// The number of the chunk that is in flight, or is to be read next.
+    number: u64,
+    in_flight: Option<Chunk>,
+    /// The key that the next chunk starts at.
+    cursor: Vec<u8>,
+    /// When the pace allows the next chunk.
+    next_at: Moment,
+    resend_at: Moment,
+}
+
+impl Outgoing {
+    pub(super) fn base_index(&self) -> u64 {
+        self.base.position.index
+    }
+}
+
+impl Replica {
+    pub(super) fn begin_snapshot(&mut self, now: Moment, to: NodeId) {
+        let base = self.applied_checkpoint();
+        let Some(lead) = &mut self.lead else { return };
+        lead.snapshots_begun += 1;
+        let id = lead.snapshots_begun;
+        let Some(peer) = lead.peer_mut(to) else { return };
+        tracing::info!(shard = ?self.shard, ?to, index = base.position.index, "sending a snapshot");
+        // Heartbeats now ask for the base, so an ordinary acknowledgement tells when the snapshot is installed.
+        peer.probe(base.position.index);
+        peer.matched = 0;
+        peer.snapshot =
+            Some(Outgoing { id, base, number: 0, in_flight: None, cursor: Vec::new(), next_at: now, resend_at: now });
+    }
+
+    pub(super) fn handle_want_chunk(&mut self, now: Moment, from: NodeId, id: u64, number: u64) {
+        let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(from)) else { return };
+        let Some(snapshot) = peer.snapshot.as_mut().filter(|snapshot| snapshot.id == id) else { return };
+        peer.answered = now;
+        if number == 0 {
+            self.begin_snapshot(now, from);
+        } else if number == snapshot.number + 1 && snapshot.in_flight.take_if(|chunk| !chunk.is_last).is_some() {
+            snapshot.number = number;
+        }
+    }
+
+    /// Sends this follower a chunk if one is due, and returns when the next will be.
+    pub(super) fn send_chunk(&mut self, now: Moment, peer: &mut Peer) -> Result<Moment, DiskError> {
+        let Some(snapshot) = &mut peer.snapshot else { return Ok(Moment::NEVER) };
+        let settings = &self.host.settings;
+        let chunk = match &snapshot.in_flight {
+            Some(_) if now < snapshot.resend_at => return Ok(snapshot.resend_at),
+            Some(_) if now - peer.answered > settings.election_timeout => return Ok(Moment::NEVER),
+            Some(chunk) => chunk.clone(),
+            None if now < snapshot.next_at => return Ok(snapshot.next_at),
+            None => {
+                let (batch, next) = self.pages.export(&snapshot.cursor, settings.message_bytes)?;
+                let seconds = batch.len() as f64 / settings.snapshot_bytes_per_second.max(1) as f64;
+                snapshot.next_at = now + Duration::from_secs_f64(seconds);
+                self.counters.repair_bytes_read += batch.len() as u64;
+                let chunk = Chunk {
+                    snapshot: snapshot.id,
+                    number: snapshot.number,
+                    base: snapshot.base.clone(),
+                    pages: payload::encode_writes(&batch, &mut self.scratch),
+                    is_last: next.is_none(),
+                };
+                snapshot.cursor = next.unwrap_or_default();
+                snapshot.in_flight.insert(chunk).clone()
+            }
+        };
+        snapshot.resend_at = now + settings.election_timeout;
+        self.counters.repair_bytes_sent += chunk.pages.len() as u64;
+        self.send(peer.node, Body::Chunk(Box::new(chunk)));
+        Ok(snapshot.resend_at)
+    }
+}

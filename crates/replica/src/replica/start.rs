@@ -1,0 +1,172 @@
+//! The three ways in which a copy starts, and how far it trusts what its disk holds.
+
+use loom_units::{Moment, NodeId, Random, ShardId};
+use raft::Raft;
+
+use super::{Campaign, Checkpoints, Following, Life, Replica, Writer};
+use crate::log::{Log, Position};
+use crate::post::Post;
+use crate::saved::{self, Checkpoint, Contents, Promises, State};
+use crate::{Counters, DiskError, Host, LogEntry, LogJob, Mark, Members, Pages, SavedCopy, Standing, payload};
+
+/// The first entry of every log, which lists the founding voters.
+pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
+
+impl Replica {
+    /// Starts a copy that the disk holds. `seed` must differ at every call, also across restarts: the nonce comes
+    /// from it.
+    pub fn open(now: Moment, host: Host, saved: SavedCopy, seed: u64) -> Self {
+        let mut replica = Self::empty(now, host, saved.shard, seed);
+        if let Err(error) = replica.recover(now, &saved) {
+            replica.set_aside(now, &error.to_string());
+        }
+        if replica.standing != Standing::Voter {
+            tracing::warn!(shard = ?saved.shard, standing = ?replica.standing, "this copy is silent until it rejoins");
+        }
+        // What was read may only have reached the system's cache. Nothing is acknowledged before this is flushed.
+        replica.writer.insist();
+        replica.plant_voting();
+        replica
+    }
+
+    /// Starts a new shard, on one of its voters. The others make their copies when they hear from it; all must answer.
+    pub fn found(now: Moment, host: Host, shard: ShardId, voters: &[NodeId], seed: u64) -> Self {
+        let mut members = Members { version: FOUNDING.index, voters: voters.to_vec(), ..Members::default() };
+        members.voters.sort_unstable();
+        members.voters.dedup();
+        let mut replica = Self::empty(now, host, shard, seed);
+        replica.become_follower(now, FOUNDING.term);
+        replica.store(LogEntry { index: FOUNDING.index, term: FOUNDING.term, data: payload::encode_members(&members) });
+        replica.raft.raft_log.unstable.offset = FOUNDING.index + 1;
+        replica.raft.raft_log.commit_to(FOUNDING.index);
+        replica.apply_committed(now);
+        replica.lose_leader(now);
+        replica
+    }
+
+    /// Starts a copy that holds nothing, for a message that [`crate::Message::creates_copy`].
+    pub fn empty(now: Moment, host: Host, shard: ShardId, seed: u64) -> Self {
+        let mut random = Random(seed);
+        let mut replica = Self {
+            shard,
+            life: Life::Running,
+            raft: new_raft(host.node, Log::new(host.disk.clone(), shard, Position::default())),
+            writer: Writer::new(Mark { lineage: random.next_u64(), serial: 0 }),
+            post: Post::new(random.next_u64()),
+            pages: Pages::new(host.disk.clone(), shard),
+            checkpoints: Checkpoints::new(0, &mut random),
+            members: Members::default(),
+            standing: Promises::NONE.standing,
+            contents: Promises::NONE.contents,
+            admitted_at: 0,
+            campaign: Campaign::new(now),
+            following: Following::new(0),
+            lead: None,
+            incoming: None,
+            heard: now,
+            scratch: Vec::new(),
+            counters: Counters::default(),
+            random,
+            host,
+        };
+        replica.plant_voting();
+        replica
+    }
+
+    fn recover(&mut self, now: Moment, saved: &SavedCopy) -> Result<(), DiskError> {
+        let damaged = |what: &str| DiskError::Damaged(what.to_owned());
+        let state: State = saved::decode(&saved.state).ok_or_else(|| damaged("the log's state is unreadable"))?;
+        self.become_follower(now, state.promises.term);
+        self.raft.vote = state.promises.vote;
+        self.admitted_at = state.promises.admitted_at;
+        let proof = judge(state.mark, saved.witness);
+        self.standing = state.promises.standing.max(proof);
+        if proof == Standing::Voter {
+            self.writer = Writer::new(state.mark);
+        }
+        match state.promises.contents {
+            Contents::Whole => {}
+            Contents::Damaged => return Err(damaged("found before the restart")),
+            Contents::Partial => {
+                self.clear(now);
+                return Ok(());
+            }
+        }
+
+        let checkpoint: Checkpoint = match &saved.record {
+            None => Checkpoint::default(),
+            Some(record) => saved::decode(record).ok_or_else(|| damaged("the checkpoint's record is unreadable"))?,
+        };
+        let base = checkpoint.position;
+        let mut log = Log::new(self.host.disk.clone(), self.shard, base);
+        let mut is_log_useless = false;
+        if let Some(stored) = &saved.entries {
+            if *stored.start() > base.index + 1 {
+                return Err(damaged("the page store is older than the log's first entry"));
+            }
+            is_log_useless =
+                *stored.end() < base.index || stored.contains(&base.index) && log.stored_position(base.index)? != base;
+            if !is_log_useless {
+                log.recover(*stored.end())?;
+            }
+        }
+        let last_index = log.last().index;
+        if is_log_useless || last_index != state.last_index {
+            // The log and the page store are from different times, or entries are missing from the end.
+            self.standing = Standing::KnownStale;
+        }
+        self.restart_from(now, log, checkpoint.members);
+        self.become_follower(now, base.term);
+        self.raft.raft_log.commit_to(state.committed.min(last_index));
+        if is_log_useless {
+            self.submit_housekeeping(now, LogJob::Clear);
+        } else if saved.entries.as_ref().is_some_and(|stored| *stored.start() <= base.index) {
+            self.submit_housekeeping(now, LogJob::Trim(base.index));
+        }
+        // Soon, in case every copy has just restarted; a living leader is safe from this behind the pre-vote.
+        self.campaign.at = now + self.host.settings.heartbeat + self.stagger();
+        Ok(())
+    }
+
+    /// Carries on, in the same term, from a checkpoint at the floor of `log`.
+    pub(super) fn restart_from(&mut self, now: Moment, log: Log, members: Members) {
+        let (term, vote, leader) = (self.raft.term, self.raft.vote, self.raft.leader_id);
+        self.checkpoints = Checkpoints::new(log.floor(), &mut self.random);
+        self.writer.forget_contents(log.last().index);
+        self.raft = new_raft(self.host.node, log);
+        self.raft.become_follower(term, if leader == self.host.node.0 { raft::INVALID_ID } else { leader });
+        self.raft.vote = vote;
+        self.follow_raft(now);
+        self.following.agreed = 0;
+        self.pages.reset(self.contents == Contents::Whole);
+        self.members = Members::default();
+        self.adopt_members(now, members);
+    }
+
+    fn plant_voting(&mut self) {
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::WipedNodeVotes) && self.contents == Contents::Whole {
+            self.standing = Standing::Voter;
+        }
+    }
+}
+
+/// The best standing that the witness allows a log that was found at `mark`.
+fn judge(mark: Mark, witness: Option<Mark>) -> Standing {
+    match witness {
+        None => Standing::Unproven,
+        Some(noted) if noted.lineage == mark.lineage && noted.serial <= mark.serial => Standing::Voter,
+        Some(_) => Standing::KnownStale,
+    }
+}
+
+fn new_raft(node: NodeId, log: Log) -> Raft<Log> {
+    let config = raft::Config {
+        pre_vote: true,
+        // With no ticks, this only makes a copy that has a leader ignore candidates.
+        check_quorum: true,
+        skip_bcast_commit: true,
+        ..raft::Config::new(node.0)
+    };
+    Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("a node's id is never zero")
+}

@@ -1,0 +1,69 @@
+//! The two small values that a copy keeps on disk beside its entries and pages. The disk adds the checksums.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::log::Position;
+use crate::{Mark, Members, Standing};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Written with every append, so that it is lost exactly when entries are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) mark: Mark,
+    pub(crate) promises: Promises,
+    pub(crate) committed: u64,
+    pub(crate) last_index: u64,
+}
+
+/// The part of the state whose change is worth a flush of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Promises {
+    pub(crate) term: u64,
+    pub(crate) vote: u64,
+    pub(crate) standing: Standing,
+    pub(crate) contents: Contents,
+    /// The entry for which this copy was last admitted. Older memberships say nothing about it.
+    pub(crate) admitted_at: u64,
+    pub(crate) members_version: u64,
+}
+
+impl Promises {
+    pub(crate) const NONE: Self = Self {
+        term: 0,
+        vote: 0,
+        standing: Standing::KnownStale,
+        contents: Contents::Whole,
+        admitted_at: 0,
+        members_version: 0,
+    };
+}
+
+/// Whether the stored entries and pages mean anything. If not, the copy acts as an empty one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Contents {
+    Whole,
+    /// They are left as they are until a leader's admission shows that the group can do without them.
+    Damaged,
+    /// They are being cleared, or are part of a snapshot.
+    Partial,
+}
+
+/// The page store holds every write up to this entry, and perhaps later committed ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub(crate) position: Position,
+    pub(crate) members: Members,
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::with_capacity(64);
+    bytes.push(FORMAT_VERSION);
+    postcard::to_extend(value, bytes).expect("a vector takes any value").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+}
