@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use loom_units::{Moment, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
 
-use crate::{Charter, NodeRecord, Record, ShardRecord};
+use crate::{Charter, NodeRecord, Record, RuleRecord, ShardRecord};
 
 /// The newest known record of each node and shard. Merging is commutative and idempotent, so records may arrive in
 /// any order, any number of times.
@@ -13,6 +14,7 @@ pub struct Directory {
     charter: Option<Charter>,
     nodes: BTreeMap<NodeId, NodeEntry>,
     shards: BTreeMap<ShardId, ShardEntry>,
+    rules: BTreeMap<String, (RuleRecord, Cursor)>,
     /// Each record's latest change, oldest first. It is as long as the directory, however much changes.
     changes: BTreeMap<Cursor, Key>,
     cursor: Cursor,
@@ -20,14 +22,15 @@ pub struct Directory {
 }
 
 /// A place in one directory's history of changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cursor(u64);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 enum Key {
     Charter,
     Node(NodeId),
     Shard(ShardId),
+    Rule(String),
 }
 
 #[derive(Debug)]
@@ -41,6 +44,7 @@ struct NodeEntry {
 struct ShardEntry {
     record: ShardRecord,
     changed: Cursor,
+    known_since: Moment,
 }
 
 impl Directory {
@@ -69,9 +73,24 @@ impl Directory {
         self.nodes.iter().map(|(&id, entry)| (id, &entry.record))
     }
 
+    /// Every node, going once round the ring of ids from `start`.
+    pub(crate) fn nodes_from(&self, start: NodeId) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
+        self.nodes.range(start..).chain(self.nodes.range(..start)).map(|(&id, entry)| (id, &entry.record))
+    }
+
     /// Every shard, in the order of their ids.
     pub fn shards(&self) -> impl ExactSizeIterator<Item = &ShardRecord> + Clone {
         self.shards.values().map(|entry| &entry.record)
+    }
+
+    /// The operator's rule for a path or a kind.
+    pub fn rule(&self, target: &str) -> Option<&RuleRecord> {
+        self.rules.get(target).map(|(rule, _)| rule)
+    }
+
+    /// Every rule, withdrawn ones too, in the order of their targets.
+    pub fn rules(&self) -> impl Iterator<Item = &RuleRecord> {
+        self.rules.values().map(|(rule, _)| rule)
     }
 
     /// Whether a node is known, and thought to be running.
@@ -82,6 +101,11 @@ impl Directory {
     /// When this directory last saw the node appear, restart, go down or come up.
     pub fn steady_since(&self, id: NodeId) -> Option<Moment> {
         self.nodes.get(&id).map(|entry| entry.steady_since)
+    }
+
+    /// When this directory first heard of the shard.
+    pub fn known_since(&self, id: ShardId) -> Option<Moment> {
+        self.shards.get(&id).map(|entry| entry.known_since)
     }
 
     /// A number that grows with every change other than one of load, so that what is derived from the directory
@@ -95,7 +119,8 @@ impl Directory {
         match record {
             Record::Charter(charter) => self.merge_charter(charter),
             Record::Node(node) => self.merge_node(now, node),
-            Record::Shard(shard) => self.merge_shard(shard),
+            Record::Shard(shard) => self.merge_shard(now, shard),
+            Record::Rule(rule) => self.merge_rule(rule),
         }
     }
 
@@ -106,11 +131,12 @@ impl Directory {
 
     /// The records that changed after `cursor`, oldest change first, each with the place to go on from.
     pub fn changes_since(&self, cursor: Cursor) -> impl Iterator<Item = (Cursor, Record)> {
-        self.changes.range(Cursor(cursor.0 + 1)..).filter_map(|(&changed, &key)| {
+        self.changes.range(Cursor(cursor.0 + 1)..).filter_map(|(&changed, key)| {
             let record = match key {
                 Key::Charter => Record::Charter(self.charter?),
-                Key::Node(id) => Record::Node(self.node(id)?.clone()),
-                Key::Shard(id) => Record::Shard(self.shard(id)?.clone()),
+                Key::Node(id) => Record::Node(self.node(*id)?.clone()),
+                Key::Shard(id) => Record::Shard(self.shard(*id)?.clone()),
+                Key::Rule(target) => Record::Rule(self.rule(target)?.clone()),
             };
             Some((changed, record))
         })
@@ -133,24 +159,35 @@ impl Directory {
         }
         let steady = old.filter(|old| (old.record.nonce, old.record.health) == (record.nonce, record.health));
         let same_shape =
-            steady.is_some_and(|old| old.record.draining == record.draining && old.record.homes == record.homes);
+            steady.is_some_and(|old| old.record.draining == record.draining && old.record.adopting == record.adopting);
         let steady_since = steady.map_or(now, |old| old.steady_since);
         let changed = self.note_change(Key::Node(id), old.map(|old| old.changed), !same_shape);
         self.nodes.insert(id, NodeEntry { record, changed, steady_since });
         true
     }
 
-    fn merge_shard(&mut self, record: ShardRecord) -> bool {
+    fn merge_shard(&mut self, now: Moment, record: ShardRecord) -> bool {
         let old = self.shards.get(&record.id);
         if old.is_some_and(|old| old.record.rank() >= record.rank()) {
             return false;
         }
         let same_shape = old.is_some_and(|ShardEntry { record: old, .. }| {
-            (old.term, old.home, &old.members, &old.healthy)
-                == (record.term, record.home, &record.members, &record.healthy)
+            (old.term, old.home, old.orphaned, old.learner, &old.members, &old.healthy)
+                == (record.term, record.home, record.orphaned, record.learner, &record.members, &record.healthy)
         });
+        let known_since = old.map_or(now, |old| old.known_since);
         let changed = self.note_change(Key::Shard(record.id), old.map(|old| old.changed), !same_shape);
-        self.shards.insert(record.id, ShardEntry { record, changed });
+        self.shards.insert(record.id, ShardEntry { record, changed, known_since });
+        true
+    }
+
+    fn merge_rule(&mut self, record: RuleRecord) -> bool {
+        let old = self.rules.get(&record.target);
+        if old.is_some_and(|(old, _)| old.rank() >= record.rank()) {
+            return false;
+        }
+        let changed = self.note_change(Key::Rule(record.target.clone()), old.map(|&(_, changed)| changed), true);
+        self.rules.insert(record.target.clone(), (record, changed));
         true
     }
 

@@ -12,6 +12,8 @@ pub enum Record {
     Node(NodeRecord),
     /// A shard.
     Shard(ShardRecord),
+    /// An operator's placement rule.
+    Rule(RuleRecord),
 }
 
 /// What `init` decided. It never changes.
@@ -56,10 +58,8 @@ pub struct NodeRecord {
     pub lanes: usize,
     /// Whether it is giving up its work, because it was drained or is stopping.
     pub draining: bool,
-    /// The shards that it wants to lead, one for each lane.
-    pub homes: Vec<ShardId>,
-    /// Its load: the mean `cpu` of its lanes, and the sum of the rest.
-    pub load: Load,
+    /// The orphaned shards whose home it offers to become.
+    pub adopting: Vec<ShardId>,
 }
 
 impl NodeRecord {
@@ -103,14 +103,20 @@ pub struct ShardRecord {
     pub id: ShardId,
     /// The author's Raft term, or 0 in the record that founds the shard.
     pub term: u64,
-    /// Orders the records of one term.
+    /// Orders the records of one term, from 1. A record read back from disk has 0, and yields to any other.
     pub counter: u64,
     /// The nodes that hold a voting copy.
     pub members: Vec<NodeId>,
+    /// The node whose new copy is catching up.
+    pub learner: Option<NodeId>,
     /// The author: who leads in `term`, or is about to try if that is 0.
     pub leader: NodeId,
     /// The node that leads the shard whenever it is well.
     pub home: NodeId,
+    /// Whether the home has been away so long that another node may adopt the shard.
+    pub orphaned: bool,
+    /// How often in a row the home has lost the lead soon after taking it. Each time doubles its wait for the next.
+    pub strikes: u8,
     /// The members that vote and keep up, each with the nonce of its process. A member that has since restarted no
     /// longer matches, so a stale record can't vouch for it.
     pub healthy: Vec<(NodeId, u64)>,
@@ -124,12 +130,23 @@ impl ShardRecord {
         self.term > 0
     }
 
+    /// Whether its home gave up founding it.
+    pub fn is_abandoned(&self) -> bool {
+        self.members.is_empty()
+    }
+
+    /// The record that founds a shard.
+    pub(crate) fn founding(id: ShardId, home: NodeId, members: Vec<NodeId>) -> Self {
+        let (learner, orphaned, strikes, healthy, load) = Default::default();
+        Self { id, term: 0, counter: 1, members, leader: home, home, learner, orphaned, strikes, healthy, load }
+    }
+
     pub(crate) fn rank(&self) -> (u64, u64) {
         (self.term, self.counter)
     }
 }
 
-/// How busy a node or a shard has lately been.
+/// How busy a shard has lately been.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     /// The share of a core in use, 0 to 1.
@@ -138,8 +155,41 @@ pub struct Load {
     pub events_per_s: f32,
     /// How many contexts it serves.
     pub contexts: u64,
+    /// How many of them are to be kept apart from their siblings.
+    pub apart: u32,
     /// Memory taken by resident contexts.
     pub resident_bytes: u64,
     /// The share of the memory allowed for resident contexts that is taken, 0 to 1.
     pub memory: f32,
+}
+
+/// An operator's word on where some contexts should live.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleRecord {
+    /// A path, or a kind.
+    pub target: String,
+    /// One more than that of the rule it replaces.
+    pub version: u64,
+    /// `None` withdraws the rule.
+    pub place: Option<Place>,
+}
+
+impl RuleRecord {
+    pub(crate) fn rank(&self) -> (u64, &Option<Place>) {
+        (self.version, &self.place)
+    }
+}
+
+/// Where a context should live.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Place {
+    /// With its owner, unless load calls for a move.
+    #[default]
+    Free,
+    /// With its owner. Only an operator moves it alone.
+    WithOwner,
+    /// Away from its owner and its siblings, wherever there is room.
+    Apart,
+    /// On the node with this name, while that node takes work.
+    Pinned(String),
 }

@@ -1,0 +1,89 @@
+//! Moves that return contexts to their owner's shard, so that borrowed machines are free again.
+//!
+//! A cool owner is not enough: it may be cool only because it lent them out, and noise would then send them to and fro.
+//! So the borrowed contexts must have cooled themselves, or else the owner must have room to spare.
+
+use std::time::Duration;
+
+use loom_protocol::Path;
+use loom_units::Moment;
+
+use super::pressure::{COOL, ROOMY};
+use super::{Balancer, Move, Offer, Scene, Why};
+use crate::Place;
+
+/// Nothing is returned for this long after the last context came for load's sake.
+const CALM: Duration = Duration::from_secs(10);
+/// Borrowed contexts have cooled when their calls are below this share of their peak.
+const COOLED: f32 = 0.5;
+/// An owner that would stay below this share of a core takes back even contexts that have not cooled.
+const SPARE: f32 = 0.3;
+/// The time constant of the average of their calls, in seconds.
+const AVERAGED_OVER: f32 = 2.0;
+/// The budget for one review.
+const FOLDS_PER_REVIEW: usize = 16;
+
+/// The load of the contexts that live here though their owner doesn't.
+#[derive(Debug)]
+pub(super) struct Borrowed {
+    calm_from: Moment,
+    calls_per_s: f32,
+    peak: f32,
+}
+
+impl Borrowed {
+    pub(super) fn new(now: Moment) -> Self {
+        Self { calm_from: now + CALM, calls_per_s: 0.0, peak: 0.0 }
+    }
+
+    pub(super) fn handle_arrival(&mut self, now: Moment, why: Why) {
+        if matches!(why, Why::Hot | Why::Memory) {
+            (self.calm_from, self.peak) = (now + CALM, self.calls_per_s);
+        }
+    }
+}
+
+impl Balancer {
+    fn is_borrowed(&self, scene: &Scene, root: &str) -> bool {
+        self.owners_shard(root).is_some() && scene.place(root) == Place::Free
+    }
+
+    pub(super) fn watch_borrowed(&mut self, scene: &Scene, elapsed: Duration) {
+        let roots = self.roots.keys().map(Path::as_str).filter(|root| self.is_borrowed(scene, root));
+        let roots: loom_units::HashSet<&str> = roots.collect();
+        let is_borrowed = |home: &Path| !roots.is_empty() && home.lineage().any(|path| roots.contains(path));
+        let calls: f32 = self.heat.latest().filter(|(home, _)| is_borrowed(home)).map(|(_, calls)| calls).sum();
+        let Borrowed { calls_per_s, peak, .. } = &mut self.borrowed;
+        let seconds = elapsed.as_secs_f32();
+        *calls_per_s += (calls - *calls_per_s * seconds) / (seconds + AVERAGED_OVER);
+        *peak = peak.max(*calls_per_s);
+    }
+
+    pub(super) fn fold(&mut self, scene: &Scene) {
+        let borrowed = self.roots.keys().filter(|root| self.is_borrowed(scene, root.as_str()));
+        let borrowed: Vec<_> = borrowed.filter(|root| !self.is_spoken_for(root.as_str())).collect();
+        if scene.now < self.borrowed.calm_from || borrowed.is_empty() {
+            return;
+        }
+        let heat = self.heat();
+        let rate = |root: &Path| heat.get(root.as_str()).map_or(0.0, |heat| heat.subtree);
+        let mut rated: Vec<_> = borrowed.into_iter().map(|root| (root.clone(), rate(root))).collect();
+        rated.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let limit = if self.borrowed.calls_per_s <= self.borrowed.peak * COOLED { COOL } else { SPARE };
+        let own = self.load();
+        for (context, events_per_s) in rated {
+            let owner = self.owners_shard(context.as_str()).and_then(|shard| scene.directory.shard(shard));
+            let Some(owner) = owner.filter(|owner| self.neighbourhood.is_open(owner, scene.directory)) else {
+                continue;
+            };
+            let theirs = self.neighbourhood.load(owner);
+            // Both costs of an event include a fixed part, so the busier shard's is nearer the truth.
+            let cost = f32::min(own.cpu / own.events_per_s.max(1.0), theirs.cpu / theirs.events_per_s.max(1.0));
+            let cpu = cost * events_per_s;
+            if theirs.cpu + cpu < limit && theirs.memory < ROOMY && self.planned.len() < FOLDS_PER_REVIEW {
+                let offer = Offer { why: Why::Fold, cpu, source: own };
+                self.plan(scene, Move { context, to: owner.id, offer, events_per_s });
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Sees to it that each lane of a node is home to a shard: the one it had, an orphan, or else a new one.
+
+use std::time::Duration;
+
+use loom_units::{LaneKey, Moment, ShardId};
+
+use super::state::State;
+use crate::ring::Spread;
+use crate::{Record, ShardRecord};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// How long an orphan's leader has to accept an offer, and a new shard to elect its first leader without a member.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub(super) struct Homes {
+    reviewed_shape: u64,
+    next_review: Moment,
+    /// Since when some lane has been without a founded shard, or since we last tried something new about it.
+    waiting_since: Option<Moment>,
+}
+
+impl Homes {
+    pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
+        if !state.settled || (self.waiting_since.is_none() && self.reviewed_shape == state.directory.shape()) {
+            return Moment::NEVER;
+        } else if now < self.next_review {
+            return self.next_review;
+        }
+        let out_of_patience = self.waiting_since.take_if(|since| now - *since > PATIENCE).is_some();
+        let mut adopting = Vec::new();
+        let mut all_housed = true;
+        for lane in 0..state.own.lanes {
+            all_housed &= house(now, state, lane, out_of_patience, &mut adopting);
+        }
+        if adopting != state.own.adopting {
+            state.own.adopting = adopting;
+            state.publish_own(now);
+        }
+        self.waiting_since = (!all_housed).then(|| self.waiting_since.unwrap_or(now));
+        (self.reviewed_shape, self.next_review) = (state.directory.shape(), now + REVIEW_INTERVAL);
+        if all_housed { Moment::NEVER } else { self.next_review }
+    }
+}
+
+/// Takes the next step for one lane, and returns whether it is home to a founded shard.
+fn house(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, adopting: &mut Vec<ShardId>) -> bool {
+    let (directory, own) = (&state.directory, &state.own);
+    let Some(charter) = directory.charter() else { return false };
+    let is_on_lane = |shard: &&ShardRecord| shard.id.lane().index(own.lanes) == lane && !shard.is_abandoned();
+    let on_lane = || directory.shards().filter(is_on_lane);
+    let housed = on_lane().filter(|shard| shard.home == state.id).max_by_key(|shard| shard.term);
+    if let Some(shard) = housed {
+        // A first election needs every member. A shard that never had one owns nothing, unless it is the root.
+        let is_stuck = !shard.is_founded() && !shard.members.iter().all(|&member| directory.is_up(member));
+        let is_founded = shard.is_founded();
+        if is_stuck && out_of_patience && shard.id != charter.root_shard {
+            let abandoned = ShardRecord { counter: shard.counter + 2, members: Vec::new(), ..shard.clone() };
+            state.learn(now, Record::Shard(abandoned));
+        }
+        return is_founded;
+    }
+    if own.draining {
+        return true;
+    }
+    let is_spoken_for = |shard: &ShardRecord| {
+        directory.nodes().any(|(id, node)| id < state.id && node.is_up() && node.adopting.contains(&shard.id))
+    };
+    let orphan = on_lane().find(|shard| shard.orphaned && directory.is_up(shard.leader) && !is_spoken_for(shard));
+    if !out_of_patience && let Some(orphan) = orphan {
+        adopting.push(orphan.id);
+        return false;
+    }
+    let members = Spread::new(directory, charter.copies()).choose(state.id, |_, node| node.takes_work());
+    if members.len() == charter.copies() {
+        let shard = ShardId::draw(&mut state.random, LaneKey(lane as u8));
+        state.learn(now, Record::Shard(ShardRecord::founding(shard, state.id, members)));
+    }
+    false
+}

@@ -1,0 +1,136 @@
+//! One direction each way of gossip with one peer: what it has been told, and what it has told us.
+//!
+//! Nothing is acknowledged. Every delta, heartbeats too, says where the last one ended, so the receiver sees a gap and
+//! asks for the changes from there. A new link is just a gap from the very start.
+
+use std::time::Duration;
+
+use loom_units::Moment;
+
+use super::message::Delta;
+use crate::{Cursor, Directory};
+
+/// News of nodes, leaders and copies waits this long to share a message.
+const NEWS_INTERVAL: Duration = Duration::from_millis(15);
+/// News of load alone waits this long.
+const LOAD_INTERVAL: Duration = Duration::from_millis(150);
+/// A peer that has been silent this long gets heartbeats only.
+const RESPONSIVE_FOR: Duration = Duration::from_secs(5);
+/// Bounds a message. What is left over follows a moment later.
+const RECORDS_PER_DELTA: usize = 256;
+/// Bounds the memory of what not to echo. Beyond it, the peer is told its own news again, which is harmless.
+const MAX_LEARNT: usize = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct Link {
+    nonce: Option<u64>,
+    heard: Option<Moment>,
+    /// How much of the peer's history we have without a gap.
+    received: Cursor,
+    missed_some: bool,
+    /// Where our last delta ended.
+    told: Cursor,
+    /// How far we have looked for news. Past `told`, there was none.
+    scanned: Cursor,
+    scanned_shape: u64,
+    /// Stretches of our history that came from this peer.
+    learnt: Vec<(Cursor, Cursor)>,
+    owes_answer: bool,
+    told_complete: bool,
+    last_sent: Option<Moment>,
+}
+
+impl Link {
+    pub(super) fn heard(&self) -> Option<Moment> {
+        self.heard
+    }
+
+    /// Takes note of a delta whose records were merged as the stretch `merged` of our own history. Returns whether we
+    /// now have everything that the peer had.
+    pub(super) fn receive(&mut self, now: Moment, nonce: u64, delta: &Delta, merged: (Cursor, Cursor)) -> bool {
+        if self.nonce != Some(nonce) {
+            *self = Self { nonce: Some(nonce), owes_answer: true, ..Self::default() };
+        }
+        self.heard = Some(now);
+        if merged.0 < merged.1 && self.learnt.len() < MAX_LEARNT {
+            self.learnt.push(merged);
+        }
+        if let Some(from) = delta.resend_from {
+            self.told = self.told.min(from);
+            (self.scanned, self.owes_answer) = (self.told, true);
+        }
+        let follows = delta.from <= self.received;
+        if follows {
+            self.received = self.received.max(delta.to);
+        }
+        self.missed_some = !follows;
+        follows
+    }
+
+    /// When [`Self::poll`] may next have something to send.
+    pub(super) fn due(&self, directory: &Directory, settled: bool, heartbeat: Duration) -> Moment {
+        let Some(last_sent) = self.last_sent else { return Moment::default() };
+        let wait = if !self.is_responsive(last_sent) {
+            heartbeat
+        } else if self.must_speak(settled) || self.scanned_shape != directory.shape() {
+            NEWS_INTERVAL
+        } else if self.scanned < directory.cursor() {
+            LOAD_INTERVAL
+        } else {
+            heartbeat
+        };
+        last_sent + wait
+    }
+
+    /// The next delta for the peer, if one is due. The caller fills in `listening` and `unix_ms`.
+    pub(super) fn poll(
+        &mut self,
+        now: Moment,
+        directory: &Directory,
+        settled: bool,
+        heartbeat: Duration,
+    ) -> Option<Delta> {
+        if now < self.due(directory, settled, heartbeat) {
+            return None;
+        }
+        let mut records = Vec::new();
+        let mut told_all = false;
+        if self.is_responsive(now) {
+            let is_echo = |at| self.learnt.iter().any(|&(after, last)| after < at && at <= last);
+            let mut news = directory.changes_since(self.scanned).filter(|&(at, _)| !is_echo(at));
+            for (at, record) in news.by_ref().take(RECORDS_PER_DELTA) {
+                records.push(record);
+                self.scanned = at;
+            }
+            told_all = news.next().is_none();
+            drop(news);
+            if told_all {
+                (self.scanned, self.scanned_shape) = (directory.cursor(), directory.shape());
+                self.learnt.clear();
+            }
+            let heartbeat_due = self.last_sent.is_none_or(|last| now >= last + heartbeat);
+            if records.is_empty() && !heartbeat_due && !self.must_speak(settled) {
+                return None;
+            }
+        }
+        let delta = Delta {
+            from: std::mem::replace(&mut self.told, self.scanned),
+            to: self.scanned,
+            records,
+            complete: told_all && settled,
+            resend_from: std::mem::take(&mut self.missed_some).then_some(self.received),
+            listening: false,
+            unix_ms: 0,
+        };
+        (self.last_sent, self.owes_answer, self.told_complete) = (Some(now), !told_all, delta.complete);
+        Some(delta)
+    }
+
+    fn must_speak(&self, settled: bool) -> bool {
+        self.owes_answer || self.missed_some || (settled && !self.told_complete)
+    }
+
+    fn is_responsive(&self, now: Moment) -> bool {
+        self.heard.is_some_and(|heard| now - heard < RESPONSIVE_FOR)
+    }
+}

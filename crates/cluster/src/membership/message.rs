@@ -1,0 +1,56 @@
+//! What memberships say to each other, between nodes and between the lanes of one node.
+
+use loom_units::LaneKey;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cursor, Record};
+
+/// A message from one [`Membership`](super::Membership) to another. It may be lost, repeated or delayed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    /// The sender's cluster, unless it knows of none.
+    pub(super) cluster: Option<u64>,
+    /// The nonce of the sender's process.
+    pub(super) nonce: u64,
+    pub(super) lane: LaneKey,
+    pub(super) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Gossip(Delta),
+    Pledge(Pledge),
+    /// The answer to a message from another cluster.
+    Foreign {
+        /// Whether the sender has heard from its own cluster since it started.
+        in_company: bool,
+        uptime_ms: u64,
+    },
+}
+
+/// What changed in the sender's directory between two of its cursors. An empty one is a heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Delta {
+    pub(super) from: Cursor,
+    pub(super) to: Cursor,
+    pub(super) records: Vec<Record>,
+    /// The sender knows the whole cluster, and with this it has told all that it knows.
+    pub(super) complete: bool,
+    /// The sender missed something, and has the receiver's changes only up to here.
+    pub(super) resend_from: Option<Cursor>,
+    /// The sender wants to keep hearing from the receiver.
+    pub(super) listening: bool,
+    /// Between nodes, the sender's wall clock. Between lanes, how far that clock is behind the cluster's.
+    pub(super) unix_ms: u64,
+}
+
+/// The exchange that lets only one `init` succeed. Each names an attempt.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Pledge {
+    Ask(u64),
+    Give(u64),
+    /// The sender is pledged to this other attempt, or is founded already.
+    Taken(u64),
+    /// The attempt has failed for good.
+    Release(u64),
+}

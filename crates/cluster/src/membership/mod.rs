@@ -1,0 +1,280 @@
+//! Keeps a lane's [`Directory`] current.
+//!
+//! A node's first lane gossips with a constant number of other nodes, and speaks for the node. Its other lanes gossip
+//! with the first, in just the same way. So what a node sends and receives does not grow with the cluster.
+
+mod founding;
+mod homes;
+mod link;
+mod message;
+mod neighbours;
+mod note;
+mod seeds;
+mod state;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_units::{LaneKey, Moment, NodeId, Now};
+
+pub use founding::InitError;
+pub use message::Message;
+
+use crate::{Directory, Health, Place, Record, RuleRecord, ShardRecord};
+use founding::Founding;
+use homes::Homes;
+use link::Link;
+use message::{Body, Delta, Pledge};
+use neighbours::Neighbours;
+use note::Scribe;
+use seeds::Seeds;
+use state::State;
+
+/// Between the lanes of a node, heartbeats only mend a lost packet.
+const LANE_HEARTBEAT: Duration = Duration::from_secs(1);
+/// A node that has heard nothing newer for this long after its start goes by its own note.
+const NOTE_SUFFICES_AFTER: Duration = Duration::from_millis(300);
+
+/// Who a node is, from its command line.
+#[derive(Clone, Debug, Default)]
+pub struct Identity {
+    /// Unique in the cluster.
+    pub name: String,
+    /// The `host:port` that clients dial.
+    pub client_address: String,
+    /// The `host:port` that nodes dial.
+    pub peer_address: String,
+    /// The unit of failure.
+    pub machine: String,
+    /// A larger unit of failure.
+    pub zone: Option<String>,
+    /// Some nodes' peer addresses.
+    pub seeds: Vec<String>,
+    /// How many lanes it runs.
+    pub lanes: usize,
+    /// Drawn anew at every start.
+    pub nonce: u64,
+}
+
+/// What a [`Membership`] asks of its lane.
+#[derive(Debug)]
+pub enum Action {
+    /// Hand `message` to the membership of a lane of a node, perhaps this node.
+    Send {
+        /// The node.
+        to: NodeId,
+        /// Its lane.
+        lane: LaneKey,
+        /// For [`Membership::handle_message`].
+        message: Message,
+    },
+    /// Find out who is at this address, for [`Membership::handle_greeted`].
+    Greet(String),
+    /// A node's peer port is here.
+    LearnAddress(NodeId, String),
+    /// Keep this on disk in place of the last, for [`Membership::new`].
+    Save(Vec<u8>),
+    /// The outcome of [`Membership::init`].
+    InitEnded(Result<(), InitError>),
+    /// The node must stop. This tells its operator what to do.
+    Halt(String),
+}
+
+/// One lane's part in the cluster's gossip.
+///
+/// After any other calls, call [`Self::turn`] and then [`Self::poll_action`] until it is empty. Call `turn` again by
+/// the deadline that it returned. Whatever speaks for the whole node is ignored on any lane but the first.
+#[derive(Debug)]
+pub struct Membership {
+    state: State,
+    /// The first lane has a link to each other lane, and those have one to the first.
+    lanes: BTreeMap<LaneKey, Link>,
+    speaker: Option<Speaker>,
+    clock_offset_ms: i64,
+}
+
+/// The parts that only the first lane runs.
+#[derive(Debug)]
+struct Speaker {
+    neighbours: Neighbours,
+    seeds: Seeds,
+    founding: Founding,
+    homes: Homes,
+    scribe: Scribe,
+    has_note: bool,
+}
+
+impl Membership {
+    /// Starts the membership of lane `lane`, from what it last asked to [`Action::Save`].
+    pub fn new(now: Moment, identity: &Identity, lane: usize, note: Option<&[u8]>) -> Self {
+        let mut state = State::new(now, identity, LaneKey(lane as u8));
+        let linked = if lane == 0 { 1..identity.lanes } else { 0..1 };
+        let lanes = linked.map(|lane| (LaneKey(lane as u8), Link::default())).collect();
+        let speaker = (lane == 0).then(|| {
+            if let Some(Err(advice)) = note.map(|note| note::restore(now, note, &mut state)) {
+                state.actions.push_back(Action::Halt(advice));
+                return None;
+            }
+            state.publish_own(now);
+            let (neighbours, founding, homes, scribe) = Default::default();
+            let seeds = Seeds::new(&identity.seeds, &mut state);
+            Some(Speaker { neighbours, seeds, founding, homes, scribe, has_note: note.is_some() })
+        });
+        Self { state, lanes, speaker: speaker.flatten(), clock_offset_ms: 0 }
+    }
+
+    /// What this lane knows of the cluster.
+    pub fn directory(&self) -> &Directory {
+        &self.state.directory
+    }
+
+    /// Whether the cluster is founded, and this lane has learnt what the cluster knows.
+    pub fn is_settled(&self) -> bool {
+        self.state.settled
+    }
+
+    /// Whether this node hears none of the nodes that it thinks are up, so that its directory can't be trusted.
+    pub fn is_isolated(&self, now: Moment) -> bool {
+        self.speaker.as_ref().is_some_and(|speaker| speaker.neighbours.is_isolated(now, &self.state))
+    }
+
+    /// The median of the clocks of this node and its neighbours.
+    pub fn cluster_time(&self, now: Now) -> u64 {
+        now.unix_ms.saturating_add_signed(self.clock_offset_ms)
+    }
+
+    /// Tries to found the cluster. [`Action::InitEnded`] follows, once for all calls made in the meantime.
+    pub fn init(&mut self, now: Moment, tolerate: u8) {
+        if let Some(speaker) = &mut self.speaker {
+            speaker.founding.request(now, tolerate);
+        }
+    }
+
+    /// Tells the cluster that this node is giving up its work. Only a restart undoes it.
+    pub fn start_draining(&mut self, now: Moment) {
+        if self.speaker.is_some() && !self.state.own.draining {
+            self.state.own.draining = true;
+            self.state.publish_own(now);
+        }
+    }
+
+    /// Tells the cluster that a node will not come back with its disk.
+    pub fn declare_lost(&mut self, now: Moment, node: NodeId) {
+        self.state.accuse(now, node, Health::Lost);
+    }
+
+    /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more.
+    pub fn set_rule(&mut self, now: Moment, target: String, place: Option<Place>) {
+        let version = self.directory().rule(&target).map_or(0, |rule| rule.version).saturating_add(1);
+        self.state.learn(now, Record::Rule(RuleRecord { target, version, place }));
+    }
+
+    /// Tells the cluster about a shard that this lane leads.
+    pub fn publish_shard(&mut self, now: Moment, record: ShardRecord) {
+        self.state.learn(now, Record::Shard(record));
+    }
+
+    /// Someone answered an [`Action::Greet`].
+    pub fn handle_greeted(&mut self, now: Moment, address: &str, node: NodeId) {
+        if let Some(Speaker { seeds, neighbours, .. }) = &mut self.speaker {
+            seeds.greeted(now, address, node, &self.state, neighbours);
+        }
+    }
+
+    /// A node's port refuses connections.
+    pub fn handle_refused(&mut self, now: Moment, node: NodeId) {
+        if self.speaker.is_some() {
+            self.state.accuse(now, node, Health::Down);
+        }
+    }
+
+    /// A message from another node, or another lane of this one.
+    pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+        let Message { cluster, nonce, lane, body } = message;
+        let state = &mut self.state;
+        if from == state.id {
+            if let (Body::Gossip(mut delta), Some(link)) = (body, self.lanes.get_mut(&lane))
+                && nonce == state.own.nonce
+            {
+                let merged = merge(now.moment, state, &mut delta);
+                let is_current = link.receive(now.moment, nonce, &delta, merged);
+                if lane == LaneKey::FIRST {
+                    state.settled |= is_current && delta.complete;
+                    self.clock_offset_ms = delta.unix_ms.cast_signed();
+                }
+            }
+            return;
+        }
+        let Some(speaker) = &mut self.speaker else { return };
+        let is_foreign = cluster.zip(state.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
+        if cluster.is_some() {
+            speaker.founding.heard_of_cluster(state);
+        }
+        match body {
+            Body::Foreign { in_company, uptime_ms } if is_foreign => {
+                speaker.seeds.turned_away(now.moment, from, in_company, Duration::from_millis(uptime_ms), state);
+            }
+            Body::Foreign { .. } => {}
+            _ if is_foreign => {
+                let uptime_ms = (now.moment - state.started).as_millis() as u64;
+                state.send(from, lane, Body::Foreign { in_company: speaker.seeds.in_company(), uptime_ms });
+            }
+            Body::Gossip(mut delta) => {
+                let merged = merge(now.moment, state, &mut delta);
+                let is_current = speaker.neighbours.receive(now, from, nonce, &delta, merged);
+                state.settled |= is_current && delta.complete;
+                speaker.seeds.heard(from, cluster.is_some());
+            }
+            Body::Pledge(Pledge::Ask(_)) if state.cluster().is_some() => {
+                state.send(from, lane, Body::Pledge(Pledge::Taken(0)));
+            }
+            // Once either side is founded, a pledge is never released: the charter is on its way.
+            Body::Pledge(_) if cluster.or(state.cluster()).is_some() => {}
+            Body::Pledge(pledge) => speaker.founding.receive(now.moment, from, pledge, state),
+        }
+    }
+
+    /// Does what is due, and returns when to call again at the latest.
+    pub fn turn(&mut self, now: Now) -> Moment {
+        let (state, moment) = (&mut self.state, now.moment);
+        let mut deadline = Moment::NEVER;
+        if let Some(speaker) = &mut self.speaker {
+            if speaker.has_note && !state.settled {
+                deadline = state.started + NOTE_SUFFICES_AFTER;
+                state.settled = moment >= deadline;
+            }
+            let is_isolated = speaker.neighbours.is_isolated(moment, state);
+            deadline = deadline
+                .min(speaker.seeds.turn(moment, state, is_isolated))
+                .min(speaker.founding.turn(moment, state, &speaker.seeds))
+                .min(speaker.homes.turn(moment, state))
+                .min(speaker.neighbours.turn(now, state))
+                .min(speaker.scribe.turn(moment, state));
+            self.clock_offset_ms = speaker.neighbours.clock_offset_ms(moment);
+        }
+        for (&lane, link) in &mut self.lanes {
+            if let Some(delta) = link.poll(moment, &state.directory, state.settled, LANE_HEARTBEAT) {
+                // Lanes share a wall clock, so they pass on how far it is off.
+                let unix_ms = self.clock_offset_ms.cast_unsigned();
+                state.send(state.id, lane, Body::Gossip(Delta { unix_ms, ..delta }));
+            }
+            deadline = deadline.min(link.due(&state.directory, state.settled, LANE_HEARTBEAT));
+        }
+        deadline
+    }
+
+    /// The next thing for the lane to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.state.actions.pop_front()
+    }
+}
+
+/// Merges a delta's records, and returns the stretch of our history that its sender need not be told.
+fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, crate::Cursor) {
+    let (before, own_version) = (state.directory.cursor(), state.own.version);
+    for record in delta.records.drain(..) {
+        state.learn(now, record);
+    }
+    let refuted = state.own.version != own_version;
+    (before, if refuted { before } else { state.directory.cursor() })
+}

@@ -1,0 +1,145 @@
+//! The few other nodes that a node gossips with, and the watch that it keeps on them.
+//!
+//! Only a node's neighbours can miss it, and it refutes them by publishing a newer record. A node that hears nobody
+//! accuses nobody, since the fault is then most likely its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_units::{LaneKey, Moment, NodeId, Now};
+
+use super::link::Link;
+use super::message::{Body, Delta};
+use super::state::State;
+use crate::{Cursor, Health, ring};
+
+const HEARTBEAT: Duration = Duration::from_millis(500);
+/// A neighbour that is silent this long is reported down.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Patience doubles up to this for a neighbour that keeps refuting us, which means that only our link to it is bad.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
+/// How long we keep talking to a node that isn't our neighbour, after it last asked or we greeted it.
+const VISIT: Duration = Duration::from_secs(2);
+/// Bounds how often the rings are worked out while many nodes come or go.
+const CHOICE_INTERVAL: Duration = Duration::from_millis(100);
+/// A smaller difference between clocks can't be told from a slow packet.
+const CLOCK_NOISE_MS: i64 = 1000;
+
+#[derive(Debug, Default)]
+pub(super) struct Neighbours {
+    peers: BTreeMap<NodeId, Peer>,
+    chosen_for_shape: u64,
+    next_choice: Moment,
+    last_turn: Moment,
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    link: Link,
+    on_ring: bool,
+    visiting_until: Moment,
+    listening_until: Moment,
+    watched_since: Moment,
+    accusations: u32,
+    clock_offset_ms: i64,
+}
+
+impl Peer {
+    fn heard_within(&self, now: Moment, span: Duration) -> bool {
+        self.link.heard().is_some_and(|heard| now - heard < span)
+    }
+}
+
+impl Neighbours {
+    /// Gossips with a seed for a short while, which is enough to find our place on the rings.
+    pub(super) fn visit(&mut self, now: Moment, node: NodeId) {
+        self.peers.entry(node).or_default().visiting_until = now + VISIT;
+    }
+
+    /// See [`Link::receive`].
+    pub(super) fn receive(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        nonce: u64,
+        delta: &Delta,
+        merged: (Cursor, Cursor),
+    ) -> bool {
+        let peer = self.peers.entry(from).or_default();
+        if delta.listening {
+            peer.listening_until = now.moment + VISIT;
+        }
+        peer.accusations = 0;
+        peer.clock_offset_ms = delta.unix_ms.wrapping_sub(now.unix_ms).cast_signed();
+        peer.link.receive(now.moment, nonce, delta, merged)
+    }
+
+    /// Whether there are nodes that we should be hearing from, and we hear none.
+    pub(super) fn is_isolated(&self, now: Moment, state: &State) -> bool {
+        self.peers.iter().any(|(&id, peer)| peer.on_ring && state.directory.is_up(id))
+            && !self.peers.values().any(|peer| peer.heard_within(now, PATIENCE))
+    }
+
+    /// How far the median of our clock and our neighbours' is ahead of ours.
+    pub(super) fn clock_offset_ms(&self, now: Moment) -> i64 {
+        let peers = self.peers.values().filter(|peer| peer.heard_within(now, PATIENCE));
+        let mut offsets: Vec<_> = peers.map(|peer| peer.clock_offset_ms).chain([0]).collect();
+        offsets.sort_unstable();
+        let middle = [offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]];
+        let offset = std::cmp::min_by_key(middle[0], middle[1], |offset| offset.unsigned_abs());
+        if (-CLOCK_NOISE_MS..CLOCK_NOISE_MS).contains(&offset) { 0 } else { offset }
+    }
+
+    pub(super) fn turn(&mut self, now: Now, state: &mut State) -> Moment {
+        let moment = now.moment;
+        if moment - std::mem::replace(&mut self.last_turn, moment) > PATIENCE / 2 {
+            // We were paused, so the silence was ours.
+            self.peers.values_mut().for_each(|peer| peer.watched_since = moment);
+        }
+        self.accuse_the_silent(moment, state);
+        let mut deadline = self.choose(moment, state);
+        self.peers.retain(|_, peer| peer.on_ring || moment < peer.visiting_until.max(peer.listening_until));
+        for (&id, peer) in &mut self.peers {
+            if let Some(delta) = peer.link.poll(moment, &state.directory, state.settled, HEARTBEAT) {
+                let listening = peer.on_ring || moment < peer.visiting_until;
+                state.send(id, LaneKey::FIRST, Body::Gossip(Delta { listening, unix_ms: now.unix_ms, ..delta }));
+            }
+            deadline = deadline.min(peer.link.due(&state.directory, state.settled, HEARTBEAT));
+        }
+        deadline
+    }
+
+    fn choose(&mut self, now: Moment, state: &State) -> Moment {
+        if self.chosen_for_shape == state.directory.shape() {
+            return Moment::NEVER;
+        } else if now < self.next_choice {
+            return self.next_choice;
+        }
+        (self.chosen_for_shape, self.next_choice) = (state.directory.shape(), now + CHOICE_INTERVAL);
+        let chosen = ring::neighbours(&state.directory, state.id);
+        self.peers.iter_mut().for_each(|(id, peer)| peer.on_ring &= chosen.contains(id));
+        for id in chosen {
+            let peer = self.peers.entry(id).or_default();
+            if !peer.on_ring {
+                (peer.on_ring, peer.watched_since) = (true, now);
+            }
+        }
+        Moment::NEVER
+    }
+
+    fn accuse_the_silent(&mut self, now: Moment, state: &mut State) {
+        let hears_someone = self.peers.values().any(|peer| peer.heard_within(now, PATIENCE / 2));
+        if !hears_someone && state.directory.nodes().len() > 2 {
+            self.peers.values_mut().for_each(|peer| peer.watched_since = now);
+            return;
+        }
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.on_ring) {
+            let last_sign = peer.link.heard().max(state.directory.steady_since(id)).unwrap_or(now);
+            let patience = PATIENCE.saturating_mul(2u32.saturating_pow(peer.accusations)).min(LONGEST_PATIENCE);
+            if now - last_sign.max(peer.watched_since) > patience && state.directory.is_up(id) {
+                peer.accusations += 1;
+                state.accuse(now, id, Health::Down);
+            }
+        }
+    }
+}

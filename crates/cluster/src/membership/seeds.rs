@@ -1,0 +1,130 @@
+//! The addresses on a node's command line: how it finds its cluster, and finds out that its disk is another's.
+
+use std::time::Duration;
+
+use loom_units::{Moment, NodeId};
+
+use super::Action;
+use super::neighbours::Neighbours;
+use super::state::State;
+
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const SLOWEST_RETRY: Duration = Duration::from_secs(1);
+/// A list of every node's address must not make every node talk to all: only so many are greeted at a time.
+const GREETINGS_PER_ROUND: usize = 8;
+/// After a seed turns out to be another cluster's, the rest get this long to say that they are ours.
+const DOUBT: Duration = Duration::from_millis(1500);
+/// Where neither side has company, the one that has run this much longer is taken to be the real cluster.
+const SENIORITY: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(super) struct Seeds {
+    seeds: Vec<Seed>,
+    next_seed: usize,
+    next_round: Moment,
+    retry: Duration,
+    /// Whether we have heard from any node of our own founded cluster.
+    in_company: bool,
+    /// Whether a seed has been among those.
+    vouched_for: bool,
+    foreign: Option<(Moment, String)>,
+}
+
+#[derive(Debug)]
+struct Seed {
+    address: String,
+    node: Option<NodeId>,
+    answered: bool,
+}
+
+impl Seeds {
+    pub(super) fn new(addresses: &[String], state: &mut State) -> Self {
+        let others = addresses.iter().filter(|&address| *address != state.own.peer_address);
+        let seeds: Vec<_> =
+            others.map(|address| Seed { address: address.clone(), node: None, answered: false }).collect();
+        Self {
+            next_seed: state.random.below(seeds.len() as u64) as usize,
+            seeds,
+            next_round: state.started,
+            retry: FIRST_RETRY,
+            in_company: false,
+            vouched_for: false,
+            foreign: None,
+        }
+    }
+
+    pub(super) fn in_company(&self) -> bool {
+        self.in_company
+    }
+
+    /// The seeds other than this node: each one's address, and its node if that is known to be up.
+    pub(super) fn others<'a>(&'a self, state: &'a State) -> impl Iterator<Item = (&'a str, Option<NodeId>)> {
+        self.seeds.iter().map(|seed| (seed.address.as_str(), seed.node.filter(|&node| state.directory.is_up(node))))
+    }
+
+    pub(super) fn greeted(&mut self, now: Moment, address: &str, node: NodeId, state: &State, peers: &mut Neighbours) {
+        if node == state.id {
+            self.seeds.retain(|seed| seed.address != address);
+        } else if let Some(seed) = self.seeds.iter_mut().find(|seed| seed.address == address) {
+            seed.node = Some(node);
+            peers.visit(now, node);
+        }
+    }
+
+    /// A node that is not another cluster's has spoken.
+    pub(super) fn heard(&mut self, from: NodeId, is_fellow: bool) {
+        self.in_company |= is_fellow;
+        for seed in self.seeds.iter_mut().filter(|seed| seed.node == Some(from)) {
+            seed.answered = true;
+            self.vouched_for |= is_fellow;
+        }
+    }
+
+    /// A node of another cluster has turned us away.
+    pub(super) fn turned_away(&mut self, now: Moment, from: NodeId, in_company: bool, uptime: Duration, state: &State) {
+        let Some(seed) = self.seeds.iter().find(|seed| seed.node == Some(from)) else { return };
+        let our_uptime = now - state.started;
+        let is_senior = uptime > our_uptime + SENIORITY;
+        if is_senior || (in_company && !self.in_company && uptime + SENIORITY > our_uptime) {
+            self.foreign.get_or_insert_with(|| (now + DOUBT, seed.address.clone()));
+        }
+    }
+
+    pub(super) fn turn(&mut self, now: Moment, state: &mut State, is_isolated: bool) -> Moment {
+        if let Some((_, address)) = self.foreign.take_if(|(verdict_at, _)| now >= *verdict_at)
+            && !self.vouched_for
+        {
+            state.actions.push_back(Action::Halt(format!(
+                "this data folder belongs to another cluster than the seed {address}. Give the right --data or \
+                 --seeds, or empty the folder to join that cluster as a new node"
+            )));
+        }
+        let doubt_ends = self.foreign.as_ref().map_or(Moment::NEVER, |&(verdict_at, _)| verdict_at);
+        let has_joined = self.vouched_for && !is_isolated;
+        let is_wanted = |seed: &Seed| !seed.answered || is_isolated;
+        if has_joined || !self.seeds.iter().any(is_wanted) {
+            return doubt_ends;
+        }
+        if now >= self.next_round {
+            self.next_round = now + self.retry;
+            self.retry = (self.retry + self.retry / 2).min(SLOWEST_RETRY);
+            let mut greetings = 0;
+            for _ in 0..self.seeds.len() {
+                self.next_seed = (self.next_seed + 1) % self.seeds.len();
+                let seed = &mut self.seeds[self.next_seed];
+                let mut up = state.directory.nodes().filter(|(_, node)| node.is_up());
+                if let Some((id, _)) = up.find(|(_, node)| !is_isolated && node.peer_address == seed.address) {
+                    (seed.node, seed.answered) = (Some(id), true);
+                    self.vouched_for |= self.in_company;
+                } else if is_wanted(seed) {
+                    state.actions.push_back(Action::Greet(seed.address.clone()));
+                    greetings += 1;
+                }
+                if greetings == GREETINGS_PER_ROUND {
+                    break;
+                }
+            }
+        }
+        self.next_round.min(doubt_ends)
+    }
+}

@@ -1,0 +1,117 @@
+//! What all parts of a membership share: the directory, the node's own record, and the actions for the driver.
+
+use std::collections::VecDeque;
+
+use loom_units::{LaneKey, Moment, NodeId, Random};
+
+use super::message::{Body, Message};
+use super::{Action, Identity};
+use crate::{Directory, Health, NodeRecord, Record};
+
+/// A dead process leaves a few records in flight. One that outbids us this often is alive.
+const OUTBIDS_OF_A_TWIN: u32 = 8;
+/// Of two nodes with one name, the one that started this recently gives way.
+const NEWCOMER_FOR: std::time::Duration = std::time::Duration::from_secs(10);
+
+#[derive(Debug)]
+pub(super) struct State {
+    pub(super) id: NodeId,
+    pub(super) lane: LaneKey,
+    pub(super) started: Moment,
+    /// The first lane publishes this. On other lanes it holds only what never changes.
+    pub(super) own: NodeRecord,
+    pub(super) directory: Directory,
+    /// Whether the directory has the charter, and all that the cluster knew when we joined.
+    pub(super) settled: bool,
+    pub(super) random: Random,
+    /// Emptied by the driver after every turn.
+    pub(super) actions: VecDeque<Action>,
+    /// The nonce that last outbid our own record, and how many times.
+    rival: (u64, u32),
+}
+
+impl State {
+    pub(super) fn new(now: Moment, identity: &Identity, lane: LaneKey) -> Self {
+        let own = NodeRecord {
+            name: identity.name.clone(),
+            nonce: identity.nonce,
+            client_address: identity.client_address.clone(),
+            peer_address: identity.peer_address.clone(),
+            machine: identity.machine.clone(),
+            zone: identity.zone.clone(),
+            lanes: identity.lanes,
+            ..NodeRecord::default()
+        };
+        Self {
+            id: own.id(),
+            lane,
+            started: now,
+            random: Random(identity.nonce ^ own.id().0),
+            own,
+            directory: Directory::default(),
+            settled: false,
+            actions: VecDeque::new(),
+            rival: (0, 0),
+        }
+    }
+
+    pub(super) fn cluster(&self) -> Option<u64> {
+        self.directory.charter().map(|charter| charter.cluster)
+    }
+
+    pub(super) fn send(&mut self, to: NodeId, lane: LaneKey, body: Body) {
+        let message = Message { cluster: self.cluster(), nonce: self.own.nonce, lane: self.lane, body };
+        self.actions.push_back(Action::Send { to, lane, message });
+    }
+
+    /// Publishes a new version of our own record.
+    pub(super) fn publish_own(&mut self, now: Moment) {
+        self.own.version = self.own.version.saturating_add(1);
+        self.directory.merge(now, Record::Node(self.own.clone()));
+    }
+
+    /// Worsens the health of another node's present record.
+    pub(super) fn accuse(&mut self, now: Moment, node: NodeId, health: Health) {
+        if let Some(record) = self.directory.node(node).filter(|record| record.health < health) {
+            tracing::info!(node = record.name, ?health, "a node is missed");
+            self.learn(now, Record::Node(NodeRecord { health, ..record.clone() }));
+        }
+    }
+
+    /// Merges a record from anywhere, unless it is about ourselves: then it is refuted.
+    pub(super) fn learn(&mut self, now: Moment, record: Record) {
+        if let Record::Node(node) = &record {
+            if node.lanes == 0 {
+                return;
+            }
+            if self.lane == LaneKey::FIRST {
+                let id = node.id();
+                if id == self.id {
+                    return self.refute(now, node);
+                }
+                let known = self.directory.node(id);
+                if known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address) {
+                    self.actions.push_back(Action::LearnAddress(id, node.peer_address.clone()));
+                }
+            }
+        }
+        self.directory.merge(now, record);
+    }
+
+    fn refute(&mut self, now: Moment, rumour: &NodeRecord) {
+        if rumour.rank() <= self.own.rank() {
+            return;
+        }
+        if rumour.nonce != self.own.nonce && rumour.is_up() && rumour.peer_address != self.own.peer_address {
+            self.rival = (rumour.nonce, if self.rival.0 == rumour.nonce { self.rival.1 + 1 } else { 1 });
+            if self.rival.1 == OUTBIDS_OF_A_TWIN && now - self.started < NEWCOMER_FOR {
+                self.actions.push_back(Action::Halt(format!(
+                    "the node at {} is already called `{}`. Give this one another --name",
+                    rumour.peer_address, rumour.name
+                )));
+            }
+        }
+        self.own.version = rumour.version;
+        self.publish_own(now);
+    }
+}

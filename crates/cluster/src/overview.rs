@@ -1,0 +1,198 @@
+//! What a directory says about the health and the load of the whole cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loom_units::NodeId;
+
+use crate::{Directory, Health, ShardRecord};
+
+/// The share of its cores that a cluster should use, so that a failure or a festival finds room.
+const COMFORTABLE_CPU: f32 = 0.5;
+/// The same for the memory allowed to resident contexts.
+const COMFORTABLE_MEMORY: f32 = 0.7;
+
+/// The state of the cluster, as one node sees it.
+#[derive(Debug)]
+pub struct Overview<'a> {
+    /// Whether the cluster is founded and every shard that may own a context is served.
+    pub ready: bool,
+    /// How many more machines may be lost with every context still served.
+    pub tolerates: usize,
+    /// Every shard that has not been abandoned.
+    pub shards: Vec<ShardSummary<'a>>,
+    /// The work of every node.
+    pub nodes: BTreeMap<NodeId, NodeSummary>,
+    /// The nodes that are down, and have a copy of a shard that is not served.
+    pub awaited: BTreeSet<NodeId>,
+    /// Whether there are enough machines.
+    pub capacity: Capacity,
+}
+
+/// How a shard is doing.
+#[derive(Debug)]
+pub struct ShardSummary<'a> {
+    /// Its leader's last word.
+    pub record: &'a ShardRecord,
+    /// In a word.
+    pub state: ShardState,
+    /// The copies that the leader vouched for, and that have neither gone down nor restarted since.
+    pub healthy: Vec<NodeId>,
+}
+
+/// How a shard is doing, in a word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardState {
+    /// All its copies are healthy.
+    Serving,
+    /// It serves, with some copies missing.
+    Degraded,
+    /// It has never had a leader.
+    Founding,
+    /// It has no leader, or no quorum.
+    Unavailable,
+}
+
+/// A node's work: that of the shards which it leads.
+#[derive(Clone, Debug, Default)]
+pub struct NodeSummary {
+    /// Shards that it leads.
+    pub leads: usize,
+    /// Copies that it holds.
+    pub copies: usize,
+    /// Contexts that it serves.
+    pub contexts: u64,
+    /// Events that it runs each second.
+    pub events_per_s: f32,
+    /// The mean share of its cores that is in use.
+    pub cpu: f32,
+    /// Memory taken by resident contexts.
+    pub resident_bytes: u64,
+    /// The share of the memory allowed for them that is taken.
+    pub memory: f32,
+}
+
+/// The cores that the cluster has, and those that its load calls for.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    /// The cores of the nodes that take work.
+    pub cores: usize,
+    /// How many of them are busy.
+    pub cores_used: f32,
+    /// How many would carry the load with room to spare.
+    pub cores_wanted: usize,
+    /// What follows from that.
+    pub advice: Advice,
+}
+
+/// Whether to add machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// Cores or memory are short, or there are too few machines for every copy.
+    NeedsMore,
+    /// Neither.
+    Enough,
+    /// A node could be drained.
+    CouldShrink,
+}
+
+impl<'a> Overview<'a> {
+    /// Sums up a directory.
+    pub fn of(directory: &'a Directory) -> Self {
+        let wanted = directory.charter().map_or(0, |charter| charter.copies());
+        let shards = directory.shards().filter(|shard| !shard.is_abandoned());
+        let shards: Vec<_> = shards.map(|shard| ShardSummary::of(directory, shard, wanted)).collect();
+        // Only the root owns anything before it has had a leader.
+        let owners = shards
+            .iter()
+            .filter(|shard| shard.state != ShardState::Founding || Some(shard.record.id) == directory.root_shard());
+        let has_root = directory.root_shard().is_some_and(|root| directory.shard(root).is_some());
+        let ready = has_root && owners.clone().all(ShardSummary::is_served);
+        let spare = owners.clone().map(|shard| shard.spare_machines(directory)).min();
+        let awaited = owners.filter(|shard| !shard.is_served()).flat_map(|shard| &shard.record.members).copied();
+        let awaited =
+            awaited.filter(|&id| directory.node(id).is_some_and(|node| node.health == Health::Down)).collect();
+        let nodes = summarize_nodes(directory, &shards);
+        let capacity = Capacity::of(directory, &nodes, wanted);
+        Self { ready, tolerates: spare.filter(|_| ready).unwrap_or(0), shards, nodes, awaited, capacity }
+    }
+}
+
+impl<'a> ShardSummary<'a> {
+    fn of(directory: &Directory, record: &'a ShardRecord, wanted: usize) -> Self {
+        let is_unchanged = |id, nonce| directory.node(id).is_some_and(|node| node.is_up() && node.nonce == nonce);
+        let healthy = record.healthy.iter().filter(|&&(id, nonce)| is_unchanged(id, nonce));
+        let healthy: Vec<_> = healthy.map(|&(id, _)| id).collect();
+        let state = if !record.is_founded() {
+            ShardState::Founding
+        } else if !healthy.contains(&record.leader) || healthy.len() * 2 <= record.members.len() {
+            ShardState::Unavailable
+        } else if healthy.len() < wanted.max(record.members.len()) {
+            ShardState::Degraded
+        } else {
+            ShardState::Serving
+        };
+        Self { record, state, healthy }
+    }
+
+    /// Whether it has a leader and a quorum.
+    pub fn is_served(&self) -> bool {
+        matches!(self.state, ShardState::Serving | ShardState::Degraded)
+    }
+
+    /// How many machines may be lost, those with most copies first, before it has no quorum. With fewer members than
+    /// the charter asks for, that is less than it promised.
+    fn spare_machines(&self, directory: &Directory) -> usize {
+        let nodes = self.healthy.iter().filter_map(|&id| directory.node(id));
+        let machines: BTreeSet<_> = nodes.map(|node| &node.machine).collect();
+        machines.len().saturating_sub(self.record.members.len() / 2 + 1)
+    }
+}
+
+fn summarize_nodes(directory: &Directory, shards: &[ShardSummary]) -> BTreeMap<NodeId, NodeSummary> {
+    let mut nodes: BTreeMap<_, _> = directory.nodes().map(|(id, _)| (id, NodeSummary::default())).collect();
+    let mut lanes_counted = BTreeSet::new();
+    for ShardSummary { record, healthy, .. } in shards {
+        for member in &record.members {
+            nodes.entry(*member).and_modify(|node| node.copies += 1);
+        }
+        let Some((leader, node)) = directory.node(record.leader).zip(nodes.get_mut(&record.leader)) else { continue };
+        node.leads += usize::from(record.is_founded());
+        node.contexts += record.load.contexts;
+        if healthy.contains(&record.leader) {
+            node.events_per_s += record.load.events_per_s;
+            node.resident_bytes += record.load.resident_bytes;
+            // Shards that share a lane each report the whole lane.
+            if lanes_counted.insert((record.leader, record.id.lane().index(leader.lanes))) {
+                node.cpu += record.load.cpu / leader.lanes as f32;
+                node.memory += record.load.memory / leader.lanes as f32;
+            }
+        }
+    }
+    nodes
+}
+
+impl Capacity {
+    fn of(directory: &Directory, nodes: &BTreeMap<NodeId, NodeSummary>, copies: usize) -> Self {
+        let (mut cores, mut cores_used, mut memory_used, mut smallest) = (0, 0.0, 0.0, usize::MAX);
+        let mut machines = BTreeSet::new();
+        for (id, node) in directory.nodes() {
+            cores_used += nodes[&id].cpu * node.lanes as f32;
+            memory_used += nodes[&id].memory * node.lanes as f32;
+            if node.takes_work() {
+                cores += node.lanes;
+                smallest = smallest.min(node.lanes);
+                machines.insert(&node.machine);
+            }
+        }
+        let for_load = f32::max(cores_used / COMFORTABLE_CPU, memory_used / COMFORTABLE_MEMORY).ceil() as usize;
+        let cores_wanted = for_load.max(copies * if cores == 0 { 1 } else { smallest });
+        let advice = if cores_wanted > cores || machines.len() < copies {
+            Advice::NeedsMore
+        } else if cores - cores_wanted >= smallest.max(cores / 4) {
+            Advice::CouldShrink
+        } else {
+            Advice::Enough
+        };
+        Self { cores, cores_used, cores_wanted, advice }
+    }
+}

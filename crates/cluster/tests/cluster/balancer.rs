@@ -1,0 +1,257 @@
+//! Balancers against a model of a world, in which a lane's use of its core follows from its events.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use loom_cluster::*;
+use loom_protocol::Path;
+use loom_units::{Moment, NodeId, Random, ShardId};
+
+const TICK: Duration = Duration::from_millis(250);
+const ROOMS: usize = 100;
+
+struct World {
+    now: Moment,
+    random: Random,
+    directory: Directory,
+    balancers: Vec<Balancer>,
+    /// The shard of each context that doesn't live with its owner.
+    map: BTreeMap<Path, usize>,
+    /// The calls a second at each home.
+    rates: BTreeMap<Path, f32>,
+    moves: Vec<Move>,
+}
+
+struct Part<'a>(&'a BTreeMap<Path, usize>, usize);
+
+fn shard_of(map: &BTreeMap<Path, usize>, path: &Path) -> usize {
+    path.lineage().find_map(|path| map.get(path).copied()).unwrap()
+}
+
+fn shard_id(shard: usize) -> ShardId {
+    ShardId((shard as u64 + 1) << 8)
+}
+
+fn path(text: &str) -> Path {
+    text.parse().unwrap()
+}
+
+impl Holdings for Part<'_> {
+    fn roots(&self) -> Vec<(Path, Option<ShardId>)> {
+        let roots = self.0.iter().filter(|&(_, &shard)| shard == self.1);
+        roots.map(|(root, _)| (root.clone(), root.parent().map(|owner| shard_id(shard_of(self.0, &owner))))).collect()
+    }
+
+    fn owns(&self, path: &Path) -> bool {
+        shard_of(self.0, path) == self.1
+    }
+
+    fn declared_place(&self, kind: &str) -> Place {
+        if kind == "region" { Place::Apart } else { Place::Free }
+    }
+}
+
+impl World {
+    fn new(shards: usize, regions: usize) -> Self {
+        let (directory, balancers, rates, moves) = Default::default();
+        let map = [(Path::root(), 0)].into();
+        let mut world = Self { now: Moment(1), random: Random(1), directory, balancers, map, rates, moves };
+        (0..shards).for_each(|_| world.join());
+        for region in 0..regions {
+            let region = path(&format!("/region:{region}"));
+            world.balancers[0].handle_creation(world.now, &region, &world.directory, &Part(&world.map, 0));
+        }
+        world.run(1);
+        world
+    }
+
+    fn join(&mut self) {
+        let shard = self.balancers.len();
+        let node = NodeRecord { name: format!("n{shard}"), lanes: 1, ..NodeRecord::default() };
+        self.balancers.push(Balancer::new(self.now, shard_id(shard), node.id(), shard as u64));
+        self.directory.merge(self.now, Record::Node(node));
+        self.publish(shard);
+    }
+
+    fn publish(&mut self, shard: usize) {
+        let node = NodeId::of(&format!("n{shard}"));
+        let record = ShardRecord {
+            id: shard_id(shard),
+            term: 1,
+            counter: self.now.0,
+            members: vec![node],
+            learner: None,
+            leader: node,
+            home: node,
+            orphaned: false,
+            strikes: 0,
+            healthy: vec![(node, 0)],
+            load: self.balancers[shard].load(),
+        };
+        self.directory.merge(self.now, Record::Shard(record));
+    }
+
+    /// A third of a room's calls run at the room, and the rest at a player.
+    fn load_room(&mut self, region: usize, room: usize, rate: f32) {
+        self.rates.insert(path(&format!("/region:{region}/room:{room}")), rate / 3.0);
+        self.rates.insert(path(&format!("/region:{region}/room:{room}/player:1")), rate * 2.0 / 3.0);
+    }
+
+    fn load_region(&mut self, region: usize, rate: f32) {
+        let weight = |room: usize| 1.0 / (room as f32 + 1.0).sqrt();
+        let total: f32 = (0..ROOMS).map(weight).sum();
+        (0..ROOMS).for_each(|room| self.load_room(region, room, rate * weight(room) / total));
+    }
+
+    fn homes(&self, shard: usize) -> Vec<(&Path, f32)> {
+        self.rates
+            .iter()
+            .filter(|(home, _)| shard_of(&self.map, home) == shard)
+            .map(|(home, &rate)| (home, rate))
+            .collect()
+    }
+
+    fn cpu(&self, shard: usize) -> f32 {
+        0.1 + self.homes(shard).iter().map(|(_, rate)| rate * 1e-5).sum::<f32>()
+    }
+
+    fn hottest(&self) -> f32 {
+        (0..self.balancers.len()).map(|shard| self.cpu(shard)).fold(0.0, f32::max)
+    }
+
+    fn sample(&mut self, shard: usize) -> Sample {
+        const DRAWS: f32 = 200.0;
+        let mut random = Random(self.random.next_u64());
+        let homes = self.homes(shard);
+        let total: f32 = homes.iter().map(|(_, rate)| rate).sum();
+        let events = total * TICK.as_secs_f32();
+        let mut calls = Vec::new();
+        for &(home, rate) in &homes {
+            let draws = (rate / total * DRAWS + random.below(1000) as f32 / 1000.0).floor();
+            calls.extend((draws > 0.0).then(|| (home.clone(), draws * events / DRAWS)));
+        }
+        let cpu = (self.cpu(shard) * (0.9 + random.below(200) as f32 / 1000.0)).min(1.0);
+        Sample { elapsed: TICK, cpu, contexts: homes.len() as u64, events: events as u64, calls, ..Sample::default() }
+    }
+
+    fn relocate(&mut self, context: &Path, to: usize, offer: &Offer) -> bool {
+        let admitted = self.balancers[to].admit(self.now, context, offer, &self.directory).is_ok();
+        let from = shard_of(&self.map, context);
+        if admitted {
+            self.map.insert(context.clone(), to);
+            let is_with_owner =
+                |root: &Path, shard| root.parent().is_some_and(|owner| shard_of(&self.map, &owner) == shard);
+            self.map = self.map.clone().into_iter().filter(|(root, shard)| !is_with_owner(root, *shard)).collect();
+        }
+        self.balancers[from].handle_move_end(self.now, context, admitted);
+        admitted
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds * 4 {
+            self.now = self.now + TICK;
+            for shard in 0..self.balancers.len() {
+                let sample = self.sample(shard);
+                self.balancers[shard].observe(self.now, sample, &self.directory, &Part(&self.map, shard));
+                while let Some(next) = self.balancers[shard].next_move() {
+                    if self.relocate(&next.context, (next.to.0 >> 8) as usize - 1, &next.offer) {
+                        self.moves.push(next);
+                    }
+                }
+            }
+            (0..self.balancers.len()).for_each(|shard| self.publish(shard));
+        }
+    }
+
+    fn shards_of_region(&self, region: usize) -> BTreeSet<usize> {
+        (0..ROOMS).map(|room| shard_of(&self.map, &path(&format!("/region:{region}/room:{room}")))).collect()
+    }
+
+    fn regions_per_shard(&self, regions: usize) -> BTreeSet<usize> {
+        let on = |shard| {
+            (0..regions).filter(|region| shard_of(&self.map, &path(&format!("/region:{region}"))) == shard).count()
+        };
+        (0..self.balancers.len()).map(on).collect()
+    }
+}
+
+#[test]
+fn regions_are_spread_evenly_at_creation_and_over_a_node_that_joins() {
+    let mut world = World::new(9, 90);
+    assert_eq!(world.regions_per_shard(90), [10].into());
+    world.join();
+    world.run(30);
+    assert_eq!(world.regions_per_shard(90), [9].into());
+}
+
+#[test]
+fn a_festival_spreads_before_it_hurts_and_folds_back() {
+    for rise_seconds in [60, 5] {
+        let mut world = World::new(16, 3);
+        (0..3).for_each(|region| world.load_region(region, 5000.0));
+        world.run(10);
+        let mut saturated_seconds = 0;
+        for second in 1..=rise_seconds {
+            world.load_region(0, 5000.0 + 195_000.0 * second as f32 / rise_seconds as f32);
+            saturated_seconds += u32::from(world.hottest() > 0.9);
+            world.run(1);
+        }
+        assert!(saturated_seconds <= if rise_seconds == 60 { 0 } else { 3 }, "{saturated_seconds} s saturated");
+        world.run(5);
+        assert!(world.hottest() < 0.7, "{}", world.hottest());
+        assert!(world.map.keys().all(|root| !root.as_str().contains("player")), "a room was split");
+        world.load_region(0, 5000.0);
+        world.run(40);
+        assert_eq!(world.shards_of_region(0).len(), 1);
+    }
+}
+
+#[test]
+fn under_steady_uneven_load_moves_stop() {
+    for total in [100_000.0, 250_000.0, 400_000.0] {
+        let mut world = World::new(8, 3);
+        for (region, share) in [0.7, 0.25, 0.05].into_iter().enumerate() {
+            world.load_region(region, total * share);
+        }
+        world.run(60);
+        world.moves.clear();
+        world.run(120);
+        assert_eq!(world.moves, [], "at {total} events a second");
+    }
+}
+
+#[test]
+fn a_room_too_hot_to_split_has_its_neighbours_moved() {
+    let mut world = World::new(6, 1);
+    world.load_region(0, 20_000.0);
+    world.load_room(0, 0, 70_000.0);
+    world.run(30);
+    assert!(world.hottest() < 0.83, "{}", world.hottest());
+    assert!(world.moves.iter().filter(|moved| moved.context.as_str().ends_with("room:0")).count() <= 1);
+}
+
+#[test]
+fn an_operators_move_stands_and_rules_are_obeyed() {
+    let mut world = World::new(5, 1);
+    world.load_region(0, 1000.0);
+    let (moved, pinned) = (path("/region:0/room:1"), path("/region:0/room:2"));
+    let elsewhere = (shard_of(&world.map, &moved) + 1) % 5;
+    assert!(world.relocate(&moved, elsewhere, &Offer::by_operator()));
+    let rule = |version, place| Record::Rule(RuleRecord { target: pinned.to_string(), version, place });
+    world.directory.merge(world.now, rule(1, Some(Place::Pinned(format!("n{elsewhere}")))));
+    world.run(120);
+    assert_eq!([shard_of(&world.map, &moved), shard_of(&world.map, &pinned)], [elsewhere; 2]);
+    world.directory.merge(world.now, rule(2, Some(Place::WithOwner)));
+    world.run(3);
+    assert!(!world.map.contains_key(&pinned));
+}
+
+#[test]
+fn a_node_that_joins_a_busy_cluster_gets_work_and_keeps_it() {
+    let mut world = World::new(2, 1);
+    world.load_region(0, 9000.0);
+    world.run(10);
+    world.join();
+    world.run(60);
+    assert!(world.shards_of_region(0).contains(&2));
+}

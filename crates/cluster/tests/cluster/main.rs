@@ -1,0 +1,6 @@
+//! The cluster layer against small models of what surrounds it, on a virtual clock.
+
+mod balancer;
+mod membership;
+mod network;
+mod steward;

@@ -1,0 +1,167 @@
+//! Gossip, founding and finding one's shard.
+
+use std::collections::BTreeSet;
+
+use loom_cluster::{Health, InitError, Place, ShardRecord};
+
+use crate::network::{Network, id};
+
+fn all_up(network: &Network) -> bool {
+    network.directories().all(|directory| (0..network.nodes.len()).all(|node| directory.is_up(id(node))))
+}
+
+#[test]
+fn every_lane_gets_a_shard_and_every_node_as_many_copies() {
+    let network = Network::founded(12, 3);
+    for directory in network.directories() {
+        assert_eq!(directory.shards().len(), 36);
+        for node in 0..12 {
+            let homes = directory.shards().filter(|shard| shard.home == id(node));
+            assert_eq!(homes.map(|shard| shard.id.lane().index(3)).collect::<BTreeSet<_>>().len(), 3);
+            assert_eq!(directory.shards().filter(|shard| shard.members.contains(&id(node))).count(), 15);
+        }
+    }
+}
+
+#[test]
+fn of_concurrent_inits_exactly_one_succeeds() {
+    for seed in 0..60 {
+        let mut network = Network::start(seed, 7, 1);
+        network.loss_percent = seed % 3 * 10;
+        network.run(seed as f64 / 100.0);
+        (0..7).for_each(|node| network.init(node, 0));
+        network.run(8.0);
+        let outcomes: Vec<_> = network.nodes.iter().flat_map(|node| &node.inits).collect();
+        assert_eq!(outcomes.len(), 7);
+        assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1, "seed {seed}: {outcomes:?}");
+        let charter = network.directory(0).charter();
+        assert!(network.directories().all(|directory| directory.charter() == charter));
+    }
+}
+
+#[test]
+fn init_needs_enough_machines() {
+    let mut network = Network::start(1, 4, 1);
+    network.init(0, 2);
+    network.run(3.0);
+    network.init(0, 1);
+    network.run(1.0);
+    assert_eq!(network.nodes[0].inits, [Err(InitError::TooFewMachines { met: 4, needed: 5 }), Ok(())]);
+}
+
+#[test]
+fn a_wiped_node_founds_nothing() {
+    let mut network = Network::founded(5, 1);
+    network.wipe(4);
+    network.parted = [4].into();
+    network.init(4, 0);
+    network.run(3.0);
+    assert!(matches!(network.nodes[4].inits[..], [Err(InitError::SeedsSilent(_))]));
+
+    // Even one that has no seed but itself is found in time.
+    network.parted.clear();
+    network.nodes[0].identity.seeds.truncate(1);
+    network.wipe(0);
+    network.init(0, 0);
+    network.run(3.0);
+    assert_eq!(network.nodes[0].inits[1..], [Err(InitError::AlreadyFounded)]);
+    assert_eq!(network.directory(0).shards().len(), 5);
+    assert!(all_up(&network));
+}
+
+#[test]
+fn a_silent_node_is_missed_and_refutes_that_when_it_is_back() {
+    let mut network = Network::founded(20, 2);
+    network.parted = [7].into();
+    network.run(10.0);
+    let down = |node| (0..20).filter(|&other| !network.directory(node).is_up(id(other))).collect::<Vec<_>>();
+    assert_eq!(down(0), [7]);
+    assert_eq!(down(7), [0; 0], "a deaf node accuses nobody");
+    assert!(network.nodes[7].lanes[0].is_isolated(network.now));
+    network.nodes[0].lanes[0].declare_lost(network.now, id(7));
+    network.run(1.0);
+    assert_eq!(network.directory(12).node(id(7)).unwrap().health, Health::Lost);
+    network.parted.clear();
+    network.run(2.0);
+    assert!(all_up(&network));
+}
+
+#[test]
+fn the_halves_of_a_long_partition_find_each_other() {
+    let mut network = Network::founded(20, 1);
+    network.parted = (10..20).collect();
+    network.run(30.0);
+    network.nodes[15].lanes[0].set_rule(network.now, "room".into(), Some(Place::Apart));
+    (network.parted, network.loss_percent) = (BTreeSet::new(), 10);
+    network.run(5.0);
+    assert!(all_up(&network));
+    assert!(network.directories().all(|directory| directory.rule("room").is_some()));
+}
+
+#[test]
+fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
+    let mut network = Network::founded(6, 2);
+    let record = network.directory(0).shards().next().unwrap().clone();
+    let healthy = record.members.iter().map(|&node| (node, 1)).collect();
+    network.nodes[0].lanes[0].publish_shard(network.now, ShardRecord { term: 1, healthy, ..record });
+    network.run(1.0);
+    (0..6).for_each(|node| network.restart(node));
+    network.run(1.0);
+    assert!(all_up(&network));
+    for directory in network.directories() {
+        assert_eq!(directory.shards().len(), 12);
+        assert!(directory.shards().all(|shard| shard.healthy.is_empty()));
+    }
+}
+
+#[test]
+fn a_joining_node_adopts_an_orphan_or_else_founds_a_shard() {
+    let mut network = Network::founded(6, 1);
+    let record = network.directory(0).shards().find(|shard| shard.home == id(5)).unwrap().clone();
+    let orphan = ShardRecord { term: 2, leader: id(0), orphaned: true, ..record };
+    network.nodes[0].lanes[0].publish_shard(network.now, orphan.clone());
+    let joiners = [network.join(1, 0..3), network.join(1, 0..3)];
+    network.run(2.0);
+    let directory = network.directory(0);
+    let offers = joiners.iter().filter(|&&node| directory.node(id(node)).unwrap().adopting == [orphan.id]);
+    assert_eq!((offers.count(), directory.shards().len()), (1, 7));
+}
+
+#[test]
+fn a_folder_of_another_node_or_cluster_halts_its_node() {
+    let mut network = Network::founded(6, 1);
+    network.nodes[5].note = network.nodes[4].note.clone();
+    network.restart(5);
+    let mut other = Network::start(2, 5, 1);
+    other.init(0, 2);
+    other.run(3.0);
+    network.nodes[0].note = other.nodes[0].note.clone();
+    network.restart(0);
+    network.run(5.0);
+    assert!(network.nodes[5].halted.as_ref().unwrap().contains("belongs to the node `n4`"));
+    assert!(network.nodes[0].halted.as_ref().unwrap().contains("another cluster"));
+    assert!(network.nodes[1..5].iter().all(|node| node.halted.is_none()));
+}
+
+#[test]
+fn one_wrong_clock_is_outvoted_on_every_lane() {
+    let mut network = Network::founded(5, 2);
+    network.nodes[2].clock_error_ms = 3_600_000;
+    network.run(3.0);
+    for (node, lane) in [(1, 0), (2, 0), (2, 1)] {
+        let time = network.nodes[node].lanes[lane].cluster_time(network.clock(node));
+        assert!(time.abs_diff(network.clock(0).unix_ms) < 100);
+    }
+}
+
+#[test]
+fn an_idle_nodes_peers_and_messages_do_not_grow_with_the_cluster() {
+    for count in [25, 200] {
+        let mut network = Network::founded(count, 1);
+        network.run(6.0);
+        network.nodes.iter_mut().for_each(|node| (node.peers, node.sent) = Default::default());
+        network.run(5.0);
+        assert!(all_up(&network));
+        assert!(network.nodes.iter().all(|node| node.peers.len() <= 4 && node.sent <= 40), "with {count} nodes");
+    }
+}

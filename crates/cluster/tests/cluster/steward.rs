@@ -1,0 +1,196 @@
+//! Repair, drain and leadership, against a group that does at once whatever it is told.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use loom_cluster::{Charter, Directory, Health, Load, NodeRecord, Order, Overview, Record, ShardRecord, Steward};
+use loom_replica::{CopyView, Members, Standing, View};
+use loom_units::{Moment, NodeId, ShardId};
+
+const SHARD: ShardId = ShardId(256);
+
+struct Group {
+    now: Moment,
+    directory: Directory,
+    /// In the order of the ring, from the shard's home.
+    ring: Vec<NodeId>,
+    members: Vec<NodeId>,
+    leader: NodeId,
+    term: u64,
+    steward: Steward,
+}
+
+impl Group {
+    /// `locate` gives the machine and the zone of each place on the ring.
+    fn new(count: usize, locate: impl Fn(usize) -> (usize, Option<usize>)) -> Self {
+        let mut names: Vec<_> = (0..count).map(|node| format!("n{node}")).collect();
+        names.sort_by_key(|name| NodeId::of(name));
+        let ring: Vec<_> = names.iter().map(|name| NodeId::of(name)).collect();
+        let (now, mut directory) = (Moment(1), Directory::default());
+        directory.merge(now, Record::Charter(Charter { cluster: 1, root_shard: SHARD, tolerate: 2 }));
+        for (at, name) in names.into_iter().enumerate() {
+            let (machine, zone) = locate(at);
+            let (machine, zone) = (machine.to_string(), zone.map(|zone| zone.to_string()));
+            directory.merge(now, Record::Node(NodeRecord { name, machine, zone, lanes: 1, ..NodeRecord::default() }));
+        }
+        let steward = Steward::new(now, SHARD, ring[0], 1, &directory);
+        let mut group = Self { now, directory, members: ring[..5].to_vec(), leader: ring[0], ring, term: 1, steward };
+        group.run(15);
+        group
+    }
+
+    fn plain(count: usize) -> Self {
+        Self::new(count, |at| (at, None))
+    }
+
+    fn change(&mut self, at: usize, change: impl FnOnce(&mut NodeRecord)) {
+        let mut node = self.directory.node(self.ring[at]).unwrap().clone();
+        node.version += 1;
+        change(&mut node);
+        self.directory.merge(self.now, Record::Node(node));
+    }
+
+    fn kill(&mut self, at: usize) {
+        self.change(at, |node| node.health = Health::Down);
+        if self.leader == self.ring[at] {
+            self.elect(*self.members.iter().find(|&&node| self.directory.is_up(node)).unwrap());
+        }
+    }
+
+    fn restart(&mut self, at: usize) {
+        self.change(at, |node| (node.health, node.draining, node.nonce) = (Health::Up, false, node.nonce + 1));
+    }
+
+    fn elect(&mut self, leader: NodeId) {
+        (self.leader, self.term) = (leader, self.term + 1);
+        self.steward = Steward::new(self.now, SHARD, leader, self.term, &self.directory);
+    }
+
+    fn view(&self) -> View {
+        let copy = |&node| {
+            let up = self.directory.is_up(node);
+            CopyView { node, nonce: 1, standing: None, reachable: up, healthy: up, lag: 0, receiving_snapshot: false }
+        };
+        View {
+            term: self.term,
+            leader: Some(self.leader),
+            members: Members { voters: self.members.clone(), ..Members::default() },
+            changing: false,
+            copies: self.members.iter().map(copy).collect(),
+            roll_call: None,
+            standing: Standing::Voter,
+            committed: 0,
+            applied: 0,
+            checkpointed: 0,
+            disk_trouble: None,
+            counters: Default::default(),
+        }
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds * 4 {
+            self.now = self.now + Duration::from_millis(250);
+            let view = self.view();
+            if let Some(record) = self.steward.report(self.now, &view, &self.directory, Load::default()) {
+                self.directory.merge(self.now, Record::Shard(record));
+            }
+            match self.steward.order(self.now, &view, &self.directory, false) {
+                Some(Order::HandOver(to)) => self.elect(to),
+                Some(Order::Replace { old, new }) => *self.members.iter_mut().find(|node| **node == old).unwrap() = new,
+                Some(Order::Add(new)) => self.members.push(new),
+                Some(Order::Remove(old)) => self.members.retain(|&node| node != old),
+                None => {}
+            }
+        }
+    }
+
+    fn places(&self) -> BTreeSet<usize> {
+        (0..self.ring.len()).filter(|&at| self.members.contains(&self.ring[at])).collect()
+    }
+
+    fn record(&self) -> &ShardRecord {
+        self.directory.shard(SHARD).unwrap()
+    }
+
+    fn tolerates(&self) -> usize {
+        Overview::of(&self.directory).tolerates
+    }
+}
+
+#[test]
+fn a_lost_copy_is_replaced_after_the_grace_period_and_comes_back_with_its_node() {
+    let mut group = Group::plain(8);
+    assert_eq!(group.tolerates(), 2);
+    group.kill(2);
+    assert_eq!(group.tolerates(), 1, "without waiting for the leader's word");
+    group.run(8);
+    assert_eq!(group.places(), [0, 1, 2, 3, 4].into());
+    group.run(4);
+    assert_eq!((group.places(), group.tolerates()), ([0, 1, 3, 4, 5].into(), 2));
+    group.restart(2);
+    group.run(5);
+    assert_eq!(group.places(), [0, 1, 2, 3, 4].into());
+}
+
+#[test]
+fn a_restarted_copy_is_not_counted_on_an_old_word() {
+    let mut group = Group::plain(5);
+    group.restart(3);
+    assert_eq!(group.tolerates(), 1);
+    group.run(2);
+    assert_eq!(group.tolerates(), 2);
+}
+
+#[test]
+fn copies_keep_to_separate_machines_and_to_two_in_a_zone() {
+    let mut group = Group::new(18, |at| (at / 2, Some(at / 6)));
+    assert_eq!(group.places(), [0, 2, 6, 8, 12].into());
+    // With a zone gone, its copies can't all be replaced.
+    (6..12).for_each(|at| group.kill(at));
+    group.run(30);
+    assert_eq!(group.places().into_iter().filter(|at| !(6..12).contains(at)).collect::<Vec<_>>(), [0, 2, 12, 14]);
+    assert_eq!(group.tolerates(), 1);
+}
+
+#[test]
+fn a_flapping_home_waits_longer_each_time_for_the_lead() {
+    let mut group = Group::plain(5);
+    let mut waits = Vec::new();
+    for _ in 0..3 {
+        group.kill(0);
+        group.run(1);
+        group.restart(0);
+        waits.push((1..60).find(|_| {
+            group.run(1);
+            group.leader == group.ring[0]
+        }));
+        group.run(1);
+    }
+    assert_eq!(waits, [Some(5), Some(8), Some(14)]);
+}
+
+#[test]
+fn a_draining_node_gives_up_the_lead_and_if_it_can_its_copy() {
+    for (count, places) in [(5, [0, 1, 2, 3, 4]), (7, [1, 2, 3, 4, 5])] {
+        let mut group = Group::plain(count);
+        group.change(0, |node| node.draining = true);
+        group.run(20);
+        assert_ne!(group.leader, group.ring[0]);
+        assert_eq!(group.places(), places.into());
+        group.restart(0);
+        group.run(10);
+        assert_eq!((group.leader, group.places()), (group.ring[0], [0, 1, 2, 3, 4].into()));
+    }
+}
+
+#[test]
+fn an_orphan_moves_in_with_the_node_that_adopts_it() {
+    let mut group = Group::plain(14);
+    group.kill(0);
+    group.run(12);
+    assert!(group.record().orphaned);
+    group.change(8, |node| node.adopting = vec![SHARD]);
+    group.run(15);
+    assert_eq!((group.leader, group.places()), (group.ring[8], [8, 9, 10, 11, 12].into()));
+    assert!(!group.record().orphaned);
+}
