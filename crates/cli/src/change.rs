@@ -1,0 +1,138 @@
+//! The commands that change a cluster's shape.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use loom_client::Path;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use crate::connection::Connection;
+use crate::screen::{Column, Form, Screen, rows, table};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const READY_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Args)]
+pub(crate) struct InitArgs {
+    /// How many machines may be lost at once: 2 needs five machines, 1 needs three, 0 needs one
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=2))]
+    tolerate: u8,
+}
+
+pub(crate) async fn init(args: InitArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let operator = cluster.operator()?;
+    let spinner = screen.spinner("Founding the cluster".into());
+    operator.init(Some(args.tolerate)).await?;
+    let ready = async {
+        loop {
+            match operator.get::<Value>("status", &[]).await {
+                Ok(status) if status["ready"] == true => return status,
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
+    };
+    let status = timeout(READY_TIMEOUT, ready).await.context("founded, but not yet ready; `loom status` says why")?;
+    drop(spinner);
+    screen.show(&status, |status| format!("The cluster is ready, with {} nodes.", rows(&status["nodes"]).len()))
+}
+
+pub(crate) async fn move_context(context: &Path, node: &str, cluster: &Connection, screen: Screen) -> Result<()> {
+    let spinner = screen.spinner(format!("Moving {context} to {node}"));
+    let answer = cluster.operator()?.post("move", &json!({"context": context, "node": node})).await?;
+    drop(spinner);
+    screen.show(&answer, |answer| {
+        format!("{context} is on {node}. Its events waited {:.1} ms.", answer["pause_ms"].as_f64().unwrap_or(0.0))
+    })
+}
+
+pub(crate) async fn drain(node: &str, cluster: &Connection, screen: Screen) -> Result<()> {
+    let operator = cluster.operator()?;
+    let bar =
+        screen.progress(Some(0), "Draining {msg} {wide_bar} {percent}% ({elapsed})").with_message(node.to_owned());
+    // What is left is the shards that the node leads, and the copies that it holds.
+    let follow = async {
+        loop {
+            let status = operator.get::<Value>("status", &[]).await.unwrap_or_default();
+            if let Some(row) = rows(&status["nodes"]).iter().find(|row| row["name"] == node) {
+                let left: u64 = ["leads", "copies"].iter().filter_map(|field| row[field].as_u64()).sum();
+                let total = bar.length().unwrap_or(0).max(left);
+                bar.set_length(total);
+                bar.set_position(total - left);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let request = json!({"node": node});
+    let answer = tokio::select! {
+        answer = operator.post("drain", &request) => answer?,
+        never = follow => never,
+    };
+    drop(bar);
+    screen.show(&answer, |_| format!("{node} is drained, and can be stopped."))
+}
+
+#[derive(Args)]
+pub(crate) struct LostArgs {
+    /// Its name
+    node: String,
+    /// Don't ask first
+    #[arg(short, long)]
+    yes: bool,
+}
+
+pub(crate) async fn lost(LostArgs { node, yes }: LostArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    if !yes {
+        screen.confirm(&format!(
+            "The cluster will go on without what is on {node}'s disk. If it can be restarted, do that."
+        ))?;
+    }
+    let answer = cluster.operator()?.post("lost", &json!({"node": node})).await?;
+    screen.show(&answer, |_| format!("{node} is declared lost. `loom status` shows its copies being replaced."))
+}
+
+#[derive(Args)]
+pub(crate) struct RulesArgs {
+    /// A kind, such as room, or a path. Without it, the rules are listed
+    #[arg(requires = "place")]
+    target: Option<String>,
+    /// Where such contexts may live
+    place: Option<Place>,
+    /// With pin: the node's name
+    #[arg(required_if_eq("place", "pin"))]
+    node: Option<String>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+#[value(rename_all = "snake_case")]
+enum Place {
+    /// Wherever the load is best
+    Free,
+    /// Always with its owner
+    WithOwner,
+    /// Away from its owner
+    Apart,
+    /// On the given node
+    Pin,
+    /// Remove the rule
+    Default,
+}
+
+pub(crate) async fn rules(args: RulesArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let operator = cluster.operator()?;
+    let answer = match args.place.and_then(|place| place.to_possible_value()) {
+        Some(place) => {
+            operator
+                .post("rules", &json!({"target": args.target, "place": place.get_name(), "node": args.node}))
+                .await?
+        }
+        None => operator.get("rules", &[]).await?,
+    };
+    let columns = [
+        Column("TARGET", "target", Form::Text),
+        Column("PLACE", "place", Form::Text),
+        Column("NODE", "node", Form::Text),
+    ];
+    screen.show(&answer, |answer| table(rows(&answer["rules"]), &columns, "There are no rules but the author's."))
+}

@@ -1,0 +1,44 @@
+//! The flags that say where the cluster is and who is asking.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use loom_client::{Client, Encoding, Operator, Settings};
+
+#[derive(Args)]
+pub(crate) struct Connection {
+    /// Some nodes' client ports; any one that answers will do
+    #[arg(short, long, global = true, env = "LOOM_ADDRESS", value_name = "HOST:PORT,…", value_delimiter = ',')]
+    #[arg(default_value = "127.0.0.1:7700")]
+    address: Vec<String>,
+    /// The token to present; prefer the variable, which other users of this machine can't see
+    #[arg(long, global = true, env = "LOOM_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Use TLS, and trust this authority: the cluster's ca.pem. With only a token, the system's are trusted
+    #[arg(long, global = true, env = "LOOM_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+impl Connection {
+    pub(crate) fn operator(&self) -> Result<Operator> {
+        Ok(Operator::new(self.settings()?)?)
+    }
+
+    pub(crate) async fn client(&self, encoding: Encoding) -> Result<Client> {
+        Ok(Client::connect(self.settings()?.encoding(encoding)).await?)
+    }
+
+    /// A token is never sent in the clear: a node without TLS has no use for one.
+    fn settings(&self) -> Result<Settings> {
+        let mut settings = Settings::new(&self.address);
+        if let Some(token) = &self.token {
+            settings = settings.token(token.trim()).system_authorities();
+        }
+        if let Some(file) = &self.ca {
+            settings =
+                settings.authority(std::fs::read(file).with_context(|| format!("can't read {}", file.display()))?);
+        }
+        Ok(settings)
+    }
+}

@@ -1,0 +1,145 @@
+//! The commands that only look.
+
+use anyhow::Result;
+use clap::Args;
+use loom_client::Path;
+use serde_json::{Value, json};
+
+use crate::connection::Connection;
+use crate::screen::{Column, Form, Screen, rows, table, text};
+
+pub(crate) async fn inspect(context: &Path, cluster: &Connection, screen: Screen) -> Result<()> {
+    let answer = cluster.operator()?.get("inspect", &[("context", context.as_str())]).await?;
+    screen.show(&answer, |answer| format!("{context} on {}\n{:#}", text(&answer["node"]), answer["fields"]))
+}
+
+pub(crate) async fn locate(context: &Path, cluster: &Connection, screen: Screen) -> Result<()> {
+    screen.show(&cluster.operator()?.get("where", &[("context", context.as_str())]).await?, |answer| {
+        let [node, address, copies] = ["node", "address", "copies"].map(|field| text(&answer[field]));
+        format!("{context} is on {node} ({address}), with copies on {copies}.")
+    })
+}
+
+#[derive(Args)]
+pub(crate) struct TreeArgs {
+    /// Where to start
+    #[arg(default_value = "/")]
+    context: Path,
+    /// How many levels to show
+    #[arg(long, default_value_t = 2)]
+    depth: u32,
+    /// How many contexts at most; the busiest are kept
+    #[arg(long, default_value_t = 100)]
+    limit: u32,
+}
+
+pub(crate) async fn tree(args: TreeArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let (depth, limit) = (args.depth.to_string(), args.limit.to_string());
+    let query = [("context", args.context.as_str()), ("depth", &depth), ("limit", &limit)];
+    screen.show(&cluster.operator()?.get("tree", &query).await?, render_tree)
+}
+
+/// Indents each context under its nearest owner that is listed, and shows the rest of its path.
+fn render_tree(answer: &Value) -> String {
+    let parse = |entry: &Value| Some((entry["context"].as_str()?.parse::<Path>().ok()?, entry.clone()));
+    let mut entries: Vec<_> = rows(&answer["entries"]).iter().filter_map(parse).collect();
+    // People expect room:2 before room:10.
+    entries.sort_by(|(a, _), (b, _)| {
+        let key = |path| Path::segments(path).map(|(kind, name)| (kind, name.parse::<u64>().ok(), name));
+        key(a).cmp(key(b))
+    });
+    let mut owners: Vec<Path> = Vec::new();
+    let label = |(path, mut entry): (Path, Value)| {
+        owners.retain(|owner| owner.contains(&path));
+        let rest = owners.last().map_or(path.as_str(), |owner| path.as_str()[owner.as_str().len()..].trim_matches('/'));
+        entry["label"] = format!("{}{rest}", "  ".repeat(owners.len())).into();
+        owners.push(path);
+        entry
+    };
+    let columns = [
+        Column("CONTEXT", "label", Form::Text),
+        Column("NODE", "node", Form::Text),
+        Column("EVENTS/S", "events_per_s", Form::Count),
+    ];
+    let listed =
+        table(&entries.into_iter().map(label).collect::<Vec<_>>(), &columns, "Nothing is busy or placed there.");
+    if answer["truncated"] == true { listed + "\nThese are the busiest. Raise --limit for more." } else { listed }
+}
+
+pub(crate) async fn waits(limit: u32, cluster: &Connection, screen: Screen) -> Result<()> {
+    let columns = [
+        Column("CONTEXT", "context", Form::Text),
+        Column("EVENT", "event", Form::Text),
+        Column("NODE", "node", Form::Text),
+        Column("WAITED", "waited_ms", Form::Milliseconds),
+        Column("FOR", "on", Form::Text),
+    ];
+    let answer = cluster.operator()?.get("waits", &[("limit", &limit.to_string())]).await?;
+    screen.show(&answer, |answer| table(rows(&answer["waits"]), &columns, "Nothing is waiting."))
+}
+
+pub(crate) async fn moves(cluster: &Connection, screen: Screen) -> Result<()> {
+    let columns = [
+        Column("WHEN", "at", Form::Ago),
+        Column("CONTEXT", "context", Form::Text),
+        Column("FROM", "from", Form::Text),
+        Column("TO", "to", Form::Text),
+        Column("PAUSE", "pause_ms", Form::Milliseconds),
+        Column("WHY", "why", Form::Text),
+    ];
+    let answer = cluster.operator()?.get("moves", &[("all", "true")]).await?;
+    screen.show(&answer, |answer| table(rows(&answer["moves"]), &columns, "Nothing has moved lately."))
+}
+
+pub(crate) async fn failovers(cluster: &Connection, screen: Screen) -> Result<()> {
+    let columns = [
+        Column("WHEN", "at", Form::Ago),
+        Column("SHARD", "shard", Form::Text),
+        Column("FROM", "from", Form::Text),
+        Column("TO", "to", Form::Text),
+        Column("WHY", "why", Form::Text),
+    ];
+    let answer = cluster.operator()?.get("failovers", &[]).await?;
+    screen.show(&answer, |answer| table(rows(&answer["failovers"]), &columns, "No leader has changed lately."))
+}
+
+pub(crate) async fn schema(cluster: &Connection, screen: Screen) -> Result<()> {
+    screen.show(&cluster.operator()?.get("schema", &[]).await?, |schema| {
+        let mut events = Vec::new();
+        for (kind, context) in fields(&schema["contexts"]) {
+            for (name, event) in fields(&context["events"]) {
+                let definition = event["args"]["$ref"].as_str().and_then(|to| schema.pointer(to.strip_prefix('#')?));
+                let args = fields(&definition.unwrap_or(&event["args"])["properties"]);
+                let args: Vec<_> = args.map(|(name, _)| name).collect();
+                let about = event["description"].as_str().and_then(|text| text.lines().next());
+                events.push(json!({"kind": kind, "event": name, "args": args, "about": about}));
+            }
+        }
+        let columns = [
+            Column("KIND", "kind", Form::Text),
+            Column("EVENT", "event", Form::Text),
+            Column("ARGUMENTS", "args", Form::Text),
+            Column("ABOUT", "about", Form::Text),
+        ];
+        table(&events, &columns, "The application has no events.")
+    })
+}
+
+fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    object.as_object().into_iter().flatten()
+}
+
+#[test]
+fn a_tree_is_indented_by_ownership() {
+    console::set_colors_enabled(false);
+    let paths = ["/", "/region:1", "/region:1/room:10", "/region:1/room:2", "/region:10/room:0"];
+    let entries = paths.map(|path| json!({"context": path, "node": "n1", "events_per_s": 1.0}));
+    let expected = "\
+CONTEXT             NODE  EVENTS/S
+/                   n1           1
+  region:1          n1           1
+    room:2          n1           1
+    room:10         n1           1
+  region:10/room:0  n1           1";
+    assert_eq!(render_tree(&json!({"entries": entries})), expected);
+}

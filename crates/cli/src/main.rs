@@ -1,0 +1,131 @@
+//! The `loom` command: the person's way to a cluster. It uses only the public protocol and the operator's API.
+
+mod advice;
+mod change;
+mod connection;
+mod events;
+mod look;
+mod screen;
+mod status;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use loom_client::Path;
+
+use crate::connection::Connection;
+use crate::screen::Screen;
+
+/// Looks into a Loom cluster, calls its contexts and runs it.
+#[derive(Parser)]
+#[command(name = "loom", version, after_help = advice::EXIT_CODES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print JSON for scripts: one line for each answer
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten, next_help_heading = "Reaching the cluster")]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show the cluster's health and nodes
+    Status(status::StatusArgs),
+    /// Show the busiest contexts and nodes, live
+    Top(status::TopArgs),
+    /// Send an event to a context
+    Call(events::CallArgs),
+    /// Print a context's outputs as they come
+    Watch(events::WatchArgs),
+    /// Show a context's state
+    Inspect {
+        /// Its path, such as /region:7/room:12
+        context: Path,
+    },
+    /// Show where the contexts beneath one live, and their load
+    Tree(look::TreeArgs),
+    /// Show which nodes hold a context
+    Where {
+        /// Its path
+        context: Path,
+    },
+    /// Show the events that have waited longest, and what for
+    Waits {
+        /// How many at most
+        #[arg(long, default_value_t = 20)]
+        limit: u32,
+    },
+    /// Show recent moves, automatic ones too
+    Moves,
+    /// Show recent changes of leader
+    Failovers,
+    /// List the application's kinds of context and their events
+    Schema,
+    /// Found a cluster from the nodes that have met
+    Init(change::InitArgs),
+    /// Move a context to another node
+    Move {
+        /// Its path
+        context: Path,
+        /// The name of the node to move it to
+        node: String,
+    },
+    /// Empty a node, so that it can be stopped without a client noticing
+    Drain {
+        /// Its name
+        node: String,
+    },
+    /// Declare that a node which is down will not come back with its disk
+    Lost(change::LostArgs),
+    /// Show or change the rules of placement
+    Rules(change::RulesArgs),
+    /// Print a completion script, as in: source <(loom completions bash)
+    Completions {
+        /// Which shell it is for
+        shell: clap_complete::Shell,
+    },
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> ExitCode {
+    let Cli { command, json, connection } = Cli::parse();
+    let screen = Screen { json };
+    match run(command, &connection, screen).await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => advice::report(&error, screen),
+    }
+}
+
+async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<()> {
+    match command {
+        Command::Status(args) => status::status(args, cluster, screen).await,
+        Command::Top(args) => status::top(args, cluster, screen).await,
+        Command::Call(args) => events::call(args, cluster, screen).await,
+        Command::Watch(args) => events::watch(args, cluster, screen).await,
+        Command::Inspect { context } => look::inspect(&context, cluster, screen).await,
+        Command::Tree(args) => look::tree(args, cluster, screen).await,
+        Command::Where { context } => look::locate(&context, cluster, screen).await,
+        Command::Waits { limit } => look::waits(limit, cluster, screen).await,
+        Command::Moves => look::moves(cluster, screen).await,
+        Command::Failovers => look::failovers(cluster, screen).await,
+        Command::Schema => look::schema(cluster, screen).await,
+        Command::Init(args) => change::init(args, cluster, screen).await,
+        Command::Move { context, node } => change::move_context(&context, &node, cluster, screen).await,
+        Command::Drain { node } => change::drain(&node, cluster, screen).await,
+        Command::Lost(args) => change::lost(args, cluster, screen).await,
+        Command::Rules(args) => change::rules(args, cluster, screen).await,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "loom", &mut script);
+            screen.print(String::from_utf8(script)?)
+        }
+    }
+}
+
+#[test]
+fn the_arguments_are_consistent() {
+    Cli::command().debug_assert();
+}

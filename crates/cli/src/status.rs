@@ -1,0 +1,150 @@
+//! `status` and `top`: the cluster at a glance.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use console::{Term, style};
+use serde_json::{Value, json};
+
+use crate::connection::Connection;
+use crate::screen::{Column, Form, Screen, count, rows, table, text};
+
+const NODE_COLUMNS: &[Column] = &[
+    Column("NODE", "name", Form::Text),
+    Column("STATE", "state", Form::State),
+    Column("ADDRESS", "address", Form::Text),
+    Column("MACHINE", "machine", Form::Text),
+    Column("CONTEXTS", "contexts", Form::Count),
+    Column("EVENTS/S", "events_per_s", Form::Count),
+    Column("CPU", "cpu", Form::Percent),
+    Column("RESIDENT", "resident_bytes", Form::Bytes),
+];
+
+const SHARD_COLUMNS: &[Column] = &[
+    Column("SHARD", "id", Form::Text),
+    Column("STATE", "state", Form::State),
+    Column("LEADER", "leader", Form::Text),
+    Column("COPIES", "copies", Form::Text),
+    Column("HEALTHY", "healthy", Form::Text),
+    Column("CONTEXTS", "contexts", Form::Count),
+    Column("EVENTS/S", "events_per_s", Form::Count),
+];
+
+const CONTEXT_COLUMNS: &[Column] = &[
+    Column("CONTEXT", "context", Form::Text),
+    Column("NODE", "node", Form::Text),
+    Column("EVENTS/S", "events_per_s", Form::Count),
+];
+
+#[derive(Args)]
+pub(crate) struct StatusArgs {
+    /// List every shard, and not only those in trouble
+    #[arg(long)]
+    shards: bool,
+}
+
+pub(crate) async fn status(args: StatusArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    screen.show(&cluster.operator()?.get("status", &[]).await?, |status| render_status(status, args.shards))
+}
+
+fn render_status(status: &Value, all_shards: bool) -> String {
+    let is_shown = |shard: &&Value| all_shards || shard["state"] != "serving";
+    let shards: Vec<_> = rows(&status["shards"]).iter().filter(is_shown).cloned().collect();
+    let mut parts = vec![headline(status), table(rows(&status["nodes"]), NODE_COLUMNS, "")];
+    parts.push(table(&shards, SHARD_COLUMNS, ""));
+    parts.extend(rows(&status["advice"]).iter().map(text));
+    parts.retain(|part| !part.is_empty());
+    parts.join("\n\n")
+}
+
+fn headline(status: &Value) -> String {
+    let nodes = rows(&status["nodes"]);
+    let up = nodes.iter().filter(|node| node["state"] == "up").count();
+    if status["founded"] == false {
+        return format!(
+            "{}: {up} nodes have met. Run `loom init` to found the cluster.",
+            style("Not founded").yellow()
+        );
+    }
+    let total = |field: &str| count(nodes.iter().filter_map(|node| node[field].as_f64()).sum());
+    let health = match status["tolerates"].as_i64().unwrap_or(0) {
+        _ if status["ready"] != true => style("Not ready").red().bold().to_string(),
+        ..=0 => style("Ready, but no machine may be lost").yellow().bold().to_string(),
+        1 => format!("{}, and 1 machine may be lost", style("Ready").green().bold()),
+        more => format!("{}, and {more} machines may be lost", style("Ready").green().bold()),
+    };
+    let (contexts, rate) = (total("contexts"), total("events_per_s"));
+    format!("{health}. {up} of {} nodes up, {contexts} contexts, {rate} events/s.", nodes.len())
+}
+
+#[derive(Args)]
+pub(crate) struct TopArgs {
+    /// How many contexts, and how many nodes, to show
+    #[arg(long, default_value_t = 10)]
+    limit: usize,
+    /// The time between updates
+    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    every: Duration,
+    /// Print once and stop, as when the output is not a terminal
+    #[arg(long)]
+    once: bool,
+}
+
+pub(crate) async fn top(args: TopArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let (operator, terminal, limit) = (cluster.operator()?, Term::stdout(), args.limit.to_string());
+    let look = async || -> Result<Value> {
+        let query = [("limit", limit.as_str())];
+        let (mut top, status) =
+            tokio::try_join!(operator.get::<Value>("top", &query), operator.get::<Value>("status", &[]))?;
+        let mut nodes = rows(&status["nodes"]).to_vec();
+        let rate = |node: &Value| node["events_per_s"].as_f64().unwrap_or(0.0);
+        nodes.sort_by(|a, b| rate(b).total_cmp(&rate(a)));
+        nodes.truncate(args.limit);
+        let summary = console::strip_ansi_codes(&headline(&status)).into_owned();
+        Ok(json!({"summary": summary, "top": top["top"].take(), "nodes": nodes, "missing": top["missing"].take()}))
+    };
+    let mut latest = Ok(look().await?);
+    let is_live = !args.once && terminal.is_term();
+    loop {
+        if is_live && !screen.json {
+            terminal.clear_screen()?;
+        }
+        match &latest {
+            Ok(view) => screen.show(view, render_top)?,
+            // A failing node is just when someone is watching.
+            Err(error) => eprintln!("{error:#}; trying again"),
+        }
+        if !is_live {
+            return Ok(());
+        }
+        tokio::time::sleep(args.every).await;
+        latest = look().await;
+    }
+}
+
+fn render_top(view: &Value) -> String {
+    let contexts = table(rows(&view["top"]), CONTEXT_COLUMNS, "No context is busy.");
+    format!("{}\n\n{contexts}\n\n{}", text(&view["summary"]), table(rows(&view["nodes"]), NODE_COLUMNS, ""))
+}
+
+#[test]
+fn status_shows_only_the_shards_in_trouble() {
+    console::set_colors_enabled(false);
+    let node = |name: &str, state: &str| json!({"name": name, "address": "h:1", "state": state, "contexts": 2500, "events_per_s": 1875.4, "cpu": 0.31});
+    let shard = |id: &str, state: &str| json!({"id": id, "state": state, "leader": "n1", "copies": ["n1", "n2"]});
+    let status = json!({"ready": true, "tolerates": 1, "nodes": [node("n1", "up"), node("n2", "down")],
+        "shards": [shard("a", "serving"), shard("b", "degraded")], "advice": ["Restart n2."]});
+    let expected = "\
+Ready, and 1 machine may be lost. 1 of 2 nodes up, 5,000 contexts, 3,751 events/s.
+
+NODE  STATE  ADDRESS  MACHINE  CONTEXTS  EVENTS/S  CPU  RESIDENT
+n1    up     h:1      -           2,500     1,875  31%         -
+n2    down   h:1      -           2,500     1,875  31%         -
+
+SHARD  STATE     LEADER  COPIES  HEALTHY  CONTEXTS  EVENTS/S
+b      degraded  n1      n1, n2  -               -         -
+
+Restart n2.";
+    assert_eq!(render_status(&status, false), expected);
+}
