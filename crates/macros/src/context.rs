@@ -69,6 +69,7 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
 
     let fields: Vec<&Ident> = item.fields.iter().filter_map(|field| field.ident.as_ref()).collect();
     let names: Vec<String> = fields.iter().map(|field| field.unraw().to_string()).collect();
+    let conditions: Vec<TokenStream> = item.fields.iter().map(|field| crate::conditions(&field.attrs)).collect();
     let as_fields: Vec<TokenStream> = (item.fields.iter().map(|field| without_self(&field.ty, name)))
         .map(|ty| quote_spanned!(ty.span()=> <#ty as ::loom::Field<#name>>))
         .collect();
@@ -78,6 +79,10 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
     let findable = options.findable.is_some();
     let find = options.findable.map_or(quote!(false), |rule| quote!(#rule));
     let version = options.version.map_or(quote!(1), |version| quote!(#version));
+    let checks = [
+        quote!(::loom::generated::check_fields(&[#(#conditions (#names, #as_fields::SLOT)),*])),
+        quote!(::loom::generated::check_version(#version, <#name as ::loom::Events>::UPGRADES)),
+    ];
     let (reference, calls) = (format_ident!("{name}Ref"), format_ident!("{name}Calls"));
     let reference_doc = format!("An owner's way to call a [`{name}`], wherever it lives.");
     let calls_doc = format!("The methods of a [`{name}`], for a follow-up, a timer or a test.");
@@ -95,10 +100,9 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
 
         #ownership
 
-        const _: () = ::loom::generated::check_fields(&[#((#names, #as_fields::SLOT)),*]);
-        const _: () = ::loom::generated::check_version(#version, <#name as ::loom::Events>::UPGRADES);
+        #(const _: () = if let ::std::result::Result::Err(mistake) = #checks { ::std::panic!("{}", mistake) };)*
 
-        #[allow(unused_variables)]
+        #[allow(unused_imports, unused_variables)]
         impl ::loom::Context for #name {
             const KIND: &str = #kind;
             const DESCRIPTION: &str = #description;
@@ -128,11 +132,12 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
 
             #[inline]
             fn bind(scope: &::loom::generated::Scope) -> Self {
-                Self { #(#fields: #as_fields::bind(scope, const { ::loom::generated::FieldId::of(#names) })),* }
+                use ::loom::generated::FieldId;
+                Self { #(#conditions #fields: #as_fields::bind(scope, const { FieldId::of(#names) })),* }
             }
 
             fn each_field(visitor: &mut impl ::loom::generated::FieldVisitor<Self>) {
-                #(#as_fields::accept(#names, visitor);)*
+                #(#conditions #as_fields::accept(#names, visitor);)*
             }
 
             #[inline]

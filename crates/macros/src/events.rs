@@ -32,20 +32,25 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
             Error::new_spanned(&second.ident, "one `#[upgrade]` method serves all versions").to_compile_error(),
         );
     }
-    let callable: Vec<&Method> =
-        methods.iter().filter(|it| matches!(it.role, Role::Event(_) | Role::Internal)).collect();
-
-    let structs = methods.iter().filter(|it| !matches!(it.role, Role::Upgrade)).filter_map(Method::arguments_struct);
-    let admissions = methods.iter().filter_map(admission);
-    let invocations = callable.iter().map(|method| invocation(context, method));
-    let descriptions = methods.iter().filter_map(description);
-    let references = callable.iter().map(|method| reference(context, method));
-    let calls = callable.iter().map(|method| call(method));
+    let each = |write: &dyn Fn(&Method) -> Option<TokenStream>| -> Vec<TokenStream> {
+        let written = methods.iter().filter_map(|method| Some((&method.conditions, write(method)?)));
+        written.map(|(conditions, tokens)| quote!(#conditions #tokens)).collect()
+    };
+    let callable = |method: &Method| matches!(method.role, Role::Event(_) | Role::Internal);
+    let structs = each(&|method| method.arguments_struct().filter(|_| !matches!(method.role, Role::Upgrade)));
+    let admissions = each(&admission);
+    let descriptions = each(&description);
+    let invocations = each(&|method| callable(method).then(|| invocation(context, method)));
+    let references = each(&|method| callable(method).then(|| reference(context, method)));
+    let calls = each(&|method| callable(method).then(|| call(method)));
     let reports = reports(context, &methods);
     let upgrade = upgrades.first().map(|method| {
         let (from, call) = (method.arguments().map(|from| &from.ident), method.call(context, &quote!(self), false));
+        let conditions = &method.conditions;
         quote! {
+            #conditions
             const UPGRADES: bool = true;
+            #conditions
             fn upgrade_from(&self, __scope: &::loom::generated::Scope, #(#from)*: u32) { #call }
         }
     });
@@ -55,7 +60,7 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
         #block
         #errors
 
-        #[allow(dead_code, unused_imports, unused_variables, clippy::too_many_arguments)]
+        #[allow(dead_code, unused_imports, unused_parens, unused_variables, clippy::too_many_arguments)]
         const _: () = {
             use ::loom::generated::Plain as _;
             #(#structs)*
@@ -156,14 +161,15 @@ fn reports(context: &Ident, methods: &[Method]) -> Vec<TokenStream> {
             Some((receiver, event)) => {
                 let name = event.unraw().to_string();
                 let exists = quote!(let _ = <<#receiver as ::loom::Context>::Calls<::loom::FollowUp<'_>>>::#event;);
-                (&mut specific, quote!({ #exists __undelivered.was::<#receiver>(#name) }))
+                (&mut specific, quote!(({ #exists __undelivered.was::<#receiver>(#name) })))
             }
             None => (&mut general, quote!(true)),
         };
         let run = run(context, method, &quote!(::loom::generated::Mode::Event));
+        let conditions = &method.conditions;
         list.push(quote! {
-            let __applies = #test;
-            if __applies {
+            #conditions
+            if #test {
                 let __run = |__args| -> ::loom::generated::Invocation { #run };
                 return ::std::option::Option::Some(__run(::loom::generated::arguments_of(__undelivered)));
             }

@@ -86,6 +86,11 @@ fn description(attributes: &[syn::Attribute]) -> String {
     lines.filter(|line| !line.is_empty()).collect::<Vec<_>>().join(" ")
 }
 
+/// An item's `#[cfg]` attributes. A macro is shown the item whether or not they hold.
+fn conditions(attributes: &[syn::Attribute]) -> proc_macro2::TokenStream {
+    attributes.iter().filter(|attribute| attribute.path().is_ident("cfg")).flat_map(ToTokens::to_token_stream).collect()
+}
+
 /// Spells out `Self`, in a type that is copied to where `Self` means something else.
 fn without_self(ty: &syn::Type, name: &syn::Ident) -> syn::Type {
     struct Replace<'a>(&'a syn::Ident);

@@ -15,6 +15,8 @@ pub(crate) struct Method {
     pub(crate) visibility: Visibility,
     pub(crate) description: String,
     pub(crate) returns: Type,
+    /// Its `#[cfg]` attributes, which go on all that is written for it.
+    pub(crate) conditions: TokenStream,
     has_self: bool,
     parameters: Vec<Parameter>,
 }
@@ -83,6 +85,7 @@ impl Method {
                 ReturnType::Default => syn::parse_quote!(()),
                 ReturnType::Type(_, ty) => without_self(ty, context),
             },
+            conditions: crate::conditions(&function.attrs),
             has_self: signature.receiver().is_some(),
             parameters,
         };

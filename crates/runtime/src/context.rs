@@ -2,6 +2,7 @@
 
 use loom_engine::{FieldId, Placement, Scope};
 use loom_protocol::Payload;
+use loom_units::stable_hash;
 
 use crate::access::Admission;
 use crate::fields::{Cell, FieldVisitor};
@@ -136,27 +137,50 @@ pub fn split_last(path: &str) -> Option<(&str, &str)> {
     Some((owner, last.split_once(':')?.0))
 }
 
-/// Fails the build if two fields, each a name and a [`Field::SLOT`](crate::Field::SLOT), would share their storage.
-pub const fn check_fields(mut fields: &[(&str, Option<&str>)]) {
+/// What is wrong, if two fields, each a name and a [`Field::SLOT`](crate::Field::SLOT), would share their storage.
+pub const fn check_fields(mut fields: &[(&str, Option<&str>)]) -> Result<(), &'static str> {
     while let [(name, slot), rest @ ..] = fields {
         let id = FieldId::of(name).number();
-        assert!(id != VERSION_FIELD.number(), "a field's name has the same hash as one of Loom's own: rename it");
+        if id == VERSION_FIELD.number() {
+            return Err("a field's name has the same hash as one of Loom's own: rename it");
+        }
         let mut others = rest;
         while let [(other_name, other_slot), rest @ ..] = others {
-            assert!(id != FieldId::of(other_name).number(), "two fields' names have the same hash: rename the newer");
-            if let (Some(slot), Some(other)) = (slot, other_slot) {
-                let differ = loom_units::stable_hash(slot.as_bytes()) != loom_units::stable_hash(other.as_bytes());
-                assert!(differ, "a context has at most one `Outputs` field, and one `Children` field for each kind");
+            if id == FieldId::of(other_name).number() {
+                return Err("two fields' names have the same hash: rename the newer");
+            }
+            if let (Some(slot), Some(other)) = (slot, other_slot)
+                && stable_hash(slot.as_bytes()) == stable_hash(other.as_bytes())
+            {
+                return Err("a context has at most one `Outputs` field, and one `Children` field for each kind");
             }
             others = rest;
         }
         fields = rest;
     }
+    Ok(())
 }
 
-/// Fails the build if a type's `version` and its `#[upgrade]` don't go together.
-pub const fn check_version(version: u32, upgrades: bool) {
-    assert!(version > 0, "versions count from 1");
-    assert!(version == 1 || upgrades, "a context with a `version` above 1 needs an `#[upgrade]` method");
-    assert!(version > 1 || !upgrades, "an `#[upgrade]` method never runs without `#[loom::context(version = 2)]`");
+/// What is wrong, if a type's `version` and its `#[upgrade]` don't go together.
+pub const fn check_version(version: u32, upgrades: bool) -> Result<(), &'static str> {
+    match (version, upgrades) {
+        (0, _) => Err("versions count from 1"),
+        (1, true) => Err("an `#[upgrade]` method never runs without `#[loom::context(version = 2)]`"),
+        (2.., false) => Err("a context with a `version` above 1 needs an `#[upgrade]` method"),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fields_whose_names_hash_alike_are_caught() {
+        let mut seen = loom_units::HashMap::default();
+        let mut names = (0..).map(|number| format!("field{number}"));
+        let (a, b) = names.find_map(|it| Some((seen.insert(FieldId::of(&it).number(), it.clone())?, it))).unwrap();
+        assert!(check_fields(&[(&a, None), ("other", None)]).is_ok());
+        assert!(check_fields(&[(&a, None), ("other", None), (&b, None)]).is_err());
+    }
 }

@@ -1,0 +1,4 @@
+#[loom::context]
+struct World {}
+
+fn main() {}
