@@ -1,0 +1,15 @@
+// Canvases are drawn in pixels, so they must be told their size.
+
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+
+export function useSize() {
+  const frame = useRef<HTMLDivElement>(null);
+  const [size, setSize] = useState({ width: 0, height: 0 });
+  useLayoutEffect(() => {
+    const element = frame.current!;
+    const observer = new ResizeObserver(() => setSize({ width: element.clientWidth, height: element.clientHeight }));
+    observer.observe(element);
+    return () => observer.disconnect();
+  }, []);
+  return [frame, size] as const;
+}
