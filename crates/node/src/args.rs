@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
+use clap::builder::BoolishValueParser;
 use serde::Deserialize;
 
 /// Runs one node of a cluster.
@@ -42,11 +44,35 @@ pub struct NodeArgs {
     #[arg(long, env = "LOOM_CORES", value_name = "N")]
     pub cores: Option<usize>,
     /// Turns off TLS and tokens, and makes every caller an operator.
-    #[arg(long, env = "LOOM_INSECURE")]
+    #[arg(long, env = "LOOM_INSECURE", value_parser = BoolishValueParser::new())]
     pub insecure: bool,
     /// The folder of this node's keys, as the `keys` command makes it. Required unless insecure.
     #[arg(long, env = "LOOM_KEYS", value_name = "DIR")]
     pub keys: Option<PathBuf>,
+    /// The `iss` that tokens signed by the keys in `jwks.json` must claim.
+    #[arg(long, env = "LOOM_TOKEN_ISSUER", value_name = "ISS")]
+    pub token_issuer: Option<String>,
+    /// The `aud` that tokens signed by the keys in `jwks.json` must claim.
+    #[arg(long, env = "LOOM_TOKEN_AUDIENCE", value_name = "AUD")]
+    pub token_audience: Option<String>,
+    /// How many HTTP connections, and WebSockets still without a token, one address may have [default: 1024]
+    #[arg(long, env = "LOOM_ADDRESS_CONNECTIONS", value_name = "N")]
+    pub address_connections: Option<usize>,
+    /// How many WebSockets and HTTP calls one player may have at this node [default: 16]
+    #[arg(long, env = "LOOM_PLAYER_CONNECTIONS", value_name = "N")]
+    pub player_connections: Option<usize>,
+    /// How many calls a player's WebSocket may have in flight [default: 256]
+    #[arg(long, env = "LOOM_PLAYER_CALLS", value_name = "N")]
+    pub player_calls: Option<usize>,
+    /// How many subscriptions a player's WebSocket may have [default: 64]
+    #[arg(long, env = "LOOM_PLAYER_SUBSCRIPTIONS", value_name = "N")]
+    pub player_subscriptions: Option<usize>,
+    /// After how long a handler is taken never to return, in ms [default: 2000]
+    #[arg(long, env = "LOOM_HANDLER_LIMIT_MS", value_name = "MS")]
+    pub handler_limit_ms: Option<u64>,
+    /// How long a busy core may gather work before it runs it, in microseconds [default: 1000]
+    #[arg(long, env = "LOOM_GATHER_US", value_name = "US")]
+    pub gather_us: Option<u64>,
     /// How much memory resident contexts may take, in MiB [default: 1024]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
@@ -57,9 +83,45 @@ pub struct NodeArgs {
     #[arg(long, env = "LOOM_LOG", value_name = "FILTER")]
     pub log: Option<String>,
     /// Writes the log as one JSON object a line.
-    #[arg(long, env = "LOOM_LOG_JSON")]
+    #[arg(long, env = "LOOM_LOG_JSON", value_parser = BoolishValueParser::new())]
     pub log_json: bool,
     /// Lets `POST /v1/faults` cut and delay this node's links, for tests. Only on an insecure node.
     #[arg(long, hide = true)]
     pub allow_faults: bool,
+}
+
+impl NodeArgs {
+    /// Fills in, from the TOML file, what flags and the environment left open.
+    pub(crate) fn with_file(self) -> anyhow::Result<Self> {
+        let Some(path) = &self.config else { return Ok(self) };
+        let text = std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))?;
+        let file: Self = toml::from_str(&text).with_context(|| format!("{} has a mistake", path.display()))?;
+        Ok(Self {
+            config: self.config,
+            name: self.name.or(file.name),
+            data: self.data.or(file.data),
+            listen: self.listen.or(file.listen),
+            peer_listen: self.peer_listen.or(file.peer_listen),
+            seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
+            advertise: self.advertise.or(file.advertise),
+            machine: self.machine.or(file.machine),
+            zone: self.zone.or(file.zone),
+            cores: self.cores.or(file.cores),
+            insecure: self.insecure || file.insecure,
+            keys: self.keys.or(file.keys),
+            token_issuer: self.token_issuer.or(file.token_issuer),
+            token_audience: self.token_audience.or(file.token_audience),
+            address_connections: self.address_connections.or(file.address_connections),
+            player_connections: self.player_connections.or(file.player_connections),
+            player_calls: self.player_calls.or(file.player_calls),
+            player_subscriptions: self.player_subscriptions.or(file.player_subscriptions),
+            handler_limit_ms: self.handler_limit_ms.or(file.handler_limit_ms),
+            gather_us: self.gather_us.or(file.gather_us),
+            resident_mib: self.resident_mib.or(file.resident_mib),
+            retry_window: self.retry_window.or(file.retry_window),
+            log: self.log.or(file.log),
+            log_json: self.log_json || file.log_json,
+            allow_faults: self.allow_faults || file.allow_faults,
+        })
+    }
 }

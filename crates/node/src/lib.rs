@@ -1,13 +1,31 @@
 //! The process around a node's lanes: threads, sockets, TLS, tokens and metrics. It makes no protocol decisions.
+//!
+//! | thread | does | in |
+//! | --- | --- | --- |
+//! | one for each lane | runs the lane, with its share of the WebSockets and of the links to other nodes | `worker` |
+//! | the front | accepts and dials, shakes hands and speaks HTTP, then hands connections and calls to lanes | `http`, `peers` |
+//! | the watchdog | notices a handler that never returns | `watchdog` |
+//! | the main thread | starts the others, and waits for a reason to stop | `process` |
+//!
+//! Threads reach a lane through its `mailbox`, and share nothing else but what is in `node`.
 
 mod args;
-
-use std::sync::Arc;
+mod clients;
+mod clock;
+mod config;
+mod convictions;
+mod figures;
+mod http;
+mod logging;
+mod mailbox;
+mod node;
+mod peers;
+mod process;
+mod stream;
+mod watchdog;
+mod wire;
+mod worker;
 
 pub use args::NodeArgs;
-use loom_engine::Application;
-
-/// Runs a node until it is told to stop. It sets up logging and starts its own threads: call it from plain `main`.
-pub fn run(_args: NodeArgs, _application: Arc<dyn Application>) -> anyhow::Result<()> {
-    anyhow::bail!("this build can't run a node")
-}
+pub use loom_keys::{KeysArgs, TokenArgs};
+pub use process::run;

@@ -13,6 +13,10 @@ pub enum Command {
     Node(Box<loom_node::NodeArgs>),
     /// Run a whole cluster on this machine, until Ctrl-C
     Dev(loom_local::DevArgs),
+    /// Make a cluster's certificates and its secret for tokens
+    Keys(loom_node::KeysArgs),
+    /// Make a token for a player, a server or an operator
+    Token(loom_node::TokenArgs),
 }
 
 impl Command {
@@ -22,6 +26,8 @@ impl Command {
         let result = match self {
             Self::Node(args) => loom_node::run(*args, application),
             Self::Dev(args) => loom_local::dev(args),
+            Self::Keys(args) => args.run(),
+            Self::Token(args) => args.run(),
         };
         result.map_or_else(
             |error| {

@@ -1,0 +1,117 @@
+//! The `keys` command, which makes a cluster's key folder.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+
+use crate::NODE_NAME;
+
+pub(crate) const AUTHORITY_CERTIFICATE: &str = "ca.pem";
+const AUTHORITY_KEY: &str = "ca.key";
+pub(crate) const NODE_CERTIFICATE: &str = "node.pem";
+pub(crate) const NODE_KEY: &str = "node.key";
+pub(crate) const PUBLIC_CERTIFICATE: &str = "public.pem";
+pub(crate) const PUBLIC_KEY: &str = "public.key";
+pub(crate) const TOKEN_SECRET: &str = "token.secret";
+pub(crate) const LOGIN_KEYS: &str = "jwks.json";
+
+const SECRET: u32 = 0o600;
+const READABLE: u32 = 0o644;
+
+/// Makes a cluster's keys: a certificate authority, the nodes' certificate and a secret for tokens.
+#[derive(Clone, Debug, clap::Args)]
+pub struct KeysArgs {
+    /// The folder to put them in.
+    #[arg(long, env = "LOOM_KEYS", value_name = "DIR", default_value = "keys")]
+    pub keys: PathBuf,
+    /// The names and addresses by which clients reach nodes, besides loopback. `*.example.com` covers many.
+    #[arg(long = "host", value_name = "HOST,...", value_delimiter = ',')]
+    pub hosts: Vec<String>,
+    /// Replaces only the nodes' certificate, as for new hosts. Nodes can then be restarted one at a time.
+    #[arg(long)]
+    pub renew: bool,
+}
+
+impl KeysArgs {
+    /// Runs the command, and says what to do next.
+    pub fn run(&self) -> anyhow::Result<()> {
+        self.make()?;
+        let folder = self.keys.display();
+        println!("The keys are in {folder}.");
+        println!("  Each node: copy the folder, without {AUTHORITY_KEY}, and start the node with `--keys {folder}`.");
+        println!("  Each client: trust {AUTHORITY_CERTIFICATE}, and present a token from the `token` command.");
+        Ok(())
+    }
+
+    /// Writes the files.
+    pub fn make(&self) -> anyhow::Result<()> {
+        let folder = &self.keys;
+        let authority_key = if self.renew {
+            KeyPair::from_pem(&read(folder, AUTHORITY_KEY)?).context("the authority's key is damaged")?
+        } else {
+            found_authority(folder)?
+        };
+
+        let always = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from);
+        let mut node = CertificateParams::new([&always[..], &self.hosts].concat()).context("a host is malformed")?;
+        node.distinguished_name.push(DnType::CommonName, "Loom node");
+        node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        node.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = node.signed_by(&key, &Issuer::new(authority(), authority_key))?;
+        write(folder, NODE_KEY, &key.serialize_pem(), SECRET)?;
+        write(folder, NODE_CERTIFICATE, &certificate.pem(), READABLE)
+    }
+}
+
+/// The file in a key folder that clients should trust.
+pub fn authority_certificate(folder: &Path) -> PathBuf {
+    folder.join(AUTHORITY_CERTIFICATE)
+}
+
+fn found_authority(folder: &Path) -> anyhow::Result<KeyPair> {
+    ensure!(
+        !authority_certificate(folder).exists(),
+        "{} already holds a cluster's keys: pass --renew for a new node certificate, or name another folder",
+        folder.display()
+    );
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    made.with_context(|| format!("can't make {}", folder.display()))?;
+
+    let mut secret = [0; 32];
+    aws_lc_rs::rand::fill(&mut secret).map_err(|_| anyhow!("the system gave no random bytes"))?;
+    write(folder, TOKEN_SECRET, &hex::encode(secret), SECRET)?;
+
+    let key = KeyPair::generate()?;
+    write(folder, AUTHORITY_KEY, &key.serialize_pem(), SECRET)?;
+    write(folder, AUTHORITY_CERTIFICATE, &authority().self_signed(&key)?.pem(), READABLE)?;
+    Ok(key)
+}
+
+/// A renewal rebuilds the issuer from this, so its name must never change.
+fn authority() -> CertificateParams {
+    let mut authority = CertificateParams::default();
+    authority.distinguished_name.push(DnType::CommonName, "Loom cluster authority");
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    authority
+}
+
+pub(crate) fn read(folder: &Path, file: &str) -> anyhow::Result<String> {
+    let path = folder.join(file);
+    fs::read_to_string(&path).with_context(|| format!("can't read {} (the `keys` command makes it)", path.display()))
+}
+
+fn write(folder: &Path, file: &str, text: &str, mode: u32) -> anyhow::Result<()> {
+    let path = folder.join(file);
+    let file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&path);
+    let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
+    written.with_context(|| format!("can't write {}", path.display()))
+}

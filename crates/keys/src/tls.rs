@@ -1,0 +1,82 @@
+//! A node's three uses of TLS, from its key folder.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
+
+use crate::folder::{self, AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, PUBLIC_CERTIFICATE, PUBLIC_KEY};
+
+/// The name in every node's certificate. Nodes trust each other for being signed by the cluster's authority, which
+/// signs nothing else, so they need no host names.
+pub const NODE_NAME: &str = "node.loom.invalid";
+
+/// A node's TLS settings.
+#[derive(Clone)]
+pub struct Tls {
+    /// For the client port. Clients prove themselves with tokens.
+    pub for_clients: Arc<ServerConfig>,
+    /// For the peer port, which demands a certificate.
+    pub for_peers: Arc<ServerConfig>,
+    /// For dialling other nodes.
+    pub to_peers: Arc<ClientConfig>,
+}
+
+impl Tls {
+    /// Reads a key folder.
+    pub fn load(folder: &Path) -> anyhow::Result<Self> {
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+        // AES-128 is the cheapest of the suites, and as safe as the key exchange.
+        provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let provider = Arc::new(provider);
+
+        let mut roots = RootCertStore::empty();
+        for certificate in certificates(folder, AUTHORITY_CERTIFICATE)? {
+            roots.add(certificate).with_context(|| format!("{AUTHORITY_CERTIFICATE} is damaged"))?;
+        }
+        let roots = Arc::new(roots);
+        let (chain, key) = (certificates(folder, NODE_CERTIFICATE)?, private_key(folder, NODE_KEY)?);
+        let (public_chain, public_key) = if folder.join(PUBLIC_CERTIFICATE).exists() {
+            (certificates(folder, PUBLIC_CERTIFICATE)?, private_key(folder, PUBLIC_KEY)?)
+        } else {
+            (chain.clone(), key.clone_key())
+        };
+
+        let mismatch = "a certificate and its key don't belong together";
+        let for_clients = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(public_chain, public_key)
+            .context(mismatch)?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut for_peers = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())
+            .context(mismatch)?;
+        // All nodes have one name, so a ticket would mostly be shown to a node that didn't issue it.
+        for_peers.send_tls13_tickets = 0;
+        let to_peers = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)
+            .context(mismatch)?;
+        Ok(Self { for_clients: Arc::new(for_clients), for_peers: Arc::new(for_peers), to_peers: Arc::new(to_peers) })
+    }
+}
+
+fn certificates(folder: &Path, file: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let text = folder::read(folder, file)?;
+    let chain = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>();
+    chain.ok().filter(|chain| !chain.is_empty()).with_context(|| format!("{file} holds no certificate in PEM form"))
+}
+
+fn private_key(folder: &Path, file: &str) -> anyhow::Result<PrivateKeyDer<'static>> {
+    // The parser's own error may quote the key.
+    PrivateKeyDer::from_pem_slice(folder::read(folder, file)?.as_bytes())
+        .map_err(|_| anyhow!("{file} holds no private key in PEM form"))
+}

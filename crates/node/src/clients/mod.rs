@@ -1,0 +1,230 @@
+//! One lane's clients: its share of the WebSockets, and the HTTP calls that the front passed on.
+//!
+//! Connections are read in rotation and within a budget. What is over the budget stays in the kernel, so overload
+//! reaches clients as TCP backpressure, and neither other nodes nor quiet clients wait behind a loud one.
+
+mod census;
+mod connection;
+mod session;
+pub(crate) mod websocket;
+
+use std::collections::VecDeque;
+
+pub(crate) use census::{Census, Seat};
+use foldhash::HashMap;
+use loom_keys::Grant;
+use loom_lane::{ConnectionId, Lane};
+use loom_protocol::{Call, Caller, Encoding, NodeMessage, Reply};
+use loom_units::Moment;
+use mio::Registry;
+use mio::event::Event;
+pub(crate) use session::Desk;
+use slab::Slab;
+use tokio::sync::oneshot;
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use self::connection::Connection;
+use crate::figures::ClientFigures;
+use crate::wire::{Scratch, Wire};
+use crate::worker::{Source, TICKS_PER_SECOND};
+
+/// How much one connection, and all together, may have read in one turn.
+const CONNECTION_BYTES_PER_TURN: usize = 64 << 10;
+const BYTES_PER_TURN: usize = 256 << 10;
+/// What a read counts for at least, since the system call costs as much as decoding this.
+const BYTES_PER_READ: usize = 512;
+/// When a lane's connections hold more than this in buffers, those with more than their share are dropped.
+const MAX_HELD_BYTES: usize = 512 << 20;
+/// A connection's id is a serial number, with its place in the slab in the low bits.
+const PLACE_BITS: u32 = 24;
+/// The place that stands for an HTTP call.
+const OVER_HTTP: usize = (1 << PLACE_BITS) - 1;
+
+/// A connection that the front has upgraded to a WebSocket.
+pub(crate) struct Arrival {
+    pub(crate) wire: Wire,
+    /// What the client sent after its request.
+    pub(crate) early_bytes: Vec<u8>,
+    pub(crate) encoding: Encoding,
+    pub(crate) grant: Option<Grant>,
+    /// The grant's seat, or else the address's.
+    pub(crate) callers_seat: Option<Seat>,
+    pub(crate) seat: Seat,
+}
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    connections: Slab<Connection>,
+    to_read: VecDeque<usize>,
+    to_flush: Vec<usize>,
+    http_calls: HashMap<ConnectionId, (Moment, oneshot::Sender<Reply>)>,
+    answered_http_calls: Vec<ConnectionId>,
+    serial: u64,
+    rounds: Rounds,
+    is_draining: bool,
+    pub(crate) figures: ClientFigures,
+}
+
+/// Each tick reviews a part of the connections, so that a round takes a second and no turn takes long.
+#[derive(Default)]
+struct Rounds {
+    part: usize,
+    held: usize,
+    holders: usize,
+    /// If the last round found too much held: what each connection may hold.
+    share: Option<usize>,
+}
+
+impl Clients {
+    pub(crate) fn adopt(&mut self, mut arrival: Arrival, desk: &Desk, registry: &Registry) {
+        let place = self.connections.vacant_key();
+        if place < OVER_HTTP && arrival.wire.register(registry, Source::Client(place).into()).is_ok() {
+            let id = self.next_id(place);
+            self.connections.insert(Connection::open(id, arrival, desk));
+            self.schedule(place);
+        }
+    }
+
+    pub(crate) fn call_over_http(
+        &mut self,
+        desk: &mut Desk,
+        caller: &Caller,
+        call: Call,
+        answer: oneshot::Sender<Reply>,
+    ) {
+        if !self.is_draining {
+            let id = self.next_id(OVER_HTTP);
+            self.http_calls.insert(id, (desk.now.moment, answer));
+            desk.lane.handle_call(desk.now, id, caller, call);
+        }
+    }
+
+    fn next_id(&mut self, place: usize) -> ConnectionId {
+        self.serial += 1;
+        ConnectionId(self.serial << PLACE_BITS | place as u64)
+    }
+
+    pub(crate) fn note(&mut self, place: usize, event: &Event) {
+        if let Some(connection) = self.connections.get_mut(place) {
+            connection.wire.note(event);
+            self.schedule(place);
+        }
+    }
+
+    /// Puts a connection in line for whatever it is ready to do.
+    fn schedule(&mut self, place: usize) {
+        let connection = &mut self.connections[place];
+        if connection.wants_read() && !std::mem::replace(&mut connection.awaits_read, true) {
+            self.to_read.push_back(place);
+        }
+        // Even if the socket is blocked, since the flush is also what notices congestion.
+        if !connection.wire.is_flushed() && !std::mem::replace(&mut connection.awaits_flush, true) {
+            self.to_flush.push(place);
+        }
+    }
+
+    pub(crate) fn has_input(&self) -> bool {
+        !self.to_read.is_empty() && !self.is_draining
+    }
+
+    pub(crate) fn read(&mut self, desk: &mut Desk, scratch: &mut Scratch) {
+        let mut budget = BYTES_PER_TURN;
+        for _ in 0..self.to_read.len() {
+            let Some(place) = self.to_read.pop_front_if(|_| budget > 0 && !self.is_draining) else { return };
+            let Some(connection) = self.connections.get_mut(place) else { continue };
+            connection.awaits_read = false;
+            match connection.read(desk, scratch, CONNECTION_BYTES_PER_TURN, &mut self.figures) {
+                Ok(length) => {
+                    budget = budget.saturating_sub(length.max(BYTES_PER_READ));
+                    self.schedule(place);
+                }
+                Err(_) => self.remove(place, desk.lane),
+            }
+        }
+    }
+
+    pub(crate) fn send(&mut self, id: ConnectionId, message: &NodeMessage, now: Moment) {
+        let place = id.0 as usize & OVER_HTTP;
+        if let Some(connection) = self.connections.get_mut(place).filter(|connection| connection.session.id == id) {
+            connection.send(message, now, &mut self.figures);
+            if !std::mem::replace(&mut connection.awaits_flush, true) {
+                self.to_flush.push(place);
+            }
+        } else if let NodeMessage::Reply(reply) = message
+            && let Some((arrived, answer)) = self.http_calls.remove(&id)
+        {
+            self.figures.count_reply(reply, Some(now - arrived));
+            let _client_left = answer.send(reply.clone());
+            self.answered_http_calls.push(id);
+        }
+    }
+
+    /// Writes to every connection that has something to send. True if the lane now has outputs to catch up on.
+    pub(crate) fn flush(&mut self, lane: &mut Lane) -> bool {
+        for id in self.answered_http_calls.drain(..) {
+            lane.handle_close(id);
+        }
+        let mut relieved = false;
+        for at in 0..self.to_flush.len() {
+            let place = self.to_flush[at];
+            let Some(connection) = self.connections.get_mut(place) else { continue };
+            if self.is_draining && !connection.session.has_open_calls() {
+                connection.close(CloseCode::Away);
+            }
+            let Ok(congestion) = connection.flush(&mut self.figures) else {
+                self.remove(place, lane);
+                continue;
+            };
+            connection.awaits_flush = false;
+            if let Some(is_congested) = congestion {
+                lane.handle_congestion(connection.session.id, is_congested);
+                relieved |= !is_congested;
+            }
+            if connection.wants_read() && !std::mem::replace(&mut connection.awaits_read, true) {
+                self.to_read.push_back(place);
+            }
+        }
+        self.to_flush.clear();
+        relieved
+    }
+
+    fn remove(&mut self, place: usize, lane: &mut Lane) {
+        lane.handle_close(self.connections.remove(place).session.id);
+    }
+
+    pub(crate) fn tick(&mut self, desk: &mut Desk) {
+        for place in (self.rounds.part..self.connections.capacity()).step_by(TICKS_PER_SECOND) {
+            let Some(connection) = self.connections.get_mut(place) else { continue };
+            let held = connection.held();
+            let is_hoarding = self.rounds.share.is_some_and(|share| held > share);
+            self.figures.evicted += u64::from(is_hoarding);
+            if !is_hoarding && connection.review(desk, &mut self.figures) {
+                self.rounds.held += held;
+                self.rounds.holders += usize::from(held > 0);
+                self.schedule(place);
+            } else {
+                self.remove(place, desk.lane);
+            }
+        }
+        self.rounds.part += 1;
+        if self.rounds.part == TICKS_PER_SECOND {
+            let share = (self.rounds.held > MAX_HELD_BYTES).then(|| MAX_HELD_BYTES / self.rounds.holders);
+            self.rounds = Rounds { share, ..Rounds::default() };
+            for (id, _) in self.http_calls.extract_if(|_, (_, answer)| answer.is_closed()) {
+                desk.lane.handle_close(id);
+            }
+        }
+        self.figures.websockets = self.connections.len() as u64;
+    }
+
+    /// Reads no more calls, and closes each connection once its open calls are answered.
+    pub(crate) fn drain(&mut self) {
+        self.is_draining = true;
+        self.to_flush.extend(self.connections.iter().map(|(place, _)| place));
+    }
+
+    pub(crate) fn has_open_calls(&self) -> bool {
+        !self.http_calls.is_empty()
+            || self.connections.iter().any(|(_, connection)| connection.session.has_open_calls())
+    }
+}

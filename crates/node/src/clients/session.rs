@@ -1,0 +1,188 @@
+//! What a WebSocket's caller may do: its token, its limits, and the calls and subscriptions that it has open.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use loom_keys::Grant;
+use loom_lane::{ConnectionId, Lane};
+use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, NodeMessage, Path, Refusal, Reply, Role};
+use loom_units::{Moment, Now};
+
+use super::Seat;
+use crate::node::Node;
+
+/// How long a socket may stay open without a valid token.
+const TOKEN_PATIENCE: Duration = Duration::from_secs(10);
+/// Lanes answer within five seconds. This only guards against a count that drifts.
+const LONGEST_CALL: Duration = Duration::from_secs(10);
+/// For the server and operator roles, whose connections carry many clients. Players' limits are settings.
+const MAX_TRUSTED_CALLS: usize = 1 << 18;
+const MAX_TRUSTED_SUBSCRIPTIONS: usize = 1 << 17;
+/// Messages may be well over the limit for a call, so that a call that is too large can be told so by its id.
+const MAX_TRUSTED_MESSAGE_BYTES: usize = 32 << 20;
+const MAX_PLAYER_MESSAGE_BYTES: usize = 4 << 20;
+const MAX_ANONYMOUS_MESSAGE_BYTES: usize = 64 << 10;
+
+/// What a session needs to act on a message.
+pub(crate) struct Desk<'a> {
+    pub(crate) node: &'a Node,
+    pub(crate) lane: &'a mut Lane,
+    pub(crate) now: Now,
+    /// For tokens, in Unix ms.
+    pub(crate) cluster_time: u64,
+}
+
+pub(super) struct Session {
+    pub(super) id: ConnectionId,
+    /// The last valid token's. It may have expired since.
+    grant: Option<Grant>,
+    /// The address's seat until there is a token, and then the caller's.
+    seat: Option<Seat>,
+    /// When a token was last known to be valid, or the socket opened.
+    trusted_at: Moment,
+    /// When each call in flight arrived, by a hash of its id.
+    calls: HashMap<u64, Moment>,
+    subscriptions: HashSet<Path>,
+}
+
+/// What the connection must do about a message, beyond what the lane will say.
+pub(super) enum Reaction {
+    Nothing,
+    Answer(NodeMessage),
+    /// Send this error and close.
+    Evict(CallError),
+}
+
+impl Session {
+    pub(super) fn new(id: ConnectionId, grant: Option<Grant>, seat: Option<Seat>, now: Moment) -> Self {
+        Self { id, grant, seat, trusted_at: now, calls: HashMap::default(), subscriptions: HashSet::default() }
+    }
+
+    pub(super) fn message_limit(&self) -> usize {
+        match self.grant.as_ref().map(|grant| grant.caller.role) {
+            None => MAX_ANONYMOUS_MESSAGE_BYTES,
+            Some(Role::Player) => MAX_PLAYER_MESSAGE_BYTES,
+            Some(Role::Server | Role::Operator) => MAX_TRUSTED_MESSAGE_BYTES,
+        }
+    }
+
+    pub(super) fn has_open_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    pub(super) fn receive(&mut self, desk: &mut Desk, message: Result<ClientMessage, Refusal>) -> Reaction {
+        match message {
+            Ok(ClientMessage::Call(call)) => self.call(desk, call),
+            Ok(ClientMessage::Subscribe { context, from }) => self.subscribe(desk, context, from),
+            Ok(ClientMessage::Unsubscribe(context)) => {
+                if self.subscriptions.remove(&context) {
+                    desk.lane.handle_unsubscribe(self.id, &context);
+                }
+                Reaction::Nothing
+            }
+            Ok(ClientMessage::Auth(token)) => {
+                self.authenticate(desk, &token).err().map_or(Reaction::Nothing, Reaction::Evict)
+            }
+            Err(refusal) => Reaction::Answer(refusal.into_message()),
+        }
+    }
+
+    fn call(&mut self, desk: &mut Desk, call: Call) -> Reaction {
+        let caller = match valid(&self.grant, desk) {
+            Ok(grant) => &grant.caller,
+            Err(error) => {
+                return Reaction::Answer(Refusal { event: Some((call.client, call.seq)), error }.into_message());
+            }
+        };
+        let limit = if caller.role == Role::Player { desk.node.config.limits.player_calls } else { MAX_TRUSTED_CALLS };
+        if self.calls.len() >= limit {
+            let error =
+                CallError::new(ErrorCode::Overloaded, format!("this connection may have {limit} calls in flight"));
+            desk.lane.handle_refused_call(self.id, caller, &call.client, call.seq, error);
+        } else {
+            self.calls.entry(self.key(&call.client, call.seq)).or_insert(desk.now.moment);
+            desk.lane.handle_call(desk.now, self.id, caller, call);
+        }
+        Reaction::Nothing
+    }
+
+    fn subscribe(&mut self, desk: &mut Desk, context: Path, from: Option<u64>) -> Reaction {
+        let refuse = |context, error| Reaction::Answer(NodeMessage::Error { context: Some(context), error });
+        let caller = match valid(&self.grant, desk) {
+            Ok(grant) => &grant.caller,
+            Err(error) => return refuse(context, error),
+        };
+        let players_limit = desk.node.config.limits.player_subscriptions;
+        let limit = if caller.role == Role::Player { players_limit } else { MAX_TRUSTED_SUBSCRIPTIONS };
+        if self.subscriptions.len() >= limit && !self.subscriptions.contains(&context) {
+            let why = format!("this connection may have {limit} subscriptions");
+            return refuse(context, CallError::new(ErrorCode::Forbidden, why));
+        }
+        self.subscriptions.insert(context.clone());
+        desk.lane.handle_subscribe(desk.now, self.id, caller, context, from);
+        Reaction::Nothing
+    }
+
+    fn authenticate(&mut self, desk: &Desk, token: &str) -> Result<(), CallError> {
+        let Some(keys) = &desk.node.config.keys else { return Ok(()) };
+        let grant = keys.tokens.check(token, desk.cluster_time).map_err(|why| unauthorized(why.to_string()))?;
+        match &self.grant {
+            None => self.seat = desk.node.census.seat_caller(&grant.caller)?,
+            // Otherwise the new caller would get the replies and outputs that the old one asked for.
+            Some(earlier) if earlier.caller != grant.caller => {
+                return Err(unauthorized("a connection keeps its subject and role: open another for this token"));
+            }
+            Some(_) => {}
+        }
+        self.grant = Some(grant);
+        Ok(())
+    }
+
+    /// Notes a reply, and returns when its call arrived.
+    pub(super) fn answered(&mut self, reply: &Reply) -> Option<Moment> {
+        self.calls.remove(&self.key(&reply.client, reply.seq))
+    }
+
+    /// Notes that the lane refused or ended a subscription.
+    pub(super) fn unsubscribed(&mut self, context: &Path) {
+        self.subscriptions.remove(context);
+    }
+
+    /// Called about once a second. A token that has expired takes its subscriptions with it, and then the socket.
+    pub(super) fn review(&mut self, desk: &mut Desk) -> Vec<Reaction> {
+        self.calls.retain(|_, arrived| desk.now.moment - *arrived < LONGEST_CALL);
+        if self.calls.is_empty() {
+            self.calls.shrink_to_fit();
+        }
+        let Err(error) = valid(&self.grant, desk) else {
+            self.trusted_at = desk.now.moment;
+            return Vec::new();
+        };
+        let mut reactions = Vec::new();
+        for context in self.subscriptions.drain() {
+            desk.lane.handle_unsubscribe(self.id, &context);
+            reactions.push(Reaction::Answer(NodeMessage::Error { context: Some(context), error: error.clone() }));
+        }
+        if desk.now.moment - self.trusted_at > TOKEN_PATIENCE {
+            reactions.push(Reaction::Evict(error));
+        }
+        reactions
+    }
+
+    fn key(&self, client: &str, seq: u64) -> u64 {
+        self.calls.hasher().hash_one((client, seq))
+    }
+}
+
+fn valid<'a>(grant: &'a Option<Grant>, desk: &Desk) -> Result<&'a Grant, CallError> {
+    match grant {
+        Some(grant) if desk.cluster_time < grant.expires_ms => Ok(grant),
+        Some(_) => Err(unauthorized("the token has expired: send `auth` with a new one")),
+        None => Err(unauthorized("send `auth` with a token first")),
+    }
+}
+
+fn unauthorized(why: impl Into<String>) -> CallError {
+    CallError::new(ErrorCode::Unauthorized, why)
+}

@@ -1,0 +1,219 @@
+//! WebSocket messages, read in place and written in place.
+//!
+//! `tungstenite` reads and writes the frames' headers. Its connection type is not used, because it copies every
+//! message and keeps each socket's buffers at the largest size that they ever had.
+
+use std::io::Cursor;
+
+use loom_protocol::{Encoding, FrameStart, NodeMessage};
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
+
+/// A frame is closed once it has this much, so that clients with small limits can read it.
+const FULL_FRAME_BYTES: usize = 48 << 10;
+/// The header of a frame of 126 to 65,535 bytes. Others have to be moved when they are closed.
+const USUAL_HEADER_BYTES: usize = 4;
+const MAX_CONTROL_BYTES: u64 = 125;
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Incoming<'a> {
+    /// A whole message: JSON if it came as text.
+    Message(Encoding, &'a [u8]),
+    Ping(&'a [u8]),
+    Close,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Violation {
+    #[error("a WebSocket message of this caller may have {0} bytes at most")]
+    TooLarge(usize),
+    #[error("this is not a WebSocket frame as a client must send it")]
+    Malformed,
+}
+
+/// Joins a message's fragments.
+#[derive(Default)]
+pub(crate) struct Reader {
+    fragments: Option<(Encoding, Vec<u8>)>,
+}
+
+impl Reader {
+    /// Reads the frame at the start of `bytes` and returns its length, or `None` if more is needed.
+    pub(crate) fn read(
+        &mut self,
+        bytes: &mut [u8],
+        limit: usize,
+        take: impl FnOnce(Incoming),
+    ) -> Result<Option<usize>, Violation> {
+        let mut cursor = Cursor::new(&*bytes);
+        let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(|_| Violation::Malformed)? else {
+            return Ok(None);
+        };
+        let is_control = matches!(header.opcode, OpCode::Control(_));
+        if header.rsv1 || header.rsv2 || header.rsv3 || (is_control && (!header.is_final || length > MAX_CONTROL_BYTES))
+        {
+            return Err(Violation::Malformed);
+        }
+        let mask = header.mask.ok_or(Violation::Malformed)?;
+        if !is_control && length > limit.saturating_sub(self.held()) as u64 {
+            return Err(Violation::TooLarge(limit));
+        }
+        let start = cursor.position() as usize;
+        let Some(payload) = bytes.get_mut(start..start + length as usize) else { return Ok(None) };
+        unmask(payload, mask);
+
+        match (header.opcode, self.fragments.as_mut()) {
+            (OpCode::Control(Control::Ping), _) => take(Incoming::Ping(payload)),
+            (OpCode::Control(Control::Close), _) => take(Incoming::Close),
+            (OpCode::Control(_), _) => {}
+            (OpCode::Data(kind @ (Data::Text | Data::Binary)), None) => {
+                let encoding = if kind == Data::Text { Encoding::Json } else { Encoding::Binary };
+                if header.is_final {
+                    take(Incoming::Message(encoding, payload));
+                } else {
+                    self.fragments = Some((encoding, payload.to_vec()));
+                }
+            }
+            (OpCode::Data(Data::Continue), Some((encoding, message))) => {
+                message.extend_from_slice(payload);
+                if header.is_final {
+                    take(Incoming::Message(*encoding, message));
+                    self.fragments = None;
+                }
+            }
+            (OpCode::Data(_), _) => return Err(Violation::Malformed),
+        }
+        Ok(Some(start + payload.len()))
+    }
+
+    pub(crate) fn held(&self) -> usize {
+        self.fragments.as_ref().map_or(0, |(_, message)| message.len())
+    }
+}
+
+fn unmask(payload: &mut [u8], mask: [u8; 4]) {
+    let (words, rest) = payload.as_chunks_mut();
+    for word in words {
+        *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
+    }
+    for (byte, mask) in rest.iter_mut().zip(mask) {
+        *byte ^= mask;
+    }
+}
+
+/// Gathers a turn's messages into one frame, in the socket's own send buffer.
+pub(crate) struct Writer {
+    encoding: Encoding,
+    open: Option<FrameStart>,
+}
+
+impl Writer {
+    pub(crate) fn new(encoding: Encoding) -> Self {
+        Self { encoding, open: None }
+    }
+
+    pub(crate) fn encoding(&self) -> Encoding {
+        self.encoding
+    }
+
+    pub(crate) fn append(&mut self, message: &NodeMessage, out: &mut Vec<u8>) {
+        let start = *self.open.get_or_insert_with(|| {
+            out.extend_from_slice(&[0; USUAL_HEADER_BYTES]);
+            self.encoding.open_frame(out)
+        });
+        self.encoding.append_node_message(message, out);
+        if out.len() - start.0 >= FULL_FRAME_BYTES {
+            self.seal(out);
+        }
+    }
+
+    /// Closes the open frame, if there is one. This must be done before any of `out` is sent.
+    pub(crate) fn seal(&mut self, out: &mut Vec<u8>) {
+        let Some(start) = self.open.take() else { return };
+        self.encoding.close_frame(start, out);
+        let (header, length) = header(self.data(), out.len() - start.0);
+        out.splice(start.0 - USUAL_HEADER_BYTES..start.0, header[..length].iter().copied());
+    }
+
+    /// A frame of one message, which in JSON is not an array.
+    pub(crate) fn alone(&mut self, message: &NodeMessage, out: &mut Vec<u8>) {
+        let mut payload = Vec::new();
+        self.encoding.write_node_frame(message, &mut payload);
+        self.frame(self.data(), &payload, out);
+    }
+
+    pub(crate) fn pong(&mut self, payload: &[u8], out: &mut Vec<u8>) {
+        self.frame(OpCode::Control(Control::Pong), payload, out);
+    }
+
+    pub(crate) fn close(&mut self, code: CloseCode, out: &mut Vec<u8>) {
+        self.frame(OpCode::Control(Control::Close), &u16::from(code).to_be_bytes(), out);
+    }
+
+    fn frame(&mut self, opcode: OpCode, payload: &[u8], out: &mut Vec<u8>) {
+        self.seal(out);
+        let (header, length) = header(opcode, payload.len());
+        out.extend_from_slice(&header[..length]);
+        out.extend_from_slice(payload);
+    }
+
+    fn data(&self) -> OpCode {
+        OpCode::Data(if self.encoding == Encoding::Json { Data::Text } else { Data::Binary })
+    }
+}
+
+fn header(opcode: OpCode, payload: usize) -> ([u8; 10], usize) {
+    let (header, mut bytes) = (FrameHeader { opcode, ..FrameHeader::default() }, [0; 10]);
+    header.format(payload as u64, &mut &mut bytes[..]).expect("an unmasked header has ten bytes at most");
+    (bytes, header.len(payload as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use tungstenite::protocol::frame::Frame;
+    use tungstenite::protocol::{Role, WebSocket};
+
+    use super::*;
+
+    fn masked(mut frame: Frame) -> Vec<u8> {
+        frame.header_mut().mask = Some([1, 2, 3, 4]);
+        let mut bytes = Vec::new();
+        frame.format(&mut bytes).unwrap();
+        bytes
+    }
+
+    #[test]
+    fn fragments_are_joined_around_a_ping_and_count_together_against_the_limit() {
+        let frames = [
+            masked(Frame::message("hello, ", OpCode::Data(Data::Text), false)),
+            masked(Frame::ping("p")),
+            masked(Frame::message("world", OpCode::Data(Data::Continue), true)),
+        ];
+        let read_all = |limit| {
+            let (mut reader, mut seen) = (Reader::default(), Vec::new());
+            for mut frame in frames.clone() {
+                let length = frame.len();
+                assert_eq!(reader.read(&mut frame[..length - 1], limit, |_| unreachable!())?, None);
+                assert_eq!(reader.read(&mut frame, limit, |got| seen.push(format!("{got:?}")))?, Some(length));
+            }
+            Ok(seen)
+        };
+        let expected = [Incoming::Ping(b"p"), Incoming::Message(Encoding::Json, b"hello, world")];
+        assert_eq!(read_all(12), Ok(expected.map(|incoming| format!("{incoming:?}")).to_vec()));
+        assert_eq!(read_all(11), Err(Violation::TooLarge(11)));
+    }
+
+    #[test]
+    fn another_implementation_reads_frames_of_every_header_size() {
+        for name_length in [1, 200, 70_000] {
+            let message = NodeMessage::Hello { node: "n".repeat(name_length), time: 7 };
+            let (mut writer, mut out) = (Writer::new(Encoding::Json), Vec::new());
+            writer.append(&message, &mut out);
+            writer.seal(&mut out);
+            let frame = WebSocket::from_raw_socket(Cursor::new(out), Role::Client, None).read().unwrap();
+            let mut seen = Vec::new();
+            Encoding::Json.decode_node_frame(&frame.into_data(), |message| seen.push(message)).unwrap();
+            assert_eq!(seen, [message]);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! The real clocks, in the form that lanes take.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use loom_units::{Moment, Now};
+use rustix::time::{ClockId, clock_gettime};
+
+static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+pub(crate) fn now() -> Now {
+    Now { moment: moment(), unix_ms: unix_ms() }
+}
+
+pub(crate) fn moment() -> Moment {
+    Moment(0) + START.elapsed()
+}
+
+pub(crate) fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+/// The CPU time that the calling thread has used.
+pub(crate) fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// The CPU time that all threads have used.
+pub(crate) fn process_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,188 @@
+//! Turns a command line into checked settings, with every default filled in and both ports claimed.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use loom_keys::{Tls, TokenChecker, TokenRules};
+use loom_lane::{NodeSettings, Tuning};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+
+use crate::NodeArgs;
+
+/// A lane is selected by one byte.
+const MAX_LANES: usize = 256;
+/// After this much silence the kernel asks whether the other end still exists.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
+/// The most file descriptors that are kept from clients, for the disk and other nodes.
+const RESERVED_DESCRIPTORS: usize = 2048;
+
+/// Everything that is fixed when a node starts.
+pub(crate) struct Config {
+    pub(crate) settings: Arc<NodeSettings>,
+    pub(crate) data: PathBuf,
+    /// Absent on an insecure node.
+    pub(crate) keys: Option<Keys>,
+    pub(crate) limits: Limits,
+    pub(crate) handler_limit: Duration,
+    pub(crate) longest_gathering: Duration,
+    pub(crate) allow_faults: bool,
+}
+
+pub(crate) struct Keys {
+    pub(crate) tls: Tls,
+    pub(crate) tokens: TokenChecker,
+}
+
+/// What callers may hold. See [`NodeArgs`] for those that can be set.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    pub(crate) client_connections: usize,
+    pub(crate) peer_handshakes: usize,
+    pub(crate) address_connections: usize,
+    pub(crate) player_connections: usize,
+    pub(crate) player_calls: usize,
+    pub(crate) player_subscriptions: usize,
+}
+
+/// Bound, but not listening yet: while the disk is recovered, callers are better refused than kept waiting.
+pub(crate) struct Ports {
+    pub(crate) clients: Socket,
+    pub(crate) peers: Socket,
+}
+
+impl Config {
+    pub(crate) fn open(args: NodeArgs) -> anyhow::Result<(Self, Ports)> {
+        let keys = keys(&args)?;
+        let limits = limits(&args);
+        ensure!(args.insecure || !args.allow_faults, "--allow-faults is for tests, and needs --insecure");
+        let name = required(args.name, "name")?;
+        ensure!(loom_protocol::is_name(&name), "a node's name is 1 to 64 of `A-Z a-z 0-9 _ . -`");
+        let data = required(args.data, "data")?;
+        let available = std::thread::available_parallelism().map_or(1, usize::from);
+        let lanes = args.cores.unwrap_or(available.min(MAX_LANES));
+        ensure!((1..=MAX_LANES).contains(&lanes), "--cores must be from 1 to {MAX_LANES}");
+        for seed in &args.seeds {
+            let port = seed.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+            ensure!(port.is_some(), "the seed `{seed}` is not HOST:PORT");
+        }
+
+        let (clients, client_address) = claim(&required(args.listen, "listen")?, args.advertise.as_deref())?;
+        let (peers, peer_address) = claim(&required(args.peer_listen, "peer-listen")?, args.advertise.as_deref())?;
+        for address in [local_address(&clients)?, local_address(&peers)?] {
+            if args.insecure && !address.ip().is_loopback() {
+                tracing::warn!(
+                    %address,
+                    "INSECURE, AND NOT ON LOOPBACK: anyone who can reach this address can read, change and destroy \
+                     everything in the cluster. Make keys with the `keys` command, and start with --keys instead."
+                );
+            }
+        }
+
+        let mut tuning = Tuning::default();
+        tuning.retry_window = args.retry_window.map_or(tuning.retry_window, Duration::from_secs);
+        tuning.resident_bytes = args.resident_mib.map_or(tuning.resident_bytes, |mib| mib.saturating_mul(1 << 20));
+        let settings = NodeSettings {
+            name,
+            client_address,
+            peer_address,
+            machine: args.machine.unwrap_or_else(host_name),
+            zone: args.zone,
+            seeds: args.seeds,
+            lanes,
+            nonce: rand::random(),
+            tuning,
+        };
+        let config = Self {
+            settings: Arc::new(settings),
+            data,
+            keys,
+            limits,
+            handler_limit: Duration::from_millis(args.handler_limit_ms.unwrap_or(2000)),
+            longest_gathering: Duration::from_micros(args.gather_us.unwrap_or(1000)),
+            allow_faults: args.allow_faults,
+        };
+        Ok((config, Ports { clients, peers }))
+    }
+}
+
+fn required<T>(value: Option<T>, flag: &str) -> anyhow::Result<T> {
+    value.with_context(|| format!("--{flag} is required, as a flag, in the environment or in the --config file"))
+}
+
+fn keys(args: &NodeArgs) -> anyhow::Result<Option<Keys>> {
+    let folder = match (&args.keys, args.insecure) {
+        (None, true) => return Ok(None),
+        (Some(folder), false) => folder,
+        (Some(_), true) => bail!("--keys and --insecure contradict each other: drop one (LOOM_KEYS counts too)"),
+        (None, false) => bail!(
+            "a node needs its keys: make them with the `keys` command and pass --keys DIR, \
+             or pass --insecure to run without TLS and tokens"
+        ),
+    };
+    let rules = TokenRules { issuer: args.token_issuer.clone(), audience: args.token_audience.clone() };
+    Ok(Some(Keys { tls: Tls::load(folder)?, tokens: TokenChecker::load(folder, &rules)? }))
+}
+
+fn limits(args: &NodeArgs) -> Limits {
+    let descriptors = raise_descriptor_limit();
+    let reserved = RESERVED_DESCRIPTORS.min(descriptors / 2);
+    Limits {
+        client_connections: descriptors - reserved,
+        peer_handshakes: reserved / 2,
+        address_connections: args.address_connections.unwrap_or(1024),
+        player_connections: args.player_connections.unwrap_or(16),
+        player_calls: args.player_calls.unwrap_or(256),
+        player_subscriptions: args.player_subscriptions.unwrap_or(64),
+    }
+}
+
+/// Raises the soft limit on open files to the hard one, and returns the limit in force.
+fn raise_descriptor_limit() -> usize {
+    const IF_UNLIMITED: u64 = 1 << 20;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(IF_UNLIMITED)), maximum }) {
+        tracing::warn!(%error, "can't raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(IF_UNLIMITED) as usize
+}
+
+/// Claims a port, and returns it with the `host:port` that others should dial.
+fn claim(address: &str, advertise: Option<&str>) -> anyhow::Result<(Socket, String)> {
+    let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());
+    let resolved = resolved.with_context(|| format!("`{address}` is not a HOST:PORT of this machine"))?;
+    let socket = bind(resolved).with_context(|| format!("can't listen on {address}: is another node using it?"))?;
+    let host = match (advertise, address.rsplit_once(':')) {
+        (Some(host), _) if host.contains(':') && !host.starts_with('[') => format!("[{host}]"),
+        (Some(host), _) => host.to_owned(),
+        (None, Some((host, _))) if !resolved.ip().is_unspecified() => host.to_owned(),
+        (None, _) => host_name(),
+    };
+    let port = local_address(&socket)?.port();
+    Ok((socket, format!("{host}:{port}")))
+}
+
+/// Accepted sockets inherit the options that are set here.
+fn bind(address: SocketAddr) -> std::io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER).with_interval(KEEPALIVE_AFTER / 6))?;
+    // Ends an HTTP connection whose client never reads, which nothing else would.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(KEEPALIVE_AFTER * 2))?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+fn local_address(socket: &Socket) -> anyhow::Result<SocketAddr> {
+    socket.local_addr()?.as_socket().context("a port has no address")
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}

@@ -1,0 +1,139 @@
+//! `GET /metrics`. Everything is read at the time of the request, from what the lanes last published.
+
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use crate::clock;
+use crate::figures::{LaneFigures, Latencies};
+use crate::node::Node;
+
+pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Reads one lane's part of a figure.
+type Part = fn(&LaneFigures) -> u64;
+
+const GAUGES: &[(&str, &str, Part)] = &[
+    ("loom_lanes", "Cores that the node uses.", |_| 1),
+    ("loom_shards_led", "Shards that the node leads.", |lane| lane.gauges.shards_led),
+    ("loom_copies", "Copies of shards that the node holds.", |lane| lane.gauges.copies),
+    ("loom_contexts", "Contexts in the shards that it leads.", |lane| lane.gauges.contexts),
+    ("loom_resident_bytes", "Memory taken by resident contexts.", |lane| lane.gauges.resident_bytes),
+    ("loom_open_calls", "Calls of the node's clients that await an answer.", |lane| lane.gauges.open_calls),
+    ("loom_websockets", "Open WebSockets.", |lane| lane.clients.websockets),
+    ("loom_peer_connections", "Open links to other nodes.", |lane| lane.peers.connections),
+];
+
+const COUNTERS: &[(&str, &str, Part)] = &[
+    ("loom_events", "Events that ran to their end here.", |lane| lane.gauges.events),
+    ("loom_cross_shard_events", "Those of them that spanned shards.", |lane| lane.gauges.cross_shard_events),
+    ("loom_overloaded", "Calls that found a queue full.", |lane| lane.gauges.overloaded),
+    ("loom_elections", "Elections won.", |lane| lane.gauges.elections),
+    ("loom_moves", "Subtrees moved away.", |lane| lane.gauges.moves),
+    ("loom_outputs_sent", "Outputs sent to subscribers.", |lane| lane.clients.outputs),
+    ("loom_clients_evicted", "WebSockets ended for misbehaving or not reading.", |lane| lane.clients.evicted),
+    ("loom_peer_messages_sent", "Packets sent to other nodes.", |lane| lane.peers.messages_out),
+    ("loom_peer_messages_received", "Packets from other nodes.", |lane| lane.peers.messages_in),
+    ("loom_peer_messages_dropped", "Packets dropped at a full queue or a failed dial.", |lane| lane.peers.dropped),
+    ("loom_peer_bytes_sent", "Bytes sent to other nodes.", |lane| lane.peers.bytes_out),
+    ("loom_peer_bytes_received", "Bytes from other nodes.", |lane| lane.peers.bytes_in),
+    ("loom_turns", "Times that a lane woke and ran.", |lane| lane.turns),
+];
+
+const REPLIES: &[(&str, Part)] = &[
+    ("ok", |lane| lane.clients.ok),
+    ("rejected", |lane| lane.clients.rejected),
+    ("retryable", |lane| lane.clients.retryable),
+    ("refused", |lane| lane.clients.refused),
+];
+
+pub(super) fn render(node: &Node) -> String {
+    let mut registry = Registry::default();
+    registry.register_collector(Box::new(Snapshot::of(node)));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("writing to a string can't fail");
+    page
+}
+
+/// A name, its help and its value.
+type Figure<T> = (&'static str, &'static str, T);
+
+#[derive(Debug)]
+struct Snapshot {
+    gauges: Vec<Figure<u64>>,
+    counters: Vec<Figure<f64>>,
+    replies: Vec<(&'static str, u64)>,
+    latency: Latencies,
+}
+
+impl Snapshot {
+    fn of(node: &Node) -> Self {
+        let lanes = node.figures();
+        let sum = |part: &Part| lanes.iter().map(part).sum::<u64>();
+        let serving = lanes.iter().all(|lane| lane.gauges.serving);
+        let memory = memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem);
+        let connections = node.config.limits.client_connections;
+
+        let mut gauges = vec![
+            ("loom_serving", "1 if the node is in a founded cluster and its disk works.", u64::from(serving)),
+            ("loom_connection_limit", "Clients' connections that the open-file limit allows.", connections as u64),
+            ("process_resident_memory_bytes", "The memory of the process.", memory as u64),
+        ];
+        gauges.extend(GAUGES.iter().map(|(name, help, part)| (*name, *help, sum(part))));
+        let mut counters =
+            vec![("process_cpu_seconds", "The CPU time of the process.", clock::process_cpu().as_secs_f64())];
+        if let Some(storage) = node.storage.upgrade() {
+            let (disk, read) = (storage.counters(), |count: &AtomicU64| count.load(Relaxed) as f64);
+            counters.extend([
+                ("loom_log_flushes", "Flushes of the log.", read(&disk.log_flushes)),
+                ("loom_log_flush_seconds", "The time that they took.", read(&disk.log_flush_micros) / 1e6),
+                ("loom_log_bytes", "Bytes written to the log.", read(&disk.log_bytes)),
+                ("loom_pages_written", "Pages written by checkpoints.", read(&disk.pages_folded)),
+                ("loom_disk_failures", "Writes that failed and were tried again.", read(&disk.failed_writes)),
+            ]);
+        }
+        if let Ok(disk) = rustix::fs::statvfs(&node.config.data) {
+            gauges.extend([
+                ("loom_disk_size_bytes", "The size of the data folder's disk.", disk.f_blocks * disk.f_frsize),
+                ("loom_disk_free_bytes", "The space left on it.", disk.f_bavail * disk.f_frsize),
+            ]);
+        }
+        counters.extend(COUNTERS.iter().map(|(name, help, part)| (*name, *help, sum(part) as f64)));
+        let mut latency = Latencies::default();
+        for lane in &lanes {
+            latency.add_between(&Latencies::default(), &lane.clients.latency);
+        }
+        let replies = REPLIES.iter().map(|(outcome, part)| (*outcome, sum(part))).collect();
+        Self { gauges, counters, replies, latency }
+    }
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        for (name, help, value) in &self.gauges {
+            out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(value)?;
+        }
+        for (name, help, value) in &self.counters {
+            let mut counter = out.encode_descriptor(name, help, None, MetricType::Counter)?;
+            counter.encode_counter::<NoLabelSet, _, u64>(value, None)?;
+        }
+        let mut replies = out.encode_descriptor("loom_replies", "Replies to clients.", None, MetricType::Counter)?;
+        for (outcome, count) in &self.replies {
+            replies.encode_family(&[("outcome", *outcome)])?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+        }
+
+        // Two buckets to each doubling are enough here. The last one also holds everything above it.
+        let fine: Vec<_> = self.latency.buckets().collect();
+        let mut buckets: Vec<_> = fine.as_chunks().0.iter().map(|[low, high]| (high.0, low.1 + high.1)).collect();
+        if let Some((bound, _)) = buckets.last_mut() {
+            *bound = f64::MAX;
+        }
+        let help = "From reading a call to sending its reply.";
+        out.encode_descriptor("loom_call_duration_seconds", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(self.latency.total.as_secs_f64(), self.latency.count(), &buckets, None)
+    }
+}

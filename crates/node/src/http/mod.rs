@@ -1,0 +1,209 @@
+//! The client port: HTTP, and the upgrade to a WebSocket. It runs on the front, off the lanes' threads, so a storm of
+//! handshakes delays no event.
+
+mod call;
+mod dashboard;
+mod metrics;
+mod operator;
+mod upgrade;
+
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use loom_keys::Grant;
+use loom_protocol::{CallError, Caller, ErrorCode, Role};
+use parking_lot::Mutex;
+use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use self::call::Names;
+use self::upgrade::Upgrade;
+use crate::clients::Seat;
+use crate::logging::Throttle;
+use crate::node::Node;
+use crate::stream;
+
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// How long a connection may take over a request's head, counted from the last response. Longer than common clients
+/// keep an idle connection, so that they are the ones to close it.
+const HEAD_LIMIT: Duration = Duration::from_secs(100);
+const BODY_LIMIT: Duration = Duration::from_secs(30);
+const MAX_HEAD_BYTES: usize = 64 << 10;
+/// How much of a body that is too large is read and thrown away, so that its sender gets to read the refusal.
+const MAX_DISCARDED_BYTES: usize = 64 << 20;
+const JSON: &str = "application/json";
+
+type Request = hyper::Request<Incoming>;
+type Response = hyper::Response<Full<Bytes>>;
+
+/// One connection to the client port.
+struct Visit {
+    node: Arc<Node>,
+    names: Arc<Names>,
+    /// Set once a request was granted an upgrade.
+    upgrade: Mutex<Option<Upgrade>>,
+}
+
+/// Serves the client port.
+pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
+    static REFUSALS: Throttle = Throttle::new();
+    let names = Arc::new(Names::default());
+    loop {
+        let (socket, from) = stream::next_connection(&listener).await;
+        if let Some(seats) = seats(&node, from) {
+            let visit = Visit { node: node.clone(), names: names.clone(), upgrade: Mutex::default() };
+            tokio::spawn(visit.serve(socket, seats));
+        } else if let Some(skipped) = REFUSALS.pass() {
+            tracing::warn!(%from, skipped, "refused a client: over the open-file limit, or --address-connections");
+        }
+    }
+}
+
+fn seats(node: &Node, from: IpAddr) -> Option<(Seat, Option<Seat>)> {
+    let by_address = if node.config.keys.is_some() { Some(node.census.seat_address(from)?) } else { None };
+    Some((node.census.seat_connection()?, by_address))
+}
+
+impl Visit {
+    async fn serve(self, socket: TcpStream, (seat, by_address): (Seat, Option<Seat>)) {
+        let tls = self.node.tls().map(|tls| &tls.for_clients);
+        let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, stream::accept(socket, tls)).await else { return };
+        let service = service_fn(|request| async { Ok::<_, Infallible>(self.respond(request).await) });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEAD_LIMIT)
+            .max_buf_size(MAX_HEAD_BYTES)
+            .auto_date_header(false)
+            .serve_connection(TokioIo::new(stream), service);
+        let _client_misbehaved = connection.with_upgrades().await;
+        if let Some(upgrade) = self.upgrade.into_inner() {
+            upgrade.finish(&self.node, seat, by_address).await;
+        }
+    }
+
+    async fn respond(&self, request: Request) -> Response {
+        let is_cross_origin = request.headers().contains_key(header::ORIGIN);
+        let mut response = self.route(request).await.unwrap_or_else(|error| refusal(&error));
+        let (status, headers) = (response.status(), response.headers_mut());
+        let now = SystemTime::UNIX_EPOCH + Duration::from_millis(self.node.cluster_time());
+        headers.extend(httpdate::fmt_http_date(now).try_into().map(|date: HeaderValue| (header::DATE, date)));
+        if status == StatusCode::UNAUTHORIZED {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        // Any page may call, as the dashboard of another node does. Tokens are not cookies, so it gains no rights.
+        if is_cross_origin {
+            let allowances = [
+                (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+                (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"),
+                (header::ACCESS_CONTROL_EXPOSE_HEADERS, "date"),
+                (header::ACCESS_CONTROL_MAX_AGE, "7200"),
+            ];
+            headers.extend(allowances.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        }
+        response
+    }
+
+    async fn route(&self, request: Request) -> Result<Response, CallError> {
+        let (node, uri) = (&self.node, request.uri().clone());
+        match (request.method().clone(), uri.path()) {
+            (Method::POST, "/v1/call") => call::answer(node, &self.names, request).await,
+            (Method::GET, "/v1/ws") => {
+                let (response, upgrade) = Upgrade::begin(node, request)?;
+                *self.upgrade.lock() = Some(upgrade);
+                Ok(response)
+            }
+            (Method::GET, "/v1/schema") => {
+                authenticate(node, &request)?;
+                Ok(respond(200, JSON, node.application.schema()))
+            }
+            (Method::GET | Method::HEAD, "/healthz") => Ok(operator::health(node)),
+            (Method::GET, "/metrics") => {
+                require_operator(node, &request)?;
+                Ok(respond(200, metrics::CONTENT_TYPE, metrics::render(node)))
+            }
+            (Method::OPTIONS, _) => Ok(respond(204, JSON, "")),
+            (_, "/v1/call" | "/v1/ws" | "/v1/schema" | "/healthz" | "/metrics") => Ok(wrong_method()),
+            (Method::GET | Method::POST, path) if let Some(endpoint) = path.strip_prefix("/v1/") => {
+                require_operator(node, &request)?;
+                operator::answer(node, endpoint, request).await
+            }
+            (Method::GET | Method::HEAD, path) => Ok(dashboard::file(path, &request)),
+            _ => Ok(wrong_method()),
+        }
+    }
+}
+
+/// Who sent a request.
+fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
+    let Some(keys) = &node.config.keys else {
+        return Ok(Grant { caller: Caller { subject: "".into(), role: Role::Operator }, expires_ms: u64::MAX });
+    };
+    let credentials =
+        request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+        return Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`"));
+    };
+    let grant = keys.tokens.check(token.trim(), node.cluster_time());
+    grant.map_err(|why| CallError::new(ErrorCode::Unauthorized, why.to_string()))
+}
+
+fn require_operator(node: &Node, request: &Request) -> Result<(), CallError> {
+    match authenticate(node, request)?.caller.role {
+        Role::Operator => Ok(()),
+        _ => Err(CallError::new(ErrorCode::Forbidden, "this needs a token with the operator role")),
+    }
+}
+
+async fn read_body(request: Request, limit: usize) -> Result<Vec<u8>, CallError> {
+    let read = async {
+        let (mut incoming, mut body, mut length) = (request.into_body(), Vec::new(), 0);
+        while length <= limit + MAX_DISCARDED_BYTES
+            && let Some(frame) = incoming.frame().await
+        {
+            let data = frame.ok()?.into_data().unwrap_or_default();
+            length += data.len();
+            if length <= limit {
+                body.extend_from_slice(&data);
+            }
+        }
+        Some((body, length))
+    };
+    match timeout(BODY_LIMIT, read).await {
+        Ok(Some((body, length))) if length <= limit => Ok(body),
+        Ok(Some(_)) => Err(CallError::new(ErrorCode::TooLarge, "the request's body is too large")),
+        _ => Err(CallError::new(ErrorCode::BadRequest, "the request's body did not arrive whole")),
+    }
+}
+
+fn respond(status: u16, content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    let mut response = Response::new(Full::new(body.into()));
+    *response.status_mut() = StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+/// An error that is not tied to an event.
+fn refusal(error: &CallError) -> Response {
+    let mut fields = json!({"code": error.code, "message": error.message, "retry": error.code.is_retryable()});
+    if let Some(after_ms) = error.after_ms {
+        fields["after_ms"] = after_ms.into();
+    }
+    respond(error.code.http_status(), JSON, json!({"op": "error", "error": fields}).to_string())
+}
+
+fn wrong_method() -> Response {
+    let mut response = refusal(&CallError::new(ErrorCode::BadRequest, "this path does not take this method"));
+    *response.status_mut() = StatusCode::METHOD_NOT_ALLOWED;
+    response
+}

@@ -1,0 +1,67 @@
+//! The operator's calls. The first lane answers all but the few that are about this process.
+
+use std::time::Duration;
+
+use hyper::Method;
+use loom_lane::OperatorRequest;
+use loom_protocol::{CallError, ErrorCode};
+use serde_json::{Value, json};
+use tokio::sync::oneshot;
+
+use super::{JSON, Request, Response, read_body, respond};
+use crate::clock;
+use crate::mailbox::Mail;
+use crate::node::Node;
+
+const MAX_BODY_BYTES: usize = 32 << 20;
+/// A lane that has published nothing for this long is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) async fn answer(node: &Node, endpoint: &str, request: Request) -> Result<Response, CallError> {
+    let malformed = |error| CallError::new(ErrorCode::BadRequest, format!("the body is malformed: {error}"));
+    let changes = request.method() == Method::POST;
+    let arguments = if changes {
+        let body = read_body(request, MAX_BODY_BYTES).await?;
+        if body.trim_ascii().is_empty() { json!({}) } else { serde_json::from_slice(&body).map_err(malformed)? }
+    } else {
+        let query = form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes());
+        query.map(|(name, value)| (name, Value::from(value))).collect()
+    };
+
+    let (status, body) = match (changes, endpoint) {
+        (false, "history") => {
+            let since = arguments["since"].as_str().and_then(|since| since.parse().ok()).unwrap_or(0);
+            (200, json!({"node": node.config.settings.name, "history": node.history.lock().after(since)}))
+        }
+        (true, "faults") if node.config.allow_faults => {
+            *node.faults.write() = serde_json::from_value(arguments.clone()).map_err(malformed)?;
+            node.tell_lanes(|| Mail::FaultsChanged);
+            tracing::warn!(%arguments, "a test set this node's network faults");
+            (200, arguments)
+        }
+        _ => {
+            let (answer, answered) = oneshot::channel();
+            let request = OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments };
+            node.lanes[0].mailbox.post(Mail::Operator(Box::new(request), answer));
+            let response =
+                answered.await.map_err(|_| CallError::new(ErrorCode::Unavailable, "this node has stopped"))?;
+            (response.status, response.body)
+        }
+    };
+    Ok(respond(status, JSON, body.to_string()))
+}
+
+/// Needs no token, since load balancers have none.
+pub(super) fn health(node: &Node) -> Response {
+    let (now, lanes) = (clock::moment(), node.figures());
+    let (status, state) = if node.is_stopping() {
+        (503, "stopping\n")
+    } else if !lanes.iter().all(|lane| lane.gauges.serving) {
+        (503, "not serving: the cluster is not founded yet, or this node's disk fails\n")
+    } else if lanes.iter().any(|lane| now - lane.at > STUCK_AFTER) {
+        (503, "a lane is stuck\n")
+    } else {
+        (200, "ok\n")
+    };
+    respond(status, "text/plain", state)
+}

@@ -1,0 +1,59 @@
+//! `GET /v1/ws`: agrees on a WebSocket, and hands the bare connection to a lane.
+
+use hyper::header::{self, HeaderValue};
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use loom_keys::Grant;
+use loom_protocol::{CallError, Encoding, ErrorCode};
+use tungstenite::handshake::server::create_response_with_body;
+
+use super::{Request, Response, authenticate};
+use crate::clients::{Arrival, Seat};
+use crate::mailbox::Mail;
+use crate::node::Node;
+use crate::stream::{self, Stream};
+
+pub(super) struct Upgrade {
+    pending: OnUpgrade,
+    encoding: Encoding,
+    grant: Option<Grant>,
+    grants_seat: Option<Seat>,
+}
+
+impl Upgrade {
+    pub(super) fn begin(node: &Node, request: Request) -> Result<(Response, Self), CallError> {
+        if node.is_stopping() {
+            return Err(CallError::new(ErrorCode::Unavailable, "this node is stopping: connect to another"));
+        }
+        let malformed = |why: String| CallError::new(ErrorCode::BadRequest, why);
+        let mut response: Response = create_response_with_body(&request, Default::default)
+            .map_err(|error| malformed(format!("this path takes a WebSocket: {error}")))?;
+
+        // A client that names no subprotocol gets JSON.
+        let mut encoding = Encoding::Json;
+        if request.headers().contains_key(header::SEC_WEBSOCKET_PROTOCOL) {
+            let offers = request.headers().get_all(header::SEC_WEBSOCKET_PROTOCOL).into_iter();
+            let mut offers = offers.filter_map(|value| value.to_str().ok()).flat_map(|list| list.split(','));
+            let known = offers.find_map(|name| Encoding::from_subprotocol(name.trim()));
+            encoding = known.ok_or_else(|| malformed("the subprotocols are loom.json and loom.binary".into()))?;
+            let chosen = HeaderValue::from_static(encoding.subprotocol());
+            response.headers_mut().insert(header::SEC_WEBSOCKET_PROTOCOL, chosen);
+        }
+
+        // Browsers can't set headers on a WebSocket, and send `auth` instead.
+        let (mut grant, mut grants_seat) = (None, None);
+        if node.config.keys.is_none() || request.headers().contains_key(header::AUTHORIZATION) {
+            grants_seat = node.census.seat_caller(&grant.insert(authenticate(node, &request)?).caller)?;
+        }
+        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, grant, grants_seat }))
+    }
+
+    pub(super) async fn finish(self, node: &Node, seat: Seat, by_address: Option<Seat>) {
+        let Self { pending, encoding, grant, grants_seat } = self;
+        let Ok(Ok(parts)) = pending.await.map(|upgraded| upgraded.downcast::<TokioIo<Stream>>()) else { return };
+        let Ok(wire) = stream::into_wire(parts.io.into_inner()) else { return };
+        let callers_seat = if grant.is_some() { grants_seat } else { by_address };
+        let arrival = Arrival { wire, early_bytes: parts.read_buf.to_vec(), encoding, grant, callers_seat, seat };
+        node.next_mailbox().post(Mail::WebSocket(Box::new(arrival)));
+    }
+}

@@ -1,0 +1,74 @@
+//! The log, and what keeps others from flooding it.
+
+use std::cell::OnceCell;
+use std::io::IsTerminal;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Context;
+use loom_engine::Beacon;
+use tracing_subscriber::EnvFilter;
+
+use crate::{NodeArgs, clock};
+
+/// Raft and the log store report each routine step as information.
+const DEFAULT_FILTER: &str = "info,raft=warn,raft_engine=warn";
+
+thread_local! {
+    static BEACON: OnceCell<Arc<Beacon>> = const { OnceCell::new() };
+}
+
+/// Logs to standard error, unless the application has set up a log of its own.
+pub(crate) fn start(args: &NodeArgs) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_new(args.log.as_deref().unwrap_or(DEFAULT_FILTER)).context("--log is malformed")?;
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let _already_set = if args.log_json {
+        log.json().flatten_event(true).try_init()
+    } else {
+        log.with_ansi(std::io::stderr().is_terminal()).try_init()
+    };
+    log_handler_panics_briefly();
+    Ok(())
+}
+
+/// Says that the calling thread runs handlers, and where to see whether it is in one.
+pub(crate) fn watch_thread(beacon: Arc<Beacon>) {
+    BEACON.with(|cell| drop(cell.set(beacon)));
+}
+
+/// A client can make a faulty handler panic thousands of times a second, and a backtrace takes milliseconds.
+fn log_handler_panics_briefly() {
+    static PANICS: Throttle = Throttle::new();
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let Some(sighting) = BEACON.try_with(|cell| cell.get()?.look()).ok().flatten() else { return usual(panic) };
+        if let Some(skipped) = PANICS.pass() {
+            let (handler, at) = (sighting.label, panic.location().map(ToString::to_string));
+            tracing::error!(handler, at, skipped, "a handler panicked: {}", panic.payload_as_str().unwrap_or(""));
+        }
+    }));
+}
+
+/// Lets one line a second into the log.
+pub(crate) struct Throttle {
+    not_before: AtomicU64,
+    skipped: AtomicU64,
+}
+
+impl Throttle {
+    pub(crate) const fn new() -> Self {
+        Self { not_before: AtomicU64::new(0), skipped: AtomicU64::new(0) }
+    }
+
+    /// If a line may be written now: how many were skipped since the last.
+    pub(crate) fn pass(&self) -> Option<u64> {
+        let now = clock::moment();
+        let next = (now + Duration::from_secs(1)).0;
+        if self.not_before.fetch_update(Relaxed, Relaxed, |not_before| (not_before <= now.0).then_some(next)).is_ok() {
+            return Some(self.skipped.swap(0, Relaxed));
+        }
+        self.skipped.fetch_add(1, Relaxed);
+        None
+    }
+}

@@ -1,0 +1,166 @@
+//! What the threads of a node share.
+
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak, mpsc};
+
+use foldhash::{HashMap, HashSet};
+use loom_engine::{Application, Beacon};
+use loom_keys::Tls;
+use loom_storage::Storage;
+use loom_units::NodeId;
+use parking_lot::{Mutex, RwLock};
+
+use crate::clients::Census;
+use crate::clock;
+use crate::config::Config;
+use crate::figures::{History, LaneFigures};
+use crate::mailbox::{Mail, Mailbox};
+use crate::peers::Faults;
+
+pub(crate) struct Node {
+    pub(crate) id: NodeId,
+    pub(crate) config: Config,
+    pub(crate) application: Arc<dyn Application>,
+    pub(crate) lanes: Vec<LaneHandle>,
+    /// The runtime that accepts connections, shakes hands and speaks HTTP.
+    pub(crate) front: tokio::runtime::Handle,
+    /// Only for its counters. The main thread owns it, and closes it.
+    pub(crate) storage: Weak<Storage>,
+    pub(crate) census: Arc<Census>,
+    /// The nodes to which there is a link now.
+    pub(crate) linked: Mutex<HashSet<NodeId>>,
+    pub(crate) faults: RwLock<Faults>,
+    pub(crate) history: Mutex<History>,
+    is_stopping: AtomicBool,
+    addresses: RwLock<HashMap<NodeId, String>>,
+    /// The cluster's clock less this machine's, in ms.
+    clock_offset: AtomicI64,
+    next_lane: AtomicUsize,
+    notices: mpsc::Sender<Notice>,
+}
+
+/// What other threads see of a lane.
+pub(crate) struct LaneHandle {
+    pub(crate) mailbox: Arc<Mailbox>,
+    pub(crate) beacon: Arc<Beacon>,
+    pub(crate) figures: Mutex<LaneFigures>,
+    milestone: AtomicUsize,
+}
+
+/// How far a lane has come in stopping.
+#[derive(Clone, Copy)]
+pub(crate) enum Milestone {
+    HandedOver = 1,
+    Drained,
+}
+
+impl LaneHandle {
+    fn new(mailbox: Arc<Mailbox>) -> Self {
+        Self { mailbox, beacon: Arc::default(), figures: Mutex::default(), milestone: AtomicUsize::new(0) }
+    }
+
+    pub(crate) fn reach(&self, milestone: Milestone) {
+        self.milestone.store(milestone as usize, Relaxed);
+    }
+}
+
+/// What the main thread waits for.
+pub(crate) enum Notice {
+    Signal,
+    LaneStopped,
+    /// The node can't go on, for a reason that tells its operator what to do.
+    Halt(String),
+}
+
+impl Node {
+    pub(crate) fn new(
+        config: Config,
+        application: Arc<dyn Application>,
+        mailboxes: Vec<Arc<Mailbox>>,
+        storage: Weak<Storage>,
+        front: tokio::runtime::Handle,
+        notices: mpsc::Sender<Notice>,
+    ) -> Self {
+        Self {
+            id: NodeId::of(&config.settings.name),
+            census: Arc::new(Census::new(config.limits)),
+            config,
+            application,
+            lanes: mailboxes.into_iter().map(LaneHandle::new).collect(),
+            front,
+            storage,
+            linked: Mutex::default(),
+            faults: RwLock::default(),
+            history: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+            addresses: RwLock::default(),
+            clock_offset: AtomicI64::new(0),
+            next_lane: AtomicUsize::new(0),
+            notices,
+        }
+    }
+
+    pub(crate) fn tls(&self) -> Option<&Tls> {
+        self.config.keys.as_ref().map(|keys| &keys.tls)
+    }
+
+    /// The lane that looks after the link to a peer.
+    pub(crate) fn lane_for(&self, peer: NodeId) -> usize {
+        (peer.0 % self.lanes.len() as u64) as usize
+    }
+
+    pub(crate) fn mailbox_for(&self, peer: NodeId) -> &Mailbox {
+        &self.lanes[self.lane_for(peer)].mailbox
+    }
+
+    /// The lane whose turn it is to take a client.
+    pub(crate) fn next_mailbox(&self) -> &Mailbox {
+        &self.lanes[self.next_lane.fetch_add(1, Relaxed) % self.lanes.len()].mailbox
+    }
+
+    pub(crate) fn tell_lanes(&self, mail: impl Fn() -> Mail) {
+        for lane in &self.lanes {
+            lane.mailbox.post(mail());
+        }
+    }
+
+    pub(crate) fn begin_stopping(&self) {
+        self.is_stopping.store(true, Relaxed);
+        self.tell_lanes(|| Mail::Shutdown);
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
+    }
+
+    pub(crate) fn all_reached(&self, milestone: Milestone) -> bool {
+        self.lanes.iter().all(|lane| lane.milestone.load(Relaxed) >= milestone as usize)
+    }
+
+    pub(crate) fn notify(&self, notice: Notice) {
+        let _already_exiting = self.notices.send(notice);
+    }
+
+    pub(crate) fn address_of(&self, peer: NodeId) -> Option<String> {
+        self.addresses.read().get(&peer).cloned()
+    }
+
+    pub(crate) fn learn_address(&self, peer: NodeId, address: &str) {
+        if self.addresses.read().get(&peer).is_none_or(|known| known != address) {
+            self.addresses.write().insert(peer, address.to_owned());
+        }
+    }
+
+    /// The cluster's time in Unix ms, for threads that have no lane to ask.
+    pub(crate) fn cluster_time(&self) -> u64 {
+        clock::unix_ms().saturating_add_signed(self.clock_offset.load(Relaxed))
+    }
+
+    pub(crate) fn set_cluster_time(&self, cluster_ms: u64, local_ms: u64) {
+        self.clock_offset.store(cluster_ms.wrapping_sub(local_ms) as i64, Relaxed);
+    }
+
+    pub(crate) fn figures(&self) -> Vec<LaneFigures> {
+        self.lanes.iter().map(|lane| lane.figures.lock().clone()).collect()
+    }
+}

@@ -1,0 +1,180 @@
+//! The front's part in talking to other nodes: it opens connections in both directions, and hands them to lanes.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_engine::Verdict;
+use loom_lane::LinkNews;
+use loom_units::NodeId;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::handshake::{BadHandshake, Hello, Purpose};
+use crate::logging::Throttle;
+use crate::mailbox::Mail;
+use crate::node::Node;
+use crate::stream::{self, Stream};
+use crate::wire::Wire;
+
+/// Long enough for the kernel to send its first packet twice.
+const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(4);
+
+/// A connection to another node, ready for packets.
+pub(crate) struct Established {
+    pub(crate) peer: NodeId,
+    pub(crate) nonce: u64,
+    /// Whether this node dialled it.
+    pub(crate) dialled: bool,
+    pub(crate) wire: Wire,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DialFailure {
+    /// The machine answered that nothing listens there.
+    Refused,
+    /// Anything else, which proves nothing about the node.
+    Unknown,
+}
+
+/// Serves the peer port.
+pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
+    static REFUSALS: Throttle = Throttle::new();
+    let handshakes = Arc::new(Semaphore::new(node.config.limits.peer_handshakes));
+    loop {
+        let (socket, from) = stream::next_connection(&listener).await;
+        let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
+        let node = node.clone();
+        tokio::spawn(async move {
+            if let Ok(Err(error)) = timeout(HANDSHAKE_LIMIT, answer(&node, socket)).await
+                && is_worth_telling(&error)
+                && let Some(skipped) = REFUSALS.pass()
+            {
+                tracing::warn!(%from, skipped, "refused a connection to the peer port: {error}");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn answer(node: &Node, socket: TcpStream) -> Result<(), BadHandshake> {
+    let mut stream = stream::accept(socket, node.tls().map(|tls| &tls.for_peers)).await?;
+    let hello = match Hello::read(&mut stream).await {
+        Err(refusal @ BadHandshake::Version(_)) => {
+            // Our version lets the other side explain the refusal too.
+            own_hello(node, Purpose::Greeting).write(&mut stream).await?;
+            return Err(refusal);
+        }
+        other => other?,
+    };
+    let peer = NodeId::of(&hello.name);
+    if node.faults.read().cuts(peer) {
+        return Ok(());
+    }
+    if let Purpose::Verdict(fingerprint, verdict) = hello.purpose {
+        node.tell_lanes(|| Mail::Verdict(fingerprint, verdict));
+    }
+    own_hello(node, hello.purpose).write(&mut stream).await?;
+    if hello.purpose == Purpose::Link(node.id) && peer != node.id {
+        node.learn_address(peer, &hello.peer_address);
+        let link = Established { peer, nonce: hello.nonce, dialled: false, wire: stream::into_wire(stream)? };
+        node.mailbox_for(peer).post(Mail::Linked(Box::new(link)));
+    }
+    Ok(())
+}
+
+/// Dials a node after `wait`, and tells the lane that looks after it what happened.
+pub(crate) fn dial(node: &Arc<Node>, peer: NodeId, wait: Duration) {
+    let (front, node) = (&node.front, node.clone());
+    front.spawn(async move {
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        node.mailbox_for(peer).post(match link(&node, peer).await {
+            Ok(link) => Mail::Linked(Box::new(link)),
+            Err(failure) => Mail::DialFailed(peer, failure),
+        });
+    });
+}
+
+async fn link(node: &Node, peer: NodeId) -> Result<Established, DialFailure> {
+    let needless = node.linked.lock().contains(&peer) || node.faults.read().cuts(peer);
+    let address = node.address_of(peer).filter(|_| !needless).ok_or(DialFailure::Unknown)?;
+    let (stream, hello) = open(node, &address, Purpose::Link(peer)).await?;
+    if NodeId::of(&hello.name) != peer {
+        return Err(DialFailure::Unknown);
+    }
+    let wire = stream::into_wire(stream).map_err(|_| DialFailure::Unknown)?;
+    Ok(Established { peer, nonce: hello.nonce, dialled: true, wire })
+}
+
+/// Finds out who is at a peer port, and tells every lane.
+pub(crate) fn greet(node: &Arc<Node>, address: &str) {
+    let (front, node, address) = (&node.front, node.clone(), address.to_owned());
+    front.spawn(async move {
+        let hello = open(&node, &address, Purpose::Greeting).await.ok().map(|(_, hello)| hello);
+        let peer = hello.and_then(|hello| {
+            let peer = NodeId::of(&hello.name);
+            if peer == node.id && hello.nonce != node.config.settings.nonce {
+                tracing::error!(address, "another running node has this node's name: give each its own --name");
+                return None;
+            }
+            node.learn_address(peer, &hello.peer_address);
+            (!node.faults.read().cuts(peer)).then_some(peer)
+        });
+        node.tell_lanes(|| Mail::News(LinkNews::Greeted(address.clone(), peer)));
+    });
+}
+
+/// Tells a verdict to every node that this one has a link to, which includes all that could take over its shards. It
+/// uses new connections, since the links belong to lanes, which may be stuck.
+pub(crate) async fn spread_verdict(node: Arc<Node>, fingerprint: u64, verdict: Verdict) {
+    let mut peers: Vec<_> = node.linked.lock().iter().copied().collect();
+    peers.retain(|&peer| !node.faults.read().cuts(peer));
+    let mut tellings = tokio::task::JoinSet::new();
+    for address in peers.into_iter().filter_map(|peer| node.address_of(peer)) {
+        let node = node.clone();
+        tellings.spawn(async move { drop(open(&node, &address, Purpose::Verdict(fingerprint, verdict)).await) });
+    }
+    tellings.join_all().await;
+}
+
+async fn open(node: &Node, address: &str, purpose: Purpose) -> Result<(Stream, Hello), DialFailure> {
+    static FAILURES: Throttle = Throttle::new();
+    let socket = match timeout(CONNECT_LIMIT, TcpStream::connect(address)).await {
+        Ok(Ok(socket)) => socket,
+        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => return Err(DialFailure::Refused),
+        _ => return Err(DialFailure::Unknown),
+    };
+    // Dialling a closed port of this machine now and then connects a socket to itself.
+    if socket.local_addr().is_ok_and(|local| socket.peer_addr().is_ok_and(|remote| remote == local)) {
+        let _ = socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+        return Err(DialFailure::Refused);
+    }
+    let handshake = async {
+        let mut stream = stream::connect(socket, node.tls().map(|tls| &tls.to_peers)).await?;
+        own_hello(node, purpose).write(&mut stream).await?;
+        let hello = Hello::read(&mut stream).await?;
+        Ok((stream, hello))
+    };
+    timeout(HANDSHAKE_LIMIT, handshake).await.map_err(|_| DialFailure::Unknown)?.map_err(|error| {
+        if is_worth_telling(&error)
+            && let Some(skipped) = FAILURES.pass()
+        {
+            tracing::warn!(address, skipped, "can't work with a peer: {error}");
+        }
+        DialFailure::Unknown
+    })
+}
+
+fn own_hello(node: &Node, purpose: Purpose) -> Hello {
+    let settings = &node.config.settings;
+    Hello { name: settings.name.clone(), nonce: settings.nonce, peer_address: settings.peer_address.clone(), purpose }
+}
+
+/// A connection that merely ends is a port scan or a dying node. TLS reports its refusals as invalid data.
+fn is_worth_telling(error: &BadHandshake) -> bool {
+    !matches!(error, BadHandshake::Io(error) if error.kind() != ErrorKind::InvalidData)
+}

@@ -1,0 +1,101 @@
+//! The frames of a connection between nodes.
+//!
+//! `length: u32, checksum: u32, kind: u8, lane: u8`, little-endian, then `length` bytes. The checksum is the CRC-32 of
+//! all that follows it. The version is agreed once, by the handshake.
+
+use loom_lane::PacketClass;
+use loom_units::LaneKey;
+
+pub(crate) const HEADER_BYTES: usize = 10;
+/// The largest packet. A larger one is dropped by its sender, and ends the link at its receiver.
+pub(crate) const MAX_PACKET_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Frame<'a> {
+    /// The first frame in each direction.
+    Hello(&'a [u8]),
+    /// Something for a lane.
+    Packet(LaneKey, PacketClass, &'a [u8]),
+    /// Shows that the link works, when there is nothing else to send back.
+    Pulse,
+    /// No more packets will come on this link, and its end does not mean that the sender died.
+    Goodbye,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum BadFrame {
+    #[error("a frame is too long")]
+    TooLong,
+    #[error("a frame's checksum is wrong")]
+    Damaged,
+    #[error("a frame is of an unknown kind")]
+    UnknownKind,
+}
+
+impl<'a> Frame<'a> {
+    pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        let (tags, body): ([u8; 2], &[u8]) = match self {
+            Self::Hello(body) => ([0, 0], body),
+            Self::Packet(lane, PacketClass::Vital, body) => ([1, lane.0], body),
+            Self::Packet(lane, PacketClass::Ordinary, body) => ([2, lane.0], body),
+            Self::Pulse => ([3, 0], &[]),
+            Self::Goodbye => ([4, 0], &[]),
+        };
+        let start = out.len();
+        out.reserve(HEADER_BYTES + body.len());
+        out.extend_from_slice(&(body.len() as u64).to_le_bytes());
+        out.extend_from_slice(&tags);
+        out.extend_from_slice(body);
+        let checksum = crc32fast::hash(&out[start + 8..]);
+        out[start + 4..start + 8].copy_from_slice(&checksum.to_le_bytes());
+    }
+
+    /// The frame at the start of `bytes` and its whole length, if all of it is there.
+    pub(crate) fn decode(bytes: &'a [u8]) -> Result<Option<(Self, usize)>, BadFrame> {
+        let Some(header) = bytes.first_chunk() else { return Ok(None) };
+        let Some(whole) = bytes.get(..HEADER_BYTES + body_length(header, MAX_PACKET_BYTES)?) else { return Ok(None) };
+        if crc32fast::hash(&whole[8..]).to_le_bytes() != header[4..8] {
+            return Err(BadFrame::Damaged);
+        }
+        let (lane, body) = (LaneKey(header[9]), &whole[HEADER_BYTES..]);
+        let frame = match header[8] {
+            0 => Self::Hello(body),
+            1 => Self::Packet(lane, PacketClass::Vital, body),
+            2 => Self::Packet(lane, PacketClass::Ordinary, body),
+            3 => Self::Pulse,
+            4 => Self::Goodbye,
+            _ => return Err(BadFrame::UnknownKind),
+        };
+        Ok(Some((frame, whole.len())))
+    }
+}
+
+pub(crate) fn body_length(header: &[u8; HEADER_BYTES], limit: usize) -> Result<usize, BadFrame> {
+    let length = u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize;
+    if length <= limit { Ok(length) } else { Err(BadFrame::TooLong) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_format_does_not_drift() {
+        let mut bytes = Vec::new();
+        Frame::Packet(LaneKey(7), PacketClass::Vital, b"hi").encode(&mut bytes);
+        assert_eq!(bytes, [2, 0, 0, 0, 0, 0, 0, 0, 1, 7, b'h', b'i']);
+    }
+
+    #[test]
+    fn no_flipped_bit_goes_unnoticed() {
+        let mut bytes = Vec::new();
+        let frame = Frame::Packet(LaneKey(3), PacketClass::Ordinary, b"a packet");
+        frame.encode(&mut bytes);
+        assert_eq!(Frame::decode(&bytes), Ok(Some((frame, bytes.len()))));
+        for bit in 0..bytes.len() * 8 {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(Frame::decode(&damaged), Ok(Some(_))), "bit {bit}");
+        }
+    }
+}

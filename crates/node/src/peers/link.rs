@@ -1,0 +1,206 @@
+//! One connection to another node, and the packets that wait for it.
+//!
+//! A link notices its own death without idle traffic: whoever receives bytes sends some back within half a second, if
+//! only a pulse, so a sender that hears nothing for seconds knows. Time is counted in the lane's ticks, so a pause of
+//! this process is not held against the other.
+
+use std::collections::VecDeque;
+use std::io;
+
+use loom_lane::PacketClass;
+use loom_units::{LaneKey, NodeId};
+
+use super::frame::{Frame, MAX_PACKET_BYTES};
+use super::{Established, Packet};
+use crate::figures::Traffic;
+use crate::wire::{Carry, READ_BYTES, Scratch, Wire};
+
+const PULSE_AFTER_TICKS: u32 = 2;
+const DEAD_AFTER_TICKS: u32 = 12;
+const IDLE_AFTER_TICKS: u32 = 240;
+/// How much of each class may wait for a peer. Further packets are dropped.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// How much is framed ahead of the socket, and so how far back a vital packet can be stuck.
+const FRAMED_BYTES: usize = 256 << 10;
+/// How many full reads one link gets in one turn.
+const READS_PER_TURN: usize = 8;
+
+pub(super) struct Link {
+    pub(super) peer: NodeId,
+    pub(super) nonce: u64,
+    pub(super) dialled: bool,
+    pub(super) wire: Wire,
+    carry: Carry,
+    /// Ticks since it opened.
+    pub(super) age: u32,
+    /// Ticks since the last packet in either direction.
+    idle: u32,
+    /// Ticks since we first sent something without hearing anything afterwards.
+    unanswered: Option<u32>,
+    /// Ticks since we first heard something without sending anything afterwards.
+    owing: Option<u32>,
+    said_goodbye: bool,
+    pub(super) heard_goodbye: bool,
+}
+
+#[derive(PartialEq)]
+pub(super) enum Health {
+    Well,
+    Idle,
+    Dead,
+}
+
+impl Link {
+    pub(super) fn new(Established { peer, nonce, dialled, wire }: Established) -> Self {
+        Self {
+            peer,
+            nonce,
+            dialled,
+            wire,
+            carry: Carry::default(),
+            age: 0,
+            idle: 0,
+            unanswered: None,
+            owing: None,
+            said_goodbye: false,
+            heard_goodbye: false,
+        }
+    }
+
+    pub(super) fn read(
+        &mut self,
+        scratch: &mut Scratch,
+        traffic: &mut Traffic,
+        mut deliver: impl FnMut(LaneKey, PacketClass, &[u8]),
+    ) -> io::Result<()> {
+        for _ in 0..READS_PER_TURN {
+            if !self.wire.is_readable() {
+                break;
+            }
+            let fresh = self.wire.read(scratch, READ_BYTES)?;
+            traffic.bytes_in += fresh.len() as u64;
+            if !fresh.is_empty() {
+                self.unanswered = None;
+            }
+            let packets_before = traffic.messages_in;
+            self.carry.feed(fresh, |bytes| {
+                let mut used = 0;
+                while let Some((frame, length)) = Frame::decode(&bytes[used..]).map_err(io::Error::other)? {
+                    used += length;
+                    match frame {
+                        Frame::Packet(lane, class, packet) => {
+                            traffic.messages_in += 1;
+                            deliver(lane, class, packet);
+                        }
+                        Frame::Goodbye => self.heard_goodbye = true,
+                        Frame::Pulse | Frame::Hello(_) => {}
+                    }
+                }
+                io::Result::Ok(used)
+            })?;
+            if traffic.messages_in > packets_before || self.carry.len() > 0 {
+                self.idle = 0;
+                self.owing.get_or_insert(0);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends what was framed before, and as much of `queue` as the socket takes.
+    pub(super) fn write(&mut self, mut queue: Option<&mut Queue>, traffic: &mut Traffic) -> io::Result<()> {
+        loop {
+            while self.wire.backlog() < FRAMED_BYTES
+                && let Some(packet) = queue.as_mut().and_then(|queue| queue.pop())
+            {
+                Frame::Packet(packet.lane, packet.class, &packet.bytes).encode(self.wire.buffer());
+                traffic.messages_out += 1;
+                (self.idle, self.owing) = (0, None);
+                self.unanswered.get_or_insert(0);
+            }
+            traffic.bytes_out += self.wire.flush()? as u64;
+            if self.wire.is_blocked() || queue.as_ref().is_none_or(|queue| queue.is_empty()) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Promises to send no more packets. The link is still read until the other side promises the same.
+    pub(super) fn say_goodbye(&mut self) {
+        if !std::mem::replace(&mut self.said_goodbye, true) {
+            Frame::Goodbye.encode(self.wire.buffer());
+            self.idle = 0;
+        }
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        self.said_goodbye && self.heard_goodbye && self.wire.is_flushed()
+    }
+
+    pub(super) fn tick(&mut self) -> Health {
+        let counts = [Some(&mut self.age), Some(&mut self.idle), self.unanswered.as_mut(), self.owing.as_mut()];
+        for ticks in counts.into_iter().flatten() {
+            *ticks = ticks.saturating_add(1);
+        }
+        if self.idle > PULSE_AFTER_TICKS || self.wire.buffer().capacity() > 4 * FRAMED_BYTES {
+            self.wire.shrink();
+        }
+        if self.owing.take_if(|ticks| *ticks >= PULSE_AFTER_TICKS).is_some() {
+            Frame::Pulse.encode(self.wire.buffer());
+        }
+        if self.unanswered >= Some(DEAD_AFTER_TICKS) || (self.said_goodbye && self.idle >= DEAD_AFTER_TICKS) {
+            Health::Dead
+        } else if self.idle >= IDLE_AFTER_TICKS {
+            Health::Idle
+        } else {
+            Health::Well
+        }
+    }
+}
+
+/// The packets that wait for one peer. Each class has its own bound, and vital ones leave first.
+#[derive(Default)]
+pub(super) struct Queue {
+    classes: [(VecDeque<Packet>, usize); 2],
+}
+
+impl Queue {
+    /// False if the packet was dropped.
+    pub(super) fn push(&mut self, packet: Packet) -> bool {
+        let (packets, bytes) = &mut self.classes[usize::from(packet.class != PacketClass::Vital)];
+        let fits = *bytes < MAX_QUEUED_BYTES && packet.bytes.len() <= MAX_PACKET_BYTES;
+        if fits {
+            *bytes += packet.weight();
+            packets.push_back(packet);
+        }
+        fits
+    }
+
+    fn pop(&mut self) -> Option<Packet> {
+        self.classes
+            .iter_mut()
+            .find_map(|(packets, bytes)| packets.pop_front().inspect(|packet| *bytes -= packet.weight()))
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.classes.iter().map(|(packets, _)| packets.len()).sum()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_ordinary_packets_neither_delays_nor_drops_a_vital_one() {
+        let packet = |class| Packet { peer: NodeId(1), lane: LaneKey::FIRST, class, bytes: vec![0; 1 << 20] };
+        let mut queue = Queue::default();
+        while queue.push(packet(PacketClass::Ordinary)) {}
+        assert_eq!(queue.len(), MAX_QUEUED_BYTES >> 20);
+        assert!(queue.push(packet(PacketClass::Vital)));
+        assert_eq!(queue.pop().unwrap().class, PacketClass::Vital);
+    }
+}

@@ -1,0 +1,252 @@
+//! The links that one lane looks after: which to use for a peer, when to dial, and what a break means.
+//!
+//! A peer has one current link. One that is replaced or idle is retired, not closed: both ends say goodbye and read
+//! on until they hear it. So two nodes that dial each other at once lose no packet, and an end without a goodbye is a
+//! reason to check at once whether the peer still runs.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use loom_lane::{LinkNews, PacketClass};
+use loom_units::{LaneKey, Moment, NodeId};
+use mio::Registry;
+use mio::event::Event;
+use slab::Slab;
+
+use super::link::{Health, Link, Queue};
+use super::{DialFailure, Established, Faults, Packet, dialling};
+use crate::clock;
+use crate::figures::Traffic;
+use crate::mailbox::Mail;
+use crate::node::Node;
+use crate::wire::Scratch;
+use crate::worker::Source;
+
+const FIRST_REDIAL_WAIT: Duration = Duration::from_millis(5);
+const LONGEST_REDIAL_WAIT: Duration = Duration::from_millis(400);
+/// A killed process may close its links before its port, so the first dials after a break can end in a mere reset.
+const PROBES_AFTER_A_BREAK: u32 = 6;
+/// Two links that open within this many ticks were dialled by both ends at once.
+const CROSSING_TICKS: u32 = 4;
+/// How many packets a test's delay may hold. Further ones are dropped.
+const MAX_DELAYED_PACKETS: usize = 1 << 16;
+
+pub(crate) struct Links {
+    node: Arc<Node>,
+    links: Slab<Link>,
+    peers: HashMap<NodeId, Peer>,
+    /// Links with bytes to read.
+    readable: Vec<usize>,
+    /// Peers with packets that were queued, or can leave, since the last flush.
+    pending: Vec<NodeId>,
+    pub(crate) faults: Faults,
+    delayed: VecDeque<(Moment, Packet)>,
+    pub(crate) traffic: Traffic,
+}
+
+#[derive(Default)]
+struct Peer {
+    current: Option<usize>,
+    queue: Queue,
+    is_pending: bool,
+    is_dialling: bool,
+    /// Dials that failed, and links that broke young, since a link last worked.
+    failures: u32,
+    /// How many more dials to make even if nothing waits to be sent.
+    probes: u32,
+}
+
+impl Links {
+    pub(crate) fn new(node: Arc<Node>) -> Self {
+        Self {
+            node,
+            links: Slab::new(),
+            peers: HashMap::default(),
+            readable: Vec::new(),
+            pending: Vec::new(),
+            faults: Faults::default(),
+            delayed: VecDeque::new(),
+            traffic: Traffic::default(),
+        }
+    }
+
+    pub(crate) fn send(&mut self, packet: Packet) {
+        match self.faults.delay(packet.peer) {
+            Some(delay) if self.delayed.len() < MAX_DELAYED_PACKETS => {
+                self.delayed.push_back((clock::moment() + delay, packet));
+            }
+            None if !self.faults.cuts(packet.peer) => self.enqueue(packet),
+            _ => self.traffic.dropped += 1,
+        }
+    }
+
+    fn enqueue(&mut self, packet: Packet) {
+        let id = packet.peer;
+        self.traffic.dropped += u64::from(!self.attend(id).queue.push(packet));
+    }
+
+    /// Has the next flush look at a peer.
+    fn attend(&mut self, id: NodeId) -> &mut Peer {
+        let peer = self.peers.entry(id).or_default();
+        if !std::mem::replace(&mut peer.is_pending, true) {
+            self.pending.push(id);
+        }
+        peer
+    }
+
+    pub(crate) fn adopt(&mut self, established: Established, registry: &Registry) {
+        let (id, dialled) = (established.peer, established.dialled);
+        let mut link = Link::new(established);
+        let peer = self.attend(id);
+        peer.is_dialling &= !dialled;
+        let previous = peer.current;
+        let key = self.links.vacant_key();
+        if link.wire.register(registry, Source::Link(key).into()).is_err() {
+            return;
+        }
+        // When dials cross, both ends keep the link that the lower id dialled.
+        let keep_previous = previous.map(|previous| &self.links[previous]).is_some_and(|old| {
+            let crossed = old.nonce == link.nonce && old.dialled != dialled && old.age < CROSSING_TICKS;
+            crossed && old.dialled == (self.node.id < id)
+        });
+        self.links.insert(link);
+        self.readable.push(key);
+        if keep_previous {
+            return self.retire(key);
+        }
+        if let Some(previous) = previous {
+            self.retire(previous);
+        }
+        let peer = self.attend(id);
+        (peer.current, peer.probes) = (Some(key), 0);
+        self.node.linked.lock().insert(id);
+        self.announce(id, LinkNews::Up(id));
+    }
+
+    pub(crate) fn dial_failed(&mut self, id: NodeId, failure: DialFailure) {
+        let peer = self.attend(id);
+        peer.is_dialling = false;
+        if peer.current.is_some() {
+            return;
+        }
+        peer.failures = peer.failures.saturating_add(1);
+        peer.probes = if failure == DialFailure::Refused { 0 } else { peer.probes.saturating_sub(1) };
+        let stale = std::mem::take(&mut peer.queue);
+        self.traffic.dropped += stale.len() as u64;
+        if failure == DialFailure::Refused {
+            self.announce(id, LinkNews::Refused(id));
+        }
+    }
+
+    fn announce(&self, about: NodeId, news: LinkNews) {
+        if !self.faults.cuts(about) {
+            tracing::debug!(?news);
+            self.node.tell_lanes(|| Mail::News(news.clone()));
+        }
+    }
+
+    pub(crate) fn note(&mut self, key: usize, event: &Event) {
+        let Some(link) = self.links.get_mut(key) else { return };
+        let (was_readable, was_blocked) = (link.wire.is_readable(), link.wire.is_blocked());
+        link.wire.note(event);
+        if link.wire.is_readable() && !was_readable {
+            self.readable.push(key);
+        }
+        if was_blocked && !link.wire.is_blocked() {
+            self.write(key);
+        }
+    }
+
+    pub(crate) fn has_input(&self) -> bool {
+        !self.readable.is_empty()
+    }
+
+    pub(crate) fn read(&mut self, scratch: &mut Scratch, mut deliver: impl FnMut(NodeId, LaneKey, PacketClass, &[u8])) {
+        for key in std::mem::take(&mut self.readable) {
+            let Some(link) = self.links.get_mut(key) else { continue };
+            let (from, is_cut) = (link.peer, self.faults.cuts(link.peer));
+            let read = link.read(scratch, &mut self.traffic, |lane, class, packet| {
+                if !is_cut {
+                    deliver(from, lane, class, packet);
+                }
+            });
+            if let Err(error) = read {
+                self.remove(key, &error.to_string());
+                continue;
+            }
+            if link.wire.is_readable() {
+                self.readable.push(key);
+            }
+            if link.heard_goodbye {
+                self.retire(key);
+            }
+        }
+    }
+
+    /// Writes to each peer that has packets, or dials it. Returns when a delayed packet is next due.
+    pub(crate) fn flush(&mut self, now: Moment) -> Moment {
+        while let Some((_, packet)) = self.delayed.pop_front_if(|(due, _)| *due <= now) {
+            self.enqueue(packet);
+        }
+        while let Some(id) = self.pending.pop() {
+            let Some(peer) = self.peers.get_mut(&id) else { continue };
+            peer.is_pending = false;
+            if let Some(key) = peer.current {
+                self.write(key);
+            } else if !peer.is_dialling && (peer.probes > 0 || !peer.queue.is_empty()) {
+                peer.is_dialling = true;
+                let wait = FIRST_REDIAL_WAIT * ((1 << peer.failures.min(10)) - 1);
+                dialling::dial(&self.node, id, wait.min(LONGEST_REDIAL_WAIT));
+            }
+        }
+        self.delayed.front().map_or(Moment::NEVER, |(due, _)| *due)
+    }
+
+    fn write(&mut self, key: usize) {
+        let link = &mut self.links[key];
+        let peer = self.peers.get_mut(&link.peer).filter(|peer| peer.current == Some(key));
+        match link.write(peer.map(|peer| &mut peer.queue), &mut self.traffic) {
+            Err(error) => self.remove(key, &error.to_string()),
+            Ok(()) if link.is_finished() => drop(self.links.remove(key)),
+            Ok(()) => {}
+        }
+    }
+
+    fn retire(&mut self, key: usize) {
+        self.links[key].say_goodbye();
+        self.disuse(self.links[key].peer, key);
+        self.write(key);
+    }
+
+    fn remove(&mut self, key: usize, why: &str) {
+        let link = self.links.remove(key);
+        if let Some(peer) = self.disuse(link.peer, key).filter(|_| !link.heard_goodbye) {
+            peer.probes = PROBES_AFTER_A_BREAK;
+            peer.failures = if link.age > 1 { 0 } else { peer.failures.saturating_add(1) };
+            tracing::info!(peer = self.node.address_of(link.peer), why, "a link broke");
+        }
+    }
+
+    /// Stops sending on a link. Returns the peer if it was that peer's current one.
+    fn disuse(&mut self, id: NodeId, key: usize) -> Option<&mut Peer> {
+        self.peers.get_mut(&id)?.current.take_if(|current| *current == key)?;
+        self.node.linked.lock().remove(&id);
+        Some(self.attend(id))
+    }
+
+    pub(crate) fn tick(&mut self) {
+        let keys: Vec<_> = self.links.iter().map(|(key, _)| key).collect();
+        for key in keys {
+            match self.links[key].tick() {
+                Health::Well => self.write(key),
+                Health::Idle => self.retire(key),
+                Health::Dead => self.remove(key, "it fell silent"),
+            }
+        }
+        // A peer's failures are kept, or one that is down would be dialled without a wait after every tick.
+        self.peers.retain(|_, peer| peer.current.is_some() || peer.is_dialling || peer.is_pending || peer.failures > 0);
+        self.traffic.connections = self.links.len() as u64;
+    }
+}

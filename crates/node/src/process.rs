@@ -1,0 +1,142 @@
+//! Starts a node's threads, and stops them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use loom_engine::{Application, Verdict};
+use loom_storage::Storage;
+use mio::{Poll, Waker};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::config::{Config, Ports};
+use crate::mailbox::{Mail, Mailbox};
+use crate::node::{Node, Notice};
+use crate::worker::{Source, Worker};
+use crate::{NodeArgs, convictions, http, logging, peers, watchdog};
+
+/// The front is idle unless clients use HTTP or connect in crowds.
+const LANES_PER_FRONT_THREAD: usize = 4;
+/// Handlers call each other down the tree, on the lane's stack. Only what is touched takes memory.
+const LANE_STACK_BYTES: usize = 64 << 20;
+/// The kernel lowers this to its own limit.
+const ACCEPT_BACKLOG: i32 = 65_535;
+/// How long the lanes get to stop. They take less unless one is stuck.
+const STOP_LIMIT: Duration = Duration::from_secs(10);
+/// Lets the front write the last HTTP responses.
+const LAST_WORDS: Duration = Duration::from_millis(10);
+
+/// Runs a node until SIGTERM or SIGINT. It sets up logging and starts its own threads: call it from a plain `main`,
+/// and end the process when it returns.
+pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<()> {
+    let args = args.with_file()?;
+    logging::start(&args)?;
+    let (config, ports) = Config::open(args)?;
+    let lanes = config.settings.lanes;
+
+    let front = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(lanes.div_ceil(LANES_PER_FRONT_THREAD))
+        .thread_name("front")
+        .enable_all()
+        .build()?;
+    let polls = (0..lanes).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
+    let mailboxes =
+        polls.iter().map(|poll| Ok(Arc::new(Mailbox::new(Waker::new(poll.registry(), Source::Mailbox.into())?))));
+    let mailboxes = mailboxes.collect::<std::io::Result<Vec<_>>>()?;
+    let storage = open_storage(&config, mailboxes.clone())?;
+    let (notify, notices) = mpsc::channel();
+    let node =
+        Arc::new(Node::new(config, application, mailboxes, Arc::downgrade(&storage), front.handle().clone(), notify));
+
+    for fingerprint in convictions::load(&node.config) {
+        node.tell_lanes(|| Mail::Verdict(fingerprint, Verdict::Guilty));
+    }
+    for (index, poll) in polls.into_iter().enumerate() {
+        let disk = storage.disk(index);
+        spawn(&node, format!("lane-{index}"), move |node| Ok(Worker::new(node, index, poll, disk).run()?))?;
+    }
+    spawn(&node, "watchdog".into(), |node| {
+        watchdog::run(&node);
+        Ok(())
+    })?;
+    open_front(&node, ports)?;
+    let settings = &node.config.settings;
+    let (clients, peers, secure) = (&settings.client_address, &settings.peer_address, node.config.keys.is_some());
+    tracing::info!(node = settings.name, clients, peers, lanes, secure, version = env!("CARGO_PKG_VERSION"), "started");
+
+    let outcome = supervise(&node, &notices);
+    thread::sleep(LAST_WORDS);
+    front.shutdown_background();
+    if outcome.is_err() {
+        // Closing waits for the disk, which may be what went wrong. Nothing that was promised depends on it.
+        std::mem::forget(storage);
+    }
+    outcome
+}
+
+fn open_storage(config: &Config, mailboxes: Vec<Arc<Mailbox>>) -> anyhow::Result<Arc<Storage>> {
+    let options = loom_storage::Options::new(&config.data, &config.settings.name, config.settings.lanes);
+    let report = move |lane: usize, done: Vec<_>| {
+        mailboxes[lane].post_all(done.into_iter().map(Mail::Disk));
+    };
+    Ok(Arc::new(Storage::open(options, report)?))
+}
+
+/// Starts a thread that the node can't do without. A panic there means that Loom broke one of its own invariants.
+fn spawn(
+    node: &Arc<Node>,
+    name: String,
+    work: impl FnOnce(Arc<Node>) -> anyhow::Result<()> + Send + 'static,
+) -> anyhow::Result<()> {
+    let (builder, node) = (thread::Builder::new().name(name.clone()).stack_size(LANE_STACK_BYTES), node.clone());
+    let spawned = builder.spawn(move || {
+        node.notify(match catch_unwind(AssertUnwindSafe(|| work(node.clone()))) {
+            Ok(Ok(())) => Notice::LaneStopped,
+            Ok(Err(error)) => Notice::Halt(format!("{error:#}")),
+            Err(_) => Notice::Halt(format!("{name} panicked, which is a bug in Loom: restart the node, and report it")),
+        });
+    });
+    spawned.map(drop).context("can't start a thread")
+}
+
+fn open_front(node: &Arc<Node>, ports: Ports) -> anyhow::Result<()> {
+    let _in_runtime = node.front.enter();
+    tokio::spawn(http::serve(node.clone(), listen(ports.clients)?));
+    tokio::spawn(peers::serve(node.clone(), listen(ports.peers)?));
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, node) = (signal(kind)?, node.clone());
+        tokio::spawn(async move {
+            while signals.recv().await.is_some() {
+                node.notify(Notice::Signal);
+            }
+        });
+    }
+    Ok(())
+}
+
+fn listen(port: socket2::Socket) -> anyhow::Result<TcpListener> {
+    port.listen(ACCEPT_BACKLOG).context("can't listen: is another node using the same port?")?;
+    Ok(TcpListener::from_std(port.into())?)
+}
+
+fn supervise(node: &Node, notices: &mpsc::Receiver<Notice>) -> anyhow::Result<()> {
+    if let Notice::Halt(reason) = notices.recv()? {
+        bail!(reason);
+    }
+    tracing::info!("stopping: handing leadership over");
+    node.begin_stopping();
+    let deadline = Instant::now() + STOP_LIMIT;
+    for _ in &node.lanes {
+        match notices.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            Ok(Notice::LaneStopped) => {}
+            Ok(Notice::Signal) => bail!("stopped at once, on a second signal"),
+            Ok(Notice::Halt(reason)) => bail!(reason),
+            Err(_) => bail!("a lane did not stop in time"),
+        }
+    }
+    tracing::info!("stopped");
+    Ok(())
+}

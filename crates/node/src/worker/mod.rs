@@ -1,0 +1,266 @@
+//! A lane's thread: wait, read all that is ready, run one turn, and write once to each connection.
+
+mod outlet;
+mod pacing;
+
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_lane::Lane;
+use loom_storage::LaneDisk;
+use loom_units::{Moment, Now};
+use mio::{Events, Poll, Token};
+use rustix::event::{PollFd, PollFlags};
+
+use self::outlet::Outlet;
+use self::pacing::Pacing;
+use crate::clients::Desk;
+use crate::clock;
+use crate::figures::LaneFigures;
+use crate::mailbox::Mail;
+use crate::node::{Milestone, Node};
+use crate::peers::Packet;
+use crate::wire::Scratch;
+
+/// How often a lane looks after its connections and publishes its figures.
+pub(crate) const TICKS_PER_SECOND: usize = 4;
+const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND as u64);
+/// A plain wait is rounded up to whole milliseconds. Shorter ones than this pay a second system call to be exact.
+const EXACT_WAIT: Duration = Duration::from_millis(8);
+const EVENTS_PER_TURN: usize = 1024;
+/// How long a stopping lane tries to hand its shards over. There may be nobody to take them.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
+/// How long it then waits for its clients' open calls. They would be as well served by trying another node.
+const DRAIN_LIMIT: Duration = Duration::from_millis(150);
+/// How often a stopping lane looks at how far the others are.
+const STOPPING_PACE: Duration = Duration::from_millis(2);
+
+/// What woke the thread.
+pub(crate) enum Source {
+    Mailbox,
+    Link(usize),
+    Client(usize),
+}
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Self {
+        Self(match source {
+            Source::Mailbox => 0,
+            Source::Link(key) => key << 2 | 1,
+            Source::Client(place) => place << 2 | 2,
+        })
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(token): Token) -> Self {
+        match token & 3 {
+            1 => Self::Link(token >> 2),
+            2 => Self::Client(token >> 2),
+            _ => Self::Mailbox,
+        }
+    }
+}
+
+pub(crate) struct Worker {
+    node: Arc<Node>,
+    index: usize,
+    lane: Lane,
+    disk: Rc<LaneDisk>,
+    outlet: Outlet,
+    poll: Poll,
+    events: Events,
+    letters: Vec<Mail>,
+    scratch: Scratch,
+    pacing: Pacing,
+    next_tick: Moment,
+    turns: u64,
+    phase: Phase,
+}
+
+/// A stopping node goes through these in order, each until the moment that it holds at the latest. Lanes carry each
+/// other's packets, so none moves on before all are ready.
+#[derive(Clone, Copy)]
+enum Phase {
+    Running,
+    HandingOver(Moment),
+    Draining(Moment),
+}
+
+impl Worker {
+    pub(crate) fn new(node: Arc<Node>, index: usize, poll: Poll, disk: LaneDisk) -> Self {
+        let (now, beacon) = (clock::now(), node.lanes[index].beacon.clone());
+        crate::logging::watch_thread(beacon.clone());
+        let disk = Rc::new(disk);
+        Self {
+            lane: Lane::new(now, node.config.settings.clone(), index, node.application.clone(), beacon),
+            disk,
+            outlet: Outlet::new(node.clone(), index),
+            pacing: Pacing::new(node.config.longest_gathering, now.moment),
+            node,
+            index,
+            poll,
+            events: Events::with_capacity(EVENTS_PER_TURN),
+            letters: Vec::new(),
+            scratch: Scratch::new(),
+            next_tick: now.moment,
+            turns: 0,
+            phase: Phase::Running,
+        }
+    }
+
+    /// Returns when the node has stopped in good order.
+    pub(crate) fn run(mut self) -> io::Result<()> {
+        let mut deadline = Moment(0);
+        loop {
+            self.wait(deadline)?;
+            let now = clock::now();
+            self.pacing.begin_turn(now.moment);
+            self.read(now);
+            if now.moment >= self.next_tick {
+                self.tick(now);
+            }
+            deadline = self.turn(clock::now()).min(self.next_tick);
+            if !matches!(self.phase, Phase::Running) {
+                if self.advance_shutdown(now) {
+                    self.outlet.clients.flush(&mut self.lane);
+                    return Ok(());
+                }
+                deadline = deadline.min(now.moment + STOPPING_PACE);
+            }
+        }
+    }
+
+    fn wait(&mut self, deadline: Moment) -> io::Result<()> {
+        let has_input = self.outlet.clients.has_input() || self.outlet.links.has_input();
+        if !has_input {
+            self.pacing.gather(deadline);
+        }
+        let mut timeout = if has_input { Duration::ZERO } else { deadline - clock::moment() };
+        if !timeout.is_zero() && !self.node.lanes[self.index].mailbox.fall_asleep() {
+            timeout = Duration::ZERO;
+        }
+        if !timeout.is_zero() && timeout < EXACT_WAIT {
+            let exact = std::mem::take(&mut timeout).try_into().ok();
+            let mut sockets = [PollFd::new(self.poll.registry(), PollFlags::IN)];
+            if rustix::event::poll(&mut sockets, exact.as_ref()) == Ok(0) {
+                return Ok(());
+            }
+        }
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            other => other?,
+        }
+        for event in &self.events {
+            match event.token().into() {
+                Source::Mailbox => {}
+                Source::Link(key) => self.outlet.links.note(key, event),
+                Source::Client(place) => self.outlet.clients.note(place, event),
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, now: Now) {
+        let mut letters = std::mem::take(&mut self.letters);
+        self.node.lanes[self.index].mailbox.collect(&mut letters);
+        for mail in letters.drain(..) {
+            self.open(now, mail);
+        }
+        self.letters = letters;
+
+        let Outlet { links, post, .. } = &mut self.outlet;
+        links.read(&mut self.scratch, |peer, lane, class, bytes| match lane.index(self.node.lanes.len()) {
+            index if index == self.index => self.lane.handle_packet(now, peer, bytes),
+            index => post[index].push(Mail::Inbound(Packet { peer, lane, class, bytes: bytes.to_vec() })),
+        });
+        // Other lanes' packets need not wait for this one's turn.
+        self.outlet.send_post();
+        self.outlet.links.flush(now.moment);
+        self.outlet.clients.read(&mut desk(&self.node, &mut self.lane, now), &mut self.scratch);
+    }
+
+    fn open(&mut self, now: Now, mail: Mail) {
+        let Self { node, lane, outlet, poll, .. } = self;
+        match mail {
+            Mail::Inbound(packet) => lane.handle_packet(now, packet.peer, &packet.bytes),
+            Mail::Outbound(packet) => outlet.links.send(packet),
+            Mail::Linked(link) => outlet.links.adopt(*link, poll.registry()),
+            Mail::DialFailed(peer, failure) => outlet.links.dial_failed(peer, failure),
+            Mail::News(news) => lane.handle_link(now, news),
+            Mail::FaultsChanged => outlet.links.faults = node.faults.read().clone(),
+            Mail::Disk(completion) => drop(completion),
+            Mail::WebSocket(arrival) => outlet.clients.adopt(*arrival, &desk(node, lane, now), poll.registry()),
+            Mail::HttpCall(call, answer) => {
+                let (caller, call) = *call;
+                outlet.clients.call_over_http(&mut desk(node, lane, now), &caller, call, answer);
+            }
+            Mail::Operator(request, answer) => lane.handle_operator(now, outlet.expect_answer(answer), *request),
+            Mail::Verdict(fingerprint, verdict) => lane.handle_verdict(now, fingerprint, verdict),
+            Mail::Shutdown => {
+                lane.handle_shutdown(now);
+                self.phase = Phase::HandingOver(now.moment + HANDOVER_LIMIT);
+            }
+        }
+    }
+
+    fn turn(&mut self, now: Now) -> Moment {
+        self.turns += 1;
+        self.outlet.now = now.moment;
+        let deadline = self.lane.turn(now, &mut self.outlet);
+        self.disk.dispatch();
+        let next_delayed = self.outlet.links.flush(now.moment);
+        self.outlet.send_post();
+        let relieved = self.outlet.clients.flush(&mut self.lane);
+        if relieved { now.moment } else { deadline.min(next_delayed) }
+    }
+
+    fn tick(&mut self, now: Now) {
+        self.next_tick = now.moment + TICK;
+        self.outlet.tick(&mut desk(&self.node, &mut self.lane, now));
+        let cpu = clock::thread_cpu();
+        let beside = self.node.history.lock().cpu_beside_lanes / self.node.lanes.len() as f64;
+        self.lane.handle_cpu_use(self.pacing.measure(now.moment, cpu, beside) as f32);
+        if self.index == 0 {
+            self.node.set_cluster_time(self.lane.cluster_time(now), now.unix_ms);
+        }
+        *self.node.lanes[self.index].figures.lock() = LaneFigures {
+            at: now.moment,
+            gauges: self.lane.gauges(),
+            clients: self.outlet.clients.figures.clone(),
+            peers: self.outlet.links.traffic.clone(),
+            turns: self.turns,
+            cpu,
+        };
+    }
+
+    /// True once the lane may stop.
+    fn advance_shutdown(&mut self, now: Now) -> bool {
+        let progress = &self.node.lanes[self.index];
+        match self.phase {
+            Phase::HandingOver(limit) => {
+                if self.lane.gauges().shards_led == 0 {
+                    progress.reach(Milestone::HandedOver);
+                }
+                if now.moment >= limit || self.node.all_reached(Milestone::HandedOver) {
+                    self.outlet.clients.drain();
+                    self.phase = Phase::Draining(now.moment + DRAIN_LIMIT);
+                }
+                false
+            }
+            Phase::Draining(limit) => {
+                if !self.outlet.clients.has_open_calls() {
+                    progress.reach(Milestone::Drained);
+                }
+                now.moment >= limit || self.node.all_reached(Milestone::Drained)
+            }
+            Phase::Running => false,
+        }
+    }
+}
+
+fn desk<'a>(node: &'a Node, lane: &'a mut Lane, now: Now) -> Desk<'a> {
+    Desk { node, cluster_time: lane.cluster_time(now), lane, now }
+}

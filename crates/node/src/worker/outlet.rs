@@ -1,0 +1,94 @@
+//! The real [`Driver`]: where a lane's decisions go. Nothing here touches a socket before the turn ends.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use loom_lane::{ConnectionId, Driver, OperatorResponse, PacketClass, RequestId};
+use loom_protocol::NodeMessage;
+use loom_units::{LaneKey, Moment, NodeId};
+use tokio::sync::oneshot;
+
+use crate::clients::{Clients, Desk};
+use crate::mailbox::Mail;
+use crate::node::{Node, Notice};
+use crate::peers::{self, Links, Packet};
+
+pub(super) struct Outlet {
+    node: Arc<Node>,
+    index: usize,
+    pub(super) now: Moment,
+    pub(super) clients: Clients,
+    pub(super) links: Links,
+    /// Mail for each lane, gathered so that it takes one lock and one wakeup.
+    pub(super) post: Vec<Vec<Mail>>,
+    operators: HashMap<RequestId, oneshot::Sender<OperatorResponse>>,
+    requests: u64,
+}
+
+impl Outlet {
+    pub(super) fn new(node: Arc<Node>, index: usize) -> Self {
+        Self {
+            index,
+            now: Moment(0),
+            clients: Clients::default(),
+            links: Links::new(node.clone()),
+            post: node.lanes.iter().map(|_| Vec::new()).collect(),
+            operators: HashMap::default(),
+            requests: 0,
+            node,
+        }
+    }
+
+    pub(super) fn expect_answer(&mut self, answer: oneshot::Sender<OperatorResponse>) -> RequestId {
+        self.requests += 1;
+        self.operators.insert(RequestId(self.requests), answer);
+        RequestId(self.requests)
+    }
+
+    pub(super) fn send_post(&mut self) {
+        for (letters, lane) in self.post.iter_mut().zip(&self.node.lanes).filter(|(letters, _)| !letters.is_empty()) {
+            self.links.traffic.dropped += lane.mailbox.post_all(letters.drain(..));
+        }
+    }
+
+    pub(super) fn tick(&mut self, desk: &mut Desk) {
+        self.links.tick();
+        self.clients.tick(desk);
+        self.operators.retain(|_, answer| !answer.is_closed());
+    }
+}
+
+impl Driver for Outlet {
+    fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, bytes: Vec<u8>) {
+        let packet = Packet { peer: to, lane, class, bytes };
+        if to == self.node.id {
+            return self.post[lane.index(self.node.lanes.len())].push(Mail::Inbound(packet));
+        }
+        match self.node.lane_for(to) {
+            index if index == self.index => self.links.send(packet),
+            index => self.post[index].push(Mail::Outbound(packet)),
+        }
+    }
+
+    fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage) {
+        self.clients.send(connection, message, self.now);
+    }
+
+    fn answer_operator(&mut self, id: RequestId, response: OperatorResponse) {
+        if let Some(answer) = self.operators.remove(&id) {
+            let _operator_left = answer.send(response);
+        }
+    }
+
+    fn learn_address(&mut self, node: NodeId, address: &str) {
+        self.node.learn_address(node, address);
+    }
+
+    fn greet(&mut self, address: &str) {
+        peers::greet(&self.node, address);
+    }
+
+    fn halt(&mut self, reason: String) {
+        self.node.notify(Notice::Halt(reason));
+    }
+}

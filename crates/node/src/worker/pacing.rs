@@ -1,0 +1,52 @@
+//! Trades a little latency for a lot of CPU when a lane is busy.
+//!
+//! Most of a small turn's cost is its wakeup, its writes and the flush that it starts, and those cost the same for one
+//! event as for a hundred. So a busy lane leaves a gap between the starts of its turns, and sleeps through it without
+//! asking to be woken. The gap grows with CPU use, which it in turn lowers; a quiet lane has none.
+
+use std::time::Duration;
+
+use loom_units::Moment;
+
+use crate::clock;
+
+/// The gap grows from nothing to its longest between these shares of a core.
+const RELAXED: f64 = 0.1;
+const STRAINED: f64 = 0.5;
+/// A sleep shorter than this costs more than it saves.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(50);
+
+pub(super) struct Pacing {
+    longest_gap: Duration,
+    gap: Duration,
+    turn_began: Moment,
+    measured: (Moment, Duration),
+    share: f64,
+}
+
+impl Pacing {
+    pub(super) fn new(longest_gap: Duration, now: Moment) -> Self {
+        Self { longest_gap, gap: Duration::ZERO, turn_began: now, measured: (now, clock::thread_cpu()), share: 0.0 }
+    }
+
+    pub(super) fn begin_turn(&mut self, now: Moment) {
+        self.turn_began = now;
+    }
+
+    /// Lets input pile up until the gap is over or the lane's deadline comes.
+    pub(super) fn gather(&self, deadline: Moment) {
+        let rest = (self.turn_began + self.gap).min(deadline) - clock::moment();
+        if rest >= SHORTEST_SLEEP {
+            std::thread::sleep(rest);
+        }
+    }
+
+    /// Takes the thread's CPU time and its part of the other threads' use. Returns the share of a core lately used.
+    pub(super) fn measure(&mut self, now: Moment, cpu: Duration, beside: f64) -> f64 {
+        let (then, earlier_cpu) = std::mem::replace(&mut self.measured, (now, cpu));
+        let own = cpu.saturating_sub(earlier_cpu).as_secs_f64() / (now - then).as_secs_f64().max(0.1);
+        self.share = self.share.midpoint((own + beside).min(1.0));
+        self.gap = self.longest_gap.mul_f64(((self.share - RELAXED) / (STRAINED - RELAXED)).clamp(0.0, 1.0));
+        self.share
+    }
+}
