@@ -29,6 +29,8 @@ pub enum ClientMessage {
     Unsubscribe(Path),
     /// Presents a token.
     Auth(String),
+    /// Asks for another `hello`, at once. It stands in for the WebSocket ping that browsers can't send.
+    Ping,
 }
 
 /// From a node to a client.

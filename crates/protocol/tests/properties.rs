@@ -59,6 +59,7 @@ fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
         (path(), any::<Option<u64>>()).prop_map(|(context, from)| ClientMessage::Subscribe { context, from }),
         path().prop_map(ClientMessage::Unsubscribe),
         ".*".prop_map(ClientMessage::Auth),
+        Just(ClientMessage::Ping),
     ]
 }
 

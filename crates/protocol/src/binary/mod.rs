@@ -15,6 +15,7 @@ mod tag {
     pub(super) const SUBSCRIBE: u8 = 2;
     pub(super) const UNSUBSCRIBE: u8 = 3;
     pub(super) const AUTH: u8 = 4;
+    pub(super) const PING: u8 = 5;
     pub(super) const HELLO: u8 = 16;
     pub(super) const OK: u8 = 17;
     pub(super) const REJECTED: u8 = 18;

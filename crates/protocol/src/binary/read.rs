@@ -58,6 +58,7 @@ impl<'a> Reader<'a> {
         Ok(match tag {
             tag::SUBSCRIBE => ClientMessage::Subscribe { context: self.path()?, from: self.optional_number()? },
             tag::UNSUBSCRIBE => ClientMessage::Unsubscribe(self.path()?),
+            tag::PING => ClientMessage::Ping,
             tag::AUTH => ClientMessage::Auth(self.string()?.into()),
             _ => return Err("unknown kind of message"),
         })

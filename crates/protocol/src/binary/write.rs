@@ -19,6 +19,7 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
             body.optional_number(*from);
         }),
         ClientMessage::Unsubscribe(path) => Writer(out).message(tag::UNSUBSCRIBE, |body| body.string(path.as_str())),
+        ClientMessage::Ping => Writer(out).message(tag::PING, |_| {}),
         ClientMessage::Auth(token) => Writer(out).message(tag::AUTH, |body| body.string(token)),
     }
 }

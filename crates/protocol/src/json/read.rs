@@ -24,8 +24,11 @@ impl Fields<'_> {
                 Ok(ClientMessage::Subscribe { context, from: optional("from", self.from, number)? })
             }),
             Ok("unsubscribe") => path("context", self.context).map(ClientMessage::Unsubscribe),
+            Ok("ping") => Ok(ClientMessage::Ping),
             Ok("auth") => string("token", self.token).map(|token| ClientMessage::Auth(token.into())),
-            _ => Err("a message is an object whose `op` is `call`, `subscribe`, `unsubscribe` or `auth`".into()),
+            _ => {
+                Err("a message is an object whose `op` is `call`, `subscribe`, `unsubscribe`, `auth` or `ping`".into())
+            }
         };
         message.map_err(Refusal::of_frame)
     }

@@ -13,6 +13,7 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
             }
         }
         ClientMessage::Unsubscribe(context) => text.path(r#"{"op":"unsubscribe","context":"#, context),
+        ClientMessage::Ping => text.literal(r#"{"op":"ping""#),
         ClientMessage::Auth(token) => text.string(r#"{"op":"auth","token":"#, token),
     }
     text.literal("}");
