@@ -55,12 +55,13 @@ export class Layout {
 
 export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Look) {
   const scale = pen.getTransform().a;
+  const stripes = alarmStripes(pen);
   const snap = (value: number) => Math.round(value * scale) / scale;
   const fill = (entry: TreeEntry, { x, y, width, height }: Box) => {
     const warm = warmth(entry.events_per_s, look.hottest);
     const down = look.down.has(entry.node);
     const gap = width > 14 ? 2 : width > TINY_CELL ? 1 : 0;
-    pen.fillStyle = down ? ALARM : look.by === "load" ? heatColour(warm) : (look.palette.get(entry.node) ?? "gray");
+    pen.fillStyle = down ? stripes : look.by === "load" ? heatColour(warm) : (look.palette.get(entry.node) ?? "gray");
     pen.globalAlpha = look.node && look.node !== entry.node ? 0.1 : look.by === "node" && !down ? 0.3 + 0.7 * warm : 1;
     pen.fillRect(snap(x), snap(y), snap(x + width) - snap(x) - gap, snap(y + height) - snap(y) - gap);
     pen.globalAlpha = 1;
@@ -93,6 +94,15 @@ export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Lo
     pen.arc(box.x + box.width / 2, box.y + box.height / 2, 7, 0, 2 * Math.PI);
     pen.stroke();
   }
+}
+
+/** For what lives on a dead node. Plain red would pass for heat. */
+function alarmStripes(pen: CanvasRenderingContext2D) {
+  const swatch = new OffscreenCanvas(6, 6);
+  const brush = swatch.getContext("2d")!;
+  brush.fillStyle = ALARM;
+  for (let at = 0; at < 6; at++) for (const x of [at, at - 6]) brush.fillRect(x, at, 3, 1);
+  return pen.createPattern(swatch, "repeat")!;
 }
 
 /** The group's name and load, over a bar that shows which nodes carry that load. */

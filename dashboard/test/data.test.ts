@@ -1,0 +1,59 @@
+import { expect, test, vi } from "vitest";
+import { fieldsOf, readArgs } from "../src/data/schema";
+import { merged, type Happening } from "../src/data/activity";
+import { combine } from "../src/data/series";
+import { absorb, Grid } from "../src/data/tree";
+
+vi.hoisted(() => vi.stubGlobal("location", { host: "127.0.0.1:7700" }));
+
+const tree = (...entries: [string, string, number][]) => ({
+  entries: entries.map(([context, node, events_per_s]) => ({ context, node, events_per_s })),
+  truncated: false,
+  missing: [],
+});
+
+test("a room that goes idle keeps its place for a while, cold and with its owner", () => {
+  const first = absorb(undefined, "/", tree(["/r:1", "a", 9], ["/r:1/m:10", "a", 4], ["/r:1/m:2", "b", 5]), 0);
+  const later = tree(["/r:1", "a", 4], ["/r:1/m:10", "a", 4]);
+  expect(absorb(first, "/", later, 1000).groups[0]!.cells).toEqual(
+    tree(["/r:1/m:2", "a", 0], ["/r:1/m:10", "a", 4]).entries,
+  );
+  expect(absorb(first, "/", later, 500_000).groups[0]!.cells).toHaveLength(1);
+});
+
+test("every box of a grid is found again by a point in it", () => {
+  const grid = new Grid({ x: 5, y: 7, width: 300, height: 100 }, 23);
+  for (let index = 0; index < 23; index++)
+    expect(grid.indexAt(grid.box(index).x + 1, grid.box(index).y + 1)).toBe(index);
+  expect(grid.indexAt(304, 106)).toBeUndefined();
+});
+
+test("load is summed over nodes, and p99 is the worst node's", () => {
+  const second = (at: number, rate: number, p99_ms: number) => ({
+    at,
+    events_per_s: rate,
+    calls_per_s: rate,
+    p50_ms: 1,
+    p99_ms,
+  });
+  const { events, busiest, p99 } = combine([[second(100_100, 30, 4)], [second(100_900, 10, 9)], []], 100);
+  expect([events.at(-1), busiest.at(-1), p99.at(-1), events.at(-2)]).toEqual([40, 30, 9, null]);
+});
+
+test("a storm of moves does not push out a failover", () => {
+  const happening = (kind: Happening["kind"], at: number) => ({ kind, at, subject: "x", detail: "" });
+  const moves = Array.from({ length: 1000 }, (_, at) => happening("move", at + 1));
+  expect(merged([happening("failover", 0)], moves).at(-1)!.kind).toBe("failover");
+});
+
+test("a form sends names as strings, even those made of digits", () => {
+  const properties = {
+    gold: { type: "integer" },
+    note: { type: ["string", "null"] },
+    player: { $ref: "#/$defs/Name" },
+  };
+  const schema = { root: "world", contexts: {}, $defs: { Name: { type: "string" } } };
+  const fields = fieldsOf(schema, { read_only: false, args: { properties, required: ["player", "gold"] } });
+  expect(readArgs(fields, (name) => (name === "note" ? "" : "7"))).toEqual({ player: "7", gold: 7 });
+  expect(() => readArgs(fields, () => "seven")).toThrow("gold must be a JSON integer");
+});
