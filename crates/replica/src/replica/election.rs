@@ -65,10 +65,11 @@ impl Replica {
         self.campaign.at.min(self.campaign.presence_at)
     }
 
-    /// A copy that knows no members can't ask whether it is still wanted.
+    /// A copy that knows no members can't ask whether it is still wanted. It goes only if it already counts as a lost
+    /// disk: a voter that was cut off during a snapshot still has a vote that the group may need.
     fn poll_orphan(&mut self, now: Moment) -> Moment {
         let due = self.heard + self.host.settings.orphan_timeout;
-        if self.contents == Contents::Damaged {
+        if self.contents == Contents::Damaged || self.standing != Standing::KnownStale {
             return Moment::NEVER;
         } else if now < due {
             return due;

@@ -1,0 +1,149 @@
+//! A disk in memory, which is slow, fills up, rots, and forgets what it had not flushed.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use loom_replica::{Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
+use loom_units::ShardId;
+
+use crate::world::SHARD;
+
+/// The content of a data folder.
+#[derive(Clone, Default)]
+pub(crate) struct Folder {
+    pub(crate) state: Option<Bytes>,
+    pub(crate) entries: BTreeMap<u64, LogEntry>,
+    pub(crate) record: Option<Bytes>,
+    pub(crate) pages: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub(crate) rotten_pages: BTreeSet<Vec<u8>>,
+}
+
+#[derive(Default)]
+pub(crate) struct MemoryDisk {
+    pub(crate) folder: RefCell<Folder>,
+    pub(crate) witness: RefCell<Option<Mark>>,
+    pub(crate) log_jobs: RefCell<VecDeque<LogJob>>,
+    pub(crate) page_jobs: RefCell<VecDeque<PageJob>>,
+    /// The index and term of every entry that was ever flushed here.
+    pub(crate) ever_flushed: RefCell<BTreeSet<(u64, u64)>>,
+}
+
+impl MemoryDisk {
+    /// Does the oldest log job. A crash may come between its flush and the note to the witness.
+    pub(crate) fn do_log_job(&self, tell_witness: bool) {
+        let folder = &mut *self.folder.borrow_mut();
+        match self.log_jobs.borrow_mut().pop_front() {
+            Some(LogJob::Append { entries, state, mark }) => {
+                if let Some(first) = entries.first() {
+                    let follows = folder.entries.last_key_value().is_none_or(|(last, _)| first.index <= last + 1);
+                    assert!(follows, "entry {} would leave a gap", first.index);
+                    folder.entries.split_off(&first.index);
+                }
+                self.ever_flushed.borrow_mut().extend(entries.iter().map(|entry| (entry.index, entry.term)));
+                folder.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)));
+                folder.state = Some(state);
+                if tell_witness {
+                    self.witness.replace(Some(mark));
+                }
+            }
+            Some(LogJob::Trim(index)) => folder.entries = folder.entries.split_off(&(index + 1)),
+            Some(LogJob::Clear) => folder.entries.clear(),
+            Some(LogJob::Remove) => {
+                assert!(folder.pages.is_empty(), "a removed copy would leak its pages");
+                *folder = Folder::default();
+                self.witness.replace(None);
+            }
+            None => {}
+        }
+    }
+
+    /// Does the oldest page job, or only its first `most_pages` pages if a crash interrupts it.
+    pub(crate) fn do_page_job(&self, most_pages: usize) -> Outcome {
+        let folder = &mut *self.folder.borrow_mut();
+        match self.page_jobs.borrow_mut().pop_front() {
+            Some(PageJob::Fold { changes, record, .. }) => {
+                let changes = changes.sorted();
+                for &(key, run) in changes.iter().take(most_pages) {
+                    if folder.rotten_pages.contains(key) {
+                        return Outcome::Damaged("a rotten page".into());
+                    }
+                    let page = loom_pages::fold(&[&folder.pages.remove(key).unwrap_or_default(), run]).unwrap();
+                    folder.pages.extend((!page.is_empty()).then(|| (key.to_vec(), page)));
+                }
+                if changes.len() <= most_pages && record.is_some() {
+                    folder.record = record;
+                }
+            }
+            Some(PageJob::Clear) if most_pages == usize::MAX => {
+                folder.record = None;
+                folder.pages.clear();
+                folder.rotten_pages.clear();
+            }
+            Some(PageJob::Clear) => drop(folder.pages.pop_first()),
+            None => {}
+        }
+        Outcome::Done
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
+        let folder = self.folder.borrow();
+        let ends = folder.entries.first_key_value().zip(folder.entries.last_key_value());
+        Ok(Vec::from_iter(folder.state.clone().map(|state| SavedCopy {
+            shard: SHARD,
+            state,
+            entries: ends.map(|((first, _), (last, _))| *first..=*last),
+            record: folder.record.clone(),
+            witness: *self.witness.borrow(),
+        })))
+    }
+
+    fn submit_log(&self, _: ShardId, job: LogJob) {
+        self.log_jobs.borrow_mut().push_back(job);
+    }
+
+    fn submit_pages(&self, _: ShardId, job: PageJob) {
+        self.page_jobs.borrow_mut().push_back(job);
+    }
+
+    fn read_entries(&self, _: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let (folder, mut entries, mut bytes) = (self.folder.borrow(), Vec::new(), 0);
+        for index in indexes {
+            let entry = folder.entries.get(&index).ok_or(DiskError::Damaged(format!("entry {index} is missing")))?;
+            entries.push(entry.clone());
+            bytes += entry.data.len();
+            if bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn read_page(&self, _: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
+        let folder = self.folder.borrow();
+        if folder.rotten_pages.contains(key) {
+            return Err(DiskError::Damaged("a rotten page".into()));
+        }
+        Ok(folder.pages.get(key).cloned().unwrap_or_default())
+    }
+
+    fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {
+        for (key, _) in self.folder.borrow().pages.range(from.to_vec()..) {
+            if !visit(key, &self.read_page(shard, key)?) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_note(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        unreachable!("copies don't use notes")
+    }
+
+    fn write_note(&self, _: &str, _: Vec<u8>) {
+        unreachable!("copies don't use notes")
+    }
+}

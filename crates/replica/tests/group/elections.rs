@@ -1,0 +1,126 @@
+//! Failover, and the absence of elections that are not needed. Durations are on the simulated clock.
+
+use std::time::Duration;
+
+use loom_replica::{Refusal, Replication, Settings};
+
+use crate::world::{World, id};
+
+fn time_to_next_leader(world: &mut World) -> Duration {
+    let terms = world.leaders.len();
+    world.run_until("another term serves", |world| world.leaders.len() > terms)
+}
+
+#[test]
+fn a_refused_connection_fails_over_without_a_timeout() {
+    let mut world = World::five();
+    world.write(5);
+    world.kill(0);
+    world.refuse(0);
+    assert!(time_to_next_leader(&mut world) < Duration::from_millis(80));
+}
+
+#[test]
+fn a_silent_leader_is_replaced_within_a_second() {
+    let mut world = World::five();
+    world.nodes[0].is_paused = true;
+    assert!(time_to_next_leader(&mut world) < Duration::from_millis(900));
+    world.nodes[0].is_paused = false;
+    world.run(1000);
+    world.settle();
+    assert_eq!(world.leaders.len(), 2);
+}
+
+#[test]
+fn a_leader_that_only_sends_or_only_hears_is_replaced() {
+    for is_deaf in [true, false] {
+        let mut world = World::five();
+        world.loses = Box::new(move |from, to, _| if is_deaf { to == 0 } else { from == 0 });
+        assert!(time_to_next_leader(&mut world) < Duration::from_millis(1200));
+        world.run(5000);
+        assert_eq!((world.copy(0).serving_term(), world.leaders.len()), (None, 2));
+    }
+}
+
+#[test]
+fn a_flapping_or_deaf_follower_deposes_nobody() {
+    let mut world = World::five();
+    for round in 0..12 {
+        match round % 3 {
+            0 => world.cut(&[4]),
+            1 => world.loses = Box::new(|_, to, _| to == 4),
+            _ => world.loses = Box::new(|from, to, _| from == 0 && to >= 3),
+        }
+        world.run(1300);
+        world.cut(&[]);
+        world.write(3);
+    }
+    assert_eq!(world.leaders.len(), 1);
+}
+
+#[test]
+fn slow_disks_keep_their_leader_and_can_elect_another() {
+    let mut world = World::five();
+    world.nodes.iter_mut().for_each(|node| node.flush_steps = 2400);
+    world.write(20);
+    assert_eq!(world.leaders.len(), 1);
+    world.kill(0);
+    world.write(3);
+}
+
+#[test]
+fn a_leader_commits_without_its_own_disk_until_it_hands_over() {
+    let mut world = World::five();
+    world.nodes[0].flush_steps = u64::MAX / 2;
+    world.write(5);
+    assert_eq!(world.leader(), Some(0));
+    (0..100).for_each(|_| world.propose(0));
+    assert!(!world.copy(0).has_room());
+    assert!(time_to_next_leader(&mut world) < Duration::from_secs(4));
+}
+
+#[test]
+fn a_transfer_confirms_what_was_proposed_first() {
+    let mut world = World::five();
+    let (confirmed, now) = (world.confirmed.len(), world.now);
+    (0..5).for_each(|_| world.propose(0));
+    world.copy(0).transfer_leadership(now, Some(id(3))).unwrap();
+    assert_eq!(world.copy(0).propose(&[]), Err(Refusal::Busy));
+    assert!(time_to_next_leader(&mut world) < Duration::from_millis(20));
+    assert_eq!((world.leader(), world.confirmed.len()), (Some(3), confirmed + 5));
+}
+
+#[test]
+fn a_transfer_to_a_copy_that_falls_silent_is_called_off() {
+    let mut world = World::five();
+    let now = world.now;
+    world.cut(&[3]);
+    world.propose(0);
+    world.copy(0).transfer_leadership(now, Some(id(3))).unwrap();
+    world.write(2);
+    assert_eq!(world.leaders.len(), 1);
+}
+
+#[test]
+fn lazy_replication_sends_fewer_messages_and_works_around_slow_followers() {
+    let messages = |replication| {
+        let mut world = World::founding(1, 5, Settings { replication, ..Settings::default() });
+        world.settle();
+        world.sent.clear();
+        for _ in 0..2000 {
+            world.propose(0);
+            world.run(1);
+        }
+        let messages: u64 = world.sent.values().sum();
+        for slow in [[1, 2], [3, 4], [1, 3]] {
+            (1..5).for_each(|node| world.nodes[node].flush_steps = if slow.contains(&node) { 2000 } else { 2 });
+            let start = world.now;
+            world.write(100);
+            assert!(world.now - start < Duration::from_millis(1300), "{:?}", world.now - start);
+        }
+        messages
+    };
+    let (lazy, eager) = (messages(Replication::LAZY), messages(Replication::Eager));
+    println!("{lazy} messages against {eager}");
+    assert!(lazy * 100 < eager * 60);
+}

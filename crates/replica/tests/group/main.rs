@@ -1,0 +1,9 @@
+//! Whole groups of copies on a simulated clock, network and disk.
+
+mod disk;
+mod elections;
+mod random;
+mod repair;
+mod restarts;
+mod storage;
+mod world;

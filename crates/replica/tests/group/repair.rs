@@ -1,0 +1,122 @@
+//! Changes of membership, and the snapshots that they need.
+
+use loom_replica::{Refusal, Standing};
+
+use crate::world::{World, id};
+
+/// Five voters whose logs have been trimmed.
+fn with_history() -> World {
+    let mut world = World::five();
+    world.write(200);
+    world.settle();
+    world
+}
+
+#[test]
+fn two_dead_copies_are_replaced_under_load() {
+    let mut world = with_history();
+    world.kill(3);
+    world.kill(4);
+    for (old, new) in [(3, 5), (4, 6)] {
+        world.copy(0).replace_copy(id(old), id(new)).unwrap();
+        assert_eq!(world.copy(0).add_copy(id(7)), Err(Refusal::Busy));
+        world.run_until("the change ends", |world| {
+            world.write(1);
+            !world.view(0).changing
+        });
+        assert_eq!(world.view(new).counters.snapshots_installed, 1);
+    }
+    world.settle();
+    assert_eq!(world.members.voters, [0, 1, 2, 5, 6].map(id));
+    assert!(world.view(0).counters.repair_bytes_sent > 0);
+
+    world.start(3);
+    world.run_until("the old copy erases itself", |world| world.nodes[3].replica.is_none());
+    assert!(world.folder(3).state.is_none());
+}
+
+#[test]
+fn a_leader_hands_over_before_it_is_replaced() {
+    let mut world = with_history();
+    world.copy(0).replace_copy(id(0), id(5)).unwrap();
+    world.run_until("the old copy erases itself", |world| world.nodes[0].replica.is_none());
+    world.settle();
+    assert_eq!(world.members.voters, [1, 2, 3, 4, 5].map(id));
+}
+
+#[test]
+fn a_replacement_survives_a_kill_at_any_moment() {
+    for (round, milliseconds) in (5..400).step_by(9).enumerate() {
+        let mut world = with_history();
+        world.copy(0).replace_copy(id(4), id(5)).unwrap();
+        world.run(milliseconds);
+        let killed = [0, 5][round % 2];
+        world.kill(killed);
+        world.start(killed);
+        world.write(1);
+        world.settle();
+        assert_eq!(world.members.voters, [0, 1, 2, 3, 5].map(id));
+    }
+}
+
+#[test]
+fn a_replacement_can_be_called_off() {
+    let mut world = with_history();
+    world.kill(5);
+    world.copy(0).replace_copy(id(4), id(5)).unwrap();
+    world.run(500);
+    world.copy(0).remove_copy(id(5)).unwrap();
+    world.settle();
+    assert_eq!(world.members.voters, [0, 1, 2, 3, 4].map(id));
+}
+
+#[test]
+fn a_single_copy_grows_to_five_and_shrinks_again() {
+    let mut world = World::founding(1, 1, crate::world::small_settings());
+    world.write(100);
+    for node in 1..5 {
+        world.copy(0).add_copy(id(node)).unwrap();
+        world.settle();
+    }
+    for node in 0..4 {
+        let leader = world.leader().unwrap();
+        world.copy(leader).remove_copy(id(node)).unwrap();
+        world.settle();
+        world.run(300);
+    }
+    assert_eq!(world.copy(4).remove_copy(id(4)), Err(Refusal::WrongMembers));
+}
+
+#[test]
+fn a_copy_that_was_replaced_long_ago_does_not_revive_its_group() {
+    let mut world = World::founding(1, 3, crate::world::small_settings());
+    world.write(10);
+    world.settle();
+    world.power_off(2);
+    for (old, new) in [(2, 5), (1, 6), (0, 7)] {
+        let leader = world.leader().unwrap();
+        world.copy(leader).replace_copy(id(old), id(new)).unwrap();
+        world.run_until("it is replaced", |world| !world.members.contains(id(old)));
+        world.settle();
+    }
+    world.run(1000);
+    world.start(2);
+    world.run(10_000);
+    assert_eq!((world.standing(2), world.view(2).leader), (Some(Standing::Unproven), None));
+}
+
+#[test]
+fn a_voter_that_is_cut_off_during_a_snapshot_keeps_its_vote() {
+    let mut world = World::five();
+    world.cut(&[4]);
+    world.write(300);
+    world.cut(&[]);
+    world.run_until("the snapshot starts", |world| world.view(4).members.version == 0);
+    world.cut(&[4]);
+    world.run(20_000);
+    assert_eq!(world.standing(4), Some(Standing::Voter));
+    world.kill(0);
+    world.kill(1);
+    world.cut(&[]);
+    world.write(1);
+}

@@ -1,0 +1,280 @@
+//! Copies that come back with an old or empty disk, rule by rule. Node 0 leads at first.
+
+use std::time::Duration;
+
+use loom_replica::{Replica, RollCallView, Standing};
+
+use crate::disk::Folder;
+use crate::world::{SHARD, World, id, small_settings};
+
+const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+
+/// Nodes 0, 1 and 2 hold confirmed writes that 3 and 4, which are cut off, lack. Returns each folder from before.
+fn with_writes_on_three() -> (World, Vec<Folder>) {
+    let mut world = World::five();
+    let before = ALL.map(|node| world.folder(node)).to_vec();
+    world.cut(&[3, 4]);
+    world.write(5);
+    (world, before)
+}
+
+fn reboot(world: &mut World, nodes: &[usize]) {
+    for &node in nodes {
+        world.power_off(node);
+        world.start(node);
+    }
+}
+
+/// Runs for a while, in which no new term may serve and nothing may be confirmed.
+fn assert_stuck(world: &mut World) {
+    let before = (world.leaders.len(), world.confirmed.len());
+    for _ in 0..100 {
+        ALL.into_iter().for_each(|node| world.propose(node));
+        world.run(100);
+    }
+    assert_eq!((world.leaders.len(), world.confirmed.len()), before);
+}
+
+fn heal(world: &mut World) {
+    world.cut(&[]);
+    ALL.into_iter().for_each(|node| world.start(node));
+    world.write(1);
+    world.settle();
+}
+
+#[test]
+fn the_witness_tells_an_intact_disk_from_an_unproven_and_a_stale_one() {
+    let (mut world, before) = with_writes_on_three();
+    world.kill(0);
+    world.start(0);
+    reboot(&mut world, &[1]);
+    world.restart_with(2, before[2].clone());
+    let standings = [Standing::Voter, Standing::Unproven, Standing::KnownStale].map(Some);
+    assert_eq!([0, 1, 2].map(|node| world.standing(node)), standings);
+
+    // Alone, they write their standings down, and the witness then vouches for those writes.
+    world.loses = Box::new(|_, _, _| true);
+    world.run(100);
+    for node in [0, 1, 2] {
+        world.kill(node);
+        world.start(node);
+    }
+    assert_eq!([0, 1, 2].map(|node| world.standing(node)), standings);
+    reboot(&mut world, &[2]);
+    assert_eq!(world.standing(2), Some(Standing::KnownStale));
+    heal(&mut world);
+}
+
+#[test]
+fn a_folder_from_before_a_reboot_is_not_taken_for_a_later_one() {
+    let (mut world, before) = with_writes_on_three();
+    let longer = world.folder(2);
+    world.power_off(2);
+    world.restart_with(2, before[2].clone());
+    world.cut(&[2]);
+    world.run(10);
+    world.restart_with(2, longer);
+    assert_eq!(world.standing(2), Some(Standing::KnownStale));
+}
+
+#[test]
+fn a_kill_of_all_needs_no_roll_call_and_no_more_than_three() {
+    let mut world = World::five();
+    ALL.into_iter().for_each(|node| world.kill(node));
+    world.sent.clear();
+    [1, 3, 4].into_iter().for_each(|node| world.start(node));
+    assert!(world.run_until("there is a leader", |world| world.leader().is_some()) < Duration::from_millis(300));
+    assert_eq!(world.sent.get("roll-call"), None);
+    heal(&mut world);
+}
+
+#[test]
+fn any_two_wiped_or_rewound_copies_rejoin_by_themselves() {
+    for (first, second) in [(0, 1), (1, 2), (0, 4), (3, 4)] {
+        let (mut world, before) = with_writes_on_three();
+        world.restart_with(first, Folder::default());
+        world.restart_with(second, before[second].clone());
+        heal(&mut world);
+    }
+}
+
+#[test]
+fn stale_copies_do_not_elect_each_other() {
+    for is_wiped in [true, false] {
+        let (mut world, before) = with_writes_on_three();
+        world.cut(&[0, 1]);
+        world.restart_with(2, if is_wiped { Folder::default() } else { before[2].clone() });
+        assert_stuck(&mut world);
+        heal(&mut world);
+    }
+}
+
+#[test]
+fn a_wiped_copy_does_not_help_a_deposed_leader_commit() {
+    let mut world = World::five();
+    world.cut(&[0, 1]);
+    world.nodes[0].is_paused = true;
+    world.nodes[1].is_paused = true;
+    world.write(5);
+    let wiped = (2..5).find(|node| world.leader() != Some(*node)).unwrap();
+    world.cut(&[0, 1, wiped]);
+    world.restart_with(wiped, Folder::default());
+    // Their clocks stood still too, so node 0 has no reason to doubt that it leads.
+    let confirmed = world.confirmed.len();
+    world.nodes[0].is_paused = false;
+    world.nodes[1].is_paused = false;
+    world.propose(0);
+    assert_stuck(&mut world);
+    assert_eq!((world.confirmed.len(), world.standing(wiped)), (confirmed, Some(Standing::KnownStale)));
+    heal(&mut world);
+}
+
+#[test]
+fn a_silent_copy_is_admitted_only_after_a_commit_without_it() {
+    let (mut world, _) = with_writes_on_three();
+    reboot(&mut world, &[2]);
+    assert_stuck(&mut world);
+    assert_eq!(world.standing(2), Some(Standing::Unproven));
+    heal(&mut world);
+}
+
+#[test]
+fn messages_for_an_earlier_life_are_dropped() {
+    let mut world = World::five();
+    reboot(&mut world, &[4]);
+    world.run_until("it is admitted", |world| world.standing(4) == Some(Standing::Voter));
+    // The leader goes on sending its admission, addressed to the life that has just ended, and never hears otherwise.
+    world.loses = Box::new(|from, _, _| from == 4);
+    reboot(&mut world, &[4]);
+    world.write(5);
+    world.run(2000);
+    assert_eq!(world.standing(4), Some(Standing::Unproven));
+    heal(&mut world);
+}
+
+#[test]
+fn an_admitted_copy_does_not_vote_before_it_has_caught_up_and_is_silent_again_in_the_next_term() {
+    let mut world = World::five();
+    world.loses = Box::new(|_, to, name| to == 4 && matches!(name, "append" | "chunk"));
+    reboot(&mut world, &[4]);
+    world.run(500);
+    assert_eq!(world.standing(4), Some(Standing::Unproven));
+    world.kill(0);
+    world.kill(1);
+    world.cut(&[]);
+    assert_stuck(&mut world);
+
+    world.start(1);
+    world.loses = Box::new(|_, to, name| to != 4 && name == "append");
+    assert_stuck(&mut world);
+    assert_eq!(world.standing(4), Some(Standing::Unproven));
+    heal(&mut world);
+}
+
+#[test]
+fn a_deposed_leaders_long_tail_loses_the_roll_call() {
+    let mut world = World::five();
+    world.cut(&[0]);
+    (0..20).for_each(|_| world.propose(0));
+    world.run(1500);
+    world.write(2);
+    reboot(&mut world, &ALL);
+    heal(&mut world);
+}
+
+#[test]
+fn a_roll_call_needs_every_copy_until_an_operator_declares_it_lost() {
+    let mut world = World::five();
+    reboot(&mut world, &ALL);
+    world.power_off(3);
+    world.power_off(4);
+    assert_stuck(&mut world);
+    let awaited = vec![id(3), id(4)];
+    let expected = RollCallView { awaited: awaited.clone(), stale: Vec::new(), could_declare_lost: awaited };
+    assert_eq!(world.view(1).roll_call, Some(expected));
+    world.copy(1).declare_lost(&[id(3)]);
+    assert_stuck(&mut world);
+    world.copy(2).declare_lost(&[id(4)]);
+    world.write(1);
+    heal(&mut world);
+}
+
+#[test]
+fn an_operators_word_does_not_omit_two_copies_beside_a_stale_one() {
+    let (mut world, before) = with_writes_on_three();
+    world.cut(&[0, 1]);
+    world.restart_with(2, before[2].clone());
+    world.copy(3).declare_lost(&[id(0), id(1), id(2)]);
+    assert_stuck(&mut world);
+    assert_eq!(world.view(3).roll_call.unwrap().could_declare_lost, []);
+    heal(&mut world);
+}
+
+#[test]
+fn three_lost_disks_wait_for_an_operator() {
+    let mut world = World::five();
+    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, Folder::default()));
+    assert_stuck(&mut world);
+    let lost = world.view(4).roll_call.unwrap().could_declare_lost;
+    assert_eq!(lost, [0, 1, 2].map(id));
+    world.copy(4).declare_lost(&lost);
+    heal(&mut world);
+}
+
+#[test]
+fn a_roll_call_needs_every_named_vote() {
+    let mut world = World::five();
+    reboot(&mut world, &ALL);
+    world.loses = Box::new(|from, _, name| from == 4 && matches!(name, "here" | "roll-call"));
+    assert_stuck(&mut world);
+    heal(&mut world);
+}
+
+#[test]
+fn the_winner_of_a_roll_call_commits_nothing_until_all_hold_its_first_entry() {
+    let mut world = World::five();
+    reboot(&mut world, &ALL);
+    world.loses = Box::new(|from, to, name| (from == 4 || to == 4) && name == "append");
+    assert_stuck(&mut world);
+    assert!(ALL.iter().any(|node| world.view(*node).counters.elections > 0));
+    heal(&mut world);
+}
+
+#[test]
+fn a_rewound_and_rebooted_candidate_loses_the_roll_call() {
+    let (mut world, before) = with_writes_on_three();
+    ALL.into_iter().for_each(|node| world.power_off(node));
+    world.restart_with(0, before[0].clone());
+    world.restart_with(1, before[1].clone());
+    heal(&mut world);
+    assert_eq!(world.leader(), Some(2));
+}
+
+#[test]
+fn founding_needs_every_voter() {
+    let mut world = World::founding(1, 5, small_settings());
+    world.kill(4);
+    assert_stuck(&mut world);
+    heal(&mut world);
+}
+
+#[test]
+fn founding_survives_a_kill_of_all_at_any_moment() {
+    for steps in 6..60 {
+        let mut world = World::founding(steps, 5, small_settings());
+        (0..steps).for_each(|_| world.step());
+        ALL.into_iter().for_each(|node| world.kill(node));
+        heal(&mut world);
+    }
+}
+
+#[test]
+fn a_wiped_founder_does_not_found_the_shard_again() {
+    let mut world = World::five();
+    world.cut(&[3, 4]);
+    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, Folder::default()));
+    world.nodes[0].replica = Some(Replica::found(world.now, world.host(0), SHARD, &ALL.map(id), 9));
+    assert_stuck(&mut world);
+    world.cut(&[]);
+    assert_stuck(&mut world);
+}

@@ -1,0 +1,412 @@
+//! One shard's copies, their surroundings, and the promises that are checked all the time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use loom_pages::{Batch, Write};
+use loom_replica::{Completion, Disk, Host, Members, Message, Outcome, Replica, Settings, Standing, View};
+use loom_units::{Moment, NodeId, Random, ShardId};
+
+use crate::disk::{Folder, MemoryDisk};
+
+pub(crate) const SHARD: ShardId = ShardId(256);
+pub(crate) const NODES: usize = 8;
+const STEP: Duration = Duration::from_micros(500);
+
+pub(crate) fn id(node: usize) -> NodeId {
+    NodeId(node as u64 + 1)
+}
+
+pub(crate) fn number(node: NodeId) -> usize {
+    node.0 as usize - 1
+}
+
+#[derive(Default)]
+pub(crate) struct Node {
+    pub(crate) disk: Rc<MemoryDisk>,
+    pub(crate) replica: Option<Replica>,
+    pub(crate) is_down: bool,
+    pub(crate) is_paused: bool,
+    pub(crate) is_full: bool,
+    /// How many steps a flush takes at most, beyond one.
+    pub(crate) flush_steps: u64,
+    log_done: Option<(u64, usize)>,
+    pages_done: Option<u64>,
+    poll_at: Moment,
+    serving: Option<u64>,
+    /// The index and term of each proposal that awaits its commit.
+    open: Vec<(u64, u64)>,
+}
+
+/// Says, from its sender, receiver and name, whether a message is lost.
+type Filter = Box<dyn Fn(usize, usize, &str) -> bool>;
+
+pub(crate) struct World {
+    pub(crate) now: Moment,
+    pub(crate) random: Random,
+    pub(crate) settings: Settings,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) loses: Filter,
+    /// In percent, how many messages are lost; as many are repeated, and as many are delayed by up to two seconds.
+    pub(crate) unreliability: u64,
+    pub(crate) sent: BTreeMap<&'static str, u64>,
+    /// The latest membership that any copy has applied.
+    pub(crate) members: Members,
+    /// By index and term.
+    pub(crate) confirmed: BTreeSet<(u64, u64)>,
+    pub(crate) leaders: BTreeMap<u64, usize>,
+    proposed: BTreeMap<(u64, u64), Vec<u8>>,
+    least_disks: usize,
+    step: u64,
+    network: BTreeMap<u64, Vec<(usize, usize, Vec<u8>)>>,
+}
+
+/// Small enough that a few hundred proposals see checkpoints, trimming and snapshots of many chunks.
+pub(crate) fn small_settings() -> Settings {
+    Settings {
+        checkpoint_log_bytes: 8000,
+        checkpoint_pending_bytes: 8000,
+        checkpoint_age: Duration::from_secs(3),
+        retained_log_bytes: 8000,
+        backlog_bytes: 8000,
+        cache_bytes: 8000,
+        message_bytes: 1000,
+        window_bytes: 4000,
+        snapshot_bytes_per_second: 200_000,
+        orphan_timeout: Duration::from_secs(5),
+        ..Settings::default()
+    }
+}
+
+impl World {
+    /// Node 0 has just begun to found a shard on the first `voters` nodes.
+    pub(crate) fn founding(seed: u64, voters: usize, settings: Settings) -> Self {
+        let mut world = Self {
+            now: Moment(0),
+            random: Random(seed),
+            settings,
+            nodes: (0..NODES).map(|_| Node { flush_steps: 2, ..Node::default() }).collect(),
+            loses: Box::new(|_, _, _| false),
+            unreliability: 0,
+            sent: BTreeMap::new(),
+            members: Members::default(),
+            confirmed: BTreeSet::new(),
+            leaders: BTreeMap::new(),
+            proposed: BTreeMap::new(),
+            least_disks: voters / 2 + 1,
+            step: 0,
+            network: BTreeMap::new(),
+        };
+        let voters: Vec<_> = (0..voters).map(id).collect();
+        world.nodes[0].replica = Some(Replica::found(world.now, world.host(0), SHARD, &voters, seed));
+        world
+    }
+
+    /// Five voters, led by node 0, all of which hold some confirmed writes.
+    pub(crate) fn five() -> Self {
+        let mut world = Self::founding(1, 5, small_settings());
+        world.settle();
+        world.write(10);
+        world.settle();
+        assert_eq!(world.leader(), Some(0));
+        world
+    }
+
+    pub(crate) fn host(&self, node: usize) -> Host {
+        Host { node: id(node), disk: self.nodes[node].disk.clone(), settings: self.settings.clone() }
+    }
+
+    /// The copy, to be given a command.
+    pub(crate) fn copy(&mut self, node: usize) -> &mut Replica {
+        self.nodes[node].poll_at = self.now;
+        self.nodes[node].replica.as_mut().expect("the node has a copy")
+    }
+
+    pub(crate) fn view(&self, node: usize) -> View {
+        self.nodes[node].replica.as_ref().expect("the node has a copy").view(self.now)
+    }
+
+    pub(crate) fn standing(&self, node: usize) -> Option<Standing> {
+        self.nodes[node].replica.as_ref().map(|copy| copy.view(self.now).standing)
+    }
+
+    /// The running copy that serves the latest term.
+    pub(crate) fn leader(&self) -> Option<usize> {
+        let serving = (0..NODES).filter(|node| self.nodes[*node].serving.is_some() && !self.nodes[*node].is_paused);
+        serving.max_by_key(|node| self.nodes[*node].serving)
+    }
+
+    /// Cuts these nodes off from the rest, in place of any earlier loss.
+    pub(crate) fn cut(&mut self, side: &[usize]) {
+        let side = side.to_vec();
+        self.loses = Box::new(move |from, to, _| side.contains(&from) != side.contains(&to));
+    }
+
+    /// Ends the process. Some of its open writes may have reached the disk.
+    pub(crate) fn kill(&mut self, node: usize) {
+        let disk = self.nodes[node].disk.clone();
+        let finished = self.random.below(3);
+        (0..finished).for_each(|job| disk.do_log_job(job + 1 < finished));
+        disk.do_page_job(self.random.below(12) as usize);
+        self.stop(node);
+    }
+
+    /// Ends the process and loses its open writes, and the witness too.
+    pub(crate) fn power_off(&mut self, node: usize) {
+        self.stop(node);
+        self.nodes[node].disk.witness.replace(None);
+    }
+
+    pub(crate) fn stop(&mut self, node: usize) {
+        let Node { disk, flush_steps, is_full, .. } = std::mem::take(&mut self.nodes[node]);
+        disk.log_jobs.take();
+        disk.page_jobs.take();
+        self.nodes[node] = Node { disk, flush_steps, is_full, is_down: true, ..Node::default() };
+    }
+
+    /// Tells the others that this node's port refuses connections.
+    pub(crate) fn refuse(&mut self, gone: usize) {
+        let now = self.now;
+        for node in 0..NODES {
+            if self.nodes[node].replica.is_some() && !self.nodes[node].is_paused {
+                self.copy(node).handle_refused(now, id(gone));
+            }
+        }
+    }
+
+    pub(crate) fn folder(&self, node: usize) -> Folder {
+        self.nodes[node].disk.folder.borrow().clone()
+    }
+
+    /// Restarts the node with another data folder: an old one, or an empty one.
+    pub(crate) fn restart_with(&mut self, node: usize, folder: Folder) {
+        self.stop(node);
+        self.nodes[node].disk.folder.replace(folder);
+        self.start(node);
+    }
+
+    pub(crate) fn start(&mut self, node: usize) {
+        if std::mem::take(&mut self.nodes[node].is_down) {
+            let saved = self.nodes[node].disk.saved_copies().unwrap().pop();
+            let (host, seed) = (self.host(node), self.random.next_u64());
+            self.nodes[node].replica = saved.map(|saved| Replica::open(self.now, host, saved, seed));
+        }
+    }
+
+    /// Proposes a marker that is never removed, and some churn, if this copy takes it.
+    pub(crate) fn propose(&mut self, node: usize) {
+        let Some(copy) = self.nodes[node].replica.as_ref().filter(|copy| copy.has_room()) else { return };
+        let Some(term) = copy.serving_term().filter(|_| !self.nodes[node].is_paused) else { return };
+        let mut batch = Batch::default();
+        for _ in 0..3 {
+            let page = [b'c', self.random.below(12) as u8];
+            let cell = [self.random.below(3) as u8, self.random.below(3) as u8];
+            let value = vec![self.random.below(256) as u8; self.random.below(150) as usize];
+            let write = match self.random.below(10) {
+                0 => Write::ERASE,
+                1 => Write::Clear(&cell[..1]),
+                2 | 3 => Write::Remove(&cell),
+                _ => Write::Put(&cell, &value),
+            };
+            batch.write(&page, write);
+        }
+        let (page, cell) = marker(self.proposed.len());
+        batch.write(&page, Write::Put(&cell, &[]));
+        let batch = batch.take();
+        if let Ok(index) = self.copy(node).propose(&batch) {
+            assert!(self.proposed.insert((index, term), batch).is_none(), "term {term} used index {index} twice");
+            self.nodes[node].open.push((index, term));
+        }
+    }
+
+    /// Has the leader confirm this many more proposals.
+    pub(crate) fn write(&mut self, count: usize) {
+        let goal = self.confirmed.len() + count;
+        self.run_until("writes are confirmed", |world| {
+            if let Some(leader) = world.leader().filter(|leader| world.nodes[*leader].open.is_empty()) {
+                world.propose(leader);
+            }
+            world.confirmed.len() >= goal
+        });
+    }
+
+    pub(crate) fn run(&mut self, milliseconds: u64) {
+        (0..milliseconds * 2).for_each(|_| self.step());
+    }
+
+    /// Returns how long it took, on the simulated clock.
+    pub(crate) fn run_until(&mut self, what: &str, mut is_done: impl FnMut(&mut Self) -> bool) -> Duration {
+        let start = self.now;
+        while !is_done(self) {
+            if self.now - start > Duration::from_secs(60) {
+                let views = self.nodes.iter().map(|node| node.replica.as_ref().map(|copy| copy.view(self.now)));
+                views.enumerate().for_each(|(node, view)| println!("{node}: {view:?}\n"));
+                panic!("it never happened that {what}");
+            }
+            self.step();
+        }
+        self.now - start
+    }
+
+    /// Waits until every member votes and has applied everything, and checks that all hold exactly the right pages.
+    pub(crate) fn settle(&mut self) {
+        self.run_until("the group settles", |world| {
+            let Some(leader) = world.leader().filter(|leader| world.nodes[*leader].open.is_empty()) else {
+                return false;
+            };
+            let lead = world.view(leader);
+            let is_level = |node| {
+                world.standing(node) == Some(Standing::Voter)
+                    && (world.view(node).applied, world.view(node).term) == (lead.committed, lead.term)
+                    && world.nodes[node].disk.log_jobs.borrow().is_empty()
+            };
+            !lead.changing && lead.members.all().map(number).all(is_level)
+        });
+        for node in self.members.all().map(number) {
+            self.check_pages(node);
+        }
+    }
+
+    pub(crate) fn check_pages(&self, node: usize) {
+        let pages = self.nodes[node].replica.as_ref().unwrap().pages();
+        let held = self.held_markers(node).expect("the pages are readable");
+        let mut expected = BTreeMap::<Vec<u8>, Vec<u8>>::new();
+        for (proposal, batch) in &self.proposed {
+            let is_held = held.contains(marker_of(batch));
+            assert!(is_held || !self.confirmed.contains(proposal), "node {node} lost {proposal:?}");
+            for (key, run) in loom_pages::runs(batch).map(Result::unwrap).filter(|_| is_held) {
+                expected.entry(key.to_vec()).or_default().extend(run);
+            }
+        }
+        expected.values_mut().for_each(|run| *run = loom_pages::fold(&[run]).unwrap());
+        expected.retain(|_, page| !page.is_empty());
+        let mut keys: Vec<Vec<u8>> = Vec::new();
+        while let more = pages.keys(&[], keys.last().map(Vec::as_slice), 5).unwrap()
+            && !more.is_empty()
+        {
+            keys.extend(more);
+        }
+        assert_eq!(keys, expected.keys().cloned().collect::<Vec<_>>(), "at node {node}");
+        let churn = pages.keys(b"c", None, 100).unwrap();
+        assert!(churn.iter().eq(keys.iter().filter(|key| key[0] == b'c')));
+        assert!(expected.iter().all(|(key, page)| pages.read(key).unwrap() == *page), "node {node} has wrong pages");
+    }
+
+    fn held_markers(&self, node: usize) -> Option<BTreeSet<Vec<u8>>> {
+        let pages = self.nodes[node].replica.as_ref()?.pages();
+        let mut held = BTreeSet::new();
+        for key in pages.keys(b"m", None, usize::MAX).ok()? {
+            held.extend(loom_pages::writes(&pages.read(&key).ok()?).map(|write| write.unwrap().key().to_vec()));
+        }
+        Some(held)
+    }
+
+    pub(crate) fn step(&mut self) {
+        self.step += 1;
+        self.now = self.now + STEP;
+        for (from, to, bytes) in self.network.remove(&self.step).unwrap_or_default() {
+            self.deliver(from, to, bytes);
+        }
+        for node in 0..NODES {
+            if self.nodes[node].replica.is_some() && !self.nodes[node].is_paused {
+                self.run_disk(node);
+                if self.now >= self.nodes[node].poll_at {
+                    self.poll(node);
+                }
+            }
+        }
+    }
+
+    fn deliver(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+        if self.nodes[to].is_paused {
+            return self.network.entry(self.step + 200).or_default().push((from, to, bytes));
+        }
+        let (now, message) = (self.now, postcard::from_bytes::<Message>(&bytes).unwrap());
+        if self.nodes[to].replica.is_none() && !self.nodes[to].is_down && message.creates_copy() {
+            self.nodes[to].replica = Some(Replica::empty(now, self.host(to), SHARD, self.random.next_u64()));
+        }
+        if self.nodes[to].replica.is_some() {
+            self.copy(to).handle_message(now, id(from), message);
+        }
+    }
+
+    fn run_disk(&mut self, index: usize) {
+        let (node, mut completions) = (&mut self.nodes[index], Vec::new());
+        let stalled = || Outcome::Stalled("no space".into());
+        if let Some((_, jobs)) = node.log_done.take_if(|(at, _)| *at <= self.step) {
+            for _ in 0..jobs {
+                if !node.is_full {
+                    node.disk.do_log_job(true);
+                }
+                completions.push(Completion::Log(SHARD, if node.is_full { stalled() } else { Outcome::Done }));
+            }
+        }
+        if node.pages_done.take_if(|at| *at <= self.step).is_some() {
+            let outcome = if node.is_full { stalled() } else { node.disk.do_page_job(usize::MAX) };
+            completions.push(Completion::Pages(SHARD, outcome));
+        }
+        let jobs = node.disk.log_jobs.borrow().len();
+        if node.log_done.is_none() && jobs > 0 {
+            node.log_done = Some((self.step + 1 + self.random.below(node.flush_steps), jobs));
+        }
+        if node.pages_done.is_none() && !node.disk.page_jobs.borrow().is_empty() {
+            node.pages_done = Some(self.step + 1 + self.random.below(40));
+        }
+        let now = self.now;
+        completions.into_iter().for_each(|completion| self.copy(index).handle_disk(now, completion));
+    }
+
+    fn poll(&mut self, node: usize) {
+        let (now, mut out) = (self.now, Vec::new());
+        self.nodes[node].poll_at = self.copy(node).poll(now, &mut out);
+        for (to, message) in out {
+            self.post(node, number(to), &message);
+        }
+        let Some(copy) = &self.nodes[node].replica else { return };
+        if copy.members().version > self.members.version {
+            self.members = copy.members().clone();
+        }
+        let (serving, applied) = (copy.serving_term(), copy.applied());
+        self.nodes[node].replica.take_if(|copy| copy.is_destroyed());
+        if std::mem::replace(&mut self.nodes[node].serving, serving) != serving {
+            self.nodes[node].open.clear();
+            serving.inspect(|term| self.check_new_leader(node, *term));
+        }
+        for proposal in self.nodes[node].open.extract_if(.., |(index, _)| *index <= applied).collect::<Vec<_>>() {
+            let disks = self.nodes.iter().filter(|node| node.disk.ever_flushed.borrow().contains(&proposal)).count();
+            assert!(disks >= self.least_disks, "{proposal:?} was confirmed on {disks} disks");
+            self.confirmed.insert(proposal);
+        }
+    }
+
+    fn check_new_leader(&mut self, node: usize, term: u64) {
+        assert_eq!(self.leaders.insert(term, node), None, "term {term} served twice");
+        let Some(held) = self.held_markers(node) else { return };
+        for proposal in self.confirmed.iter().filter(|(_, of_term)| *of_term < term) {
+            assert!(held.contains(marker_of(&self.proposed[proposal])), "the leader of {term} lost {proposal:?}");
+        }
+    }
+
+    fn post(&mut self, from: usize, to: usize, message: &Message) {
+        *self.sent.entry(message.name()).or_default() += 1;
+        let (random, percent) = (&mut self.random, self.unreliability);
+        if (self.loses)(from, to, message.name()) || random.below(100) < percent {
+            return;
+        }
+        for _ in 0..1 + usize::from(random.below(100) < percent) {
+            let delay = if random.below(100) < percent { random.below(4000) >> random.below(10) } else { 0 };
+            let packet = (from, to, postcard::to_stdvec(message).unwrap());
+            self.network.entry(self.step + 1 + delay).or_default().push(packet);
+        }
+    }
+}
+
+fn marker(proposal: usize) -> ([u8; 2], [u8; 4]) {
+    ([b'm', (proposal % 16) as u8], (proposal as u32).to_be_bytes())
+}
+
+/// The marker's key comes last in a batch, before the length of its empty value.
+fn marker_of(batch: &[u8]) -> &[u8] {
+    &batch[batch.len() - 5..batch.len() - 1]
+}
