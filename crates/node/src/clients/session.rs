@@ -84,6 +84,10 @@ impl Session {
             Ok(ClientMessage::Auth(token)) => {
                 self.authenticate(desk, &token).err().map_or(Reaction::Nothing, Reaction::Evict)
             }
+            Ok(ClientMessage::Ping) => Reaction::Answer(NodeMessage::Hello {
+                node: desk.node.config.settings.name.clone(),
+                time: desk.cluster_time,
+            }),
             Err(refusal) => Reaction::Answer(refusal.into_message()),
         }
     }
