@@ -1,4 +1,4 @@
-//! `call` and `watch`: the command as an ordinary client.
+//! `call`, `find` and `watch`: the command as an ordinary client.
 
 use std::time::Duration;
 
@@ -47,6 +47,14 @@ pub(crate) async fn call(mut call: CallArgs, cluster: &Connection, screen: Scree
     })??;
     drop(spinner);
     screen.show(&json!({"stamp": stamp.to_string(), "ok": value}), |reply| format!("{:#}", reply["ok"]))
+}
+
+pub(crate) async fn find(kind: &str, name: &str, cluster: &Connection, screen: Screen) -> Result<()> {
+    let session = cluster.client(Encoding::Json).await?.session();
+    let spinner = screen.spinner(format!("Looking for {kind}:{name}"));
+    let path = session.find(kind, name).await?.with_context(|| format!("no {kind} has the name {name}"))?;
+    drop(spinner);
+    screen.show(&json!({ "context": path }), |_| path.to_string())
 }
 
 #[derive(Args)]

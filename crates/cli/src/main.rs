@@ -5,6 +5,7 @@ mod change;
 mod connection;
 mod events;
 mod look;
+mod new;
 mod screen;
 mod status;
 
@@ -32,6 +33,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a new application in a folder of its own
+    New(new::NewArgs),
     /// Show the cluster's health and nodes
     Status(status::StatusArgs),
     /// Show the busiest contexts and nodes, live
@@ -40,6 +43,13 @@ enum Command {
     Call(events::CallArgs),
     /// Print a context's outputs as they come
     Watch(events::WatchArgs),
+    /// Find a context by its name, whoever owns it now
+    Find {
+        /// Its kind, which the application must have declared findable
+        kind: String,
+        /// Its name
+        name: String,
+    },
     /// Show a context's state
     Inspect {
         /// Its path, such as /region:7/room:12
@@ -101,10 +111,12 @@ async fn main() -> ExitCode {
 
 async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<()> {
     match command {
+        Command::New(args) => new::create(&args, screen),
         Command::Status(args) => status::status(args, cluster, screen).await,
         Command::Top(args) => status::top(args, cluster, screen).await,
         Command::Call(args) => events::call(args, cluster, screen).await,
         Command::Watch(args) => events::watch(args, cluster, screen).await,
+        Command::Find { kind, name } => events::find(&kind, &name, cluster, screen).await,
         Command::Inspect { context } => look::inspect(&context, cluster, screen).await,
         Command::Tree(args) => look::tree(args, cluster, screen).await,
         Command::Where { context } => look::locate(&context, cluster, screen).await,

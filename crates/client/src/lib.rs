@@ -29,6 +29,7 @@
 mod client;
 mod clock;
 mod error;
+mod finding;
 mod hub;
 mod link;
 mod operator;

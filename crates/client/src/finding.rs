@@ -1,0 +1,43 @@
+//! Finding a context by its kind and name, whoever owns it now.
+
+use loom_protocol::Path;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use crate::{Error, Session};
+
+/// How often the directory is asked, while its hints lead to a context that keeps moving.
+const MAX_SEARCHES: usize = 4;
+
+#[derive(Deserialize)]
+struct Hints {
+    paths: Vec<Path>,
+}
+
+impl Session {
+    /// The present path of the context `kind:name`, whose type must be `findable`. If several have that name, any one.
+    ///
+    /// The context was at the returned path at some moment during this call. One that was created a moment ago may not
+    /// be found yet, since no event waits for the directory of names.
+    pub async fn find(&self, kind: &str, name: &str) -> Result<Option<Path>, Error> {
+        let mut last_hints = Vec::new();
+        for _ in 0..MAX_SEARCHES {
+            let wanted = json!({"kind": kind, "name": name});
+            let hints = self.call::<Hints>(&Path::root(), "loom.find", &wanted).await?.value.paths;
+            let mut moving = false;
+            for mut path in hints.iter().cloned() {
+                match self.call_following::<IgnoredAny>(&mut path, "loom.here", &json!({})).await {
+                    Ok(_) => return Ok(Some(path)),
+                    Err(Error::Rejected { rejection, .. }) => moving |= rejection.moved_to.is_some(),
+                    Err(error) => return Err(error),
+                }
+            }
+            if hints == last_hints && !moving {
+                break;
+            }
+            last_hints = hints;
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,17 @@
+//! Runs one of the trial applications. `LOOM_TRIAL` says which, so that a restart can stand for a new build.
+
+use std::process::ExitCode;
+
+use loom_trials::{guild, harbor};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    match std::env::var("LOOM_TRIAL").as_deref() {
+        Ok("guild-first") => loom::main::<guild::first::Guild>(),
+        Ok("guild-added") => loom::main::<guild::added::Guild>(),
+        Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
+        _ => loom::main::<harbor::Harbor>(),
+    }
+}

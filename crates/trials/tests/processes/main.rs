@@ -1,0 +1,7 @@
+//! Follow-ups, timers, finding and upgrades on five real nodes, while contexts move and nodes are killed.
+
+mod finding;
+mod follow_ups;
+mod timers;
+mod trial;
+mod upgrades;
