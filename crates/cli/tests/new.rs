@@ -44,7 +44,7 @@ fn a_new_project_builds_passes_its_test_and_serves_from_five_nodes() {
     let mut dev = Running(dev.args(["dev", "--port", "0"]).stdout(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(dev.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let address = lines.find_map(|line| Some(line.split_once("ws://")?.1.split_once('/')?.0.to_owned())).unwrap();
-    let call = |arguments: &[&str]| succeed(loom().env("LOOM_CLUSTER", &address).arg("call").args(arguments));
+    let call = |arguments: &[&str]| succeed(loom().env("LOOM_ADDRESS", &address).arg("call").args(arguments));
     call(&["/", "open", r#"{"room": "lobby"}"#]);
     assert_eq!(call(&["/room:lobby", "say", r#"{"name": "ada", "text": "hello"}"#]).trim(), "1");
 }

@@ -82,3 +82,7 @@ pub mod generated {
     pub use crate::post::{Post, arguments_of};
     pub use crate::schema::EventSchemas;
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide.md")]
+struct Guide;
