@@ -1,0 +1,165 @@
+//! The load: threads that each play some rooms, with no task, lock or timer for any one event.
+//!
+//! [`arrivals`] says when an event is due, [`players`] what it is, [`calls`] sees it through to its reply over
+//! [`network`], and [`recorder`] files it. A [`worker`] joins them, and the [`Crew`] gives the workers their tasks.
+
+mod arrivals;
+mod calls;
+mod network;
+mod players;
+mod recorder;
+mod routes;
+mod servers;
+mod socket;
+mod watch;
+mod worker;
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use emberfall_check::{Event, Focus, History, Time};
+pub(crate) use recorder::Outage;
+pub(crate) use socket::Dialer;
+
+use crate::clock;
+use crate::measure::{Histogram, Merge, Tally};
+use crate::plan::Plan;
+use crate::scenario::Place;
+
+/// How the clients behave.
+pub(crate) struct Settings {
+    pub addresses: Vec<String>,
+    pub dialer: Dialer,
+    /// How long calls gather before their frames leave.
+    pub tick: Duration,
+    /// How many events a player may have open. More are counted as unsent.
+    pub max_open: u32,
+    pub socket_per_player: bool,
+    /// What is recorded for the checker, if anything.
+    pub focus: Option<Focus>,
+}
+
+/// Something that all threads do at once.
+enum Task {
+    Connect,
+    Chores(Vec<Event>),
+    /// Open the rooms, spawn the players, and subscribe.
+    Populate,
+    Play { start: Time },
+    /// Hand in the history so far.
+    Hand,
+    Finish { complete_to: Time },
+}
+
+/// What a task brought.
+#[derive(Default)]
+struct Yield {
+    history: Vec<History>,
+    tally: Tally,
+}
+
+/// News for a thread, at any time. Its queue is bounded by the number of players.
+#[derive(Clone)]
+enum Notice {
+    Traveller { player: u32, next_seq: u64, room: u32 },
+    Outage(Option<Arc<Outage>>),
+    Restart { stream: usize, from_second: f64 },
+}
+
+/// What the threads share, and the way to reach them while they play.
+pub(crate) struct Shared {
+    plan: Arc<Plan>,
+    settings: Settings,
+    client_prefix: String,
+    notices: Vec<Sender<Notice>>,
+    recent: Mutex<Histogram>,
+}
+
+impl Shared {
+    /// The latencies of the events that ended since the last call.
+    pub(crate) fn take_recent(&self) -> Histogram {
+        std::mem::take(&mut self.recent.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    pub(crate) fn set_outage(&self, outage: Option<Outage>) {
+        self.tell_all(&Notice::Outage(outage.map(Arc::new)));
+    }
+
+    /// Sets a stream's own clock to this second of its `rate`.
+    pub(crate) fn restart_stream(&self, stream: usize, from_second: f64) {
+        self.tell_all(&Notice::Restart { stream, from_second });
+    }
+
+    fn tell_all(&self, notice: &Notice) {
+        self.notices.iter().for_each(|thread| _ = thread.send(notice.clone()));
+    }
+}
+
+/// The load threads. They end when this is dropped.
+pub(crate) struct Crew {
+    shared: Arc<Shared>,
+    threads: Vec<(Sender<Task>, Receiver<Result<Yield>>)>,
+}
+
+impl Crew {
+    /// Starts the threads, and sets up this machine's part of the world.
+    pub(crate) fn set_up(plan: Arc<Plan>, settings: Settings) -> Result<Self> {
+        let (notices, inboxes): (Vec<_>, Vec<_>) = (0..plan.threads).map(|_| channel()).unzip();
+        let client_prefix = format!("{:06x}.", RandomState::new().hash_one(plan.part.index) >> 40);
+        let shared = Arc::new(Shared { plan: plan.clone(), settings, client_prefix, notices, recent: Mutex::default() });
+        let mut crew = Self { shared, threads: Vec::new() };
+        for (thread, inbox) in inboxes.into_iter().enumerate() {
+            let worker = worker::Worker::new(crew.shared.clone(), thread, inbox)?;
+            let ((give, tasks), (done, results)) = (channel(), channel());
+            std::thread::Builder::new().name(format!("load-{thread}")).spawn(move || worker.run(&tasks, &done))?;
+            crew.threads.push((give, results));
+        }
+        crew.all(|| Task::Connect)?;
+        let regions = (0..plan.regions).filter(|&region| plan.own_rooms(Place::Region(region)).next().is_some());
+        let treasury = plan.scenario.world.treasury;
+        crew.do_chores(regions.map(|region| Event::OpenRegion { region: region.into(), treasury }).collect())?;
+        crew.all(|| Task::Populate)?;
+        Ok(crew)
+    }
+
+    pub(crate) fn shared(&self) -> Arc<Shared> {
+        self.shared.clone()
+    }
+
+    /// Plays the streams, and returns when every event has ended.
+    pub(crate) fn play(&self, start: Time) -> Result<()> {
+        self.all(|| Task::Play { start }).map(drop)
+    }
+
+    /// Reads the final state, waits for the last outputs, and hands over all that was seen.
+    pub(crate) fn finish(self) -> Result<(Tally, Option<History>)> {
+        let complete_to = clock::now();
+        let mut history = self.shared.settings.focus.clone().map(History::new);
+        if let Some(history) = &mut history {
+            self.all(|| Task::Hand)?.into_iter().flat_map(|handed| handed.history).for_each(|piece| history.merge(piece));
+            self.do_chores(emberfall_check::closing_reads(history))?;
+        }
+        let mut tally = Tally::default();
+        for finished in self.all(|| Task::Finish { complete_to })? {
+            tally.merge(&finished.tally);
+            if let Some(history) = &mut history {
+                finished.history.into_iter().for_each(|piece| history.merge(piece));
+            }
+        }
+        Ok((tally, history))
+    }
+
+    fn do_chores(&self, events: Vec<Event>) -> Result<()> {
+        let each = events.len().div_ceil(self.threads.len());
+        let mut events = events.into_iter();
+        self.all(|| Task::Chores(events.by_ref().take(each).collect())).map(drop)
+    }
+
+    fn all(&self, mut task: impl FnMut() -> Task) -> Result<Vec<Yield>> {
+        self.threads.iter().for_each(|(tasks, _)| _ = tasks.send(task()));
+        self.threads.iter().map(|(_, results)| results.recv().context("a load thread died")?).collect()
+    }
+}

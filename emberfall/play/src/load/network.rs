@@ -1,0 +1,329 @@
+//! One thread's connections: one to each node, which its clients share, and perhaps one for each player.
+//!
+//! Messages gather in a frame for each link, and leave together at the next tick. A link that breaks or falls silent
+//! discards whatever it is given until its users have been told, so that no call overtakes the ones to be sent again.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use emberfall_check::{Name, Time};
+use loom_protocol::{Encoding, FrameStart, NodeMessage};
+use loom_units::HashMap;
+use mio::{Events, Poll, Token};
+use rand::RngExt;
+use rustix::event::{PollFd, PollFlags};
+
+use super::socket::{Dialer, Socket};
+use crate::clock::{self, MILLISECOND};
+use crate::plan::Rng;
+
+/// A node that owes replies is pinged after this much silence, and left if [`PONG_WITHIN`] passes too: a second in all.
+const PING_BUSY_AFTER: Duration = Duration::from_millis(250);
+const PONG_WITHIN: Duration = Duration::from_millis(750);
+/// A player's own link is pinged seldom while it has no call open, since there are very many.
+const PING_IDLE_AFTER: Duration = Duration::from_secs(5);
+const REDIAL_AFTER: Duration = Duration::from_millis(200);
+const SWEEP_EVERY: Duration = Duration::from_millis(25);
+/// A frame is ended once it has this size.
+const FRAME_BYTES: usize = 128 << 10;
+
+/// A node, by its place in this thread's list.
+pub(super) type NodeIndex = u16;
+
+/// A link. Never reused, but a player's own link keeps its id when it is dialled again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct LinkId(u32);
+
+pub(super) struct Network {
+    dialer: Dialer,
+    poll: Poll,
+    events: Events,
+    nodes: Vec<Node>,
+    node_at: HashMap<String, NodeIndex>,
+    links: HashMap<LinkId, Link>,
+    last_id: u32,
+    unflushed: Vec<LinkId>,
+    broken: Vec<LinkId>,
+    next_sweep: Time,
+    /// The nodes' median clock less ours, in ms.
+    clock_offset: i64,
+    random: Rng,
+    pub(super) connections_lost: u64,
+    pub(super) last_failure: Option<String>,
+}
+
+struct Node {
+    address: String,
+    resolved: Option<SocketAddr>,
+    name: Option<Name>,
+    clock_offset: Option<i64>,
+    link: Option<LinkId>,
+    /// Whether the shared link has had its `hello`.
+    ready: bool,
+    redial_at: Time,
+}
+
+struct Link {
+    node: NodeIndex,
+    is_shared: bool,
+    socket: Socket,
+    greeted: bool,
+    is_broken: bool,
+    frames: Vec<Vec<u8>>,
+    heard: Time,
+    pinged: Option<Time>,
+    /// Calls sent here and not answered, as far as counting tells.
+    owed: u32,
+}
+
+impl Network {
+    pub(super) fn new(dialer: Dialer, addresses: &[String], random: Rng) -> Result<Self> {
+        let mut network = Self {
+            dialer,
+            poll: Poll::new()?,
+            events: Events::with_capacity(1024),
+            nodes: Vec::new(),
+            node_at: HashMap::default(),
+            links: HashMap::default(),
+            last_id: 0,
+            unflushed: Vec::new(),
+            broken: Vec::new(),
+            next_sweep: Time(0),
+            clock_offset: 0,
+            random,
+            connections_lost: 0,
+            last_failure: None,
+        };
+        addresses.iter().for_each(|address| _ = network.node_at(address));
+        Ok(network)
+    }
+
+    pub(super) fn encoding(&self) -> Encoding {
+        self.dialer.encoding
+    }
+
+    /// The time for a call's `at`.
+    pub(super) fn cluster_ms(&self, now: Time) -> u64 {
+        (now.0 / MILLISECOND).saturating_add_signed(self.clock_offset)
+    }
+
+    /// The node with this address, which is dialled if it is new.
+    pub(super) fn node_at(&mut self, address: &str) -> NodeIndex {
+        *self.node_at.entry_ref(address).or_insert_with(|| {
+            let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());
+            let address = address.to_owned();
+            self.nodes.push(Node { address, resolved, name: None, clock_offset: None, link: None, ready: false, redial_at: Time(0) });
+            (self.nodes.len() - 1) as NodeIndex
+        })
+    }
+
+    pub(super) fn name_of(&self, node: NodeIndex) -> Option<Name> {
+        self.nodes[usize::from(node)].name
+    }
+
+    pub(super) fn node_of(&self, link: LinkId) -> Option<NodeIndex> {
+        self.links.get(&link).map(|link| link.node)
+    }
+
+    /// How many nodes can be reached, of how many.
+    pub(super) fn reach(&self) -> (usize, usize) {
+        (self.nodes.iter().filter(|node| node.ready).count(), self.nodes.len())
+    }
+
+    /// The shared link to a node, if it works.
+    pub(super) fn link_to(&self, node: NodeIndex) -> Option<LinkId> {
+        let node = &self.nodes[usize::from(node)];
+        node.link.filter(|_| node.ready)
+    }
+
+    /// Some node that can be reached, and not `except` if there is another.
+    pub(super) fn any_node(&mut self, except: Option<NodeIndex>) -> Option<NodeIndex> {
+        let count = self.nodes.len();
+        let start = self.random.random_range(0..count);
+        let ready = (start..start + count).map(|index| (index % count) as NodeIndex).filter(|&node| self.link_to(node).is_some());
+        ready.clone().find(|&node| Some(node) != except).or_else(|| ready.clone().next())
+    }
+
+    /// Opens a link for one player.
+    pub(super) fn open_own(&mut self, node: NodeIndex) -> LinkId {
+        self.open(node, false)
+    }
+
+    pub(super) fn close_own(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    /// Takes a player's own link to another node. It is reported by [`Self::take_broken`] like any other.
+    pub(super) fn redirect_own(&mut self, id: LinkId, node: NodeIndex) {
+        if let Some(link) = self.links.get_mut(&id) {
+            link.node = node;
+            self.abandon(id);
+        }
+    }
+
+    /// Adds a message to a link's next frame.
+    pub(super) fn send(&mut self, id: LinkId, write: impl FnOnce(Encoding, &mut Vec<u8>)) {
+        let Some(link) = self.links.get_mut(&id).filter(|link| !link.is_broken) else { return };
+        if link.frames.is_empty() {
+            self.unflushed.push(id);
+        }
+        if link.frames.last().is_none_or(|frame| frame.len() >= FRAME_BYTES) {
+            let mut frame = Vec::with_capacity(if link.is_shared { 8 << 10 } else { 256 });
+            let _ = self.dialer.encoding.open_frame(&mut frame);
+            link.frames.push(frame);
+        }
+        link.owed += 1;
+        let last = link.frames.len() - 1;
+        write(self.dialer.encoding, &mut link.frames[last]);
+    }
+
+    /// Sends the frames that have gathered, pings quiet links, leaves silent ones and dials lost ones.
+    pub(super) fn flush(&mut self, now: Time) {
+        let encoding = self.dialer.encoding;
+        for id in std::mem::take(&mut self.unflushed) {
+            let Some(link) = self.links.get_mut(&id).filter(|link| link.greeted) else { continue };
+            let sent = link.frames.drain(..).try_for_each(|mut frame| {
+                encoding.close_frame(FrameStart(0), &mut frame);
+                link.socket.send_frame(encoding, frame)
+            });
+            sent.unwrap_or_else(|error| self.fail(id, &error));
+        }
+        if now >= self.next_sweep {
+            self.next_sweep = clock::after(now, SWEEP_EVERY);
+            self.sweep(now);
+        }
+    }
+
+    /// Waits for messages until `deadline` at most, and adds each to `inbox` with its link and time of arrival.
+    pub(super) fn receive(&mut self, deadline: Time, inbox: &mut Vec<(LinkId, Time, NodeMessage)>) -> Result<()> {
+        // The poller's own timeout is in whole milliseconds, which is too coarse for a tick.
+        let wait = deadline.since(clock::now());
+        if !wait.is_zero() {
+            let _ = rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&wait.try_into()?));
+        }
+        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(()),
+            result => result?,
+        }
+        let ready: Vec<LinkId> = self.events.iter().map(|event| LinkId(event.token().0 as u32)).collect();
+        for id in ready {
+            self.read(id, inbox).unwrap_or_else(|error| self.fail(id, &error));
+        }
+        Ok(())
+    }
+
+    /// The links that have lost their connection, in order. Shared ones are gone; players' own are being dialled again.
+    pub(super) fn take_broken(&mut self) -> Vec<LinkId> {
+        let mut broken = std::mem::take(&mut self.broken);
+        broken.sort_unstable();
+        for &id in &broken {
+            if let Some(Link { is_shared: false, node, .. }) = self.links.remove(&id) {
+                let node = self.link_to(node).map(|_| node).or_else(|| self.any_node(None));
+                self.dial(id, node, false);
+            }
+        }
+        broken
+    }
+
+    fn read(&mut self, id: LinkId, inbox: &mut Vec<(LinkId, Time, NodeMessage)>) -> Result<()> {
+        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        let mut hello = None;
+        let heard = link.socket.advance(|frame| {
+            let now = clock::now();
+            Ok(self.dialer.encoding.decode_node_frame(frame, |message| match message {
+                NodeMessage::Hello { node, time } => hello = Some((Name::new(&node), time as i64 - (now.0 / MILLISECOND) as i64)),
+                message => {
+                    link.owed = link.owed.saturating_sub((!matches!(message, NodeMessage::Output(_))).into());
+                    inbox.push((id, now, message));
+                }
+            })?)
+        })?;
+        if heard {
+            (link.heard, link.pinged) = (clock::now(), None);
+        }
+        let Some((name, offset)) = hello else { return Ok(()) };
+        link.greeted = true;
+        self.unflushed.push(id);
+        if link.is_shared {
+            let node = &mut self.nodes[usize::from(link.node)];
+            (node.name, node.clock_offset, node.ready) = (Some(name), Some(offset), true);
+            let mut offsets: Vec<i64> = self.nodes.iter().filter_map(|node| node.clock_offset).collect();
+            offsets.sort_unstable();
+            self.clock_offset = offsets[offsets.len() / 2];
+        }
+        Ok(())
+    }
+
+    fn sweep(&mut self, now: Time) {
+        let mut silent = Vec::new();
+        for (&id, link) in self.links.iter_mut().filter(|(_, link)| !link.is_broken) {
+            // Silence counts from the ping, so that a stall of this thread is not taken for the node's.
+            let patience = if link.is_shared || link.owed > 0 || !link.greeted { PING_BUSY_AFTER } else { PING_IDLE_AFTER };
+            match link.pinged {
+                Some(pinged) if now.since(pinged) > PONG_WITHIN => silent.push(id),
+                None if now.since(link.heard) > patience => {
+                    link.pinged = Some(now);
+                    if link.greeted && link.socket.ping().is_err() {
+                        silent.push(id);
+                    }
+                }
+                _ => {}
+            }
+        }
+        silent.into_iter().for_each(|id| self.fail(id, &anyhow!("silent for a second")));
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].link.is_none() && now >= self.nodes[index].redial_at {
+                self.nodes[index].link = Some(self.open(index as NodeIndex, true));
+            }
+        }
+    }
+
+    fn open(&mut self, node: NodeIndex, is_shared: bool) -> LinkId {
+        self.last_id += 1;
+        self.dial(LinkId(self.last_id), Some(node), is_shared);
+        LinkId(self.last_id)
+    }
+
+    /// A link that can't be dialled, or has no node to dial, stays closed until it is found silent.
+    fn dial(&mut self, id: LinkId, node: Option<NodeIndex>, is_shared: bool) {
+        let socket = node.and_then(|node| {
+            let Node { address, resolved, .. } = &self.nodes[usize::from(node)];
+            let buffer_bytes = if is_shared { 64 << 10 } else { 2 << 10 };
+            let dialled = resolved.context("no such host").and_then(|resolved| {
+                self.dialer.dial(address, resolved, buffer_bytes, self.poll.registry(), Token(id.0 as usize))
+            });
+            dialled.inspect_err(|error| self.last_failure = Some(format!("{address}: {error:#}"))).ok()
+        });
+        let link = Link {
+            node: node.unwrap_or(0),
+            is_shared,
+            socket: socket.unwrap_or(Socket::Closed),
+            greeted: false,
+            is_broken: false,
+            frames: Vec::new(),
+            heard: clock::now(),
+            pinged: None,
+            owed: 0,
+        };
+        self.links.insert(id, link);
+    }
+
+    fn fail(&mut self, id: LinkId, why: &anyhow::Error) {
+        let Some(link) = self.links.get(&id) else { return };
+        let node = &mut self.nodes[usize::from(link.node)];
+        self.connections_lost += u64::from(link.greeted);
+        self.last_failure = Some(format!("{}: {why:#}", node.address));
+        if link.is_shared {
+            (node.link, node.ready, node.redial_at) = (None, false, clock::after(clock::now(), REDIAL_AFTER));
+        }
+        self.abandon(id);
+    }
+
+    fn abandon(&mut self, id: LinkId) {
+        if let Some(link) = self.links.get_mut(&id).filter(|link| !link.is_broken) {
+            (link.socket, link.greeted, link.is_broken) = (Socket::Closed, false, true);
+            self.broken.push(id);
+        }
+    }
+}

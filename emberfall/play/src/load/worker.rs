@@ -1,0 +1,370 @@
+//! One load thread. At every tick it sends what has become due; between ticks it reads replies as they come.
+
+use std::sync::mpsc::{Receiver, Sender, TryRecvError};
+use std::sync::{Arc, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use emberfall_check::{Event, Time};
+use loom_protocol::{NodeMessage, Outcome, Reply};
+use rand::RngExt;
+
+use super::arrivals::Source;
+use super::calls::{Answer, Calls, Open, Purpose};
+use super::network::{LinkId, Network};
+use super::players::{Deed, Players};
+use super::recorder::Recorder;
+use super::servers::Servers;
+use super::watch::Watchers;
+use super::{Notice, Shared, Task, Yield};
+use crate::clock;
+use crate::plan::{Plan, Rng, RoomId, number_of};
+use crate::scenario::Place;
+
+/// With no reply for this long, open calls are given up. It is past the longest wait that Loom allows.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// How long all nodes get to answer at the start, before one is enough.
+const CONNECT_TIME: Duration = Duration::from_secs(3);
+/// Subscribers stop when they have heard nothing for this long after the last reply.
+const OUTPUTS_QUIET: Duration = Duration::from_secs(1);
+/// A thread that has fallen behind catches up in steps of this length, and reads replies in between.
+const MAX_STEP_SECONDS: f64 = 0.005;
+/// A thread that is still behind this long after the end leaves the rest unplayed.
+const MAX_OVERTIME: Duration = Duration::from_secs(5);
+/// Beyond this, a thread's events are counted as unsent.
+const MAX_OPEN_CALLS: usize = 1_000_000;
+/// Players' own sockets are dialled so many at a time, to stay within a node's listen backlog.
+const DIAL_BATCH: usize = 100;
+/// With a socket for each player, what one in so many sees is recorded.
+const RECORDED_SUBSCRIBERS: u32 = 64;
+const PUBLISH_EVERY: Duration = Duration::from_millis(100);
+
+pub(super) struct Worker {
+    shared: Arc<Shared>,
+    plan: Arc<Plan>,
+    thread: usize,
+    notices: Receiver<Notice>,
+    network: Network,
+    inbox: Vec<(LinkId, Time, NodeMessage)>,
+    calls: Calls,
+    players: Players,
+    servers: Servers,
+    watchers: Watchers,
+    recorder: Recorder,
+    sources: Vec<Source>,
+    random: Rng,
+    next_tick: Time,
+    next_publish: Time,
+    last_reply: Time,
+    subscribers_named: u32,
+    /// The first sign that the cluster did not start empty, or won't let us in.
+    complaint: Option<String>,
+}
+
+impl Worker {
+    pub(super) fn new(shared: Arc<Shared>, thread: usize, notices: Receiver<Notice>) -> Result<Self> {
+        let (plan, settings) = (shared.plan.clone(), &shared.settings);
+        let mut random = plan.random(format!("traffic {} {thread}", plan.part.index));
+        let routing = plan.random(format!("routing {} {thread}", plan.part.index));
+        Ok(Self {
+            thread,
+            notices,
+            network: Network::new(settings.dialer.clone(), &settings.addresses, routing)?,
+            inbox: Vec::new(),
+            calls: Calls::new(&shared.client_prefix),
+            players: Players::new(plan.clone()),
+            servers: Servers::new(plan.players, thread),
+            watchers: Watchers::default(),
+            recorder: Recorder::new(&plan, settings.focus.clone()),
+            sources: Source::all(&plan, thread, &mut random),
+            random,
+            next_tick: Time(0),
+            next_publish: Time(0),
+            last_reply: Time(0),
+            subscribers_named: 0,
+            complaint: None,
+            plan,
+            shared,
+        })
+    }
+
+    /// Does each task in turn and reports on it. In between, it keeps its links alive and takes in travellers.
+    pub(super) fn run(mut self, tasks: &Receiver<Task>, done: &Sender<Result<Yield>>) {
+        loop {
+            let result = match tasks.try_recv() {
+                Ok(task) => self.perform(task),
+                Err(TryRecvError::Disconnected) => return,
+                Err(TryRecvError::Empty) => match self.tick() {
+                    Ok(_) => continue,
+                    Err(error) => Err(error),
+                },
+            };
+            let _ = done.send(result);
+        }
+    }
+
+    fn perform(&mut self, task: Task) -> Result<Yield> {
+        let mut result = Yield::default();
+        match task {
+            Task::Connect => self.connect()?,
+            Task::Chores(events) => self.do_chores(events)?,
+            Task::Populate => self.populate()?,
+            Task::Play { start } => self.play(start)?,
+            Task::Hand => result.history = self.recorder.take_history(),
+            Task::Finish { complete_to } => {
+                self.tick_until(|worker, now| now.since(worker.watchers.last_output.max(complete_to)) > OUTPUTS_QUIET)?;
+                self.watchers.finish(complete_to, clock::now(), &mut self.recorder);
+                result = Yield { history: self.recorder.take_history(), tally: self.recorder.take_tally(&self.network) };
+            }
+        }
+        Ok(result)
+    }
+
+    fn connect(&mut self) -> Result<()> {
+        let start = clock::now();
+        let reached = self.tick_until(|worker, now| {
+            let (reached, all) = worker.network.reach();
+            reached == all || (reached > 0 && now.since(start) > CONNECT_TIME)
+        })?;
+        ensure!(reached, "no node can be reached: {}", self.network.last_failure.take().unwrap_or_default());
+        Ok(())
+    }
+
+    fn do_chores(&mut self, events: Vec<Event>) -> Result<()> {
+        self.servers.chores.extend(events);
+        self.settle()
+    }
+
+    fn populate(&mut self) -> Result<()> {
+        let (plan, thread) = (self.plan.clone(), Some(self.thread));
+        let rooms: Vec<RoomId> = plan.rooms_in(Place::World).filter(|&room| plan.thread_of(room) == thread).collect();
+        let starters = || rooms.iter().flat_map(|&room| plan.starters(room).map(move |player| (room, player)));
+        self.do_chores(rooms.iter().map(|&room| Event::OpenRoom { room: plan.name_of(room) }).collect())?;
+        self.expect_no_complaint()?;
+        self.do_chores(starters().map(|(room, player)| self.players.spawn(room, player)).collect())?;
+        self.expect_no_complaint()?;
+        for room in plan.watched().into_iter().filter(|&room| plan.thread_of(room) == thread) {
+            let name = self.name_subscriber();
+            self.watchers.add(plan.name_of(room), Some(name), None, &mut self.network);
+        }
+        for (count, (room, player)) in starters().enumerate() {
+            self.welcome(player, 1, room);
+            if self.shared.settings.socket_per_player && count.is_multiple_of(DIAL_BATCH) {
+                self.await_subscriptions()?;
+            }
+        }
+        self.await_subscriptions()
+    }
+
+    fn await_subscriptions(&mut self) -> Result<()> {
+        if !self.tick_until(|worker, _| worker.watchers.unconfirmed() == 0)? {
+            self.expect_no_complaint()?;
+            bail!("{} subscriptions were never confirmed", self.watchers.unconfirmed());
+        }
+        Ok(())
+    }
+
+    fn expect_no_complaint(&mut self) -> Result<()> {
+        self.complaint.take().map_or(Ok(()), |complaint| bail!("the world could not be set up: {complaint}"))
+    }
+
+    fn play(&mut self, start: Time) -> Result<()> {
+        self.recorder.start = start;
+        let (end, mut played) = (f64::from(self.plan.scenario.seconds), clock::now().since(start).as_secs_f64());
+        let (mut due, mut deeds) = (Vec::new(), Vec::new());
+        while played < end {
+            let elapsed = self.tick()?.since(start).as_secs_f64();
+            if elapsed > end + MAX_OVERTIME.as_secs_f64() {
+                self.recorder.tally.note("seconds that a load thread fell behind and left unplayed", (end - played).ceil() as u64);
+                break;
+            }
+            let reach = (played + MAX_STEP_SECONDS + self.shared.settings.tick.as_secs_f64()).min(end);
+            if elapsed > reach {
+                self.next_tick = Time(0);
+            }
+            for source in 0..self.sources.len() {
+                self.sources[source].advance(played, elapsed.min(reach), &mut self.random, &mut due);
+                let now = clock::now();
+                for second in due.drain(..) {
+                    self.send_burst(source, Time(start.0 + (second * 1e9) as u64), now, &mut deeds);
+                }
+            }
+            played = elapsed.min(reach);
+        }
+        self.settle()
+    }
+
+    fn send_burst(&mut self, source: usize, due: Time, now: Time, deeds: &mut Vec<Deed>) {
+        let (source, calls, max_open) = (&self.sources[source], &self.calls, self.shared.settings.max_open);
+        let is_full = |player| calls.total_open() >= MAX_OPEN_CALLS || calls.count_open(player) >= max_open;
+        let Some(drawn) = self.players.draw(source, is_full, &mut self.random, deeds) else {
+            return self.recorder.tally.note("not drawn: no room had the players for it", 1);
+        };
+        let stream = source.stream as u16;
+        self.recorder.sent(due, now);
+        for (player, kind, event) in deeds.drain(..) {
+            match player.map_or_else(|| self.servers.hire(&mut self.calls), |player| (!drawn.held_back).then_some(player)) {
+                Some(client) => self.calls.send(client, event, Purpose::Play { stream, kind, due }, now, &mut self.network),
+                None => self.recorder.unsent(stream, kind, due),
+            }
+        }
+    }
+
+    /// Waits for every chore and open call, and gives up on those that stay unanswered.
+    fn settle(&mut self) -> Result<()> {
+        if !self.tick_until(|worker, _| worker.calls.total_open() == 0 && worker.servers.chores.is_empty())? {
+            self.servers.chores.clear();
+            let unanswered = self.calls.abandon();
+            if let Some(call) = unanswered.first() {
+                self.complaint.get_or_insert(format!("{} calls were never answered, such as {:?}", unanswered.len(), call.event));
+            }
+            let now = clock::now();
+            unanswered.into_iter().for_each(|call| self.recorder.ended(call, None, now, &self.calls, &self.network));
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if patience ran out first.
+    fn tick_until(&mut self, is_done: impl Fn(&Self, Time) -> bool) -> Result<bool> {
+        let start = clock::now();
+        loop {
+            let now = self.tick()?;
+            if is_done(self, now) {
+                return Ok(true);
+            } else if now.since(self.last_reply.max(start)) > PATIENCE {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Sends what has gathered, then reads until the next tick, whose time it returns.
+    fn tick(&mut self) -> Result<Time> {
+        let mut now = clock::now();
+        self.calls.retry_due(now, &mut self.network);
+        self.servers.send_chores(now, &mut self.calls, &mut self.network);
+        self.watchers.resume_stranded(&mut self.calls.routes, &mut self.network);
+        self.network.flush(now);
+        let mut inbox = std::mem::take(&mut self.inbox);
+        loop {
+            self.network.receive(self.next_tick, &mut inbox)?;
+            inbox.drain(..).for_each(|(link, at, message)| self.handle_message(link, &message, at));
+            now = clock::now();
+            let broken = self.network.take_broken();
+            if !broken.is_empty() {
+                self.calls.handle_broken(&broken, now, &mut self.network);
+                self.watchers.handle_broken(&broken, &mut self.network);
+            }
+            if now >= self.next_tick {
+                break;
+            }
+        }
+        (self.inbox, self.next_tick) = (inbox, clock::after(now, self.shared.settings.tick));
+        while let Ok(notice) = self.notices.try_recv() {
+            self.handle_notice(notice, now);
+        }
+        if now >= self.next_publish {
+            self.next_publish = clock::after(now, PUBLISH_EVERY);
+            self.calls.forget_old_duplicates(now);
+            let recent = std::mem::take(&mut self.recorder.recent);
+            self.shared.recent.lock().unwrap_or_else(PoisonError::into_inner).merge(&recent);
+        }
+        Ok(now)
+    }
+
+    fn handle_notice(&mut self, notice: Notice, now: Time) {
+        match notice {
+            Notice::Traveller { player, next_seq, room } => self.welcome(player, next_seq, room),
+            Notice::Outage(outage) => self.recorder.set_outage(outage),
+            Notice::Restart { stream, from_second } => {
+                let origin = now.since(self.recorder.start).as_secs_f64() - from_second;
+                self.sources.iter_mut().filter(|source| source.stream == stream).for_each(|source| source.origin = origin);
+            }
+        }
+    }
+
+    fn handle_message(&mut self, link: LinkId, message: &NodeMessage, now: Time) {
+        match message {
+            NodeMessage::Reply(reply) => self.handle_reply(link, reply, now),
+            NodeMessage::Error { error, .. } => {
+                self.recorder.tally.note(&format!("refused: {error}"), 1);
+                self.complaint.get_or_insert_with(|| error.to_string());
+            }
+            _ => self.watchers.handle_message(link, message, now, &mut self.recorder),
+        }
+    }
+
+    fn handle_reply(&mut self, link: LinkId, reply: &Reply, now: Time) {
+        match self.calls.handle_reply(link, reply, now, &mut self.network) {
+            Answer::Final(call) => self.handle_final(call, &reply.outcome, now),
+            Answer::Repeat(call, may_expire) => self.recorder.repeated(&call, &reply.outcome, may_expire),
+            Answer::Nothing => {
+                if let Outcome::Error(error) = &reply.outcome
+                    && error.code.is_retryable()
+                {
+                    let is_overloaded = error.code == loom_protocol::ErrorCode::Overloaded;
+                    self.recorder.tally.note(if is_overloaded { "retried: overloaded" } else { "retried: unavailable" }, 1);
+                }
+            }
+        }
+    }
+
+    fn handle_final(&mut self, call: Open, outcome: &Outcome, now: Time) {
+        self.last_reply = now;
+        let is_chore = matches!(call.purpose, Purpose::Chore);
+        match (&call.event, outcome) {
+            (Event::Trade { room, .. } | Event::Say { room, .. }, Outcome::Ok(stamp, _)) => self.watchers.expect_output(*room, *stamp, now),
+            (_, Outcome::Ok(..)) => {}
+            (&Event::Travel { player, from, to, .. }, _) => {
+                self.players.turn_back(number_of(player), self.plan.id_of(from), self.plan.id_of(to));
+            }
+            // Load machines that share a region each try to open it.
+            (Event::OpenRegion { .. }, Outcome::Rejected(..)) => {}
+            (event, Outcome::Rejected(_, why)) if is_chore => {
+                self.complaint.get_or_insert_with(|| format!("`{}` got `{}`; a scenario needs a new cluster", event.name(), why.code));
+            }
+            (event, Outcome::Error(error)) if is_chore => _ = self.complaint.get_or_insert_with(|| format!("`{}` got {error}", event.name())),
+            _ => {}
+        }
+        if !is_chore && !matches!(outcome, Outcome::Error(_)) && self.random.random_bool(self.plan.scenario.clients.duplicate()) {
+            self.calls.duplicate(&call, now, &mut self.network);
+        }
+        let client = call.client;
+        self.recorder.ended(call, Some(outcome), now, &self.calls, &self.network);
+        if self.calls.count_open(client) > 0 {
+            return;
+        }
+        if client >= self.plan.players {
+            self.servers.dismiss(client);
+        } else if let Some((left, room)) = self.players.take_returned(client) {
+            self.hand_over(client, left, room);
+        }
+    }
+
+    /// Passes a player who has nothing open to the thread that plays its new room.
+    fn hand_over(&mut self, player: u32, left: RoomId, room: RoomId) {
+        let (Some((next_seq, own_link)), Some(thread)) = (self.calls.release(player), self.plan.thread_of(room)) else { return };
+        if let Some(link) = own_link {
+            self.watchers.remove(link, self.plan.name_of(left));
+            self.network.close_own(link);
+        }
+        // A thread stops listening only when the run is over.
+        let _ = self.shared.notices[thread].send(Notice::Traveller { player, next_seq, room });
+    }
+
+    fn welcome(&mut self, player: u32, next_seq: u64, room: RoomId) {
+        let own_link = self.shared.settings.socket_per_player.then(|| {
+            let node = self.calls.routes.node_for(self.plan.place_of(room), &mut self.network);
+            let link = self.network.open_own(node.unwrap_or_default());
+            let name = player.is_multiple_of(RECORDED_SUBSCRIBERS).then(|| self.name_subscriber());
+            self.watchers.add(self.plan.name_of(room), name, Some(link), &mut self.network);
+            link
+        });
+        self.calls.admit(player, next_seq, own_link);
+        self.players.seat(player, room);
+    }
+
+    fn name_subscriber(&mut self) -> emberfall_check::Client {
+        self.subscribers_named += 1;
+        self.recorder.client(self.subscribers_named * self.plan.threads as u32 + self.thread as u32)
+    }
+}

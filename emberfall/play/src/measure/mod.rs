@@ -1,0 +1,135 @@
+//! The raw figures of a run. Those of several threads or machines add up without losing the tail.
+
+mod histogram;
+
+use std::collections::BTreeMap;
+
+pub(crate) use histogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+use crate::scenario::Kind;
+
+pub(crate) const WINDOW_SECONDS: usize = 10;
+/// The resolution of [`Tally::longest_waits_us`].
+pub(crate) const SLICES_PER_SECOND: f64 = 100.0;
+
+/// What clients saw. An event is filed under the time when it was due, unless a field says otherwise.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub streams: Vec<StreamTally>,
+    /// By the second in which the reply came.
+    pub answered: Vec<u64>,
+    /// By the node that an event was first sent to, and second.
+    pub nodes: BTreeMap<String, Vec<Histogram>>,
+    /// By second, during failures: the events that had a reason to wait.
+    pub affected: Vec<Histogram>,
+    /// By second, during failures: all others.
+    pub bystanders: Vec<Histogram>,
+    /// By second: how long after it was due the runner sent an event.
+    pub own_lag: Vec<Histogram>,
+    /// How long after an event's reply its output came; zero if it came first.
+    pub output_lag: Histogram,
+    /// For each place that the scenario moves, by slice of time.
+    pub longest_waits_us: BTreeMap<String, Vec<u32>>,
+    /// How often each rejection, error or mishap occurred.
+    pub incidents: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StreamTally {
+    pub seconds: Vec<Histogram>,
+    /// By kind and window.
+    pub kinds: BTreeMap<Kind, Vec<Outcomes>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outcomes {
+    /// Of every event that was sent. One that was never answered counts with the time until the runner gave up.
+    pub latency: Histogram,
+    pub rejected: u64,
+    /// Ended with a final error, or never answered.
+    pub failed: u64,
+    /// Due but not sent, since the client had too many events open.
+    pub unsent: u64,
+}
+
+/// Something that adds up.
+pub(crate) trait Merge {
+    fn merge(&mut self, other: &Self);
+}
+
+impl Merge for u64 {
+    fn merge(&mut self, other: &Self) {
+        *self += other;
+    }
+}
+
+impl Merge for Histogram {
+    fn merge(&mut self, other: &Self) {
+        Histogram::merge(self, other);
+    }
+}
+
+impl<T: Merge + Default> Merge for Vec<T> {
+    fn merge(&mut self, other: &Self) {
+        other.iter().enumerate().for_each(|(index, item)| slot(self, index).merge(item));
+    }
+}
+
+impl<K: Ord + Clone, T: Merge + Default> Merge for BTreeMap<K, T> {
+    fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|(key, item)| self.entry(key.clone()).or_default().merge(item));
+    }
+}
+
+impl Merge for Outcomes {
+    fn merge(&mut self, other: &Self) {
+        self.latency.merge(&other.latency);
+        self.rejected += other.rejected;
+        self.failed += other.failed;
+        self.unsent += other.unsent;
+    }
+}
+
+impl Merge for StreamTally {
+    fn merge(&mut self, other: &Self) {
+        self.seconds.merge(&other.seconds);
+        self.kinds.merge(&other.kinds);
+    }
+}
+
+impl Merge for Tally {
+    fn merge(&mut self, other: &Self) {
+        self.streams.merge(&other.streams);
+        self.answered.merge(&other.answered);
+        self.nodes.merge(&other.nodes);
+        self.affected.merge(&other.affected);
+        self.bystanders.merge(&other.bystanders);
+        self.own_lag.merge(&other.own_lag);
+        self.output_lag.merge(&other.output_lag);
+        self.incidents.merge(&other.incidents);
+        for (place, waits) in &other.longest_waits_us {
+            let own = self.longest_waits_us.entry(place.clone()).or_default();
+            own.resize(own.len().max(waits.len()), 0);
+            own.iter_mut().zip(waits).for_each(|(own, &wait)| *own = wait.max(*own));
+        }
+    }
+}
+
+impl Tally {
+    pub(crate) fn note(&mut self, incident: &str, times: u64) {
+        match self.incidents.get_mut(incident) {
+            Some(count) => *count += times,
+            None if times > 0 => drop(self.incidents.insert(incident.to_owned(), times)),
+            None => {}
+        }
+    }
+}
+
+/// The item at `index` of a series, which grows to reach it.
+pub(crate) fn slot<T: Default>(series: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= series.len() {
+        series.resize_with(index + 1, T::default);
+    }
+    &mut series[index]
+}

@@ -1,0 +1,245 @@
+//! Everything that follows from a scenario and its seed: where players start, and who plays which room.
+//!
+//! A room is played by one thread of one load machine, which therefore always knows who is in it. Every machine works
+//! out the same plan, so they need not talk.
+
+use std::ops::Range;
+use std::str::FromStr;
+
+use emberfall_check::{Focus, Name, Room};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
+
+use crate::scenario::{Place, Scenario, Stream};
+
+/// A named generator, so that a seed means the same in every release.
+pub(crate) type Rng = Xoshiro256PlusPlus;
+
+/// A room's number in the whole world, counting region by region.
+pub(crate) type RoomId = u32;
+
+/// What one thread is given, which leaves it time to read replies as they come.
+const EVENTS_PER_THREAD: f64 = 125_000.0;
+/// What the checker is given at most, unless one region alone has more.
+const MAX_CHECKED_EVENTS: f64 = 25e6;
+
+/// One of several load machines, written `i/n` with `i` from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Part {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Part {
+    pub(crate) const WHOLE: Self = Self { index: 0, count: 1 };
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers = text.split_once('/').map(|(index, count)| (index.parse::<u16>(), count.parse::<u16>()));
+        match numbers {
+            Some((Ok(index), Ok(count))) if index < count => Ok(Self { index: index.into(), count: count.into() }),
+            _ => Err("expected i/n, with i from 0 to n - 1"),
+        }
+    }
+}
+
+pub(crate) struct Plan {
+    pub scenario: Scenario,
+    pub part: Part,
+    pub threads: usize,
+    pub regions: u32,
+    pub rooms_per_region: u32,
+    pub players: u32,
+    /// For each room and one more, the first of the consecutive players who start in it.
+    first_player: Vec<u32>,
+    /// For each room, the thread that plays it, or `None` if another machine does.
+    thread_of: Vec<Option<u16>>,
+}
+
+impl Plan {
+    /// Without `threads`, takes as many as the scenario's peak needs.
+    pub(crate) fn new(scenario: Scenario, part: Part, threads: Option<usize>) -> Self {
+        let peak: f64 = scenario.streams.iter().map(|stream| stream.rate.peak()).sum();
+        let needed = (peak / f64::from(part.count) / EVENTS_PER_THREAD).ceil() as usize;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut plan = Self {
+            part,
+            threads: threads.unwrap_or(needed.min(cores)).max(1),
+            regions: *scenario.world.regions.get_ref(),
+            rooms_per_region: *scenario.world.rooms_per_region.get_ref(),
+            players: *scenario.world.players.get_ref(),
+            scenario,
+            first_player: Vec::new(),
+            thread_of: Vec::new(),
+        };
+        plan.seat_players();
+        plan.deal_rooms();
+        plan
+    }
+
+    pub(crate) fn rooms_in(&self, place: Place) -> Range<RoomId> {
+        let (first, count) = match place {
+            Place::World => (0, self.regions * self.rooms_per_region),
+            Place::Region(region) => (region * self.rooms_per_region, self.rooms_per_region),
+            Place::Room(region, room) => (region * self.rooms_per_region + room, 1),
+        };
+        first..first + count
+    }
+
+    pub(crate) fn region_of(&self, room: RoomId) -> u32 {
+        room / self.rooms_per_region
+    }
+
+    pub(crate) fn place_of(&self, room: RoomId) -> Place {
+        Place::Room(self.region_of(room), room % self.rooms_per_region)
+    }
+
+    pub(crate) fn name_of(&self, room: RoomId) -> Room {
+        Room::new(self.region_of(room), room % self.rooms_per_region)
+    }
+
+    /// The inverse of [`Self::name_of`].
+    pub(crate) fn id_of(&self, room: Room) -> RoomId {
+        number_of(room.region) * self.rooms_per_region + number_of(room.name)
+    }
+
+    pub(crate) fn starters(&self, room: RoomId) -> Range<u32> {
+        self.first_player[room as usize]..self.first_player[room as usize + 1]
+    }
+
+    pub(crate) fn thread_of(&self, room: RoomId) -> Option<usize> {
+        self.thread_of[room as usize].map(usize::from)
+    }
+
+    /// The rooms in `place` that this machine plays.
+    pub(crate) fn own_rooms(&self, place: Place) -> impl Iterator<Item = RoomId> {
+        self.rooms_in(place).filter(|&room| self.thread_of(room).is_some())
+    }
+
+    /// The rooms that have a subscriber, on any machine.
+    pub(crate) fn watched(&self) -> Vec<RoomId> {
+        let crowded: Vec<RoomId> = self.scenario.world.crowd.keys().flat_map(|&place| self.rooms_in(place)).collect();
+        let others = self.ranking(0).into_iter().filter(|room| !crowded.contains(room));
+        crowded.iter().copied().chain(others).take(self.scenario.watch.rooms).collect()
+    }
+
+    /// Each room's share of a stream's events, after so many reshuffles.
+    pub(crate) fn shares(&self, stream: &Stream, reshuffles: u64) -> Vec<(RoomId, f64)> {
+        let within = self.rooms_in(*stream.within.get_ref());
+        zipf(self.ranking(reshuffles).into_iter().filter(|room| within.contains(room)), stream.skew.0)
+    }
+
+    /// As many whole regions as the checker can hold, from region 0 up.
+    pub(crate) fn focus(&self) -> Focus {
+        let events = self.load_by_room(|stream| stream.rate.total(self.scenario.seconds));
+        let mut total = 0.0;
+        let fitting = events.chunks(self.rooms_per_region as usize).take_while(|rooms| {
+            total += rooms.iter().sum::<f64>();
+            total <= MAX_CHECKED_EVENTS
+        });
+        match (fitting.count() as u32).max(1) {
+            count if count == self.regions => Focus::Everything,
+            count => Focus::Regions((0..count).map(Name::number).collect()),
+        }
+    }
+
+    /// A generator for one purpose, which is independent of those for others.
+    pub(crate) fn random(&self, purpose: impl AsRef<[u8]>) -> Rng {
+        Rng::seed_from_u64(self.scenario.seed ^ loom_units::stable_hash(purpose.as_ref()))
+    }
+
+    fn ranking(&self, reshuffles: u64) -> Vec<RoomId> {
+        let mut rooms: Vec<RoomId> = self.rooms_in(Place::World).collect();
+        rooms.shuffle(&mut self.random(format!("ranking {reshuffles}")));
+        rooms
+    }
+
+    fn load_by_room(&self, load: impl Fn(&Stream) -> f64) -> Vec<f64> {
+        let mut loads = vec![0.0; self.rooms_in(Place::World).len()];
+        for stream in &self.scenario.streams {
+            let load = load(stream);
+            self.shares(stream, 0).into_iter().for_each(|(room, share)| loads[room as usize] += load * share);
+        }
+        loads
+    }
+
+    fn seat_players(&mut self) {
+        let world = &self.scenario.world;
+        let mut counts = vec![0; self.rooms_in(Place::World).len()];
+        for (&place, count) in &world.crowd {
+            counts[self.rooms_in(place).start as usize] = *count.get_ref();
+        }
+        let all_crowded = world.crowd.len() == counts.len();
+        let open = self.ranking(0).into_iter().filter(|&room| all_crowded || !world.crowd.contains_key(&self.place_of(room)));
+        let rest = f64::from(self.players - counts.iter().sum::<u32>());
+        // Rounding the running total, and not each room's share, seats everybody.
+        let (mut covered, mut seated) = (0.0, 0);
+        for (room, share) in zipf(open, world.crowding.0) {
+            covered += share;
+            let total = (covered * rest).round().min(rest) as u32;
+            counts[room as usize] += total - seated;
+            seated = total;
+        }
+        self.first_player = vec![0];
+        counts.into_iter().for_each(|count| self.first_player.push(self.first_player[self.first_player.len() - 1] + count));
+    }
+
+    /// Machines take whole regions if there are enough, and each gives its threads runs of rooms of equal load. So a
+    /// thread talks to few nodes, and its frames are full.
+    fn deal_rooms(&mut self) {
+        let Part { index, count } = self.part;
+        let is_own = |room| if self.regions >= count { self.region_of(room) } else { room } % count == index;
+        let loads = self.load_by_room(|stream| stream.rate.peak() + 1.0);
+        let own = || self.rooms_in(Place::World).filter(|&room| is_own(room));
+        let per_thread = own().map(|room| loads[room as usize]).sum::<f64>() / self.threads as f64;
+        let mut thread_of = vec![None; loads.len()];
+        let mut dealt = 0.0;
+        for room in own() {
+            let load = loads[room as usize];
+            thread_of[room as usize] = Some((((dealt + load / 2.0) / per_thread) as usize).min(self.threads - 1) as u16);
+            dealt += load;
+        }
+        self.thread_of = thread_of;
+    }
+}
+
+/// The number behind a name that the runner made.
+pub(crate) fn number_of(name: Name) -> u32 {
+    name.as_number().unwrap_or_default()
+}
+
+fn zipf(ranked: impl Iterator<Item = RoomId>, exponent: f64) -> Vec<(RoomId, f64)> {
+    let mut shares: Vec<_> = ranked.zip(1..).map(|(room, rank)| (room, f64::from(rank).powf(-exponent))).collect();
+    let total: f64 = shares.iter().map(|&(_, weight)| weight).sum();
+    shares.iter_mut().for_each(|(_, weight)| *weight /= total);
+    shares
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn smoke(part: Part) -> Plan {
+        Plan::new(Scenario::parse(include_str!("../../../scenarios/smoke.toml")).unwrap(), part, Some(3))
+    }
+
+    #[test]
+    fn everybody_is_seated_and_crowds_have_their_size() {
+        let plan = smoke(Part::WHOLE);
+        assert_eq!(plan.starters(0).len(), 200);
+        assert_eq!(plan.starters(59).end, 2_000);
+        assert_eq!((plan.watched()[0], plan.watched().len()), (0, 10));
+    }
+
+    #[test]
+    fn each_room_is_played_by_one_machine() {
+        for count in [1, 2, 7] {
+            let plans: Vec<Plan> = (0..count).map(|index| smoke(Part { index, count })).collect();
+            assert!((0..60).all(|room| plans.iter().filter(|plan| plan.thread_of(room).is_some()).count() == 1));
+        }
+    }
+}

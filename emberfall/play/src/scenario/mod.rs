@@ -1,0 +1,221 @@
+//! The scenario format of `docs/emberfall.md`. Whatever is wrong with a file is told with its line.
+
+mod values;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Result, anyhow};
+use serde::Deserialize;
+use toml::Spanned;
+pub(crate) use values::{Action, Amount, Kind, Mix, Place, Rate, Target};
+
+const MAX_ROOMS: u64 = 10_000_000;
+const MAX_PLAYERS: u32 = 500_000_000;
+const MAX_TEXT_BYTES: usize = 1024;
+
+/// A world, streams of traffic, and things that happen.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Scenario {
+    #[serde(default)]
+    pub seed: u64,
+    #[serde(default = "number::<_, 5>")]
+    pub nodes: usize,
+    #[serde(default = "number::<_, 1>")]
+    pub cores: usize,
+    pub seconds: u32,
+    pub world: World,
+    #[serde(default, rename = "stream")]
+    pub streams: Vec<Stream>,
+    #[serde(default)]
+    pub watch: Watch,
+    #[serde(default)]
+    pub clients: Clients,
+    #[serde(default, rename = "happen")]
+    pub happenings: Vec<Happening>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct World {
+    pub regions: Spanned<u32>,
+    pub rooms_per_region: Spanned<u32>,
+    pub players: Spanned<u32>,
+    #[serde(default = "number::<_, 1000>")]
+    pub gold: u32,
+    pub item_kinds: Spanned<u32>,
+    #[serde(default)]
+    pub crowding: Amount,
+    #[serde(default)]
+    pub crowd: BTreeMap<Place, Spanned<u32>>,
+    #[serde(default)]
+    pub treasury: u32,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Stream {
+    pub name: Spanned<String>,
+    pub within: Spanned<Place>,
+    pub rate: Rate,
+    #[serde(default)]
+    pub skew: Amount,
+    #[serde(default)]
+    pub reshuffle: Amount,
+    burst: Option<Spanned<u32>>,
+    text_bytes: Option<Spanned<usize>>,
+    towards: Option<Spanned<Place>>,
+    pub mix: Mix,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Watch {
+    #[serde(default)]
+    pub rooms: usize,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Clients {
+    duplicate: Option<Spanned<f64>>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Happening {
+    pub at: Amount,
+    #[serde(rename = "do")]
+    pub action: Spanned<Action>,
+    #[serde(default)]
+    pub on: Vec<Spanned<Target>>,
+    pub seconds: Option<Amount>,
+    #[serde(default)]
+    pub every: Amount,
+}
+
+fn number<T: From<u16>, const N: u16>() -> T {
+    N.into()
+}
+
+impl Stream {
+    pub(crate) fn burst(&self) -> u32 {
+        self.burst.as_ref().map_or(1, |burst| *burst.get_ref())
+    }
+
+    pub(crate) fn text_bytes(&self) -> usize {
+        self.text_bytes.as_ref().map_or(40, |bytes| *bytes.get_ref())
+    }
+
+    pub(crate) fn towards(&self) -> Option<Place> {
+        self.towards.as_ref().map(|place| *place.get_ref())
+    }
+}
+
+impl Clients {
+    /// The share of answered calls that are sent once more.
+    pub(crate) fn duplicate(&self) -> f64 {
+        self.duplicate.as_ref().map_or(0.0, |share| *share.get_ref())
+    }
+}
+
+/// Where in the file, and what is wrong there.
+type Mistake = (Range<usize>, &'static str);
+
+fn require<T>(value: &Spanned<T>, holds: impl FnOnce(&T) -> bool, complaint: &'static str) -> Result<(), Mistake> {
+    if holds(value.get_ref()) { Ok(()) } else { Err((value.span(), complaint)) }
+}
+
+impl Scenario {
+    pub(crate) fn parse(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate().map_err(|(span, complaint)| {
+            let number = text[..span.start].matches('\n').count();
+            anyhow!("line {}: {complaint}\n    {}", number + 1, text.lines().nth(number).unwrap_or_default())
+        })?;
+        Ok(scenario)
+    }
+
+    fn validate(&self) -> Result<(), Mistake> {
+        const NOWHERE: &str = "the world has no such place";
+        let world = &self.world;
+        let (regions, rooms) = (*world.regions.get_ref(), *world.rooms_per_region.get_ref());
+        let exists = |place: &Place| match *place {
+            Place::World => true,
+            Place::Region(region) => region < regions,
+            Place::Room(region, room) => region < regions && room < rooms,
+        };
+        require(&world.regions, |&count| count > 0, "a world needs a region")?;
+        let room_count = u64::from(regions) * u64::from(rooms);
+        require(&world.rooms_per_region, |_| (1..=MAX_ROOMS).contains(&room_count), "a world has 1 to 10,000,000 rooms")?;
+        require(&world.players, |&count| count <= MAX_PLAYERS, "a world has at most 500,000,000 players")?;
+        require(&world.item_kinds, |count| (1..=10_000).contains(count), "there are 1 to 10,000 item kinds")?;
+        let mut crowded = 0;
+        for (place, count) in &world.crowd {
+            crowded += u64::from(*count.get_ref());
+            require(count, |_| matches!(place, Place::Room(..)) && exists(place), "a crowd needs a room of this world")?;
+            require(count, |_| crowded <= (*world.players.get_ref()).into(), "the crowds outnumber the world's players")?;
+        }
+        for (index, stream) in self.streams.iter().enumerate() {
+            let unique = |name: &String| self.streams[..index].iter().all(|other| other.name.get_ref() != name);
+            require(&stream.name, unique, "another stream has this name")?;
+            require(&stream.within, exists, NOWHERE)?;
+            stream.towards.iter().try_for_each(|place| require(place, exists, NOWHERE))?;
+            stream.burst.iter().try_for_each(|burst| require(burst, |n| (1..=1000).contains(n), "a burst is 1 to 1,000 events"))?;
+            stream.text_bytes.iter().try_for_each(|bytes| require(bytes, |&n| n <= MAX_TEXT_BYTES, "a text has at most 1,024 bytes"))?;
+        }
+        self.clients.duplicate.iter().try_for_each(|share| require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1"))?;
+        for happening in &self.happenings {
+            let action = &happening.action;
+            require(action, |&action| action == Action::Join || !happening.on.is_empty(), "this needs `on`")?;
+            require(action, |_| happening.every.0 == 0.0 || happening.every.0 >= 0.01, "`every` is 0, or at least 0.01")?;
+            for target in &happening.on {
+                require(target, |target| target.place().is_none_or(|place| exists(&place)), NOWHERE)?;
+                let movable = |target: &Target| *action.get_ref() != Action::Move || matches!(target, Target::Host(_));
+                require(target, movable, "only a path can be moved")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SMOKE: &str = include_str!("../../../../scenarios/smoke.toml");
+
+    #[test]
+    fn every_shipped_scenario_parses() {
+        for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap() {
+            let path = file.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "toml") {
+                let text = std::fs::read_to_string(&path).unwrap();
+                Scenario::parse(&text).unwrap_or_else(|error| panic!("{}: {error}", path.display()));
+            }
+        }
+    }
+
+    #[test]
+    fn mistakes_name_their_line() {
+        for (right, wrong) in [
+            ("regions = 3", "regions = 0"),
+            ("crowding = 0.5", "crowding = -1"),
+            ("crowding = 0.5", "crowdng = 0.5"),
+            ("room:0\" = 200", "room:99\" = 200"),
+            ("room:0\" = 200", "room:0\" = 2001"),
+            ("within = \"/region:0/room:0\"", "within = \"/region:9\""),
+            ("within = \"/region:0/room:0\"", "within = \"region\""),
+            ("[[0, 290]]", "[[5, 290], [4, 1]]"),
+            ("burst = 4", "burst = 0"),
+            ("walk = 45", "run = 45"),
+            ("do = \"kill\"", "do = \"maim\""),
+            ("duplicate = 0.01", "duplicate = 2"),
+        ] {
+            let line = SMOKE.lines().position(|line| line.contains(right)).unwrap() + 1;
+            let error = Scenario::parse(&SMOKE.replacen(right, wrong, 1)).unwrap_err().to_string();
+            assert!(error.contains(&format!("line {line}")), "{wrong}: {error}");
+        }
+    }
+}
