@@ -50,6 +50,10 @@ pub struct NodeStatus {
     pub contexts: u64,
     /// Its load.
     pub events_per_s: f64,
+    /// How many cores it has.
+    pub cores: u64,
+    /// The share of them that it uses, 0 to 1.
+    pub cpu: f64,
 }
 
 /// The answer to `GET /v1/where`.

@@ -1,4 +1,4 @@
-//! Emberfall's one binary: a node, or a local cluster of them.
+//! Emberfall's one binary: a node, a local cluster of them, the scenario runner and the demo.
 
 use std::process::ExitCode;
 
@@ -7,22 +7,27 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Emberfall, Loom's reference game
+/// Emberfall, Loom's reference game. Without a command, it runs a demo on five local nodes.
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {
     #[command(subcommand)]
-    command: Command,
+    command: Option<Command>,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
     #[command(flatten)]
     Loom(loom::Command),
+    Play(Box<emberfall_play::PlayArgs>),
+    Merge(emberfall_play::MergeArgs),
 }
 
 fn main() -> ExitCode {
     match Arguments::parse().command {
-        Command::Loom(command) => command.run::<emberfall::World>(),
+        Some(Command::Loom(command)) => command.run::<emberfall::World>(),
+        Some(Command::Play(args)) => emberfall_play::play(&args),
+        Some(Command::Merge(args)) => emberfall_play::merge(&args),
+        None => emberfall_play::demo(),
     }
 }

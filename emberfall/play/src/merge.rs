@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use emberfall_check::History;
 
 use crate::args::MergeArgs;
-use crate::measure::Merge;
+use crate::measure::Absorb;
 use crate::report::{self, Measurements};
 
 /// Runs `emberfall merge`.
@@ -22,9 +22,10 @@ fn run(args: &MergeArgs) -> Result<bool> {
     parts.sort_by(|one, other| one.about.parts.cmp(&other.about.parts));
     let mut whole = parts.remove(0);
     for part in parts {
-        let same_run = (part.about.started_unix_ms, &part.about.streams) == (whole.about.started_unix_ms, &whole.about.streams);
+        let same_run =
+            (part.about.started_unix_ms, &part.about.streams) == (whole.about.started_unix_ms, &whole.about.streams);
         ensure!(same_run, "these results are not of one run");
-        whole.tally.merge(&part.tally);
+        whole.tally.absorb(&part.tally);
         whole.about.parts.extend(part.about.parts);
         whole.about.runner_cpu_s += part.about.runner_cpu_s;
         whole.observations.notices.extend(part.observations.notices);

@@ -174,7 +174,8 @@ impl Plan {
             counts[self.rooms_in(place).start as usize] = *count.get_ref();
         }
         let all_crowded = world.crowd.len() == counts.len();
-        let open = self.ranking(0).into_iter().filter(|&room| all_crowded || !world.crowd.contains_key(&self.place_of(room)));
+        let open =
+            self.ranking(0).into_iter().filter(|&room| all_crowded || !world.crowd.contains_key(&self.place_of(room)));
         let rest = f64::from(self.players - counts.iter().sum::<u32>());
         // Rounding the running total, and not each room's share, seats everybody.
         let (mut covered, mut seated) = (0.0, 0);
@@ -185,7 +186,9 @@ impl Plan {
             seated = total;
         }
         self.first_player = vec![0];
-        counts.into_iter().for_each(|count| self.first_player.push(self.first_player[self.first_player.len() - 1] + count));
+        counts
+            .into_iter()
+            .for_each(|count| self.first_player.push(self.first_player[self.first_player.len() - 1] + count));
     }
 
     /// Machines take whole regions if there are enough, and each gives its threads runs of rooms of equal load. So a
@@ -200,7 +203,8 @@ impl Plan {
         let mut dealt = 0.0;
         for room in own() {
             let load = loads[room as usize];
-            thread_of[room as usize] = Some((((dealt + load / 2.0) / per_thread) as usize).min(self.threads - 1) as u16);
+            thread_of[room as usize] =
+                Some((((dealt + load / 2.0) / per_thread) as usize).min(self.threads - 1) as u16);
             dealt += load;
         }
         self.thread_of = thread_of;

@@ -45,9 +45,14 @@ fn run(args: &PlayArgs) -> Result<bool> {
     let crew = Crew::set_up(plan.clone(), settings).map_err(|error| stage.with_crashes(error))?;
     eprintln!("Set up in {:.1?}.", clock::now().since(began));
 
-    let start = args.running.start_at.map_or(clock::after(clock::now(), BREATHER), |time| Time(u64::from(time) * SECOND));
+    let start =
+        args.running.start_at.map_or(clock::after(clock::now(), BREATHER), |time| Time(u64::from(time) * SECOND));
     if start < clock::now() {
-        stage.notice(format!("part {} started {:.1?} late: give `--start-at` more time", part.index, clock::now().since(start)));
+        stage.notice(format!(
+            "part {} started {:.1?} late: give `--start-at` more time",
+            part.index,
+            clock::now().since(start)
+        ));
     }
     let (load, own_cpu) = (crew.shared(), Usage::of(std::process::id()).cpu);
     std::thread::scope(|scope| {
@@ -62,7 +67,9 @@ fn run(args: &PlayArgs) -> Result<bool> {
     let (tally, mut history) = crew.finish()?;
     let about = About {
         scenario: args.scenario.display().to_string(),
-        command: std::env::args().filter(|word| args.running.token.as_ref().is_none_or(|token| !word.contains(token))).collect(),
+        command: std::env::args()
+            .filter(|word| args.running.token.as_ref().is_none_or(|token| !word.contains(token)))
+            .collect(),
         seconds: plan.scenario.seconds,
         started_unix_ms: start.0 / clock::MILLISECOND,
         streams: plan.scenario.streams.iter().map(|stream| stream.name.get_ref().clone()).collect(),
@@ -122,7 +129,8 @@ fn show_progress(load: &Shared, start: Time, seconds: u32) {
     for second in 1..=u64::from(seconds) {
         clock::sleep_until(Time(start.0 + second * SECOND));
         let recent = load.take_recent();
-        let figures = format!("{} events/s, p99 {:.1} ms", report::grouped(recent.count() as f64), recent.quantile_ms(0.99));
+        let figures =
+            format!("{} events/s, p99 {:.1} ms", report::grouped(recent.count() as f64), recent.quantile_ms(0.99));
         if bar.is_hidden() && second.is_multiple_of(10) {
             eprintln!("{second:>4} s  {figures}");
         }

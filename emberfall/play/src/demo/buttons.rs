@@ -27,7 +27,11 @@ impl Server {
             let (status, body) = answer(&mut request, demo);
             let mut response = Response::from_string(body.to_string()).with_status_code(status);
             // The dashboard's page comes from a node, which is another origin.
-            for header in ["content-type: application/json", "access-control-allow-origin: *", "access-control-allow-headers: content-type"] {
+            for header in [
+                "content-type: application/json",
+                "access-control-allow-origin: *",
+                "access-control-allow-headers: content-type",
+            ] {
                 response.add_header(header.parse::<Header>().expect("the header is well formed"));
             }
             // A browser that has gone needs no answer.

@@ -65,15 +65,19 @@ fn run() -> Result<()> {
     scenario.streams[FESTIVAL_STREAM].rate.scale((cores as f64 / FESTIVAL_CORES).min(1.0));
     let plan = Arc::new(Plan::new(scenario, Part::WHOLE, None));
     let world = &plan.scenario.world;
-    let expected = u64::from(plan.players) * u64::from(world.gold) + u64::from(plan.regions) * u64::from(world.treasury);
+    let expected =
+        u64::from(plan.players) * u64::from(world.gold) + u64::from(plan.regions) * u64::from(world.treasury);
 
     println!("Starting five nodes, and founding their cluster…");
-    let usual_ports_are_free = (FIRST_PORT..FIRST_PORT + 5).all(|port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok());
-    let cluster = LocalCluster::start(Options { first_port: usual_ports_are_free.then_some(FIRST_PORT), ..Options::default() })?;
+    let usual_ports_are_free =
+        (FIRST_PORT..FIRST_PORT + 5).all(|port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok());
+    let cluster =
+        LocalCluster::start(Options { first_port: usual_ports_are_free.then_some(FIRST_PORT), ..Options::default() })?;
     println!("Opening Emberfall for {} players…", grouped(plan.players.into()));
     let dialer = Dialer::new(Encoding::Binary, None)?;
     let tick = Duration::from_millis(1);
-    let settings = Settings { addresses: cluster.addresses(), dialer, tick, max_open: 16, socket_per_player: false, focus: None };
+    let settings =
+        Settings { addresses: cluster.addresses(), dialer, tick, max_open: 16, socket_per_player: false, focus: None };
     let crew = Crew::set_up(plan, settings)?;
     crew.shared().restart_stream(FESTIVAL_STREAM, FESTIVAL_LASTS.as_secs_f64());
 
@@ -113,7 +117,7 @@ Emberfall is in play. Every event is on three disks before it is answered.
   Festival     its button there, or f and Enter here: watch one region spread over the nodes
   Kill a node  its button there, or k and Enter here: play goes on, and no gold is lost
   Call it      curl http://{address}/v1/call -d '{{\"to\":\"/region:0/room:0\",\"event\":\"look\"}}'
-  Look inside  cargo run --release --bin loom -- --node {address} top
+  Look inside  cargo run --release --bin loom -- --address {address} top
   Measure it   cargo run --release -- play scenarios/smoke.toml --html smoke.html
 
 Ctrl-C stops everything and removes its data.
@@ -137,7 +141,8 @@ impl Demo {
     fn figures(&self) -> Value {
         let (state, now) = (self.state(), Instant::now());
         let festival = state.festival_ends.filter(|&ends| ends > now);
-        let killed = state.killed.iter().map(|(node, back)| json!({ "node": node, "back_in_s": (*back - now).as_secs() }));
+        let killed =
+            state.killed.iter().map(|(node, back)| json!({ "node": node, "back_in_s": (*back - now).as_secs() }));
         json!({
             "festival": festival.map(|ends| json!({ "region": "/region:0", "seconds_left": (ends - now).as_secs() })),
             "killed": killed.collect::<Vec<_>>(),
@@ -161,7 +166,10 @@ impl Demo {
         let mut cluster = self.cluster();
         ensure!(self.state().killed.len() < MAX_KILLED, "two nodes are down already, which is all that five can bear");
         let busiest = |status: Status| {
-            let running = status.nodes.iter().filter(|node| cluster.node_named(&node.name).is_ok_and(|node| cluster.pid(node).is_some()));
+            let running = status
+                .nodes
+                .iter()
+                .filter(|node| cluster.node_named(&node.name).is_ok_and(|node| cluster.pid(node).is_some()));
             running.max_by(|one, other| one.events_per_s.total_cmp(&other.events_per_s)).map(|node| node.name.clone())
         };
         let name = match name {
@@ -203,7 +211,9 @@ impl Demo {
         (state.events_per_s, state.p99_ms) = (recent.count(), recent.quantile_ms(0.99));
         let gold = match &state.gold {
             Gold { audits, mismatches: 0, .. } => format!("all gold found in {audits} audits"),
-            Gold { audited, expected, mismatches, .. } => format!("{mismatches} WRONG AUDITS, last {audited} of {expected}"),
+            Gold { audited, expected, mismatches, .. } => {
+                format!("{mismatches} WRONG AUDITS, last {audited} of {expected}")
+            }
         };
         let (rate, up) = (grouped(state.events_per_s as f64), 5 - state.killed.len());
         let line = format!("{rate:>7} events/s   p99 {:>5.1} ms   {up} of 5 nodes up   {gold}", state.p99_ms);
@@ -217,7 +227,9 @@ impl Demo {
         let (operator, call) = (self.cluster().operator().clone(), json!({ "to": "/", "event": "audit", "args": {} }));
         let addresses = self.cluster().addresses();
         for address in addresses.iter().cycle() {
-            if let Some(audited) = operator.post(address, "/v1/call", &call).ok().and_then(|reply| reply["ok"]["gold"].as_u64()) {
+            if let Some(audited) =
+                operator.post(address, "/v1/call", &call).ok().and_then(|reply| reply["ok"]["gold"].as_u64())
+            {
                 let gold = &mut self.state().gold;
                 (gold.audited, gold.audits) = (audited, gold.audits + 1);
                 gold.mismatches += u64::from(audited != gold.expected);

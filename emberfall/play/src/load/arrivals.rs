@@ -72,7 +72,8 @@ impl Source {
     pub(super) fn advance(&mut self, from: f64, to: f64, random: &mut Rng, due: &mut Vec<f64>) {
         let stream = &self.plan.scenario.streams[self.stream];
         let time = (from + to) / 2.0 - self.origin;
-        let reshuffles = if stream.reshuffle.0 > 0.0 && !self.is_travel { (time / stream.reshuffle.0) as u64 } else { 0 };
+        let reshuffles =
+            if stream.reshuffle.0 > 0.0 && !self.is_travel { (time / stream.reshuffle.0) as u64 } else { 0 };
         if reshuffles != self.reshuffles {
             self.reshuffles = reshuffles;
             self.rooms = self.weigh_rooms();
@@ -88,7 +89,8 @@ impl Source {
 
     fn weigh_rooms(&self) -> Option<Lottery<RoomId>> {
         let stream = &self.plan.scenario.streams[self.stream];
-        let shares = if self.is_travel { travel_shares(&self.plan, stream) } else { self.plan.shares(stream, self.reshuffles) };
+        let shares =
+            if self.is_travel { travel_shares(&self.plan, stream) } else { self.plan.shares(stream, self.reshuffles) };
         Lottery::new(shares.into_iter().filter(|&(room, _)| self.plan.thread_of(room) == Some(self.thread)))
     }
 }

@@ -32,7 +32,11 @@ const NONE: u32 = u32::MAX;
 pub(super) enum Purpose {
     /// To set the world up, or to read its final state.
     Chore,
-    Play { stream: u16, kind: Kind, due: Time },
+    Play {
+        stream: u16,
+        kind: Kind,
+        due: Time,
+    },
 }
 
 /// A call whose outcome is open.
@@ -98,7 +102,8 @@ impl Calls {
     pub(super) fn admit(&mut self, number: u32, next_seq: u64, own_link: Option<LinkId>) {
         let (link, owns_link) = (own_link.unwrap_or_default(), own_link.is_some());
         let acked = next_seq - 1;
-        let client = Client { next_seq, acked, first: NONE, last: NONE, open: 0, link, owns_link, waiting: false, detours: 0 };
+        let client =
+            Client { next_seq, acked, first: NONE, last: NONE, open: 0, link, owns_link, waiting: false, detours: 0 };
         self.clients.insert(number, client);
     }
 
@@ -140,7 +145,8 @@ impl Calls {
         }
 
         let (seq, at, node) = (client.next_seq, network.cluster_ms(now), network.node_of(client.link));
-        let key = self.open.insert(Open { client: number, seq, event, purpose, sent: now, node, at, next: NONE }) as u32;
+        let key =
+            self.open.insert(Open { client: number, seq, event, purpose, sent: now, node, at, next: NONE }) as u32;
         match client.open {
             0 => client.first = key,
             _ => self.open[client.last as usize].next = key,
@@ -158,12 +164,14 @@ impl Calls {
     pub(super) fn duplicate(&mut self, call: &Open, now: Time, network: &mut Network) {
         if let Some(link) = network.any_node(call.node).and_then(|node| network.link_to(node)) {
             transmit(&self.prefix, call, 0, link, network);
-            self.duplicates.insert((link, call.client, call.seq), Open { event: call.event.clone(), sent: now, ..*call });
+            self.duplicates
+                .insert((link, call.client, call.seq), Open { event: call.event.clone(), sent: now, ..*call });
         }
     }
 
     pub(super) fn handle_reply(&mut self, link: LinkId, reply: &Reply, now: Time, network: &mut Network) -> Answer {
-        let number = reply.client.strip_prefix(self.prefix.as_str()).and_then(|digits| u32::from_str_radix(digits, 16).ok());
+        let number =
+            reply.client.strip_prefix(self.prefix.as_str()).and_then(|digits| u32::from_str_radix(digits, 16).ok());
         let Some(number) = number else { return Answer::Nothing };
         let retryable = match &reply.outcome {
             Outcome::Error(error) if error.code.is_retryable() => Some(&**error),
@@ -240,9 +248,19 @@ impl Calls {
         }
     }
 
-    fn back_off(&mut self, number: u32, link: LinkId, home: Place, error: &CallError, now: Time, network: &mut Network) {
+    fn back_off(
+        &mut self,
+        number: u32,
+        link: LinkId,
+        home: Place,
+        error: &CallError,
+        now: Time,
+        network: &mut Network,
+    ) {
         // An error on a link that the client has left is about a copy that it has already replaced.
-        let Some(client) = self.clients.get_mut(&number).filter(|client| client.link == link && !client.waiting) else { return };
+        let Some(client) = self.clients.get_mut(&number).filter(|client| client.link == link && !client.waiting) else {
+            return;
+        };
         client.waiting = true;
         let wait = error.after_ms.map_or(USUAL_WAIT, |ms| Duration::from_millis(ms.into()));
         self.retries.push(Reverse((clock::after(now, wait), number)));
@@ -271,7 +289,8 @@ impl Calls {
             network.redirect_own(client.link, node);
         }
         client.acked = first.seq - 1;
-        chain(&self.open, client.first).for_each(|call| transmit(&self.prefix, call, client.acked, client.link, network));
+        chain(&self.open, client.first)
+            .for_each(|call| transmit(&self.prefix, call, client.acked, client.link, network));
     }
 }
 

@@ -25,7 +25,7 @@ pub(crate) use recorder::Outage;
 pub(crate) use socket::Dialer;
 
 use crate::clock;
-use crate::measure::{Histogram, Merge, Tally};
+use crate::measure::{Absorb, Histogram, Tally};
 use crate::plan::Plan;
 use crate::scenario::Place;
 
@@ -48,10 +48,14 @@ enum Task {
     Chores(Vec<Event>),
     /// Open the rooms, spawn the players, and subscribe.
     Populate,
-    Play { start: Time },
+    Play {
+        start: Time,
+    },
     /// Hand in the history so far.
     Hand,
-    Finish { complete_to: Time },
+    Finish {
+        complete_to: Time,
+    },
 }
 
 /// What a task brought.
@@ -109,7 +113,8 @@ impl Crew {
     pub(crate) fn set_up(plan: Arc<Plan>, settings: Settings) -> Result<Self> {
         let (notices, inboxes): (Vec<_>, Vec<_>) = (0..plan.threads).map(|_| channel()).unzip();
         let client_prefix = format!("{:06x}.", RandomState::new().hash_one(plan.part.index) >> 40);
-        let shared = Arc::new(Shared { plan: plan.clone(), settings, client_prefix, notices, recent: Mutex::default() });
+        let shared =
+            Arc::new(Shared { plan: plan.clone(), settings, client_prefix, notices, recent: Mutex::default() });
         let mut crew = Self { shared, threads: Vec::new() };
         for (thread, inbox) in inboxes.into_iter().enumerate() {
             let worker = worker::Worker::new(crew.shared.clone(), thread, inbox)?;
@@ -139,12 +144,15 @@ impl Crew {
         let complete_to = clock::now();
         let mut history = self.shared.settings.focus.clone().map(History::new);
         if let Some(history) = &mut history {
-            self.all(|| Task::Hand)?.into_iter().flat_map(|handed| handed.history).for_each(|piece| history.merge(piece));
+            self.all(|| Task::Hand)?
+                .into_iter()
+                .flat_map(|handed| handed.history)
+                .for_each(|piece| history.merge(piece));
             self.do_chores(emberfall_check::closing_reads(history))?;
         }
         let mut tally = Tally::default();
         for finished in self.all(|| Task::Finish { complete_to })? {
-            tally.merge(&finished.tally);
+            tally.absorb(&finished.tally);
             if let Some(history) = &mut history {
                 finished.history.into_iter().for_each(|piece| history.merge(piece));
             }

@@ -113,7 +113,15 @@ impl Network {
         *self.node_at.entry_ref(address).or_insert_with(|| {
             let resolved = address.to_socket_addrs().ok().and_then(|mut all| all.next());
             let address = address.to_owned();
-            self.nodes.push(Node { address, resolved, name: None, clock_offset: None, link: None, ready: false, redial_at: Time(0) });
+            self.nodes.push(Node {
+                address,
+                resolved,
+                name: None,
+                clock_offset: None,
+                link: None,
+                ready: false,
+                redial_at: Time(0),
+            });
             (self.nodes.len() - 1) as NodeIndex
         })
     }
@@ -141,7 +149,9 @@ impl Network {
     pub(super) fn any_node(&mut self, except: Option<NodeIndex>) -> Option<NodeIndex> {
         let count = self.nodes.len();
         let start = self.random.random_range(0..count);
-        let ready = (start..start + count).map(|index| (index % count) as NodeIndex).filter(|&node| self.link_to(node).is_some());
+        let ready = (start..start + count)
+            .map(|index| (index % count) as NodeIndex)
+            .filter(|&node| self.link_to(node).is_some());
         ready.clone().find(|&node| Some(node) != except).or_else(|| ready.clone().next())
     }
 
@@ -200,7 +210,8 @@ impl Network {
         // The poller's own timeout is in whole milliseconds, which is too coarse for a tick.
         let wait = deadline.since(clock::now());
         if !wait.is_zero() {
-            let _ = rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&wait.try_into()?));
+            let _ =
+                rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&wait.try_into()?));
         }
         match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(()),
@@ -232,7 +243,9 @@ impl Network {
         let heard = link.socket.advance(|frame| {
             let now = clock::now();
             Ok(self.dialer.encoding.decode_node_frame(frame, |message| match message {
-                NodeMessage::Hello { node, time } => hello = Some((Name::new(&node), time as i64 - (now.0 / MILLISECOND) as i64)),
+                NodeMessage::Hello { node, time } => {
+                    hello = Some((Name::new(&node), time as i64 - (now.0 / MILLISECOND) as i64))
+                }
                 message => {
                     link.owed = link.owed.saturating_sub((!matches!(message, NodeMessage::Output(_))).into());
                     inbox.push((id, now, message));
@@ -259,7 +272,8 @@ impl Network {
         let mut silent = Vec::new();
         for (&id, link) in self.links.iter_mut().filter(|(_, link)| !link.is_broken) {
             // Silence counts from the ping, so that a stall of this thread is not taken for the node's.
-            let patience = if link.is_shared || link.owed > 0 || !link.greeted { PING_BUSY_AFTER } else { PING_IDLE_AFTER };
+            let patience =
+                if link.is_shared || link.owed > 0 || !link.greeted { PING_BUSY_AFTER } else { PING_IDLE_AFTER };
             match link.pinged {
                 Some(pinged) if now.since(pinged) > PONG_WITHIN => silent.push(id),
                 None if now.since(link.heard) > patience => {

@@ -77,7 +77,13 @@ impl Players {
 
     /// Draws one burst, or `None` if no room had the players for it. If the player's client `is_full`, the events
     /// are drawn all the same, for the count, but nobody leaves.
-    pub(super) fn draw(&mut self, source: &Source, is_full: impl Fn(u32) -> bool, random: &mut Rng, deeds: &mut Vec<Deed>) -> Option<Drawn> {
+    pub(super) fn draw(
+        &mut self,
+        source: &Source,
+        is_full: impl Fn(u32) -> bool,
+        random: &mut Rng,
+        deeds: &mut Vec<Deed>,
+    ) -> Option<Drawn> {
         let rooms = source.rooms.as_ref()?;
         let kind = source.first_kinds.draw(random);
         let (mut actor, first) = (0..MAX_DRAWS).find_map(|_| {
@@ -127,7 +133,9 @@ impl Players {
         let (room, player) = (self.plan.name_of(actor.room), Name::number(actor.number));
         let (settings, region) = (&self.plan.scenario.streams[stream], room.region);
         Some(match kind {
-            Kind::Walk => Event::Walk { room, player, x: random.random_range(-1000..=1000), y: random.random_range(-1000..=1000) },
+            Kind::Walk => {
+                Event::Walk { room, player, x: random.random_range(-1000..=1000), y: random.random_range(-1000..=1000) }
+            }
             Kind::Trade => {
                 let partner = Name::number(self.partner(actor, random)?);
                 let (seller, buyer) = if random.random() { (player, partner) } else { (partner, player) };

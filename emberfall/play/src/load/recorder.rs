@@ -60,7 +60,8 @@ pub(super) struct Recorder {
 impl Recorder {
     pub(super) fn new(plan: &Plan, focus: Option<Focus>) -> Self {
         let moves = plan.scenario.happenings.iter().filter(|happening| *happening.action.get_ref() == Action::Move);
-        let moved: HashSet<Place> = moves.flat_map(|happening| &happening.on).filter_map(|on| on.get_ref().place()).collect();
+        let moved: HashSet<Place> =
+            moves.flat_map(|happening| &happening.on).filter_map(|on| on.get_ref().place()).collect();
         Self {
             tally: Tally::default(),
             recent: Histogram::default(),
@@ -111,7 +112,9 @@ impl Recorder {
         if let Some(history) = self.piece() {
             // Outside the focus, a record is kept only for its wait, so its result need not be read.
             let ending = match outcome {
-                Some(outcome) if history.follows(&event) || now.since(sent) > Duration::from_secs(5) => Ending::of(&event, outcome),
+                Some(outcome) if history.follows(&event) || now.since(sent) > Duration::from_secs(5) => {
+                    Ending::of(&event, outcome)
+                }
                 Some(_) => return,
                 None => Ending::Unknown,
             };
@@ -180,9 +183,13 @@ impl Recorder {
         }
         let affected = directly
             || self.held_until.get(&call.client).is_some_and(|&until| due <= until)
-            || calls.open_of(call.client).take_while(|open| open.seq < call.seq).any(|open| outage.affects(&open.event));
+            || calls
+                .open_of(call.client)
+                .take_while(|open| open.seq < call.seq)
+                .any(|open| outage.affects(&open.event));
         let second = self.second(due);
-        slot(if affected { &mut self.tally.affected } else { &mut self.tally.bystanders }, second).record(now.since(due));
+        slot(if affected { &mut self.tally.affected } else { &mut self.tally.bystanders }, second)
+            .record(now.since(due));
     }
 
     fn second(&self, time: Time) -> usize {

@@ -45,7 +45,9 @@ impl Servers {
             && let Some(home) = self.chores.front().map(home_of)
             && let Some(server) = self.hire(calls)
         {
-            for event in std::iter::from_fn(|| self.chores.pop_front_if(|event| home_of(event) == home)).take(CHORES_PER_CLIENT) {
+            for event in
+                std::iter::from_fn(|| self.chores.pop_front_if(|event| home_of(event) == home)).take(CHORES_PER_CLIENT)
+            {
                 calls.send(server, event, Purpose::Chore, now, network);
             }
         }

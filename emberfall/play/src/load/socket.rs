@@ -32,19 +32,30 @@ impl Dialer {
         let tls = access.map(|access| {
             let mut roots = rustls::RootCertStore::empty();
             roots.add(CertificateDer::from_pem_slice(access.authority.as_bytes())?)?;
-            let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-            anyhow::Ok(Arc::new(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth()))
+            let builder =
+                rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+            anyhow::Ok(Arc::new(
+                builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth(),
+            ))
         });
         let tls = tls.transpose().context("reading the certificate authority")?;
         Ok(Self { encoding, tls, token: access.map(|access| access.token.clone()) })
     }
 
     /// `address` is the `host:port` that was resolved to `resolved`.
-    pub(super) fn dial(&self, address: &str, resolved: SocketAddr, buffer_bytes: usize, registry: &Registry, token: Token) -> Result<Socket> {
+    pub(super) fn dial(
+        &self,
+        address: &str,
+        resolved: SocketAddr,
+        buffer_bytes: usize,
+        registry: &Registry,
+        token: Token,
+    ) -> Result<Socket> {
         let mut tcp = TcpStream::connect(resolved)?;
         tcp.set_nodelay(true)?;
         registry.register(&mut tcp, token, Interest::READABLE | Interest::WRITABLE)?;
-        let mut request = ClientRequestBuilder::new(format!("ws://{address}/v1/ws").parse()?).with_sub_protocol(self.encoding.subprotocol());
+        let mut request = ClientRequestBuilder::new(format!("ws://{address}/v1/ws").parse()?)
+            .with_sub_protocol(self.encoding.subprotocol());
         if let Some(token) = &self.token {
             request = request.with_header("Authorization", format!("Bearer {token}"));
         }
@@ -56,7 +67,10 @@ impl Dialer {
                 Wire::Tls(Box::new(rustls::StreamOwned::new(session, tcp)))
             }
         };
-        let config = WebSocketConfig::default().read_buffer_size(buffer_bytes).write_buffer_size(0).max_write_buffer_size(MAX_UNSENT_BYTES);
+        let config = WebSocketConfig::default()
+            .read_buffer_size(buffer_bytes)
+            .write_buffer_size(0)
+            .max_write_buffer_size(MAX_UNSENT_BYTES);
         Ok(Socket::Dialling(wire, request, config))
     }
 }
@@ -107,7 +121,9 @@ impl Socket {
 
     fn shake_hands(&mut self) -> Result<()> {
         let progress = match std::mem::replace(self, Self::Closed) {
-            Self::Dialling(wire, request, config) => tungstenite::client::client_with_config(request, wire, Some(config)),
+            Self::Dialling(wire, request, config) => {
+                tungstenite::client::client_with_config(request, wire, Some(config))
+            }
             Self::Greeting(handshake) => handshake.handshake(),
             Self::Open(_) | Self::Closed => return Ok(()),
         };

@@ -52,6 +52,8 @@ pub(super) struct Worker {
     watchers: Watchers,
     recorder: Recorder,
     sources: Vec<Source>,
+    /// The second of the run up to which events have been sent.
+    played: f64,
     random: Rng,
     next_tick: Time,
     next_publish: Time,
@@ -77,6 +79,7 @@ impl Worker {
             watchers: Watchers::default(),
             recorder: Recorder::new(&plan, settings.focus.clone()),
             sources: Source::all(&plan, thread, &mut random),
+            played: 0.0,
             random,
             next_tick: Time(0),
             next_publish: Time(0),
@@ -114,7 +117,8 @@ impl Worker {
             Task::Finish { complete_to } => {
                 self.tick_until(|worker, now| now.since(worker.watchers.last_output.max(complete_to)) > OUTPUTS_QUIET)?;
                 self.watchers.finish(complete_to, clock::now(), &mut self.recorder);
-                result = Yield { history: self.recorder.take_history(), tally: self.recorder.take_tally(&self.network) };
+                result =
+                    Yield { history: self.recorder.take_history(), tally: self.recorder.take_tally(&self.network) };
             }
         }
         Ok(result)
@@ -170,26 +174,30 @@ impl Worker {
 
     fn play(&mut self, start: Time) -> Result<()> {
         self.recorder.start = start;
-        let (end, mut played) = (f64::from(self.plan.scenario.seconds), clock::now().since(start).as_secs_f64());
+        self.played = clock::now().since(start).as_secs_f64();
+        let end = f64::from(self.plan.scenario.seconds);
         let (mut due, mut deeds) = (Vec::new(), Vec::new());
-        while played < end {
+        while self.played < end {
             let elapsed = self.tick()?.since(start).as_secs_f64();
             if elapsed > end + MAX_OVERTIME.as_secs_f64() {
-                self.recorder.tally.note("seconds that a load thread fell behind and left unplayed", (end - played).ceil() as u64);
+                self.recorder.tally.note(
+                    "seconds that a load thread fell behind and left unplayed",
+                    (end - self.played).ceil() as u64,
+                );
                 break;
             }
-            let reach = (played + MAX_STEP_SECONDS + self.shared.settings.tick.as_secs_f64()).min(end);
+            let reach = (self.played + MAX_STEP_SECONDS + self.shared.settings.tick.as_secs_f64()).min(end);
             if elapsed > reach {
                 self.next_tick = Time(0);
             }
             for source in 0..self.sources.len() {
-                self.sources[source].advance(played, elapsed.min(reach), &mut self.random, &mut due);
+                self.sources[source].advance(self.played, elapsed.min(reach), &mut self.random, &mut due);
                 let now = clock::now();
                 for second in due.drain(..) {
                     self.send_burst(source, Time(start.0 + (second * 1e9) as u64), now, &mut deeds);
                 }
             }
-            played = elapsed.min(reach);
+            self.played = elapsed.min(reach);
         }
         self.settle()
     }
@@ -203,8 +211,12 @@ impl Worker {
         let stream = source.stream as u16;
         self.recorder.sent(due, now);
         for (player, kind, event) in deeds.drain(..) {
-            match player.map_or_else(|| self.servers.hire(&mut self.calls), |player| (!drawn.held_back).then_some(player)) {
-                Some(client) => self.calls.send(client, event, Purpose::Play { stream, kind, due }, now, &mut self.network),
+            match player
+                .map_or_else(|| self.servers.hire(&mut self.calls), |player| (!drawn.held_back).then_some(player))
+            {
+                Some(client) => {
+                    self.calls.send(client, event, Purpose::Play { stream, kind, due }, now, &mut self.network)
+                }
                 None => self.recorder.unsent(stream, kind, due),
             }
         }
@@ -216,7 +228,11 @@ impl Worker {
             self.servers.chores.clear();
             let unanswered = self.calls.abandon();
             if let Some(call) = unanswered.first() {
-                self.complaint.get_or_insert(format!("{} calls were never answered, such as {:?}", unanswered.len(), call.event));
+                self.complaint.get_or_insert(format!(
+                    "{} calls were never answered, such as {:?}",
+                    unanswered.len(),
+                    call.event
+                ));
             }
             let now = clock::now();
             unanswered.into_iter().for_each(|call| self.recorder.ended(call, None, now, &self.calls, &self.network));
@@ -260,24 +276,27 @@ impl Worker {
         }
         (self.inbox, self.next_tick) = (inbox, clock::after(now, self.shared.settings.tick));
         while let Ok(notice) = self.notices.try_recv() {
-            self.handle_notice(notice, now);
+            self.handle_notice(notice);
         }
         if now >= self.next_publish {
             self.next_publish = clock::after(now, PUBLISH_EVERY);
             self.calls.forget_old_duplicates(now);
             let recent = std::mem::take(&mut self.recorder.recent);
-            self.shared.recent.lock().unwrap_or_else(PoisonError::into_inner).merge(&recent);
+            self.shared.recent.lock().unwrap_or_else(PoisonError::into_inner).absorb(&recent);
         }
         Ok(now)
     }
 
-    fn handle_notice(&mut self, notice: Notice, now: Time) {
+    fn handle_notice(&mut self, notice: Notice) {
         match notice {
             Notice::Traveller { player, next_seq, room } => self.welcome(player, next_seq, room),
             Notice::Outage(outage) => self.recorder.set_outage(outage),
             Notice::Restart { stream, from_second } => {
-                let origin = now.since(self.recorder.start).as_secs_f64() - from_second;
-                self.sources.iter_mut().filter(|source| source.stream == stream).for_each(|source| source.origin = origin);
+                let origin = self.played - from_second;
+                self.sources
+                    .iter_mut()
+                    .filter(|source| source.stream == stream)
+                    .for_each(|source| source.origin = origin);
             }
         }
     }
@@ -302,7 +321,9 @@ impl Worker {
                     && error.code.is_retryable()
                 {
                     let is_overloaded = error.code == loom_protocol::ErrorCode::Overloaded;
-                    self.recorder.tally.note(if is_overloaded { "retried: overloaded" } else { "retried: unavailable" }, 1);
+                    self.recorder
+                        .tally
+                        .note(if is_overloaded { "retried: overloaded" } else { "retried: unavailable" }, 1);
                 }
             }
         }
@@ -312,7 +333,9 @@ impl Worker {
         self.last_reply = now;
         let is_chore = matches!(call.purpose, Purpose::Chore);
         match (&call.event, outcome) {
-            (Event::Trade { room, .. } | Event::Say { room, .. }, Outcome::Ok(stamp, _)) => self.watchers.expect_output(*room, *stamp, now),
+            (Event::Trade { room, .. } | Event::Say { room, .. }, Outcome::Ok(stamp, _)) => {
+                self.watchers.expect_output(*room, *stamp, now)
+            }
             (_, Outcome::Ok(..)) => {}
             (&Event::Travel { player, from, to, .. }, _) => {
                 self.players.turn_back(number_of(player), self.plan.id_of(from), self.plan.id_of(to));
@@ -320,12 +343,19 @@ impl Worker {
             // Load machines that share a region each try to open it.
             (Event::OpenRegion { .. }, Outcome::Rejected(..)) => {}
             (event, Outcome::Rejected(_, why)) if is_chore => {
-                self.complaint.get_or_insert_with(|| format!("`{}` got `{}`; a scenario needs a new cluster", event.name(), why.code));
+                self.complaint.get_or_insert_with(|| {
+                    format!("`{}` got `{}`; a scenario needs a new cluster", event.name(), why.code)
+                });
             }
-            (event, Outcome::Error(error)) if is_chore => _ = self.complaint.get_or_insert_with(|| format!("`{}` got {error}", event.name())),
+            (event, Outcome::Error(error)) if is_chore => {
+                _ = self.complaint.get_or_insert_with(|| format!("`{}` got {error}", event.name()))
+            }
             _ => {}
         }
-        if !is_chore && !matches!(outcome, Outcome::Error(_)) && self.random.random_bool(self.plan.scenario.clients.duplicate()) {
+        if !is_chore
+            && !matches!(outcome, Outcome::Error(_))
+            && self.random.random_bool(self.plan.scenario.clients.duplicate())
+        {
             self.calls.duplicate(&call, now, &mut self.network);
         }
         let client = call.client;
@@ -342,7 +372,9 @@ impl Worker {
 
     /// Passes a player who has nothing open to the thread that plays its new room.
     fn hand_over(&mut self, player: u32, left: RoomId, room: RoomId) {
-        let (Some((next_seq, own_link)), Some(thread)) = (self.calls.release(player), self.plan.thread_of(room)) else { return };
+        let (Some((next_seq, own_link)), Some(thread)) = (self.calls.release(player), self.plan.thread_of(room)) else {
+            return;
+        };
         if let Some(link) = own_link {
             self.watchers.remove(link, self.plan.name_of(left));
             self.network.close_own(link);

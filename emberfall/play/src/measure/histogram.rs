@@ -23,7 +23,7 @@ impl Histogram {
         self.max_us = self.max_us.max(micros);
     }
 
-    pub(crate) fn merge(&mut self, other: &Self) {
+    pub(crate) fn absorb(&mut self, other: &Self) {
         (other.first..).zip(&other.counts).for_each(|(bucket, &count)| self.add(bucket, count));
         self.max_us = self.max_us.max(other.max_us);
     }
@@ -59,7 +59,7 @@ impl Histogram {
 impl<'a> FromIterator<&'a Self> for Histogram {
     fn from_iter<I: IntoIterator<Item = &'a Self>>(parts: I) -> Self {
         let mut sum = Self::default();
-        parts.into_iter().for_each(|part| sum.merge(part));
+        parts.into_iter().for_each(|part| sum.absorb(part));
         sum
     }
 }

@@ -54,60 +54,60 @@ pub(crate) struct Outcomes {
 }
 
 /// Something that adds up.
-pub(crate) trait Merge {
-    fn merge(&mut self, other: &Self);
+pub(crate) trait Absorb {
+    fn absorb(&mut self, other: &Self);
 }
 
-impl Merge for u64 {
-    fn merge(&mut self, other: &Self) {
+impl Absorb for u64 {
+    fn absorb(&mut self, other: &Self) {
         *self += other;
     }
 }
 
-impl Merge for Histogram {
-    fn merge(&mut self, other: &Self) {
-        Histogram::merge(self, other);
+impl Absorb for Histogram {
+    fn absorb(&mut self, other: &Self) {
+        Histogram::absorb(self, other);
     }
 }
 
-impl<T: Merge + Default> Merge for Vec<T> {
-    fn merge(&mut self, other: &Self) {
-        other.iter().enumerate().for_each(|(index, item)| slot(self, index).merge(item));
+impl<T: Absorb + Default> Absorb for Vec<T> {
+    fn absorb(&mut self, other: &Self) {
+        other.iter().enumerate().for_each(|(index, item)| slot(self, index).absorb(item));
     }
 }
 
-impl<K: Ord + Clone, T: Merge + Default> Merge for BTreeMap<K, T> {
-    fn merge(&mut self, other: &Self) {
-        other.iter().for_each(|(key, item)| self.entry(key.clone()).or_default().merge(item));
+impl<K: Ord + Clone, T: Absorb + Default> Absorb for BTreeMap<K, T> {
+    fn absorb(&mut self, other: &Self) {
+        other.iter().for_each(|(key, item)| self.entry(key.clone()).or_default().absorb(item));
     }
 }
 
-impl Merge for Outcomes {
-    fn merge(&mut self, other: &Self) {
-        self.latency.merge(&other.latency);
+impl Absorb for Outcomes {
+    fn absorb(&mut self, other: &Self) {
+        self.latency.absorb(&other.latency);
         self.rejected += other.rejected;
         self.failed += other.failed;
         self.unsent += other.unsent;
     }
 }
 
-impl Merge for StreamTally {
-    fn merge(&mut self, other: &Self) {
-        self.seconds.merge(&other.seconds);
-        self.kinds.merge(&other.kinds);
+impl Absorb for StreamTally {
+    fn absorb(&mut self, other: &Self) {
+        self.seconds.absorb(&other.seconds);
+        self.kinds.absorb(&other.kinds);
     }
 }
 
-impl Merge for Tally {
-    fn merge(&mut self, other: &Self) {
-        self.streams.merge(&other.streams);
-        self.answered.merge(&other.answered);
-        self.nodes.merge(&other.nodes);
-        self.affected.merge(&other.affected);
-        self.bystanders.merge(&other.bystanders);
-        self.own_lag.merge(&other.own_lag);
-        self.output_lag.merge(&other.output_lag);
-        self.incidents.merge(&other.incidents);
+impl Absorb for Tally {
+    fn absorb(&mut self, other: &Self) {
+        self.streams.absorb(&other.streams);
+        self.answered.absorb(&other.answered);
+        self.nodes.absorb(&other.nodes);
+        self.affected.absorb(&other.affected);
+        self.bystanders.absorb(&other.bystanders);
+        self.own_lag.absorb(&other.own_lag);
+        self.output_lag.absorb(&other.output_lag);
+        self.incidents.absorb(&other.incidents);
         for (place, waits) in &other.longest_waits_us {
             let own = self.longest_waits_us.entry(place.clone()).or_default();
             own.resize(own.len().max(waits.len()), 0);

@@ -26,7 +26,8 @@ th:first-child, td:first-child { text-align: left; white-space: pre }";
 
 pub(super) fn page(summary: &Summary, raw: &Measurements) -> Result<String> {
     let (title, class) = (escape(&raw.about.scenario), if summary.passed { "" } else { " failed" });
-    let mut page = format!("<!doctype html><html lang=en><meta charset=utf-8><title>{title}</title><style>{STYLE}</style>");
+    let mut page =
+        format!("<!doctype html><html lang=en><meta charset=utf-8><title>{title}</title><style>{STYLE}</style>");
     write!(page, "<h1>{title}</h1><p class=aside><code>{}</code>", escape(&raw.about.command.join(" ")))?;
     write!(page, "<p class='headline{class}'>{}<ul>", escape(&tables::headline(summary)))?;
     tables::remarks(summary, raw).iter().try_for_each(|remark| write!(page, "<li>{}", escape(remark)))?;
@@ -45,7 +46,14 @@ pub(super) fn page(summary: &Summary, raw: &Measurements) -> Result<String> {
             lines.truncate(MAX_LINES);
         }
         for ((name, _), colour) in lines.iter().zip(COLOURS.iter().cycle()) {
-            write!(page, "<span><b style='color:rgb({},{},{})'>━</b> {}</span>", colour.0, colour.1, colour.2, escape(name))?;
+            write!(
+                page,
+                "<span><b style='color:rgb({},{},{})'>━</b> {}</span>",
+                colour.0,
+                colour.1,
+                colour.2,
+                escape(name)
+            )?;
         }
         write!(page, "</div>{}", plot::draw(&lines, scale, raw)?)?;
     }
@@ -57,23 +65,43 @@ pub(super) fn page(summary: &Summary, raw: &Measurements) -> Result<String> {
         }
         page += "</table>";
     }
-    raw.verdict.iter().try_for_each(|verdict| write!(page, "<h2>Promises</h2><pre>{}</pre>", escape(&verdict.to_string())))?;
+    raw.verdict
+        .iter()
+        .try_for_each(|verdict| write!(page, "<h2>Promises</h2><pre>{}</pre>", escape(&verdict.to_string())))?;
     Ok(page)
 }
 
 fn plots(raw: &Measurements) -> Vec<(&'static str, Scale, Vec<Line>)> {
     let (tally, seen) = (&raw.tally, &raw.observations);
-    let p99 = |name: &str, seconds: &[Histogram]| line(name, seconds, |second| (second.count() > 0).then(|| second.quantile_ms(0.99)));
+    let p99 = |name: &str, seconds: &[Histogram]| {
+        line(name, seconds, |second| (second.count() > 0).then(|| second.quantile_ms(0.99)))
+    };
     let streams = || raw.about.streams.iter().zip(&tally.streams);
-    let by_node = |value: fn(&NodeSecond) -> f64| seen.nodes.iter().map(|(name, seconds)| line(name, seconds, |second| Some(value(second)))).collect();
+    let by_node = |value: fn(&NodeSecond) -> f64| {
+        seen.nodes.iter().map(|(name, seconds)| line(name, seconds, |second| Some(value(second)))).collect()
+    };
     let sent = streams().map(|(name, stream)| line(name, &stream.seconds, |second| Some(second.count() as f64)));
     let replies = line("all replies", &tally.answered, |&count| Some(count as f64));
-    let spread = seen.spread.iter().map(|(region, counts)| (region.clone(), counts.iter().map(|&(second, count)| (second, count as f64)).collect()));
+    let spread = seen.spread.iter().map(|(region, counts)| {
+        (region.clone(), counts.iter().map(|&(second, count)| (second, count as f64)).collect())
+    });
     vec![
-        ("p99 of each second, by stream (ms)", Scale::Logarithmic, streams().map(|(name, stream)| p99(name, &stream.seconds)).collect()),
+        (
+            "p99 of each second, by stream (ms)",
+            Scale::Logarithmic,
+            streams().map(|(name, stream)| p99(name, &stream.seconds)).collect(),
+        ),
         ("Events/s, by stream", Scale::Linear, sent.chain([replies]).collect()),
-        ("p99 of each second around faults (ms)", Scale::Logarithmic, vec![p99("bystanders", &tally.bystanders), p99("affected", &tally.affected)]),
-        ("p99 of each second, by the node called (ms)", Scale::Logarithmic, tally.nodes.iter().map(|(name, seconds)| p99(name, seconds)).collect()),
+        (
+            "p99 of each second around faults (ms)",
+            Scale::Logarithmic,
+            vec![p99("bystanders", &tally.bystanders), p99("affected", &tally.affected)],
+        ),
+        (
+            "p99 of each second, by the node called (ms)",
+            Scale::Logarithmic,
+            tally.nodes.iter().map(|(name, seconds)| p99(name, seconds)).collect(),
+        ),
         ("Events/s, by node", Scale::Linear, by_node(|second| second.events_per_s)),
         ("Cores used, by node", Scale::Linear, by_node(|second| second.cpu)),
         ("Memory, by node (MB)", Scale::Linear, by_node(|second| second.memory_bytes as f64 / 1e6)),

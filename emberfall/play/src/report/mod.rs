@@ -57,7 +57,8 @@ pub(crate) fn publish(raw: &Measurements, outputs: &Outputs) -> Result<bool> {
     tables::remarks(&summary, raw).iter().for_each(|remark| println!("{remark}"));
     println!("{}", tables::headline(&summary));
 
-    let write = |file: &Path, text: String| std::fs::write(file, text).with_context(|| format!("writing {}", file.display()));
+    let write =
+        |file: &Path, text: String| std::fs::write(file, text).with_context(|| format!("writing {}", file.display()));
     if let Some(file) = &outputs.json {
         write(file, serde_json::json!({ "version": FORMAT_VERSION, "summary": summary, "raw": raw }).to_string())?;
     }

@@ -44,7 +44,11 @@ pub(super) fn draw(lines: &[Line], scale: Scale, raw: &Measurements) -> Result<S
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
-        let mut chart = ChartBuilder::on(&area).margin(12).x_label_area_size(20).y_label_area_size(64).build_cartesian_2d(0.0..end, bottom..top)?;
+        let mut chart = ChartBuilder::on(&area)
+            .margin(12)
+            .x_label_area_size(20)
+            .y_label_area_size(64)
+            .build_cartesian_2d(0.0..end, bottom..top)?;
         chart
             .configure_mesh()
             .max_light_lines(0)
@@ -59,14 +63,24 @@ pub(super) fn draw(lines: &[Line], scale: Scale, raw: &Measurements) -> Result<S
             chart.draw_series([Rectangle::new([(mark.from, bottom), (until, top)], FAULT.mix(0.08).filled())])?;
             chart.draw_series(LineSeries::new([(mark.from, bottom), (mark.from, top)], FAULT.mix(0.6)))?;
             if mark.what != "snapshot" {
-                chart.draw_series([Text::new(mark.what.clone(), (mark.from + end / 400.0, top), ("sans-serif", 15).into_font().color(&FAULT))])?;
+                chart.draw_series([Text::new(
+                    mark.what.clone(),
+                    (mark.from + end / 400.0, top),
+                    ("sans-serif", 15).into_font().color(&FAULT),
+                )])?;
             }
         }
         let moves = raw.observations.moves.iter().map(|moved| moved.ended).filter(|second| (0.0..end).contains(second));
-        chart.draw_series(moves.map(|second| PathElement::new([(second, bottom), (second, bottom + (top - bottom) / 15.0)], MOVE.stroke_width(2))))?;
+        chart.draw_series(moves.map(|second| {
+            PathElement::new([(second, bottom), (second, bottom + (top - bottom) / 15.0)], MOVE.stroke_width(2))
+        }))?;
         for ((_, points), colour) in lines.iter().zip(COLOURS.iter().cycle()) {
-            let points = points.iter().filter(|(second, _)| *second <= end).map(|&(second, value)| (second, height(value)));
-            chart.draw_series(LineSeries::new(points, colour.stroke_width(if lines.len() > COLOURS.len() { 1 } else { 2 })))?;
+            let points =
+                points.iter().filter(|(second, _)| *second <= end).map(|&(second, value)| (second, height(value)));
+            chart.draw_series(LineSeries::new(
+                points,
+                colour.stroke_width(if lines.len() > COLOURS.len() { 1 } else { 2 }),
+            ))?;
         }
         area.present()?;
     }

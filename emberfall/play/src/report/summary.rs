@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::Measurements;
-use crate::measure::{Histogram, Merge, Outcomes, SLICES_PER_SECOND, WINDOW_SECONDS};
+use crate::measure::{Absorb, Histogram, Outcomes, SLICES_PER_SECOND, WINDOW_SECONDS};
 use crate::scenario::Kind;
 use crate::stage::{Mark, MoveSeen};
 
@@ -118,7 +118,7 @@ impl From<&Histogram> for Latency {
 impl Figures {
     fn of(windows: &[Outcomes], seconds: usize) -> Self {
         let mut all = Outcomes::default();
-        windows.iter().for_each(|window| all.merge(window));
+        windows.iter().for_each(|window| all.absorb(window));
         let p99 = |window: &Outcomes| window.latency.quantile_ms(0.99);
         let telling = windows.iter().filter(|window| window.latency.count() >= EVENTS_FOR_A_P99);
         Self {
@@ -139,9 +139,9 @@ impl Summary {
         let (mut by_window, mut by_second) = (Vec::<Outcomes>::new(), Vec::<Histogram>::new());
         let streams = raw.about.streams.iter().zip(&tally.streams).map(|(name, stream)| {
             let mut windows = Vec::new();
-            stream.kinds.values().for_each(|kind| windows.merge(kind));
-            by_window.merge(&windows);
-            by_second.merge(&stream.seconds);
+            stream.kinds.values().for_each(|kind| windows.absorb(kind));
+            by_window.absorb(&windows);
+            by_second.absorb(&stream.seconds);
             let kinds = stream.kinds.iter().map(|(&kind, windows)| (kind, Figures::of(windows, seconds))).collect();
             StreamFigures { name: name.clone(), figures: Figures::of(&windows, seconds), kinds }
         });
@@ -149,8 +149,14 @@ impl Summary {
 
         let nodes = || raw.observations.nodes.values();
         let answered = |range: &Range<usize>| part(&tally.answered, range).iter().sum::<u64>() as f64;
-        let cpu = |range: &Range<usize>| nodes().flat_map(|node| part(node, range)).map(|second| second.cpu).sum::<f64>();
-        let memory = |second| nodes().filter_map(|node| node.get(second)).map(|second: &crate::stage::NodeSecond| second.memory_bytes).sum();
+        let cpu =
+            |range: &Range<usize>| nodes().flat_map(|node| part(node, range)).map(|second| second.cpu).sum::<f64>();
+        let memory = |second| {
+            nodes()
+                .filter_map(|node| node.get(second))
+                .map(|second: &crate::stage::NodeSecond| second.memory_bytes)
+                .sum()
+        };
         let windows = (0..seconds).step_by(WINDOW_SECONDS).zip(by_window.chunks(1)).map(|(from_second, window)| {
             let range = from_second..seconds.min(from_second + WINDOW_SECONDS);
             Window {
@@ -176,11 +182,19 @@ impl Summary {
             windows: windows.collect(),
             seconds: by_second.iter().map(Latency::from).collect(),
             faults: raw.observations.marks.iter().map(|mark| FaultFigures::of(mark, raw)).collect(),
-            moves: raw.observations.moves.iter().filter(|seen| seen.ended >= 0.0).map(|seen| MoveFigures::of(seen, raw)).collect(),
+            moves: raw
+                .observations
+                .moves
+                .iter()
+                .filter(|seen| seen.ended >= 0.0)
+                .map(|seen| MoveFigures::of(seen, raw))
+                .collect(),
             output_lag: (&tally.output_lag).into(),
             runner: Runner {
                 lag: (&tally.own_lag.iter().collect::<Histogram>()).into(),
-                lagged_seconds: (0..tally.own_lag.len()).filter(|&second| tally.own_lag[second].quantile_ms(0.99) > lag_allowed).collect(),
+                lagged_seconds: (0..tally.own_lag.len())
+                    .filter(|&second| tally.own_lag[second].quantile_ms(0.99) > lag_allowed)
+                    .collect(),
                 cpu_us_per_event: ratio(raw.about.runner_cpu_s * 1e6, total.latency.count as f64),
             },
             total,
@@ -201,7 +215,10 @@ impl FaultFigures {
             mark: mark.clone(),
             affected: (&part(&raw.tally.affected, &range).iter().collect::<Histogram>()).into(),
             bystanders: (&bystanders.iter().collect::<Histogram>()).into(),
-            bystanders_worst_second_p99_ms: bystanders.iter().map(|second| second.quantile_ms(0.99)).fold(0.0, f64::max),
+            bystanders_worst_second_p99_ms: bystanders
+                .iter()
+                .map(|second| second.quantile_ms(0.99))
+                .fold(0.0, f64::max),
             tolerant_again_after_s: since.find(is_whole).filter(|_| noticed).map(|(second, _)| second - mark.from),
         }
     }

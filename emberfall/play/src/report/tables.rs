@@ -23,7 +23,7 @@ impl Table {
 
     pub(super) fn for_terminal(&self) -> String {
         let mut table = comfy_table::Table::new();
-        table.load_preset(comfy_table::presets::NOTHING).set_header(&self.header).add_rows(&self.rows);
+        table.load_style(comfy_table::presets::NOTHING).set_header(&self.header).add_rows(&self.rows);
         table.column_iter_mut().skip(1).for_each(|column| column.set_cell_alignment(CellAlignment::Right));
         table.trim_fmt()
     }
@@ -32,8 +32,14 @@ impl Table {
 /// The last line of a run. Scripts read it, so it keeps its form.
 pub(super) fn headline(summary: &Summary) -> String {
     let Summary { events_per_s, worst_window_p99_ms, cpu_us_per_event, verdict, .. } = summary;
-    let mut line = format!("{events_per_s:.0} events/s, worst-window p99 {worst_window_p99_ms:.1} ms, {cpu_us_per_event:.1} µs CPU/event, {verdict}");
-    for (count, what) in [(summary.total.failed, "events failed"), (summary.total.unsent, "events unsent"), (summary.runner.lagged_seconds.len() as u64, "s of runner lag")] {
+    let mut line = format!(
+        "{events_per_s:.0} events/s, worst-window p99 {worst_window_p99_ms:.1} ms, {cpu_us_per_event:.1} µs CPU/event, {verdict}"
+    );
+    for (count, what) in [
+        (summary.total.failed, "events failed"),
+        (summary.total.unsent, "events unsent"),
+        (summary.runner.lagged_seconds.len() as u64, "s of runner lag"),
+    ] {
         if count > 0 {
             line += &format!(", {count} {what}");
         }
@@ -62,10 +68,16 @@ pub(super) fn remarks(summary: &Summary, raw: &Measurements) -> Vec<String> {
     }
     if outputs.count > 0 {
         let (p50, p99, max) = (ms(outputs.p50_ms), ms(outputs.p99_ms), ms(outputs.max_ms));
-        remarks.push(format!("Outputs: {} came after their reply by p50 {p50}, p99 {p99}, max {max} ms", grouped(outputs.count as f64)));
+        remarks.push(format!(
+            "Outputs: {} came after their reply by p50 {p50}, p99 {p99}, max {max} ms",
+            grouped(outputs.count as f64)
+        ));
     }
     let (p99, max) = (ms(runner.lag.p99_ms), ms(runner.lag.max_ms));
-    remarks.push(format!("Runner: {:.1} µs CPU/event; sent p99 {p99}, max {max} ms after the due time", runner.cpu_us_per_event));
+    remarks.push(format!(
+        "Runner: {:.1} µs CPU/event; sent p99 {p99}, max {max} ms after the due time",
+        runner.cpu_us_per_event
+    ));
     if let [first, ..] = runner.lagged_seconds[..] {
         let count = runner.lagged_seconds.len();
         remarks.push(format!("The runner lagged in {count} seconds, first at {first} s, and that counts in the latencies: give it more threads or free cores"));
@@ -83,7 +95,11 @@ const FIGURES: [&str; 8] = ["", "events/s", "rejected", "failed", "p50", "p99", 
 fn figures(label: String, figures: &Figures) -> Vec<String> {
     let latency = figures.latency;
     let counts = [figures.events_per_s, figures.rejected as f64, (figures.failed + figures.unsent) as f64].map(grouped);
-    [label].into_iter().chain(counts).chain([latency.p50_ms, latency.p99_ms, latency.p999_ms, latency.max_ms].map(ms)).collect()
+    [label]
+        .into_iter()
+        .chain(counts)
+        .chain([latency.p50_ms, latency.p99_ms, latency.p999_ms, latency.max_ms].map(ms))
+        .collect()
 }
 
 fn streams(summary: &Summary) -> Table {
@@ -94,7 +110,11 @@ fn streams(summary: &Summary) -> Table {
         rows.extend(stream.kinds.iter().map(|(kind, of)| row(format!("  {kind}"), of)));
     }
     rows.push(row("all".to_owned(), &summary.total));
-    Table::new("By stream and kind of event (ms; failed includes unsent)", &[&FIGURES[..], &["worst 10 s p99"]].concat(), rows)
+    Table::new(
+        "By stream and kind of event (ms; failed includes unsent)",
+        &[&FIGURES[..], &["worst 10 s p99"]].concat(),
+        rows,
+    )
 }
 
 fn windows(summary: &Summary) -> Table {
@@ -116,11 +136,20 @@ fn faults(summary: &Summary) -> Table {
         let nodes = if mark.nodes.len() > 3 { format!("{} nodes", mark.nodes.len()) } else { mark.nodes.join(" ") };
         let seconds = |second: Option<f64>| second.map_or("-".to_owned(), |second| format!("{second:.1} s"));
         let mut row = vec![format!("{} {nodes}", mark.what), seconds(Some(mark.from)), seconds(mark.until)];
-        row.extend([fault.affected.p99_ms, fault.affected.max_ms, fault.bystanders_worst_second_p99_ms, fault.bystanders.max_ms].map(ms));
+        row.extend(
+            [
+                fault.affected.p99_ms,
+                fault.affected.max_ms,
+                fault.bystanders_worst_second_p99_ms,
+                fault.bystanders.max_ms,
+            ]
+            .map(ms),
+        );
         row.push(seconds(fault.tolerant_again_after_s));
         row
     });
-    let header = ["", "at", "back at", "affected p99", "max", "bystanders' worst 1 s p99", "max", "tolerant again after"];
+    let header =
+        ["", "at", "back at", "affected p99", "max", "bystanders' worst 1 s p99", "max", "tolerant again after"];
     Table::new("Happenings (ms)", &header, rows)
 }
 
@@ -139,7 +168,8 @@ fn moves(summary: &Summary) -> Table {
         row.extend(spread(moves.iter().filter_map(|moved| moved.longest_wait_ms).collect()));
         row
     });
-    let header = ["why", "moves", "last at", "reported pause p50", "p99", "max", "clients' longest wait p50", "p99", "max"];
+    let header =
+        ["why", "moves", "last at", "reported pause p50", "p99", "max", "clients' longest wait p50", "p99", "max"];
     Table::new("Moves (ms)", &header, rows)
 }
 

@@ -148,28 +148,53 @@ impl Scenario {
         };
         require(&world.regions, |&count| count > 0, "a world needs a region")?;
         let room_count = u64::from(regions) * u64::from(rooms);
-        require(&world.rooms_per_region, |_| (1..=MAX_ROOMS).contains(&room_count), "a world has 1 to 10,000,000 rooms")?;
+        require(
+            &world.rooms_per_region,
+            |_| (1..=MAX_ROOMS).contains(&room_count),
+            "a world has 1 to 10,000,000 rooms",
+        )?;
         require(&world.players, |&count| count <= MAX_PLAYERS, "a world has at most 500,000,000 players")?;
         require(&world.item_kinds, |count| (1..=10_000).contains(count), "there are 1 to 10,000 item kinds")?;
         let mut crowded = 0;
         for (place, count) in &world.crowd {
             crowded += u64::from(*count.get_ref());
-            require(count, |_| matches!(place, Place::Room(..)) && exists(place), "a crowd needs a room of this world")?;
-            require(count, |_| crowded <= (*world.players.get_ref()).into(), "the crowds outnumber the world's players")?;
+            require(
+                count,
+                |_| matches!(place, Place::Room(..)) && exists(place),
+                "a crowd needs a room of this world",
+            )?;
+            require(
+                count,
+                |_| crowded <= (*world.players.get_ref()).into(),
+                "the crowds outnumber the world's players",
+            )?;
         }
         for (index, stream) in self.streams.iter().enumerate() {
             let unique = |name: &String| self.streams[..index].iter().all(|other| other.name.get_ref() != name);
             require(&stream.name, unique, "another stream has this name")?;
             require(&stream.within, exists, NOWHERE)?;
             stream.towards.iter().try_for_each(|place| require(place, exists, NOWHERE))?;
-            stream.burst.iter().try_for_each(|burst| require(burst, |n| (1..=1000).contains(n), "a burst is 1 to 1,000 events"))?;
-            stream.text_bytes.iter().try_for_each(|bytes| require(bytes, |&n| n <= MAX_TEXT_BYTES, "a text has at most 1,024 bytes"))?;
+            stream
+                .burst
+                .iter()
+                .try_for_each(|burst| require(burst, |n| (1..=1000).contains(n), "a burst is 1 to 1,000 events"))?;
+            stream
+                .text_bytes
+                .iter()
+                .try_for_each(|bytes| require(bytes, |&n| n <= MAX_TEXT_BYTES, "a text has at most 1,024 bytes"))?;
         }
-        self.clients.duplicate.iter().try_for_each(|share| require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1"))?;
+        self.clients
+            .duplicate
+            .iter()
+            .try_for_each(|share| require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1"))?;
         for happening in &self.happenings {
             let action = &happening.action;
             require(action, |&action| action == Action::Join || !happening.on.is_empty(), "this needs `on`")?;
-            require(action, |_| happening.every.0 == 0.0 || happening.every.0 >= 0.01, "`every` is 0, or at least 0.01")?;
+            require(
+                action,
+                |_| happening.every.0 == 0.0 || happening.every.0 >= 0.01,
+                "`every` is 0, or at least 0.01",
+            )?;
             for target in &happening.on {
                 require(target, |target| target.place().is_none_or(|place| exists(&place)), NOWHERE)?;
                 let movable = |target: &Target| *action.get_ref() != Action::Move || matches!(target, Target::Host(_));

@@ -51,10 +51,15 @@ pub(super) fn direct<'a>(run: Run<'a>, load: &'a Shared) {
     for (index, happening) in run.plan.scenario.happenings.iter().enumerate() {
         let action = *happening.action.get_ref();
         if action != Action::Move && !run.stage.controls_machines() {
-            run.stage.notice(format!("skipped the {action} at {} s: a running cluster needs `--fault-command` for it", happening.at.0));
+            run.stage.notice(format!(
+                "skipped the {action} at {} s: a running cluster needs `--fault-command` for it",
+                happening.at.0
+            ));
             continue;
         }
-        let times = std::iter::successors(Some(happening.at.0), |at| (happening.every.0 > 0.0).then_some(at + happening.every.0));
+        let times = std::iter::successors(Some(happening.at.0), |at| {
+            (happening.every.0 > 0.0).then_some(at + happening.every.0)
+        });
         for at in times.take_while(|&at| at < end) {
             match action {
                 Action::Rewind => director.schedule(at - REWIND_SECONDS, index, Cue::Snapshot(happening, at)),
@@ -101,7 +106,8 @@ impl<'a> Director<'a> {
                 Action::Move => {
                     for place in happening.on.iter().filter_map(|target| target.get_ref().place()) {
                         let host = placement::locate(run.stage, place)?.node;
-                        let others: Vec<String> = run.stage.healthy_nodes().into_iter().filter(|node| *node != host).collect();
+                        let others: Vec<String> =
+                            run.stage.healthy_nodes().into_iter().filter(|node| *node != host).collect();
                         let to = others.choose(&mut self.random).context("there is no other node")?.clone();
                         aside(run, scope, index, move || relocate(run, place, to));
                     }
@@ -172,11 +178,18 @@ impl<'a> Director<'a> {
 
     fn hosts(&self) -> Option<Vec<(Place, String)>> {
         let hosts = placement::hosts(self.run.stage, self.run.plan, Place::World);
-        hosts.inspect_err(|error| self.run.stage.notice(format!("bystanders can't be told at {:.1} s: {error:#}", self.run.second()))).ok()
+        hosts
+            .inspect_err(|error| {
+                self.run.stage.notice(format!("bystanders can't be told at {:.1} s: {error:#}", self.run.second()))
+            })
+            .ok()
     }
 
     fn begin_fault(&mut self, what: &str, nodes: &[String], hosts: Option<&[(Place, String)]>) -> usize {
-        let hosted_by = |node: &String| hosts.map(|hosts| hosts.iter().filter(|(_, host)| host == node).map(|&(place, _)| place).collect::<Vec<_>>());
+        let hosted_by = |node: &String| {
+            hosts
+                .map(|hosts| hosts.iter().filter(|(_, host)| host == node).map(|&(place, _)| place).collect::<Vec<_>>())
+        };
         let mark = add_mark(self.run, what, nodes);
         if hosts.is_some() {
             let hosted = nodes.iter().filter_map(hosted_by).flatten().collect();
@@ -185,8 +198,15 @@ impl<'a> Director<'a> {
         }
         let mut state = self.run.stage.state();
         for node in nodes {
-            let hosted = hosted_by(node).map(|places| places.iter().filter_map(|place| place.to_string().parse().ok()).collect());
-            state.faults.push(Fault { node: Name::new(node), what: what.to_owned(), from: clock::now(), until: None, hosted });
+            let hosted = hosted_by(node)
+                .map(|places| places.iter().filter_map(|place| place.to_string().parse().ok()).collect());
+            state.faults.push(Fault {
+                node: Name::new(node),
+                what: what.to_owned(),
+                from: clock::now(),
+                until: None,
+                hosted,
+            });
             state.out.insert(node.clone());
         }
         mark
@@ -215,7 +235,12 @@ impl<'a> Director<'a> {
 }
 
 /// Runs something that may take long beside the later cues.
-fn aside<'scope>(run: Run<'scope>, scope: &'scope Scope<'scope, '_>, index: usize, work: impl FnOnce() -> Result<()> + Send + 'scope) {
+fn aside<'scope>(
+    run: Run<'scope>,
+    scope: &'scope Scope<'scope, '_>,
+    index: usize,
+    work: impl FnOnce() -> Result<()> + Send + 'scope,
+) {
     let (running, finished) = std::sync::mpsc::channel::<()>();
     scope.spawn(move || {
         if let Err(error) = work() {

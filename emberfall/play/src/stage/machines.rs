@@ -72,8 +72,12 @@ impl OwnMachines {
             Order::Stop => each.try_for_each(|node| cluster.terminate(node).map(drop))?,
             Order::Start => cluster.restart_all(&nodes)?,
             Order::Wipe => each.try_for_each(|node| cluster.wipe(node))?,
-            Order::Snapshot => each.try_for_each(|node| cluster.copy_disk(node).map(|copy| _ = self.disk_copies.insert(node, copy)))?,
-            Order::Rewind => each.try_for_each(|node| cluster.rewind(node, self.disk_copies.remove(&node).context("its disk was not copied")?))?,
+            Order::Snapshot => {
+                each.try_for_each(|node| cluster.copy_disk(node).map(|copy| _ = self.disk_copies.insert(node, copy)))?
+            }
+            Order::Rewind => each.try_for_each(|node| {
+                cluster.rewind(node, self.disk_copies.remove(&node).context("its disk was not copied")?)
+            })?,
             Order::Pause => each.for_each(|node| cluster.pause(node)),
             Order::Resume => each.for_each(|node| cluster.resume(node)),
             Order::Cut => cluster.cut(&nodes)?,

@@ -111,7 +111,14 @@ impl Stage {
         let status = first_answer(&addresses, |address| operator.within(ANSWER_TIME).status(address))?;
         ensure!(status.ready, "the cluster is not ready; found it with `loom init`");
         let tolerates = status.tolerates.max(0) as usize;
-        let stage = Self { access, tolerates, operator, own, fault_command: running.fault_command.clone(), state: Mutex::default() };
+        let stage = Self {
+            access,
+            tolerates,
+            operator,
+            own,
+            fault_command: running.fault_command.clone(),
+            state: Mutex::default(),
+        };
         stage.enrol(&status);
         Ok(stage)
     }
@@ -190,7 +197,12 @@ impl Stage {
             return own.obey(order, nodes);
         }
         let addresses: Vec<String> = nodes.iter().filter_map(|node| self.state().roster.get(node).cloned()).collect();
-        machines::run_command(self.fault_command.as_ref().context("there is no `--fault-command`")?, order, nodes, &addresses)
+        machines::run_command(
+            self.fault_command.as_ref().context("there is no `--fault-command`")?,
+            order,
+            nodes,
+            &addresses,
+        )
     }
 
     fn note_crashes(&self) {
@@ -204,7 +216,13 @@ impl Stage {
 }
 
 /// Starts the threads that direct and watch a run. They end soon after the scenario does.
-pub(crate) fn perform<'scope>(scope: &'scope Scope<'scope, '_>, stage: &'scope Stage, plan: &'scope Plan, load: &'scope Shared, start: Time) {
+pub(crate) fn perform<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    stage: &'scope Stage,
+    plan: &'scope Plan,
+    load: &'scope Shared,
+    start: Time,
+) {
     let run = Run { stage, plan, start };
     scope.spawn(move || director::direct(run, load));
     scope.spawn(move || monitor::watch_processes(run));

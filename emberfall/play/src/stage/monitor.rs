@@ -75,7 +75,9 @@ pub(super) fn watch_status(run: Run<'_>) {
 pub(super) fn watch_placement(run: Run<'_>) {
     let scenario = &run.plan.scenario;
     let mut regions: Vec<u32> = Vec::new();
-    for region in scenario.streams.iter().filter_map(|stream| stream.within.get_ref().region()).chain(0..run.plan.regions) {
+    for region in
+        scenario.streams.iter().filter_map(|stream| stream.within.get_ref().region()).chain(0..run.plan.regions)
+    {
         if regions.len() < REGIONS_FOLLOWED && !regions.contains(&region) {
             regions.push(region);
         }
@@ -96,7 +98,14 @@ pub(super) fn watch_placement(run: Run<'_>) {
                 let at = run.second_of(Time(moved.at.saturating_mul(MILLISECOND)));
                 let margin = moved.pause_ms / 1000.0 + MOVE_MARGIN_SECONDS;
                 let ReportedMove { context, to, why, pause_ms, .. } = moved;
-                run.stage.state().observations.moves.push(MoveSeen { context, to, why, began: at - margin, ended: at + margin, pause_ms });
+                run.stage.state().observations.moves.push(MoveSeen {
+                    context,
+                    to,
+                    why,
+                    began: at - margin,
+                    ended: at + margin,
+                    pause_ms,
+                });
             }
         }
         if next >= f64::from(scenario.seconds) {

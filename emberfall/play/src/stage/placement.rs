@@ -23,7 +23,8 @@ struct Entry {
 /// The host of `top`, and of every region and room beneath it.
 pub(super) fn hosts(stage: &Stage, plan: &Plan, top: Place) -> Result<Vec<(Place, String)>> {
     let depth = if top == Place::World { 2 } else { 1 };
-    let tree: Tree = stage.ask(&format!("/v1/tree?context={top}&depth={depth}&limit={}", 2 * plan.rooms_in(top).len() + 1))?;
+    let tree: Tree =
+        stage.ask(&format!("/v1/tree?context={top}&depth={depth}&limit={}", 2 * plan.rooms_in(top).len() + 1))?;
     ensure!(!tree.truncated, "the tree was cut short");
     let mut listed: HashMap<Place, String> =
         tree.entries.into_iter().filter_map(|entry| Some((entry.context.parse().ok()?, entry.node))).collect();
@@ -31,9 +32,14 @@ pub(super) fn hosts(stage: &Stage, plan: &Plan, top: Place) -> Result<Vec<(Place
         listed.insert(top, locate(stage, top)?.node);
     }
     // A context that is not listed lives with its owner.
-    let host_of = |place: Place| [place, place.region().map_or(top, Place::Region), top].iter().find_map(|owner| listed.get(owner)).cloned();
+    let host_of = |place: Place| {
+        [place, place.region().map_or(top, Place::Region), top].iter().find_map(|owner| listed.get(owner)).cloned()
+    };
     let regions = (0..plan.regions).map(Place::Region);
-    let places = regions.chain([Place::World]).filter(|&place| top.contains(place)).chain(plan.rooms_in(top).map(|room| plan.place_of(room)));
+    let places = regions
+        .chain([Place::World])
+        .filter(|&place| top.contains(place))
+        .chain(plan.rooms_in(top).map(|room| plan.place_of(room)));
     Ok(places.filter_map(|place| Some((place, host_of(place)?))).collect())
 }
 
