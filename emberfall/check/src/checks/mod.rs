@@ -1,5 +1,6 @@
 //! One check for each promise, and what they share: the history, sorted.
 
+mod conflicts;
 mod disturbance;
 mod order;
 mod outputs;

@@ -10,87 +10,22 @@ use std::time::Duration;
 
 use loom_units::HashMap;
 use rayon::prelude::*;
-use smallvec::{SmallVec, smallvec};
 
+use super::conflicts::{Edges, JUNCTION, NONE, Node};
 use super::{Index, Run};
 use crate::Check;
-use crate::model::{Cell, Mode};
-
-/// An event's index, or with this bit set a junction: it follows a group of events that commute, and precedes the
-/// next such group, which saves an edge for every pair.
-type Node = u32;
-const JUNCTION: Node = 1 << 31;
-const NONE: Node = Node::MAX;
 
 /// A longer cycle is shown by its two ends.
 const SHOWN_OF_A_CYCLE: usize = 12;
 
-/// For each event in stamp order, the earlier ones that it conflicts with, or enough of them to imply the rest.
-#[derive(Default)]
-pub(super) struct Conflicts {
-    cells: HashMap<Cell, Group>,
-    events: Lists,
-    junctions: Lists,
-}
-
-/// The latest events on a cell that all commute.
-struct Group {
-    mode: Mode,
-    after: Node,
-    members: SmallVec<[Node; 4]>,
-}
-
-#[derive(Default)]
-struct Lists {
-    nodes: Vec<Node>,
-    ends: Vec<usize>,
-}
-
-impl Conflicts {
-    /// Adds the next event.
-    pub(super) fn push(&mut self, footprint: &[(Cell, Mode)]) {
-        let (event, first) = (self.events.ends.len() as Node, self.events.nodes.len());
-        for &(cell, mode) in footprint {
-            let group = self.cells.entry(cell).or_insert(Group { mode, after: NONE, members: SmallVec::new() });
-            if group.members.is_empty() || !group.mode.conflicts_with(mode) {
-                group.members.push(event);
-            } else {
-                let after = match group.members[..] {
-                    [only] => only,
-                    _ => JUNCTION | self.junctions.push(&group.members),
-                };
-                *group = Group { mode, after, members: smallvec![event] };
-            }
-            if group.after != NONE && !self.events.nodes[first..].contains(&group.after) {
-                self.events.nodes.push(group.after);
-            }
-        }
-        self.events.push(&[]);
-    }
-}
-
-impl Lists {
-    /// Ends the current list with `nodes`, and returns its number.
-    fn push(&mut self, nodes: &[Node]) -> Node {
-        self.nodes.extend_from_slice(nodes);
-        self.ends.push(self.nodes.len());
-        self.ends.len() as Node - 1
-    }
-
-    fn get(&self, list: usize) -> &[Node] {
-        &self.nodes[list.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[list]]
-    }
-}
-
 struct Graph<'a> {
     run: &'a Run<'a>,
-    events: Lists,
-    junctions: Lists,
+    conflicts: Edges,
     /// For each event, its client's one before.
     previous: Vec<Node>,
 }
 
-pub(super) fn check(run: &Run<'_>, conflicts: Conflicts) -> Check {
+pub(super) fn check(run: &Run<'_>, conflicts: Edges) -> Check {
     let mut check = Check::new("order", "conflicts, client order and real time form no cycle");
     check.examined = run.decided.len() as u64;
     let graph = Graph::new(run, conflicts);
@@ -116,7 +51,7 @@ pub(super) fn check(run: &Run<'_>, conflicts: Conflicts) -> Check {
 }
 
 impl<'a> Graph<'a> {
-    fn new(run: &'a Run<'a>, Conflicts { events, junctions, .. }: Conflicts) -> Self {
+    fn new(run: &'a Run<'a>, conflicts: Edges) -> Self {
         let mut previous = vec![NONE; run.decided.len()];
         let mut last = None;
         for &index in run.by_client.iter().filter(|&&index| (index as usize) < run.decided.len()) {
@@ -125,11 +60,11 @@ impl<'a> Graph<'a> {
                 previous[index as usize] = before;
             }
         }
-        Self { run, events, junctions, previous }
+        Self { run, conflicts, previous }
     }
 
     fn size(&self) -> usize {
-        self.previous.len() + self.junctions.ends.len()
+        self.previous.len() + self.conflicts.junction_bound()
     }
 
     /// The node's place in a table of [`size`](Self::size) entries.
@@ -138,11 +73,8 @@ impl<'a> Graph<'a> {
     }
 
     fn before(&self, node: Node) -> impl Iterator<Item = Node> {
-        let (conflicts, previous) = match node & JUNCTION {
-            0 => (self.events.get(node as usize), self.previous[node as usize]),
-            _ => (self.junctions.get((node ^ JUNCTION) as usize), NONE),
-        };
-        conflicts.iter().copied().chain((previous != NONE).then_some(previous))
+        let previous = if node & JUNCTION == 0 { self.previous[node as usize] } else { NONE };
+        self.conflicts.before(node).iter().copied().chain((previous != NONE).then_some(previous))
     }
 
     /// Every node after all that precede it, or else a node that lies on a cycle.

@@ -6,7 +6,7 @@
 use loom_protocol::ErrorCode;
 
 use super::Run;
-use super::order::Conflicts;
+use super::conflicts::{Conflicts, Edges};
 use crate::model::{Model, is_well_formed};
 use crate::parts::{Marks, Part};
 use crate::{Answer, Check, Ending, Event, Focus, Name, Record, Scope, Time};
@@ -17,7 +17,7 @@ const SHOWN_BEFORE: usize = 4;
 pub(super) struct Replayed {
     pub(super) replies: Check,
     pub(super) gold: Check,
-    pub(super) conflicts: Conflicts,
+    pub(super) conflicts: Edges,
 }
 
 pub(super) fn check(run: &Run<'_>) -> Replayed {
@@ -65,7 +65,7 @@ pub(super) fn check(run: &Run<'_>) -> Replayed {
         let open = run.open().count();
         replies.notes.push(format!("{doubted} replies were not judged: they may depend on {open} unknown outcomes"));
     }
-    Replayed { replies, gold, conflicts }
+    Replayed { replies, gold, conflicts: conflicts.finish() }
 }
 
 fn refusals(run: &Run<'_>, check: &mut Check) {

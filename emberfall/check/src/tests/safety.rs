@@ -71,6 +71,16 @@ fn a_stale_read_goes_against_real_time() {
 }
 
 #[test]
+fn a_write_follows_every_read_before_it() {
+    let mut story = Story::new();
+    for (clock, when) in [(1, (1, 9)), (2, (5, 6)), (3, (1, 9))] {
+        story.add(clock, when, inspect(1, 0));
+    }
+    story.add(4, (1, 2), walk(1, 1));
+    assert!(story.breaks(&["order"]).to_string().contains("these 2 events"));
+}
+
+#[test]
 fn another_machines_clock_is_trusted_only_beyond_the_margin() {
     for (sent, broken) in [(200, &[][..]), (300, &["order"])] {
         let mut story = Story::new();
