@@ -1,0 +1,101 @@
+import { LoomError, Refused } from "./errors.js";
+import type { Link } from "./link.js";
+import type { Options } from "./options.js";
+import { Outbox } from "./outbox.js";
+import { Pool } from "./pool.js";
+import { type NodeMessage, isPath } from "./protocol.js";
+import type { AnyApplication, Application, OutputOf } from "./schema.js";
+import { Session } from "./session.js";
+import { Reader, type Subscription, Watch } from "./subscription.js";
+
+/**
+ * Connections to a cluster, shared by any number of sessions and subscriptions. It reconnects, sends unanswered calls
+ * again in order and resumes subscriptions, so a failing node costs its user time and nothing else.
+ *
+ * `A` is the interface that `loom-types` generates.
+ */
+export class Client<A extends Application<A> = AnyApplication> {
+  private readonly pool: Pool;
+  /** The sessions that have open calls, by name. */
+  private readonly busy = new Map<string, Outbox>();
+  private readonly watches = new Map<string, Watch>();
+  private closed?: LoomError;
+  private onReview?: () => void;
+
+  /** Waits for the first connection. Fails if every address does; after that, the client never gives up. */
+  static connect<A extends Application<A> = AnyApplication>(options: Options): Promise<Client<A>> {
+    return new Promise((resolve, reject) => {
+      const client = new Client<A>(options);
+      client.onReview = () => {
+        const faults = client.pool.faults();
+        if (client.pool.home) {
+          client.onReview = undefined;
+          resolve(client);
+        } else if (faults) {
+          client.close();
+          reject(new LoomError("unreachable", `no node answers: ${faults}`));
+        }
+      };
+    });
+  }
+
+  /** Returns at once, and connects whenever it can. Calls wait until then. */
+  constructor(options: Options) {
+    if (options.addresses.length === 0) throw new TypeError("`addresses` is empty");
+    this.pool = new Pool(options, {
+      handleMessage: (link, message) => this.handleMessage(link, message),
+      review: () => this.review(),
+    });
+  }
+
+  /** A new sender of events, with an order of its own. It costs no message, and needs no closing. */
+  session(): Session<A> {
+    const outbox = new Outbox(this.pool, this.busy);
+    return new Session((to, fields) => (this.closed ? Promise.reject(this.closed) : outbox.push(to, fields)));
+  }
+
+  /**
+   * Subscribes to a context's outputs, from the one numbered `from`, or else from now on. It returns once a node has
+   * confirmed, so the outputs of every event sent after that will be seen.
+   */
+  async subscribe<Path extends string>(context: Path, from?: number): Promise<Subscription<OutputOf<A, Path>>> {
+    if (this.closed) throw this.closed;
+    if (!isPath(context)) throw new Refused("bad_request", `${JSON.stringify(context)} is not a path`);
+    if (!Number.isSafeInteger(from ?? 0)) throw new Refused("bad_request", "`from` is not a whole number");
+    const earlier = this.watches.get(context);
+    if (earlier && !earlier.reader.isClosed) throw new LoomError("already_subscribed", `${context} has a reader`);
+    const reader = new Reader<OutputOf<A, Path>>(from === undefined ? from : Math.max(from, 1));
+    const watch = earlier ?? new Watch(context, reader, this.pool);
+    watch.replaceReader(reader);
+    this.watches.set(context, watch);
+    watch.review();
+    await reader.confirmed;
+    return reader;
+  }
+
+  /** The cluster's time, in Unix ms. */
+  time(): number {
+    return this.pool.clock.now();
+  }
+
+  /** Ends all connections. Subscriptions and unanswered calls fail with `closed`; the calls may yet take effect. */
+  close(): void {
+    this.closed = new LoomError("closed", "the client is closed");
+    this.pool.close();
+    for (const outbox of this.busy.values()) outbox.abandon(this.closed);
+    for (const { reader } of this.watches.values()) if (!reader.isClosed) reader.fail(this.closed);
+    this.busy.clear();
+    this.watches.clear();
+  }
+
+  private handleMessage(link: Link, message: NodeMessage): void {
+    if (message.op === "reply") this.busy.get(message.client)?.handleReply(link, message);
+    else if ("context" in message && message.context) this.watches.get(message.context)?.handleMessage(link, message);
+  }
+
+  private review(): void {
+    for (const outbox of this.busy.values()) outbox.review();
+    for (const [context, watch] of this.watches) if (!watch.review()) this.watches.delete(context);
+    this.onReview?.();
+  }
+}

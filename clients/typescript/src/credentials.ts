@@ -1,0 +1,68 @@
+// What a node needs to take a call: the cluster's time, and a token that has not expired.
+
+import type { Options } from "./options.js";
+
+/** The source of tokens is asked no more often than this, even if it fails or gives expired ones. */
+const SHORTEST_USE_MS = 500;
+const FETCH_TIMEOUT_MS = 10_000;
+
+/** The latest `hello`, carried forward. Every ping brings another, so a machine's sleep is soon made good. */
+export class Clock {
+  private offset = Date.now() - performance.now();
+
+  now(): number {
+    return Math.floor(performance.now() + this.offset);
+  }
+
+  correct(clusterMs: number): void {
+    this.offset = clusterMs - performance.now();
+  }
+}
+
+/** Keeps one fresh token for all of a client's connections. */
+export class Tokens {
+  private token?: string;
+  private expiresAt = 0;
+  private askedAt = -Infinity;
+  private fetching?: Promise<void>;
+  private fault: unknown;
+
+  constructor(
+    private readonly source: NonNullable<Options["token"]>,
+    private readonly clock: Clock,
+  ) {}
+
+  /** A token with at least half its life left, if the source gives one; or else the last one while it lasts. */
+  async get(): Promise<string> {
+    const lifeLeft = Math.max(this.expiresAt - this.clock.now(), SHORTEST_USE_MS);
+    if (performance.now() - this.askedAt >= lifeLeft) {
+      await (this.fetching ??= this.fetch().finally(() => (this.fetching = undefined)));
+    }
+    if (this.token === undefined) throw new Error(`no token could be had: ${this.fault}`);
+    return this.token;
+  }
+
+  private async fetch(): Promise<void> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const overdue = new Promise<never>((_, reject) => (timer = setTimeout(reject, FETCH_TIMEOUT_MS, "timed out")));
+    try {
+      this.token = await Promise.race([typeof this.source === "string" ? this.source : this.source(), overdue]);
+      this.expiresAt = expiryOf(this.token);
+    } catch (fault) {
+      this.fault = fault;
+      if (this.expiresAt <= this.clock.now()) this.token = undefined;
+    } finally {
+      clearTimeout(timer);
+      this.askedAt = performance.now();
+    }
+  }
+}
+
+function expiryOf(token: string): number {
+  try {
+    const claims = token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/");
+    return JSON.parse(atob(claims)).exp * 1000 || Infinity;
+  } catch {
+    return Infinity;
+  }
+}

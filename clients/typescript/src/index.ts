@@ -1,0 +1,6 @@
+export { Client } from "./client.js";
+export { LoomError, Refused, Rejected } from "./errors.js";
+export type { Options } from "./options.js";
+export type { AnyApplication, Application, ArgsOf, EventName, OutputOf, RejectionOf, ResultOf } from "./schema.js";
+export type { Committed, Session } from "./session.js";
+export type { Subscription, Update } from "./subscription.js";

@@ -1,0 +1,20 @@
+/** Where a cluster is, and how to talk to it. */
+export interface Options {
+  /** Some nodes' `host:port`. */
+  addresses: string[];
+  /** Whether to use TLS. By default, it is used if there is a `token` or a `ca`. */
+  tls?: boolean;
+  /** In Node: the contents of the cluster's `ca.pem`. A browser trusts its own authorities only. */
+  ca?: string;
+  /** A token, or a function that is asked for one at first and whenever half of a token's life has passed. */
+  token?: string | (() => string | Promise<string>);
+  /** Leave a node that has been silent for this long, pings notwithstanding. The default is 1,000. */
+  silenceMs?: number;
+  /**
+   * Open connections to follow `via` only while there are fewer than this. The default is 8. Use 1 where only the
+   * given addresses can be reached, such as behind a load balancer.
+   */
+  maxConnections?: number;
+  /** Told when the client gains its first open connection or loses its last, as for a "reconnecting" sign. */
+  onConnectionChange?: (connected: boolean) => void;
+}

@@ -1,0 +1,32 @@
+// The messages of `docs/protocol.md`, in the `loom.json` encoding.
+
+export const MAX_CALL_BYTES = 1 << 20;
+
+export interface CallError {
+  code: string;
+  message: string;
+  retry: boolean;
+  after_ms?: number;
+}
+
+export interface Reply {
+  op: "reply";
+  client: string;
+  seq: number;
+  stamp?: string;
+  ok?: unknown;
+  rejected?: { code: string; message: string; moved_to?: string };
+  error?: CallError;
+  via?: string;
+}
+
+export type SubscriptionMessage =
+  | { op: "subscribed" | "gap"; context: string; next: number }
+  | { op: "output"; context: string; n: number; stamp: string; data: unknown }
+  | { op: "error"; context?: string; error: CallError };
+
+export type NodeMessage = { op: "hello"; node: string; time: number } | Reply | SubscriptionMessage;
+
+export function isPath(text: string): boolean {
+  return /^(\/|(\/[\w.-]{1,64}:[\w.-]{1,64})+)$/.test(text);
+}

@@ -1,0 +1,63 @@
+import { Refused, Rejected } from "./errors.js";
+import { MAX_CALL_BYTES, type Reply, isPath } from "./protocol.js";
+import type { ArgsOf, EventName, ResultOf } from "./schema.js";
+
+/** How many times `callFollowing` goes on to a new path. */
+const MAX_HOPS = 8;
+
+/** The result of an event that committed. */
+export interface Committed<Result> {
+  /** What its handler returned. */
+  value: Result;
+  /** The event's place in the order. */
+  stamp: string;
+}
+
+/**
+ * Sends events, each of which takes effect at most once, in the order that they were sent: what the protocol calls a
+ * `client`. There is no need to await one call before making the next.
+ *
+ * A call is repeated until it has an outcome, so that later ones never pass it. To stop waiting, race it with a timer.
+ */
+export class Session<A> {
+  /** @internal */
+  constructor(private readonly push: (to: string, fields: string) => Promise<Reply>) {}
+
+  /** Sends an event. Throws `Rejected` if it changed nothing, and `Refused` for a final error. */
+  async call<Path extends string, Name extends EventName<A, Path>>(
+    to: Path,
+    event: Name,
+    args: ArgsOf<A, Path, Name>,
+  ): Promise<Committed<ResultOf<A, Path, Name>>> {
+    const fields = JSON.stringify({ event, args }).slice(1, -1);
+    if (!isPath(to)) throw new Refused("bad_request", `${JSON.stringify(to)} is not a path`);
+    // A node may close the connection over a huge frame, and then the call would be repeated for ever.
+    if (fields.length * 3 > MAX_CALL_BYTES && new TextEncoder().encode(fields).length > MAX_CALL_BYTES) {
+      throw new Refused("too_large", "the call is over 1 MiB");
+    }
+    const { stamp, ok, rejected, error } = await this.push(to, fields);
+    if (error) throw new Refused(error.code, error.message);
+    if (rejected) throw new Rejected(rejected.code, rejected.message, stamp!, rejected.moved_to);
+    return { value: ok as ResultOf<A, Path, Name>, stamp: stamp! };
+  }
+
+  /**
+   * Like `call`, but if the target has changed owner, sends a new event to where it went, and tells where that was.
+   * That event takes its turn after whatever the session has sent meanwhile.
+   */
+  async callFollowing<Path extends string, Name extends EventName<A, Path>>(
+    to: Path,
+    event: Name,
+    args: ArgsOf<A, Path, Name>,
+  ): Promise<Committed<ResultOf<A, Path, Name>> & { path: string }> {
+    for (let hops = 0; ; hops++) {
+      try {
+        return { ...(await this.call(to, event, args)), path: to };
+      } catch (error) {
+        if (!(error instanceof Rejected) || !error.movedTo || hops === MAX_HOPS) throw error;
+        // A context keeps its kind, which is all that the type of a path is used for.
+        to = error.movedTo as Path;
+      }
+    }
+  }
+}

@@ -1,0 +1,208 @@
+// What the client puts on the wire, against nodes that do exactly what each test says, on a fake clock.
+
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Client, type Options } from "../src/index.js";
+import { type Socket, platform } from "../src/link.js";
+
+/** Far from any test machine's own clock. */
+const CLUSTER_TIME = 1e12;
+
+type Message = Record<string, any>;
+
+class Connection {
+  onmessage?: (event: { data: string }) => void;
+  onclose?: (event: { reason: string }) => void;
+  isSilent = false;
+  isClosed = false;
+  private received: Message[] = [];
+
+  constructor(readonly url: string) {
+    queueMicrotask(() => (url.includes("dead") ? this.drop() : this.hello()));
+  }
+
+  send(frame: string): void {
+    for (const message of JSON.parse(frame)) {
+      if (message.op === "ping") queueMicrotask(() => this.hello());
+      else this.received.push(message);
+    }
+  }
+
+  close(): void {
+    this.isClosed = true;
+  }
+
+  drop(): void {
+    this.onclose?.({ reason: "dropped" });
+  }
+
+  /** What the client has sent since the last look, once `ms` have passed. */
+  async take(ms = 0): Promise<Message[]> {
+    await vi.advanceTimersByTimeAsync(ms);
+    return this.received.splice(0);
+  }
+
+  tell(...messages: Message[]): void {
+    if (!this.isSilent) this.onmessage?.({ data: JSON.stringify(messages) });
+  }
+
+  reply({ client, seq }: Message, fields: Message): void {
+    this.tell({ op: "reply", client, seq, stamp: "s", ...fields });
+  }
+
+  emit(from: number, to: number): void {
+    for (let n = from; n <= to; n++) this.tell({ op: "output", context: "/", n, stamp: "s", data: n });
+  }
+
+  private hello(): void {
+    this.tell({ op: "hello", node: "n", time: CLUSTER_TIME + performance.now() });
+  }
+}
+
+const UNAVAILABLE = { error: { code: "unavailable", message: "", retry: true, after_ms: 50 } };
+let connections: Connection[];
+
+beforeEach(() => {
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "setInterval", "clearInterval", "performance"] });
+  connections = [];
+  platform.openSocket = (url) => connections[connections.push(new Connection(url)) - 1] as unknown as Socket;
+});
+
+afterEach(() => void vi.useRealTimers());
+
+async function start(options: Partial<Options> = {}) {
+  const client = await Client.connect({ addresses: ["a:1", "b:1"], ...options });
+  return { client, session: client.session(), node: connections.at(-1)! };
+}
+
+async function subscribe(client: Client, node: Connection, next: number) {
+  const subscribing = client.subscribe("/");
+  expect(await node.take()).toEqual([{ op: "subscribe", context: "/" }]);
+  node.tell({ op: "subscribed", context: "/", next });
+  return subscribing;
+}
+
+test("unanswered calls are repeated unchanged, once, and in order", async () => {
+  const { session, node } = await start();
+  const args = { x: 1 };
+  const answers = [1, 2, 3].map(() => session.call("/", "e", args));
+  const [first, second, third] = await node.take();
+  expect(first).toMatchObject({ seq: 1, at: CLUSTER_TIME });
+  args.x = 2;
+
+  node.reply(second!, { ok: 2 });
+  node.reply(first!, UNAVAILABLE);
+  node.reply(third!, UNAVAILABLE);
+  void session.call("/", "e", {});
+  expect(await node.take(49)).toEqual([]);
+  const again = await node.take(1);
+  expect(again).toEqual([first, third, expect.objectContaining({ seq: 4 })]);
+  node.reply(first!, { ok: 1 });
+  expect(await answers[0]).toEqual({ value: 1, stamp: "s" });
+
+  node.drop();
+  await node.take();
+  expect(await connections[1]!.take()).toEqual([
+    { ...third, ack: 2 },
+    { ...again[2], ack: 2 },
+  ]);
+  connections[1]!.reply(third!, { rejected: { code: "no", message: "" } });
+  await expect(answers[2]).rejects.toMatchObject({ name: "Rejected", code: "no", stamp: "s" });
+});
+
+test("a node is left after a second of silence, and not while it answers pings", async () => {
+  const changes: boolean[] = [];
+  const { session, node } = await start({ onConnectionChange: (connected) => changes.push(connected) });
+  await node.take(10_000);
+  expect(node.isClosed).toBe(false);
+  node.isSilent = true;
+  void session.call("/", "e", {});
+  await node.take(1000);
+  expect(await connections[1]!.take()).toMatchObject([{ seq: 1 }]);
+  expect(changes).toEqual([true, false, true]);
+});
+
+test("a node that only refuses is left", async () => {
+  const { session, node } = await start();
+  void session.call("/", "e", {});
+  for (let ms = 0; ms < 3000; ms += 10) for (const call of await node.take(10)) node.reply(call, UNAVAILABLE);
+  expect(await connections[1]!.take()).toMatchObject([{ seq: 1 }]);
+});
+
+test("via is followed only with nothing in flight", async () => {
+  const { session, node } = await start();
+  const call = () => void session.call("/", "e", {});
+  [1, 2].forEach(call);
+  const [first, second] = await node.take();
+  node.reply(first!, { ok: 1, via: "c:1" });
+  await node.take();
+  call();
+  const [third] = await node.take();
+  for (const open of [second!, third!]) node.reply(open, { ok: 1 });
+  call();
+  expect(connections[1]!.url).toBe("ws://c:1/v1/ws");
+  expect(await connections[1]!.take()).toMatchObject([{ seq: 4, ack: 3 }]);
+});
+
+test("a context that changed owner is followed on request", async () => {
+  const { session, node } = await start();
+  const answer = session.callFollowing("/a:1", "e", {});
+  node.reply((await node.take())[0]!, { rejected: { code: "no_such_context", message: "", moved_to: "/b:1/a:1" } });
+  node.reply((await node.take())[0]!, { ok: 7 });
+  expect(await answer).toMatchObject({ value: 7, path: "/b:1/a:1" });
+});
+
+test("a subscription resumes where it stopped", async () => {
+  const { client, node } = await start();
+  const outputs = await subscribe(client, node, 41);
+  await expect(client.subscribe("/")).rejects.toMatchObject({ code: "already_subscribed" });
+  node.emit(40, 42);
+  node.drop();
+  await node.take();
+  const next = connections[1]!;
+  expect(await next.take()).toEqual([{ op: "subscribe", context: "/", from: 43 }]);
+  next.tell({ op: "subscribed", context: "/", next: 43 }, { op: "gap", context: "/", next: 97 });
+  next.emit(97, 97);
+  const seen = [];
+  for await (const update of outputs) if (seen.push(update) === 4) break;
+  expect(seen).toMatchObject([{ n: 41 }, { n: 42 }, { op: "gap", next: 97 }, { n: 97 }]);
+  expect(await next.take(200)).toEqual([{ op: "unsubscribe", context: "/" }]);
+});
+
+test("a slow reader stops the flow and misses nothing", async () => {
+  const { client, node } = await start();
+  const outputs = await subscribe(client, node, 1);
+  node.emit(1, 10_000);
+  expect(await node.take(1000)).toMatchObject([{ op: "unsubscribe" }]);
+  for (let n = 1; n <= 8192; n++) expect((await outputs.next()).value.n).toBe(n);
+  expect(await node.take(200)).toMatchObject([{ op: "subscribe", from: 8193 }]);
+});
+
+test("a refused subscription fails", async () => {
+  const { client, node } = await start();
+  const subscribing = client.subscribe("/a:1");
+  node.tell({ op: "error", context: "/a:1", error: { code: "forbidden", message: "", retry: false } });
+  await expect(subscribing).rejects.toMatchObject({ name: "Refused", code: "forbidden" });
+});
+
+test("a token comes before the first call, over TLS, and is renewed at half its life", async () => {
+  let made = 0;
+  const token = () => `h.${btoa(JSON.stringify({ exp: (CLUSTER_TIME + performance.now()) / 1000 + 60 }))}.${made++}`;
+  const { session, node } = await start({ token });
+  void session.call("/", "e", {});
+  const [auth, call] = await node.take();
+  node.reply(call!, { ok: 1 });
+  expect([node.url.slice(0, 4), auth!.op]).toEqual(["wss:", "auth"]);
+  expect(await node.take(29_000)).toEqual([]);
+  expect(await node.take(2000)).toMatchObject([{ op: "auth", token: expect.stringMatching(/\.1$/) }]);
+});
+
+test("what can never be sent fails at once, and closing leaves nothing running", async () => {
+  await expect(start({ addresses: ["dead:1", "dead:2"] })).rejects.toMatchObject({ code: "unreachable" });
+  const { client, session } = await start({ addresses: ["dead:1", "a:1"] });
+  await expect(session.call('/a:"', "e", {})).rejects.toMatchObject({ code: "bad_request" });
+  await expect(session.call("/", "e", "é".repeat(600_000))).rejects.toMatchObject({ code: "too_large" });
+  const open = session.call("/", "e", {});
+  client.close();
+  await expect(open).rejects.toMatchObject({ code: "closed" });
+  expect(vi.getTimerCount()).toBe(0);
+});

@@ -1,0 +1,81 @@
+// The built package against real nodes, in Debian's Chromium and in Node, while the node in use fails.
+
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { chromium } from "playwright-core";
+import { expect, onTestFinished, test } from "vitest";
+import { Client } from "../src/node.js";
+import { type Cluster, startCluster } from "./cluster.js";
+import { type Played, play } from "./play.js";
+
+/** Long enough to build the nodes first. */
+const SLOW = { timeout: 1_800_000 };
+
+async function cluster(): Promise<Cluster> {
+  const cluster = await startCluster();
+  onTestFinished(async () => void (await cluster.stop()), 60_000);
+  return cluster;
+}
+
+/** The client follows `via`, so by now it is talking to the room's host. */
+async function hostOf({ nodes }: Cluster, room: string): Promise<number> {
+  const { address } = await (await fetch(`http://${nodes[0]!.address}/v1/where?context=${room}`)).json();
+  return nodes.find((node) => node.address === address)!.pid;
+}
+
+function expectEachOnceAndInOrder({ steps, stamps, heard }: Played): void {
+  expect(steps).toEqual(Array.from({ length: 400 }, (_, index) => index + 1));
+  const said = (stamp: string, index: number) => ({ n: index + 1, stamp, data: { said: { text: `${index + 1}` } } });
+  expect(heard).toMatchObject(stamps.map(said));
+}
+
+/** Serves this package's files, and an empty page for anything else. */
+async function servePackage(): Promise<string> {
+  const server = createServer(async ({ url }, response) => {
+    const script = /^\/(dist|test)\/[\w-]+\.js$/.test(url!) && (await readFile(`.${url}`));
+    response.setHeader("content-type", script ? "text/javascript" : "text/html").end(script || "<!doctype html>");
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  onTestFinished(() => void server.close());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+}
+
+test.each(["SIGKILL", "SIGSTOP"])("in Chromium, play goes on when its node gets %s", SLOW, async (signal) => {
+  const running = await cluster();
+  const browser = await chromium.launch({ executablePath: execFileSync("which", ["chromium"]).toString().trim() });
+  onTestFinished(() => browser.close(), 60_000);
+  const page = await browser.newPage();
+  await page.exposeFunction("halfway", async (room: string) => {
+    const pid = await hostOf(running, room);
+    process.kill(pid, signal);
+    if (signal === "SIGSTOP") onTestFinished(() => void process.kill(pid, "SIGCONT"));
+  });
+  await page.goto(await servePackage());
+  const played = await page.evaluate<Played>(`(async () => {
+    const [{ Client }, { play }] = await Promise.all([import("/dist/index.js"), import("/test/play.js")]);
+    return play(Client, ${JSON.stringify(running.nodes.map((node) => node.address))}, "browser", halfway);
+  })()`);
+  expectEachOnceAndInOrder(played);
+});
+
+test("in Node, play goes on when its node is killed", SLOW, async () => {
+  const running = await cluster();
+  const kill = async (room: string) => process.kill(await hostOf(running, room), "SIGKILL");
+  expectEachOnceAndInOrder(
+    await play(
+      Client,
+      running.nodes.map((node) => node.address),
+      "node",
+      kill,
+    ),
+  );
+});
+
+test("the types generated from a running node accept right calls and refuse wrong ones", SLOW, async () => {
+  const source = `http://${(await cluster()).nodes[0]!.address}`;
+  execFileSync("node", ["dist/loom-types.js", source, "--name", "Emberfall", "--out", "test/typed/emberfall.ts"]);
+  execFileSync("npx", ["tsc", "-p", "test/typed"], { stdio: "inherit" });
+});

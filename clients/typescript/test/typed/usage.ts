@@ -1,0 +1,23 @@
+// Compiled and never run: what the generated types allow, and what they catch.
+
+import { expectTypeOf } from "vitest";
+import type { Client, RejectionOf } from "../../src/index.js";
+import type { Emberfall } from "./emberfall.js";
+
+export async function typed(client: Client<Emberfall>, region: number, somewhere: string) {
+  const session = client.session();
+  const room = `/region:${region}/room:12` as const;
+  expectTypeOf((await session.call(`${room}/player:99`, "walk", { x: 1, y: 2 })).value.steps).toBeNumber();
+  expectTypeOf((await session.call("/", "fund", { region: "7", gold: 5 })).value.minted).toBeNumber();
+  expectTypeOf((await session.call(somewhere, "look", {})).value.till).toBeNumber();
+  expectTypeOf<"same_player">().toExtend<RejectionOf<Emberfall, typeof room, "trade">>();
+
+  // @ts-expect-error A room does not walk.
+  await session.call(room, "walk", { x: 1, y: 2 });
+  // @ts-expect-error An argument is missing.
+  await session.call(room, "say", { player: "99" });
+
+  for await (const update of await client.subscribe(room)) {
+    if (update.op === "output" && "said" in update.data) expectTypeOf(update.data.said.text).toBeString();
+  }
+}
