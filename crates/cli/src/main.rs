@@ -92,6 +92,10 @@ enum Command {
     Lost(change::LostArgs),
     /// Show or change the rules of placement
     Rules(change::RulesArgs),
+    /// Make a cluster's certificates and its secret for tokens
+    Keys(loom_keys::KeysArgs),
+    /// Make a token for a player, a server or an operator
+    Token(loom_keys::TokenArgs),
     /// Print a completion script, as in: source <(loom completions bash)
     Completions {
         /// Which shell it is for
@@ -129,6 +133,8 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Drain { node } => change::drain(&node, cluster, screen).await,
         Command::Lost(args) => change::lost(args, cluster, screen).await,
         Command::Rules(args) => change::rules(args, cluster, screen).await,
+        Command::Keys(args) => args.run(),
+        Command::Token(args) => args.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "loom", &mut script);

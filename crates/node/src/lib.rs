@@ -15,6 +15,8 @@ mod clock;
 mod config;
 mod convictions;
 mod figures;
+#[doc(hidden)]
+pub mod fuzzing;
 mod http;
 mod logging;
 mod mailbox;

@@ -18,7 +18,7 @@ pub(crate) struct Faults {
 struct Request {
     /// Nothing passes to or from these nodes.
     cut: Vec<String>,
-    /// If not 0, what is sent to those nodes (to all, if none is named) is held this long instead.
+    /// What is sent to any other node is held this long.
     delay_ms: u64,
 }
 
@@ -31,10 +31,10 @@ impl From<Request> for Faults {
 
 impl Faults {
     pub(crate) fn cuts(&self, peer: NodeId) -> bool {
-        self.delay.is_zero() && self.nodes.contains(&peer)
+        self.nodes.contains(&peer)
     }
 
     pub(crate) fn delay(&self, peer: NodeId) -> Option<Duration> {
-        (!self.delay.is_zero() && (self.nodes.is_empty() || self.nodes.contains(&peer))).then_some(self.delay)
+        (!self.delay.is_zero() && !self.cuts(peer)).then_some(self.delay)
     }
 }

@@ -1,0 +1,105 @@
+//! Which tokens a node accepts, and how the key folder is guarded.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use loom_keys::{BadToken, KeysArgs, Tls, TokenChecker, TokenRules};
+use loom_protocol::Role;
+use serde_json::{Value, json};
+
+const NOW_S: u64 = 1_800_000_000;
+
+fn make_keys(folder: &Path, renew: bool) -> anyhow::Result<()> {
+    KeysArgs { keys: folder.into(), hosts: vec!["*.example.com".into()], renew }.make()
+}
+
+fn signed_with(secret: &[u8], claims: &Value) -> String {
+    jsonwebtoken::encode(&Header::default(), claims, &EncodingKey::from_secret(secret).unwrap()).unwrap()
+}
+
+fn verdict(checker: &TokenChecker, token: &str) -> Result<Role, BadToken> {
+    checker.check(token, NOW_S * 1000).map(|grant| grant.caller.role)
+}
+
+#[test]
+fn tokens_of_the_shared_secret() {
+    let folder = tempfile::tempdir().unwrap();
+    make_keys(folder.path(), false).unwrap();
+    let checker = TokenChecker::load(folder.path(), &TokenRules::default()).unwrap();
+    let secret = std::fs::read(folder.path().join("token.secret")).unwrap();
+    for (claims, expected) in [
+        (json!({"sub": "a", "role": "player", "exp": NOW_S + 1}), Ok(Role::Player)),
+        (json!({"sub": "a", "role": "operator", "more": 1}), Ok(Role::Operator)),
+        (json!({"sub": "a", "role": "player", "exp": NOW_S}), Err(BadToken::Expired)),
+        (json!({"sub": "a", "role": "player", "exp": -1}), Err(BadToken::Expired)),
+        (json!({"sub": "a", "role": "player", "exp": "never"}), Err(BadToken::Malformed)),
+        (json!({"sub": "a", "role": "player", "nbf": NOW_S + 600}), Err(BadToken::Early)),
+        (json!({"sub": "a", "role": "admin"}), Err(BadToken::Malformed)),
+        (json!({"sub": "a"}), Err(BadToken::Malformed)),
+        (json!({"sub": "", "role": "player"}), Err(BadToken::Subject)),
+        (json!({"sub": "/region:1", "role": "server"}), Err(BadToken::Subject)),
+        (json!({"sub": "a", "role": "player", "aud": "the shop"}), Err(BadToken::Misdirected)),
+    ] {
+        assert_eq!(verdict(&checker, &signed_with(&secret, &claims)), expected, "{claims}");
+    }
+
+    let operator = json!({"sub": "a", "role": "operator"});
+    let player = signed_with(&secret, &json!({"sub": "a", "role": "player"}));
+    let (parts, claims) = (player.split('.').collect::<Vec<_>>(), BASE64.encode(operator.to_string()));
+    for forgery in [
+        signed_with(&[b'x'; 64], &operator),
+        format!("{}.{claims}.{}", parts[0], parts[2]),
+        format!("{}.{claims}.", parts[0]),
+        format!("{}.{claims}.", BASE64.encode(r#"{"alg":"none"}"#)),
+    ] {
+        assert!(verdict(&checker, &forgery).is_err(), "{forgery}");
+    }
+}
+
+#[test]
+fn tokens_of_a_login_service() {
+    let folder = tempfile::tempdir().unwrap();
+    let pair = rcgen::KeyPair::generate().unwrap();
+    let (x, y) = pair.public_key_raw()[1..].split_at(32);
+    let set =
+        json!({"keys": [{"kty": "EC", "crv": "P-256", "kid": "k", "x": BASE64.encode(x), "y": BASE64.encode(y)}]});
+    std::fs::write(folder.path().join("jwks.json"), set.to_string()).unwrap();
+    let rules = TokenRules { issuer: Some("login".into()), audience: Some("game".into()) };
+    let checker = TokenChecker::load(folder.path(), &rules).unwrap();
+
+    let sign = |pair: &rcgen::KeyPair, claims: &Value| {
+        let key = EncodingKey::from_ec_der(&pair.serialize_der());
+        jsonwebtoken::encode(&Header::new(Algorithm::ES256), claims, &key).unwrap()
+    };
+    let good = json!({"sub": "a", "role": "player", "iss": "login", "aud": "game"});
+    assert_eq!(verdict(&checker, &sign(&pair, &good)), Ok(Role::Player));
+    for misdirected in [
+        json!({"sub": "a", "role": "player", "iss": "login", "aud": "shop"}),
+        json!({"sub": "a", "role": "player", "iss": "other", "aud": "game"}),
+        json!({"sub": "a", "role": "player"}),
+    ] {
+        assert_eq!(verdict(&checker, &sign(&pair, &misdirected)), Err(BadToken::Misdirected));
+    }
+    assert_eq!(verdict(&checker, &sign(&rcgen::KeyPair::generate().unwrap(), &good)), Err(BadToken::Forged));
+    // The public key, passed off as a shared secret.
+    assert_eq!(verdict(&checker, &signed_with(pair.public_key_raw(), &good)), Err(BadToken::Forged));
+}
+
+#[test]
+fn keys_are_private_and_never_overwritten_by_accident() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = |file| std::fs::read(folder.path().join(file)).unwrap();
+    make_keys(folder.path(), false).unwrap();
+    for secret in ["ca.key", "node.key", "token.secret"] {
+        assert_eq!(folder.path().join(secret).metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    let before = ["ca.pem", "token.secret", "node.pem"].map(read);
+    assert!(make_keys(folder.path(), false).unwrap_err().to_string().contains("--renew"));
+    make_keys(folder.path(), true).unwrap();
+    let after = ["ca.pem", "token.secret", "node.pem"].map(read);
+    assert!(before[..2] == after[..2] && before[2] != after[2]);
+    assert!(Tls::load(folder.path()).is_ok());
+}

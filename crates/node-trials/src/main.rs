@@ -1,0 +1,96 @@
+//! An application with a handler for each thing that a node must withstand. The trials run it.
+
+use loom::prelude::*;
+
+#[loom::refusal]
+enum Refusal {
+    /// The yard says no.
+    No,
+}
+
+#[loom::context(subscribe = true)]
+struct Yard {
+    count: Counter,
+    noise: Outputs<String>,
+    vaults: Children<Vault>,
+}
+
+/// Has no access rules, so players can do nothing with it.
+#[loom::context(owner = Yard)]
+struct Vault {
+    secrets: Outputs<String>,
+}
+
+#[loom::events]
+impl Yard {
+    /// Counts one more.
+    #[event(allow = true)]
+    fn count(&self) -> i64 {
+        self.add_one()
+    }
+
+    /// Says who called.
+    #[event(read_only, allow = true)]
+    fn whoami(&self, cx: &Cx<Self>) -> String {
+        cx.caller().subject.into()
+    }
+
+    /// Returns a result of this size.
+    #[event(read_only, allow = true)]
+    fn answer(&self, bytes: u32) -> String {
+        "a".repeat(bytes as usize)
+    }
+
+    /// Emits an output of this size.
+    #[event]
+    fn shout(&self, bytes: u32) {
+        self.noise.emit("a".repeat(bytes as usize));
+    }
+
+    /// Creates a vault.
+    #[event]
+    fn build(&self, name: Name) {
+        self.vaults.get_or_create(&name);
+    }
+
+    /// Counts, and then refuses.
+    #[event]
+    fn refuse(&self) -> Result<(), Refusal> {
+        self.add_one();
+        Err(Refusal::No)
+    }
+
+    /// Counts, and then panics.
+    #[event]
+    fn explode(&self) {
+        panic!("boom at {}", self.add_one());
+    }
+
+    /// Counts, and then never returns.
+    #[event]
+    fn hang(&self) {
+        self.add_one();
+        loop {
+            std::thread::park();
+        }
+    }
+
+    #[internal]
+    fn add_one(&self) -> i64 {
+        self.count.add(1);
+        self.count.get()
+    }
+}
+
+#[loom::events]
+impl Vault {
+    /// Tells the vault's subscribers a secret.
+    #[event]
+    fn tell(&self, secret: String) {
+        self.secrets.emit(secret);
+    }
+}
+
+fn main() -> std::process::ExitCode {
+    loom::main::<Yard>()
+}

@@ -1,0 +1,89 @@
+//! Malformed input gets the protocol's errors, and disturbs nobody else.
+
+use std::io::Write;
+
+use serde_json::json;
+use tungstenite::Message;
+
+use crate::support::{Trial, code, connect, exchange, garbage};
+
+#[test]
+fn bad_calls_are_answered_by_their_ids_and_spoil_no_neighbour() {
+    let trial = Trial::insecure(1);
+    let mut socket = trial.socket(0, "c");
+    socket.count();
+    let calls = [
+        (socket.prepare("/", "dance", json!({})), "unknown_event"),
+        (socket.prepare("no path", "count", json!({})), "bad_request"),
+        (socket.prepare("/", "shout", json!({"bytes": -1})), "bad_request"),
+        (socket.prepare("/", "count", json!({"padding": "a".repeat(3 << 20)})), "too_large"),
+        (socket.prepare("/", "count", json!({})), "no error"),
+    ];
+    socket.send(&calls.iter().map(|(call, _)| call.clone()).collect());
+    let mut replies: Vec<_> = calls.iter().map(|_| socket.next().unwrap()).collect();
+    replies.sort_by_key(|reply| reply["seq"].as_u64());
+    for ((call, expected), reply) in calls.iter().zip(&replies) {
+        assert_eq!((&reply["seq"], code(reply)), (&call["seq"], *expected));
+    }
+    assert_eq!(socket.count(), 3);
+}
+
+#[test]
+fn bad_frames_get_an_error_and_end_no_other_connection() {
+    let trial = Trial::insecure(1);
+    let mut bystander = trial.socket(0, "bystander");
+    let deep = "[".repeat(100_000);
+    for text in ["", "{", "7", "[[]]", r#"{"op":"dance"}"#, r#"{"op":"call","seq":1}"#, &deep] {
+        let mut socket = trial.socket(0, "c");
+        socket.raw.send(Message::text(text)).unwrap();
+        let answer = socket.next().unwrap();
+        assert_eq!((&answer["op"], code(&answer)), (&json!("error"), "bad_request"), "{text:.40}");
+    }
+
+    let unmasked = vec![0x81, 2, b'{', b'}'];
+    let binary = vec![0x82, 0x80, 0, 0, 0, 0];
+    let stray_continuation = vec![0x80, 0x80, 0, 0, 0, 0];
+    let endless = [&[0x81, 0xff][..], &[0x7f; 12]].concat();
+    for (bytes, expected) in [
+        (unmasked, "bad_request"),
+        (binary, "bad_request"),
+        (stray_continuation, "bad_request"),
+        (endless, "too_large"),
+    ] {
+        let mut socket = trial.socket(0, "c");
+        socket.raw.get_mut().write_all(&bytes).unwrap();
+        assert_eq!(code(&socket.next().unwrap()), expected);
+        assert_eq!(socket.next(), None);
+    }
+
+    let mut flood = trial.socket(0, "c");
+    flood.send(&json!(vec![json!({}); 100_000]));
+    assert!(std::iter::from_fn(|| flood.next()).count() < 1000, "errors are not a way to make a node write");
+    assert_eq!(bystander.count(), 1);
+}
+
+#[test]
+fn garbage_on_both_ports_is_shrugged_off() {
+    for mut trial in [Trial::insecure(1), Trial::secure(1, &[])] {
+        let mut bystander = trial.socket(0, "bystander");
+        for seed in 0..20 {
+            let noise = garbage(seed, 100_000);
+            exchange(connect(&trial.cluster.address(0), None), &noise);
+            exchange(trial.connect(0), &noise);
+            exchange(connect(&trial.cluster.peer_address(0), None), &noise);
+            exchange(connect(&trial.cluster.peer_address(0), None), &[b"LOOM\x01\x00", &noise[..]].concat());
+            let _closed_early = trial.socket(0, "c").raw.get_mut().write_all(&noise);
+            assert_eq!(bystander.count(), seed as i64 + 1);
+        }
+        assert_eq!(trial.cluster.take_exits(), []);
+        assert!(trial.log(0).matches("refused a connection").count() < 20, "the log is not flooded");
+    }
+}
+
+#[test]
+fn a_node_two_versions_away_is_told_why_it_is_refused() {
+    let trial = Trial::insecure(1);
+    let answer = exchange(connect(&trial.cluster.peer_address(0), None), b"LOOM\x63\x00");
+    assert!(answer.starts_with(b"LOOM"));
+    crate::support::eventually("the explanation", || trial.log(0).contains("version 99 of the peer protocol"));
+}

@@ -1,0 +1,60 @@
+//! Handlers that fail, panic or never return.
+
+use serde_json::{Value, json};
+
+use crate::support::{Trial, code, eventually};
+
+#[test]
+fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
+    let trial = Trial::insecure(1);
+    let mut socket = trial.socket(0, "c");
+    assert_eq!(code(&socket.call("refuse", json!({}))), "no");
+    let panics: Vec<_> = (0..500).map(|_| socket.prepare("/", "explode", json!({}))).collect();
+    socket.send(&panics.clone().into());
+    for _ in &panics {
+        assert_eq!(code(&socket.next().unwrap()), "handler_failed");
+    }
+    assert_eq!(socket.count(), 1);
+    let log = trial.log(0);
+    assert!(log.contains("explode at /") && log.contains("boom"), "{log}");
+    assert!(log.lines().count() < 100, "{log}");
+}
+
+/// Retries a call at one node after another, as a client does, until it has an outcome.
+fn retry_everywhere(trial: &Trial, call: &Value) -> Value {
+    let (mut node, mut reply) = (0, Value::Null);
+    eventually("an outcome", || {
+        node = (node + 1) % trial.cluster.all().len();
+        let Ok((status, body)) = trial.cluster.operator().request(&trial.cluster.address(node), "/v1/call", Some(call))
+        else {
+            return false;
+        };
+        reply = serde_json::from_str(&body).unwrap();
+        !matches!(status, 429 | 503)
+    });
+    reply
+}
+
+fn check_a_hang(mut trial: Trial) {
+    let hang = trial.socket(0, "hanger").prepare("/", "hang", json!({}));
+    assert_eq!(code(&retry_everywhere(&trial, &hang)), "handler_failed");
+    let count = json!({"client": "counter", "seq": 1, "at": hang["at"], "to": "/", "event": "count"});
+    assert_eq!(retry_everywhere(&trial, &count)["ok"], 1, "it changed nothing");
+
+    let stuck =
+        |trial: &Trial| trial.cluster.all().filter(|&node| trial.log(node).contains("hang at /")).collect::<Vec<_>>();
+    let [node] = stuck(&trial)[..] else { panic!("the handler ran at {:?}", stuck(&trial)) };
+    eventually("the node to restart itself", || trial.log(node).matches(" started ").count() == 2);
+    trial.cluster.await_health().unwrap();
+    assert_eq!(stuck(&trial), [node]);
+}
+
+#[test]
+fn a_handler_that_never_returns_is_named_and_stops_only_one_node() {
+    check_a_hang(Trial::secure(5, &[]));
+}
+
+#[test]
+fn a_lone_node_remembers_a_handler_that_never_returned() {
+    check_a_hang(Trial::insecure(1));
+}

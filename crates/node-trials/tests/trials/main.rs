@@ -1,0 +1,9 @@
+//! Real node processes, and clients that speak the protocol by hand so that they can get it wrong.
+
+mod bad_input;
+mod handlers;
+mod hogs;
+mod interface;
+mod security;
+mod starting;
+mod support;
