@@ -154,7 +154,7 @@ impl Mischief {
             self.world.start(node);
             let state = &mut self.world.nodes[node];
             (state.is_paused, state.is_full, state.flush_steps) = (false, false, 2);
-            // Any read may find rot. This one makes sure that the last is found before the final check.
+            // Rot is only found by reading.
             if state.replica.is_some() {
                 drop(self.world.copy(node).pages().keys(&[], None, usize::MAX));
             }

@@ -261,7 +261,10 @@ impl World {
                     && (world.view(node).applied, world.view(node).term) == (lead.committed, lead.term)
                     && world.nodes[node].disk.log_jobs.borrow().is_empty()
             };
-            !lead.changing && lead.members.all().map(number).all(is_level)
+            // A copy with rot that nothing has read yet finds it here, and has to be rebuilt first.
+            !lead.changing
+                && lead.members.all().map(number).all(is_level)
+                && lead.members.all().all(|node| world.copy(number(node)).pages().keys(&[], None, usize::MAX).is_ok())
         });
         for node in self.members.all().map(number) {
             self.check_pages(node);
