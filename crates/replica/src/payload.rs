@@ -55,7 +55,10 @@ pub(crate) fn decode<'a>(data: &'a [u8], scratch: &'a mut Vec<u8>) -> Result<Pay
                 _ => Err(Malformed),
             }
         }
-        Some((&MEMBERS, members)) => postcard::from_bytes(members).map(Payload::Members).map_err(|_| Malformed),
+        Some((&MEMBERS, members)) => {
+            let members = postcard::from_bytes(members).ok().filter(|members: &Members| !members.voters.is_empty());
+            members.map(Payload::Members).ok_or(Malformed)
+        }
         Some(_) => Err(Malformed),
     }
 }

@@ -15,6 +15,8 @@ mod report;
 mod roll_call;
 mod snapshot;
 mod start;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod writer;
 

@@ -142,7 +142,7 @@ fn a_silent_copy_is_admitted_only_after_a_commit_without_it() {
 fn messages_for_an_earlier_life_are_dropped() {
     let mut world = World::five();
     reboot(&mut world, &[4]);
-    world.run_until("it is admitted", |world| world.standing(4) == Some(Standing::Voter));
+    world.settle();
     // The leader goes on sending its admission, addressed to the life that has just ended, and never hears otherwise.
     world.loses = Box::new(|from, _, _| from == 4);
     reboot(&mut world, &[4]);

@@ -1,0 +1,168 @@
+//! The rules that only a late or unlucky message puts to the test, tried on one copy with messages made by hand.
+//! Whole groups are tested in `tests/group`.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use loom_units::{Moment, NodeId, ShardId};
+
+use super::Replica;
+use crate::log::Position;
+use crate::message::{Append, Body, Message};
+use crate::saved::{self, Promises, State};
+use crate::{Completion, Disk, DiskError, Host, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
+use crate::{Members, Settings, Standing, payload};
+
+const SHARD: ShardId = ShardId(256);
+const SECOND: u64 = 1_000_000_000;
+
+/// Counts the log jobs that are open, and stores nothing.
+#[derive(Default)]
+struct CountingDisk(Cell<usize>);
+
+impl Disk for CountingDisk {
+    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
+        Ok(Vec::new())
+    }
+    fn submit_log(&self, _: ShardId, _: LogJob) {
+        self.0.update(|open| open + 1);
+    }
+    fn submit_pages(&self, _: ShardId, _: PageJob) {}
+    fn read_entries(&self, _: ShardId, _: Range<u64>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+        Err(DiskError::Damaged("nothing is stored".into()))
+    }
+    fn read_page(&self, _: ShardId, _: &[u8]) -> Result<Vec<u8>, DiskError> {
+        Ok(Vec::new())
+    }
+    fn scan_pages(&self, _: ShardId, _: &[u8], _: &mut PageVisitor<'_>) -> Result<(), DiskError> {
+        Ok(())
+    }
+    fn read_note(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        Ok(None)
+    }
+    fn write_note(&self, _: &str, _: Vec<u8>) {}
+}
+
+/// A silent copy on node 1, which has just founded a group of five.
+struct Bench {
+    copy: Replica,
+    disk: Rc<CountingDisk>,
+    now: Moment,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let disk = Rc::new(CountingDisk::default());
+        let host = Host { node: NodeId(1), disk: disk.clone(), settings: Settings::default() };
+        let mut bench = Self {
+            copy: Replica::found(Moment(0), host, SHARD, &[1, 2, 3, 4, 5].map(NodeId), 1),
+            disk,
+            now: Moment(0),
+        };
+        bench.poll();
+        bench.flush();
+        bench
+    }
+
+    /// Returns the names of the messages that go to the sender at once.
+    fn tell(&mut self, term: u64, body: Body) -> Vec<&'static str> {
+        let message = Message { from_nonce: 7, to_nonce: self.copy.post.nonce, term, standing: Standing::Voter, body };
+        self.copy.handle_message(self.now, NodeId(2), message);
+        self.poll()
+    }
+
+    fn flush(&mut self) -> Vec<&'static str> {
+        (0..self.disk.0.take()).for_each(|_| self.copy.handle_disk(self.now, Completion::Log(SHARD, Outcome::Done)));
+        self.poll()
+    }
+
+    fn poll(&mut self) -> Vec<&'static str> {
+        let mut out = Vec::new();
+        self.copy.poll(self.now, &mut out);
+        out.iter().filter(|(to, _)| *to == NodeId(2)).map(|(_, message)| message.name()).collect()
+    }
+
+    fn grants_roll_call(&mut self, term: u64, last: Position) -> bool {
+        self.now.0 += SECOND;
+        assert!(!self.tell(term, Body::RollCall { last }).contains(&"here"), "a vote must be flushed first");
+        self.flush().contains(&"here")
+    }
+}
+
+fn at(term: u64, index: u64) -> Position {
+    Position { term, index }
+}
+
+fn append(previous: Position, terms: &[u64], committed: u64, admission: Option<u64>) -> Body {
+    let entries = terms.iter().map(|term| (*term, Bytes::new())).collect();
+    Body::Append(Append { previous, entries, committed, admission })
+}
+
+#[test]
+fn a_roll_call_is_granted_only_for_a_higher_term_and_a_log_as_good() {
+    let mut bench = Bench::new();
+    bench.tell(3, append(at(1, 1), &[2, 3], 1, Some(9)));
+    bench.flush();
+    assert!(!bench.grants_roll_call(3, at(3, 3)));
+    assert!(!bench.grants_roll_call(4, at(2, 50)));
+    assert!(!bench.grants_roll_call(4, at(3, 2)));
+    assert!(bench.grants_roll_call(4, at(3, 3)));
+    assert!(!bench.grants_roll_call(4, at(3, 3)));
+}
+
+#[test]
+fn an_admission_ends_with_the_message_that_changes_the_term() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.tell(2, append(at(1, 1), &[], 1, Some(3))), ["ack"]);
+    assert_eq!(bench.tell(3, append(at(1, 1), &[2, 2, 3], 4, None)), ["presence"]);
+    assert_eq!((bench.flush(), bench.copy.log().last()), (vec![], at(1, 1)));
+}
+
+#[test]
+fn an_admitted_copy_votes_once_it_holds_the_entry_and_knows_it_committed() {
+    let mut bench = Bench::new();
+    bench.tell(2, append(at(1, 1), &[2], 1, Some(3)));
+    assert_eq!(bench.copy.standing, Standing::KnownStale);
+    bench.tell(2, append(at(2, 2), &[2], 2, Some(3)));
+    assert_eq!(bench.copy.standing, Standing::Unproven);
+    bench.tell(2, append(at(2, 3), &[], 3, Some(3)));
+    assert_eq!(bench.copy.standing, Standing::Voter);
+}
+
+#[test]
+fn the_flush_of_a_replaced_entry_vouches_for_nothing() {
+    let mut bench = Bench::new();
+    bench.tell(2, append(at(1, 1), &[2, 2], 1, Some(9)));
+    bench.tell(3, append(at(1, 1), &[3, 3], 1, Some(9)));
+    bench.copy.handle_disk(bench.now, Completion::Log(SHARD, Outcome::Done));
+    assert_eq!(bench.copy.writer.flushed, 1);
+}
+
+#[test]
+fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
+    let no_voters = payload::encode_members(&Members::default());
+    for data in [&[9][..], &[1, 200], &[2, 255, 255, 255, 255, 0], &[2, 9, 0, 0, 0, 240], &[3], &no_voters] {
+        let entries = vec![(2, Bytes::copy_from_slice(data))];
+        let mut bench = Bench::new();
+        bench.tell(2, Body::Append(Append { previous: at(1, 1), entries, committed: 2, admission: Some(2) }));
+        assert!(bench.copy.pages().read(b"any").is_err(), "{data:?}");
+    }
+}
+
+/// `postcard` has no field names, so a reordered field would misread old disks and older nodes without any error.
+#[test]
+fn the_formats_stay_as_they_are() {
+    let promises = Promises { term: 3, vote: 4, admitted_at: 5, members_version: 6, ..Promises::NONE };
+    let state = State { mark: Mark { lineage: 1, serial: 2 }, promises, committed: 7, last_index: 8 };
+    assert_eq!(saved::encode(&state), [1, 1, 2, 3, 4, 2, 0, 5, 6, 7, 8][..]);
+
+    let members = Members { version: 1, voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
+    assert_eq!(payload::encode_members(&members), [3, 1, 1, 2, 1, 3, 0][..]);
+    assert_eq!(saved::encode(&saved::Checkpoint { position: at(8, 9), members }), [1, 8, 9, 1, 1, 2, 1, 3, 0][..]);
+
+    let body = append(at(4, 5), &[6], 7, Some(8));
+    let message = Message { from_nonce: 1, to_nonce: 2, term: 3, standing: Standing::Unproven, body };
+    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 1, 8]);
+}
