@@ -1,0 +1,40 @@
+# Trusting a disk after a restart
+
+**The problem.** Raft assumes that a disk never forgets. With a wiped copy that votes, our random test loses a confirmed
+write on its fifth seed. The rules that prevent it (silence, admission, roll call, witness) are in
+`docs/replication.md`. These are the choices made in building them.
+
+**The witness holds a lineage as well as a serial.** A bare position is not enough. Reboot on an old image, so that
+there is no witness; write a little; then put back a *longer* image from before. It reaches the witness's position and
+has forgotten everything since the reboot. So a copy draws a new lineage whenever it starts unproven. The driver only
+stores the mark; the judgement is in the replica, where it is tested once for both drivers.
+
+**More lost disks than the tolerance need an operator, even when all five answer.** The first design let any roll call
+go ahead that named everyone. But a removed copy erases itself, and then answers like a wiped one. A node that was down
+while all its fellows were replaced would call the roll among four empty copies, win, and lead a second, old version of
+the shard. Tombstones for removed copies were the alternative; they pile up, and a wipe removes them. Found by reasoning,
+and now a test. Founding is the exception, since there everyone is empty.
+
+**A snapshot is installed in place, and the copy keeps its vote.** Staging it beside the old pages would double the disk
+and need an atomic swap. Marking the copy stale meanwhile would stop a group that also has two nodes down. Neither is
+needed: a copy that lacks a committed entry was not among the three that committed it, and they hold all that it drops.
+
+**What I got wrong.** An empty copy that hears from nobody removes itself after a while, so that stray messages leave no
+litter. A voter in the middle of a snapshot also looks empty. Cut off for long enough, it erased itself, became a third
+stale copy beside two wiped ones, and the group waited for an operator. One seed in the first 12,000 found it. Now only a
+copy that is already known stale may go. Four seeds of the next 32,000 failed through the test's own fault: its last
+check read a rotten page that nothing had read before, and took the correct error for a failure. It now lets the copy
+rebuild first, and then makes the same check.
+
+**Do the tests bite?** I removed 15 rules one at a time. The scripts for whole groups caught 12, and the 60 random seeds
+only 5, so random faults alone would have been poor cover. Three were caught by nothing: an admission that outlives its
+term, a roll call granted for an equal term, and one granted to a worse log. An honest candidate avoids those cases
+unless a message is late. They now have tests with hand-made messages, and all 15 are caught.
+
+| planted bug | caught by | first seed |
+| --- | --- | --- |
+| commit on two copies | a confirmed entry is on three disks | 0 |
+| skipped flush | the same | 0 |
+| a wiped node votes | a new leader holds every confirmed write | 4 |
+
+(`cargo test -p loom-replica --features planted planted -- --nocapture`.)
