@@ -1,8 +1,38 @@
 //! Runs a shard's events at its leader.
-#![allow(unused)]
+//!
+//! An [`Engine`] lives for one term. It turns messages into writes to pages, ahead of the log, and holds every
+//! answer until the writes before it have committed. Nothing uncommitted is ever shown, so when the term ends the
+//! engine is simply dropped.
+//!
+//! | module | does |
+//! | --- | --- |
+//! | `state` | resident pages, their locks, the map, and the batch of writes being gathered |
+//! | `run` | one run of a handler, which sees the state through a [`Scope`] |
+//! | `events` | the life of a job: fair intake, retry records, running, waiting, committing |
+//! | `spanning` | events across shards: coordinator, participant, and the cut of a wide read |
+//! | `moves` | both ends of a live move |
+//! | `upkeep` | what outlasts an event: outputs, timers, follow-ups, forgetting |
 
 mod application;
-mod scope;
+mod engine;
+mod events;
+pub mod limits;
+mod message;
+mod moves;
+mod routes;
+mod run;
+mod spanning;
+mod standalone;
+mod state;
+mod upkeep;
 
 pub use application::*;
-pub use scope::*;
+pub use engine::{Counts, Engine, Settings};
+pub use events::{Sample, Wait};
+pub use message::*;
+pub use moves::{Moved, Refusal};
+pub use routes::{Route, Routes};
+pub use run::{Parcel, Reach, Scope};
+pub use standalone::Standalone;
+pub use state::{Committed, Damaged, FieldId, read_map};
+pub use upkeep::Timer;

@@ -142,3 +142,9 @@ impl fmt::Debug for Path {
         f.pad(&self.0)
     }
 }
+
+impl From<&Path> for Path {
+    fn from(path: &Path) -> Self {
+        path.clone()
+    }
+}

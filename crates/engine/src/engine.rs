@@ -1,0 +1,329 @@
+//! The engine's face: messages and time go in, batches and messages come out.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_protocol::Path;
+use loom_units::{HashMap, Moment, Now, Random, ShardId};
+
+use crate::events::{Heat, Intake, Jobs};
+use crate::moves::Moves;
+use crate::run::{Lent, Runner};
+use crate::spanning::{Decisions, Holds, Intents};
+use crate::state::{Blocker, Piece, State};
+use crate::upkeep::{Agenda, Couriers, Outputs, Sweep};
+use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Routes, Verdict};
+
+/// How often timeouts are checked while anything is waiting.
+const TICK: Duration = Duration::from_millis(10);
+const IDLE_TICK: Duration = Duration::from_secs(1);
+const SUSPICION_LASTS: Duration = Duration::from_secs(3);
+
+/// Runs one shard's events for one term.
+///
+/// Its owner calls [`handle`](Self::handle) for each message, then [`work`](Self::work). Whenever it likes, it
+/// [`seal`](Self::seal)s a batch and proposes it, and calls [`handle_commit`](Self::handle_commit) once for each
+/// batch that has been applied to the committed pages. It sends what is in [`outbox`](Self::outbox), including what
+/// the engine sends to its own shard.
+pub struct Engine {
+    pub(crate) settings: Settings,
+    pub(crate) now: Now,
+    pub(crate) random: Random,
+    pub(crate) state: Lent<State>,
+    pub(crate) runner: Runner,
+    pub(crate) mail: Mail,
+    pub(crate) counts: Counts,
+    pub(crate) verdicts: HashMap<u64, (Verdict, Moment)>,
+    next_tick: Moment,
+
+    pub(crate) intake: Intake,
+    pub(crate) jobs: Jobs,
+    pub(crate) heat: Heat,
+    pub(crate) intents: Intents,
+    pub(crate) decisions: Decisions,
+    pub(crate) holds: Holds,
+    pub(crate) moves: Moves,
+    pub(crate) outputs: Outputs,
+    pub(crate) agenda: Agenda,
+    pub(crate) couriers: Couriers,
+    pub(crate) sweep: Sweep,
+}
+
+/// What an engine is given for its term.
+pub struct Settings {
+    /// The shard.
+    pub shard: ShardId,
+    /// The term, of which an entry must have been applied already.
+    pub term: u64,
+    /// The code to run.
+    pub application: Arc<dyn Application>,
+    /// Shows which handler is running.
+    pub beacon: Arc<Beacon>,
+    /// The lane's routes. If they name this shard as the root and it has no map yet, it starts out owning `/`.
+    pub routes: Rc<RefCell<Routes>>,
+    /// How long an event's id is remembered.
+    pub retry_window: Duration,
+    /// How much memory resident pages may take.
+    pub resident_bytes: usize,
+    /// Seeds every random choice.
+    pub seed: u64,
+}
+
+/// What has happened since they were last taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    /// Events run to their end.
+    pub events: u64,
+    /// Of those, the ones that spanned shards.
+    pub cross_shard_events: u64,
+    /// Calls answered `overloaded`.
+    pub overloaded: u64,
+}
+
+type Letters = Vec<(Address, Message)>;
+
+/// Messages on their way out.
+#[derive(Default)]
+pub(crate) struct Mail {
+    ready: Letters,
+    /// For the open batch.
+    holding: Letters,
+    /// For each batch that is sealed and not yet committed.
+    held: VecDeque<Letters>,
+    spare: Vec<Letters>,
+}
+
+impl Mail {
+    #[inline]
+    pub(crate) fn send(&mut self, to: Address, message: Message) {
+        self.ready.push((to, message));
+    }
+
+    #[inline]
+    pub(crate) fn send_after_commit(&mut self, to: Address, message: Message) {
+        self.holding.push((to, message));
+    }
+}
+
+impl Engine {
+    /// Restores the map, the clock, locks and unfinished commits. Contexts are loaded as events need them.
+    ///
+    /// Here and elsewhere, `now.unix_ms` is the median of the copies' clocks.
+    pub fn open(now: Now, settings: Settings, committed: Box<dyn Committed>) -> Result<Self, Damaged> {
+        let mut state = State::load(settings.shard, committed)?;
+        if settings.routes.borrow().root == Some(settings.shard) && state.map.routes().next().is_none() {
+            state.map.take(&Piece::whole(Path::root()), 0, &mut state.log);
+            state.totals.contexts = 1;
+        }
+        let mut random = Random(settings.seed);
+        Ok(Self {
+            intents: Intents::load(&mut state, now.moment)?,
+            decisions: Decisions::load(&state)?,
+            moves: Moves::load(&mut state, now.moment)?,
+            agenda: Agenda::load(&state)?,
+            jobs: Jobs::new(&mut random),
+            heat: Heat::new(now.moment),
+            sweep: Sweep::new(now),
+            outputs: Outputs::new(now.moment),
+            state: Lent::new(state),
+            runner: Runner::new(),
+            mail: Mail::default(),
+            counts: Counts::default(),
+            verdicts: HashMap::default(),
+            intake: Intake::default(),
+            holds: Holds::default(),
+            couriers: Couriers::default(),
+            next_tick: now.moment,
+            settings,
+            now,
+            random,
+        })
+    }
+
+    /// Takes in one message. A call is run at once, if it is its turn.
+    pub fn handle(&mut self, now: Now, from: Address, message: Message) {
+        self.set_time(now);
+        match (message, from) {
+            (Message::Request(request), _) => self.take_request(from, request),
+            (Message::Watch(watch), _) => self.take_watch(from, *watch),
+            (message, Address::Shard(shard)) => self.handle_from_shard(shard, message),
+            (_, Address::Gateway(..)) => {}
+        }
+    }
+
+    fn handle_from_shard(&mut self, from: ShardId, message: Message) {
+        match message {
+            Message::Response(ticket, response) => self.take_delivery_response(from, ticket, response),
+            Message::Release(release) => self.take_release(&release),
+            Message::Branch(branch) => self.take_branch(from, *branch),
+            Message::Answer(answer) => self.take_answer(from, *answer),
+            Message::Resolve(resolution) => self.take_resolution(&resolution),
+            Message::Resolved(attempt) => self.take_resolved(from, attempt),
+            Message::Ask { attempt, wound } => self.take_ask(from, attempt, wound),
+            Message::Hold(hold) => self.take_hold(*hold),
+            Message::Holding(attempt, clock, beyond) => self.take_holding(from, attempt, clock, beyond),
+            Message::Cut(attempt, hold, stamp) => self.take_cut(attempt, hold, stamp),
+            Message::Offer(offer) => self.take_offer(*offer),
+            Message::Welcome(attempt, welcome) => self.take_welcome(attempt, welcome),
+            Message::Chunk(chunk) => self.take_chunk(*chunk),
+            Message::Stored(attempt, chunks) => self.take_stored(attempt, chunks),
+            Message::Relocated(route) => self.take_relocation(*route),
+            Message::Request(_) | Message::Watch(_) | Message::Feed(_) | Message::Astray(..) => {}
+        }
+    }
+
+    /// `shard` has a new leader, so what was lately sent to it is probably lost. Saves waiting for timeouts.
+    pub fn handle_new_leader(&mut self, now: Now, shard: ShardId) {
+        self.set_time(now);
+        self.resend_calls_to(shard);
+        self.decisions.hurry(shard);
+        self.intents.hurry(shard);
+        self.couriers.hurry(shard);
+        self.next_tick = now.moment;
+    }
+
+    /// A watchdog's verdict on calls with this fingerprint.
+    pub fn handle_verdict(&mut self, now: Now, fingerprint: u64, verdict: Verdict) {
+        if self.verdicts.get(&fingerprint).is_none_or(|known| known.0 != Verdict::Guilty) {
+            let lasts = if verdict == Verdict::Guilty { self.settings.retry_window } else { SUSPICION_LASTS };
+            self.verdicts.insert(fingerprint, (verdict, now.moment + lasts));
+            self.jobs.wake(Blocker::Suspicion);
+        }
+    }
+
+    /// Does a bounded amount of work, and returns when to call again. While the log has no room, no event starts.
+    pub fn work(&mut self, now: Now, log_has_room: bool) -> Moment {
+        self.set_time(now);
+        if now.moment >= self.next_tick {
+            self.tick();
+        }
+        self.intake.set_budget(log_has_room);
+        let mut more = false;
+        if log_has_room {
+            more |= self.fire_timers();
+            more |= self.run_woken_jobs();
+            more |= self.drain_intake();
+            more |= self.advance_moves();
+            self.deliver_follow_ups();
+        }
+        self.grant_holds();
+        if self.is_waiting() {
+            self.next_tick = self.next_tick.min(now.moment + TICK);
+        }
+        match log_has_room {
+            true if more || self.jobs.any_woken() => now.moment,
+            true => self.next_tick.min(self.agenda.deadline(now)),
+            false => self.next_tick,
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        !(self.jobs.is_empty()
+            && self.intents.is_empty()
+            && self.decisions.is_empty()
+            && self.holds.is_empty()
+            && self.moves.is_empty()
+            && self.couriers.is_empty())
+            || self.state.resident_bytes > self.settings.resident_bytes
+    }
+
+    fn tick(&mut self) {
+        let (now, verdicts) = (self.now.moment, self.verdicts.len());
+        self.verdicts.retain(|_, &mut (_, until)| now < until);
+        if self.verdicts.len() < verdicts {
+            self.jobs.wake(Blocker::Suspicion);
+        }
+        self.time_out_jobs();
+        self.ask_about_intents();
+        self.resend_decisions();
+        self.time_out_holds();
+        self.time_out_moves();
+        self.time_out_deliveries();
+        self.outputs.forget_watchers(now);
+        self.state.evict(self.settings.resident_bytes, 8192);
+        let sweeping = self.sweep_some();
+        self.next_tick = now + if sweeping { 5 * TICK } else { IDLE_TICK };
+    }
+
+    #[inline]
+    fn set_time(&mut self, now: Now) {
+        self.state.totals.clock += now.moment.0.saturating_sub(self.now.moment.0);
+        self.now = Now { moment: now.moment.max(self.now.moment), ..now };
+    }
+
+    /// The bytes that [`Self::seal`] would give, if anything is waiting for a commit.
+    pub fn unsealed(&self) -> Option<usize> {
+        let waiting = self.state.log.bytes() > 0 || !self.mail.holding.is_empty();
+        (waiting && !self.state.damaged).then(|| self.state.log.bytes())
+    }
+
+    /// The next log entry: a `loom_pages::Batch`.
+    pub fn seal(&mut self) -> Vec<u8> {
+        assert!(!self.state.damaged, "a batch that may rest on a misread page must not be proposed");
+        self.feed_watchers();
+        let fresh = self.mail.spare.pop().unwrap_or_default();
+        self.mail.held.push_back(std::mem::replace(&mut self.mail.holding, fresh));
+        self.state.seal()
+    }
+
+    /// The oldest sealed batch is committed, and can be read from the committed pages.
+    pub fn handle_commit(&mut self) {
+        let mut letters = self.mail.held.pop_front().expect("only a sealed batch can commit");
+        if self.mail.ready.is_empty() {
+            std::mem::swap(&mut self.mail.ready, &mut letters);
+        }
+        self.mail.ready.append(&mut letters);
+        if self.mail.spare.len() < 4 {
+            self.mail.spare.push(letters);
+        }
+        self.state.log.committed += 1;
+    }
+
+    /// The messages to send. The caller empties it.
+    pub fn outbox(&mut self) -> &mut Vec<(Address, Message)> {
+        &mut self.mail.ready
+    }
+
+    /// Whether a page could not be read. Such an engine does nothing useful any more, and should be dropped.
+    pub fn is_damaged(&self) -> bool {
+        self.state.damaged
+    }
+
+    /// Whether no cross-shard event or move is under way here.
+    pub fn is_settled(&self) -> bool {
+        self.intents.is_empty() && self.decisions.is_empty() && self.holds.is_empty() && self.moves.is_empty()
+    }
+
+    /// How many contexts the shard owns.
+    pub fn contexts(&self) -> u64 {
+        self.state.totals.contexts
+    }
+
+    /// The memory that resident pages take.
+    pub fn resident_bytes(&self) -> usize {
+        self.state.resident_bytes
+    }
+
+    /// What has happened since the last call.
+    pub fn take_counts(&mut self) -> Counts {
+        std::mem::take(&mut self.counts)
+    }
+
+    pub(crate) fn new_attempt(&mut self) -> AttemptId {
+        AttemptId { shard: self.settings.shard, term: self.settings.term, number: self.state.tick().clock }
+    }
+
+    /// Where to send something for `path`.
+    pub(crate) fn likely_owner(&self, path: &Path) -> ShardId {
+        let me = self.settings.shard;
+        match (self.state.map.route(path), self.settings.routes.borrow().owner(path)) {
+            (Some(own), _) if own.shard == me => me,
+            (_, Some(guess)) if guess != me => guess,
+            (Some(own), _) => own.shard,
+            (None, _) => self.settings.routes.borrow().root.unwrap_or(me),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Measures where the shard's load is, for the balancer.
+
+use loom_protocol::Path;
+use loom_units::{HashMap, Moment};
+
+use crate::{Application, Engine, Placement, Route};
+
+/// One call in so many is counted, at random.
+const SAMPLING: u64 = 8;
+/// Bounds what is kept between two samples.
+const MAX_NOTED: usize = 65_536;
+
+pub(crate) struct Heat {
+    since: Moment,
+    calls: HashMap<Path, u32>,
+    created: Vec<(Path, Placement)>,
+}
+
+/// The shard's load since the last sample.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    /// Calls a second, by home. A context that stays with its owner is counted with that owner.
+    pub busiest: Vec<(Path, f32)>,
+    /// New contexts that their author wants somewhere in particular.
+    pub created: Vec<(Path, Placement)>,
+    /// The shard's map: the roots of what it owns, and where it has sent the rest.
+    pub map: Vec<Route>,
+}
+
+impl Heat {
+    pub(crate) fn new(now: Moment) -> Self {
+        Self { since: now, calls: HashMap::default(), created: Vec::new() }
+    }
+
+    #[inline]
+    pub(crate) fn note(&mut self, home: &Path, random: u64) {
+        if random.is_multiple_of(SAMPLING) && self.calls.len() < MAX_NOTED {
+            match self.calls.get_mut(home) {
+                Some(calls) => *calls += 1,
+                None => drop(self.calls.insert(home.clone(), 1)),
+            }
+        }
+    }
+
+    pub(super) fn note_creation(&mut self, path: &Path, application: &dyn Application) {
+        let placement = path.last().map_or(Placement::Free, |(kind, _)| application.placement(kind));
+        if matches!(placement, Placement::Apart | Placement::Pinned(_)) && self.created.len() < MAX_NOTED {
+            self.created.push((path.clone(), placement));
+        }
+    }
+}
+
+impl Engine {
+    /// The shard's load since the last call.
+    pub fn sample(&mut self, now: Moment) -> Sample {
+        let seconds = (now - std::mem::replace(&mut self.heat.since, now)).as_secs_f32().max(0.001);
+        let application = &self.settings.application;
+        let mut rates: HashMap<Path, f32> = HashMap::default();
+        for (path, calls) in self.heat.calls.drain() {
+            let kinds = path.segments().rev().map(|(kind, _)| kind);
+            let attached = kinds.take_while(|kind| application.placement(kind) == Placement::WithOwner).count();
+            let unit = path.lineage().nth(attached).unwrap_or("/");
+            let rate = calls as f32 * SAMPLING as f32 / seconds;
+            match rates.get_mut(unit) {
+                Some(sum) => *sum += rate,
+                None => drop(rates.insert(unit.parse().expect("the owner of a path is a path"), rate)),
+            }
+        }
+        Sample {
+            busiest: rates.into_iter().filter(|(path, _)| self.state.map.owns(path)).collect(),
+            created: std::mem::take(&mut self.heat.created),
+            map: self.state.map.routes().cloned().collect(),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Takes a job as far as it can go.
+//!
+//! Every check is made again before every run. Whatever happened while the job waited, be it a move away and back or
+//! another copy of the same call, the run that finishes has just seen that it may.
+
+use loom_protocol::{CallError, ErrorCode, Outcome};
+
+use super::records::{self, Known};
+use super::{Job, Origin};
+use crate::run::{Ending, Handlers, Lent, fingerprint};
+use crate::state::{Blocker, Slot};
+use crate::{Engine, Message, Mode, Response, Verdict};
+
+/// Woken jobs that are run in one turn.
+const TURN_BUDGET: usize = 1024;
+
+/// Why a job is not run.
+pub(crate) enum Stop {
+    Wait(Blocker),
+    /// It has been answered, or nobody needs it any more.
+    Over,
+    /// Its attempt can't go on.
+    Lost,
+}
+
+impl Engine {
+    /// Returns whether more are woken.
+    pub(crate) fn run_woken_jobs(&mut self) -> bool {
+        for _ in 0..TURN_BUDGET {
+            let Some(job) = self.jobs.next_woken() else { return false };
+            self.advance(job);
+        }
+        true
+    }
+
+    pub(crate) fn advance(&mut self, mut job: Lent<Job>) {
+        let slot = match self.clear_to_run(&mut job) {
+            Ok(slot) => slot,
+            Err(Stop::Wait(blocker)) => return self.park(job, Some(blocker)),
+            Err(Stop::Over) => return self.retire(job),
+            Err(Stop::Lost) => return self.lose(job),
+        };
+        if job.cut.is_some() && !matches!(job.mode, Mode::Snapshot(_)) {
+            return self.gather_holds(job);
+        }
+        let fingerprint = fingerprint(&job);
+        let verdict =
+            if self.verdicts.is_empty() { None } else { self.verdicts.get(&fingerprint).map(|known| known.0) };
+        if verdict == Some(Verdict::Suspect) {
+            return self.park(job, Some(Blocker::Suspicion));
+        }
+        if job.is_branch() && !self.draft_earlier_intents(&mut job) {
+            return self.lose(job);
+        }
+
+        let mark = self.state.draft.mark();
+        let (application, beacon) = (&*self.settings.application, &*self.settings.beacon);
+        let handlers = Handlers { application, beacon, fingerprint, guilty: verdict.is_some() };
+        match self.runner.run(&mut self.state, &mut job, slot, &handlers) {
+            Ending::Finished(result) if job.is_branch() => self.finish_branch(job, mark, result),
+            Ending::Finished(_) if job.mode == Mode::Trial => {
+                self.state.roll_back(0);
+                self.restart(job, Mode::Real);
+            }
+            Ending::Finished(result) => self.finish_event(job, slot, result),
+            Ending::Suspended(blocker) => {
+                self.state.roll_back(0);
+                self.send_calls(&mut job);
+                self.stake_claims(&mut job, blocker);
+                self.park(job, blocker);
+            }
+            Ending::Wide => self.start_cut(job),
+        }
+    }
+
+    /// The page of the job's home, if the job may run now.
+    #[inline]
+    fn clear_to_run(&mut self, job: &mut Job) -> Result<Slot, Stop> {
+        if let Some(mover) = self.state.frozen_by(job.home().as_str()) {
+            return Err(Stop::Wait(Blocker::Barrier(mover)));
+        }
+        let Some(slot) = self.state.open(job.home()) else { return Err(self.turn_away(job)) };
+        match &job.origin {
+            Origin::Call(_) => self.check_call(job, slot)?,
+            Origin::Timer(_) => self.check_timer(job, slot)?,
+            Origin::Report { key, .. } if self.state.pages[slot].cells.get(key).is_none() => return Err(Stop::Over),
+            Origin::Report { .. } | Origin::Branch(_) | Origin::Errand { .. } => {}
+        }
+        if matches!(job.mode, Mode::Snapshot(_)) {
+            self.check_snapshot(job)?;
+        }
+        Ok(slot)
+    }
+
+    #[cold]
+    fn turn_away(&mut self, job: &Job) -> Stop {
+        let hint = self.state.map.route(job.home()).cloned();
+        match &job.origin {
+            Origin::Call(_) | Origin::Errand { .. } => self.respond_now(job, Response::Elsewhere(hint.map(Box::new))),
+            Origin::Branch(_) => self.redirect_branch(job, hint),
+            Origin::Timer(hint) => match self.moves.arriving(&job.to) {
+                Some(mover) => return Stop::Wait(Blocker::Barrier(mover)),
+                None => hint.erase(&mut self.state.log),
+            },
+            Origin::Report { .. } => {}
+        }
+        Stop::Over
+    }
+
+    /// Stops a call that has been applied before, may have been, or must not be yet.
+    #[inline]
+    fn check_call(&mut self, job: &mut Job, slot: Slot) -> Result<(), Stop> {
+        let Origin::Call(call) = &job.origin else { return Ok(()) };
+        let window = self.settings.retry_window.as_millis() as u64;
+        let expired = |why| Outcome::from(CallError::new(ErrorCode::Expired, why));
+        let outcome = match records::look_up(&self.state.pages[slot].cells, &call.client, call.seq) {
+            Ok(Known::Outcome(outcome)) => outcome,
+            Ok(Known::GivenUp) => expired("the client has acknowledged this event"),
+            Ok(Known::Nothing)
+                if call.at < self.state.totals.expired_before.max(self.now.unix_ms.saturating_sub(window)) =>
+            {
+                // Logged, so that no leader with a slower clock applies a late copy after the client has moved on.
+                self.state.totals.expired_before = self.state.totals.expired_before.max(call.at + 1);
+                expired("the event was first sent longer ago than the retry window")
+            }
+            Ok(Known::Nothing) if call.at > self.now.unix_ms.saturating_add(window) => {
+                CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
+            }
+            Ok(Known::Nothing) if call.after.is_some() => return self.check_predecessor(job),
+            Ok(Known::Nothing) => return Ok(()),
+            Err(_) => {
+                self.state.damaged = true;
+                return Err(Stop::Over);
+            }
+        };
+        self.respond_after_commit(job, outcome);
+        Err(Stop::Over)
+    }
+
+    fn check_predecessor(&mut self, job: &mut Job) -> Result<(), Stop> {
+        let Origin::Call(call @ super::CallOrigin { after: Some(after), .. }) = &job.origin else { return Ok(()) };
+        let known = self.state.open(after.home.as_ref().unwrap_or(job.home()));
+        let known = known.map(|slot| records::look_up(&self.state.pages[slot].cells, &call.client, after.seq));
+        if matches!(known, Some(Ok(Known::Outcome(_) | Known::GivenUp))) {
+            if let Origin::Call(call) = &mut job.origin {
+                call.after = None;
+            }
+            return Ok(());
+        }
+        match self.jobs.by_event.get(&(call.client.clone(), after.seq)) {
+            Some(&open) if after.seq < call.seq => Err(Stop::Wait(Blocker::Predecessor(open))),
+            _ => {
+                self.respond_now(job, Response::Bounced);
+                Err(Stop::Over)
+            }
+        }
+    }
+
+    pub(crate) fn respond_now(&mut self, job: &Job, response: Response) {
+        for asker in job.askers() {
+            self.mail.send(asker.from, Message::Response(asker.ticket, response.clone()));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn respond_after_commit(&mut self, job: &Job, outcome: Outcome) {
+        let Some((last, others)) = job.askers().split_last() else { return };
+        for asker in others {
+            self.mail.send_after_commit(asker.from, Message::Response(asker.ticket, Response::Done(outcome.clone())));
+        }
+        self.mail.send_after_commit(last.from, Message::Response(last.ticket, Response::Done(outcome)));
+    }
+
+    /// Drops a job, with all that it holds.
+    #[inline]
+    pub(crate) fn retire(&mut self, mut job: Lent<Job>) {
+        if job.attempt.is_some() {
+            self.abandon_attempt(&mut job);
+        }
+        if job.has_waited {
+            self.forget_waiter(&mut job);
+        }
+        if let Origin::Report { key, .. } = &job.origin {
+            self.couriers.report_ended(&job.to, key);
+        }
+    }
+}
+
+impl Job {
+    fn askers(&self) -> &[super::Asker] {
+        match &self.origin {
+            Origin::Call(call) => &call.askers,
+            Origin::Errand { asker, .. } => std::slice::from_ref(asker),
+            _ => &[],
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Retry records: what each client's calls to an address came to.
+//!
+//! One cell holds a client's floor and its latest record, so the usual call, which acknowledges the one before it,
+//! costs one write. Earlier records that are not yet acknowledged spill into cells of their own.
+
+use loom_pages::{Cells, Write};
+use loom_protocol::{Encoding, Outcome, Payload, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::state::layout::{self, CLIENT, Key, SENDER, SPILLED, join};
+use crate::state::{Damaged, Slot, State};
+
+/// Never part of UTF-8, so it can end a name.
+const END: &[u8] = &[0xff];
+
+#[derive(Default, Serialize, Deserialize)]
+struct Head<'a> {
+    /// The client has given up its results up to this `seq`.
+    floor: u64,
+    /// The latest `at` of all the calls that this stands for.
+    at: u64,
+    spilled: bool,
+    #[serde(borrow)]
+    last: Option<Record<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    seq: u64,
+    at: u64,
+    stamp: Stamp,
+    rejected: bool,
+    #[serde(with = "serde_bytes")]
+    bytes: &'a [u8],
+}
+
+/// What the records say of one call.
+pub(crate) enum Known {
+    Outcome(Outcome),
+    GivenUp,
+    Nothing,
+}
+
+pub(crate) fn client_key(follow_up: bool, subject: &str, client: &str) -> Key {
+    join(&[if follow_up { SENDER } else { CLIENT }, subject.as_bytes(), END, client.as_bytes()])
+}
+
+pub(crate) fn is_follow_up(client: &[u8]) -> bool {
+    client.starts_with(SENDER)
+}
+
+fn spill_key(client: &[u8], seq: u64) -> Key {
+    join(&[SPILLED, client, END, &seq.to_be_bytes()])
+}
+
+fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Damaged> {
+    postcard::from_bytes(bytes).map_err(|_| Damaged)
+}
+
+pub(crate) fn look_up(cells: &Cells, client: &[u8], seq: u64) -> Result<Known, Damaged> {
+    let Some(head) = cells.get(client).map(parse::<Head<'_>>).transpose()? else { return Ok(Known::Nothing) };
+    let record = match head.last {
+        Some(last) if last.seq == seq => Some(last),
+        _ if head.spilled => cells.get(&spill_key(client, seq)).map(parse).transpose()?,
+        _ => None,
+    };
+    Ok(match record {
+        Some(Record { stamp, rejected: true, bytes, .. }) => Known::Outcome(Outcome::Rejected(stamp, parse(bytes)?)),
+        Some(Record { stamp, bytes, .. }) => {
+            Known::Outcome(Outcome::Ok(stamp, Payload { encoding: Encoding::Binary, bytes: bytes.to_vec() }))
+        }
+        None if seq <= head.floor => Known::GivenUp,
+        None => Known::Nothing,
+    })
+}
+
+/// Raises the client's floor to `ack`, and adds the outcome of the call `seq`, if there is one.
+pub(crate) fn remember(state: &mut State, slot: Slot, client: &[u8], at: u64, ack: u64, new: Option<(u64, &Outcome)>) {
+    let rejection;
+    let new = match new {
+        Some((seq, Outcome::Ok(stamp, result))) => Some((seq, *stamp, false, &result.bytes[..])),
+        Some((seq, Outcome::Rejected(stamp, why))) => {
+            rejection = layout::encode(why);
+            Some((seq, *stamp, true, &rejection[..]))
+        }
+        _ => None,
+    };
+    let new = new.map(|(seq, stamp, rejected, bytes)| Record { seq, at, stamp, rejected, bytes });
+
+    let cells = &state.pages[slot].cells;
+    let Ok(old) = cells.get(client).map(parse::<Head<'_>>).transpose().map(Option::unwrap_or_default) else {
+        state.damaged = true;
+        return;
+    };
+    let floor = old.floor.max(ack);
+    let (mut spilled, mut given_up) = (old.spilled, Vec::new());
+    if spilled && floor > old.floor {
+        let (prefix, highest) = (join(&[SPILLED, client, END]), spill_key(client, floor));
+        let mut keys = cells.scan(&prefix).map(|(key, _)| key).peekable();
+        given_up.extend(std::iter::from_fn(|| keys.next_if(|&key| key <= &highest[..])).map(Key::from));
+        spilled = keys.peek().is_some();
+    }
+    let spill = old.last.filter(|last| last.seq > floor).map(|last| (last.seq, layout::encode(&last)));
+    let head = layout::encode(&Head { floor, at: old.at.max(at), spilled: spilled || spill.is_some(), last: new });
+
+    given_up.iter().for_each(|key| state.write(slot, Write::Remove(key)));
+    if let Some((seq, record)) = spill {
+        state.write(slot, Write::Put(&spill_key(client, seq), &record));
+    }
+    state.write(slot, Write::Put(client, &head));
+}
+
+/// Drops what was first sent before `cutoff`, and makes such calls `expired` in the same batch.
+///
+/// A follow-up's record stays until its sender has acknowledged it, however long the sender is away.
+pub(crate) fn forget(state: &mut State, slot: Slot, cutoff: u64) {
+    let cells = &state.pages[slot].cells;
+    let heads = cells.scan(CLIENT).chain(cells.scan(SENDER)).filter_map(|(key, head)| {
+        let head = parse::<Head<'_>>(head).ok()?;
+        (!is_follow_up(key) || (head.last.is_none() && !head.spilled)).then_some((key, head.at))
+    });
+    let prefix = join(&[SPILLED, CLIENT]);
+    let spills = cells.scan(&prefix).filter_map(|(key, record)| Some((key, parse::<Record<'_>>(record).ok()?.at)));
+    let old: Vec<_> =
+        heads.chain(spills).filter(|&(_, at)| at < cutoff).map(|(key, at)| (Key::from(key), at)).collect();
+    for (key, at) in old {
+        state.totals.expired_before = state.totals.expired_before.max(at + 1);
+        state.write(slot, Write::Remove(&key));
+    }
+}

@@ -1,0 +1,157 @@
+//! Jobs that must wait: their places in the queue, whom they may wound, and their timeouts.
+
+use std::time::Duration;
+
+use loom_protocol::Path;
+use loom_units::{Moment, ShardId};
+
+use super::{Job, Origin};
+use crate::run::Lent;
+use crate::state::{Blocker, Holder, Lock};
+use crate::{Engine, Mode};
+
+/// A job that holds nothing can't be part of a deadlock by itself, so it first gives the holder time to finish.
+const WOUND_AFTER: Duration = Duration::from_millis(20);
+/// A holder that has taken this long probably needs a silent shard, and that wait must not spread through queues.
+const CLAIMS_LAST: Duration = Duration::from_millis(100);
+/// Every access to a page looks at all its locks. A crowd that waits for one thing needs only its oldest claims.
+const MAX_CLAIMS_ON_PAGE: usize = 48;
+
+/// An event that is stuck, for an operator.
+#[derive(Clone, Debug)]
+pub struct Wait {
+    /// Its target.
+    pub context: Path,
+    /// Its method.
+    pub event: String,
+    /// How long ago it arrived.
+    pub waited: Duration,
+    /// What it is behind.
+    pub behind: &'static str,
+    /// The shard that has to act, if one is known.
+    pub shard: Option<ShardId>,
+}
+
+impl Engine {
+    /// Puts a job in the table, until `blocker` goes or its calls are answered.
+    pub(crate) fn park(&mut self, mut job: Lent<Job>, blocker: Option<Blocker>) {
+        if !std::mem::replace(&mut job.has_waited, true) {
+            self.intake.update(job.home(), |home| home.waiting += 1);
+            if let Origin::Call(call) = &job.origin {
+                self.jobs.by_event.insert((call.client.clone(), call.seq), job.id);
+            }
+        }
+        let since = job.blocked.map_or(self.now.moment, |(_, since)| since);
+        job.blocked = blocker.map(|blocker| (blocker, since));
+        if let Some(blocker) = blocker {
+            self.jobs.wait_for(blocker, job.id);
+            if job.attempt.is_some() && job.mode == Mode::Real {
+                self.wound(blocker, job.age);
+            }
+        }
+        self.jobs.put_back(job);
+    }
+
+    pub(super) fn forget_waiter(&mut self, job: &mut Job) {
+        self.drop_claims(job);
+        self.intake.update(job.home(), |home| home.waiting -= 1);
+        if let Origin::Call(call) = &mut job.origin {
+            self.jobs.by_event.remove(&(std::mem::take(&mut call.client), call.seq));
+            self.jobs.wake(Blocker::Predecessor(job.id));
+        }
+    }
+
+    /// Claims what the job's last run used, if it needs that to get anywhere.
+    pub(super) fn stake_claims(&mut self, job: &mut Job, blocker: Option<Blocker>) {
+        let queues = match blocker {
+            Some(Blocker::Intent(holder)) => self.now.moment - self.intents.since(holder) < CLAIMS_LAST,
+            Some(Blocker::Claim(_)) => true,
+            Some(_) => false,
+            None => job.firm,
+        };
+        if !queues || job.mode != Mode::Real {
+            return self.drop_claims(job);
+        }
+        self.remove_claims(job);
+        let accesses = &mut self.runner.trace.accesses;
+        accesses.sort_unstable();
+        accesses.dedup();
+        let holder = Holder::Claim { job: job.id, age: job.age, firm: job.firm };
+        for (slot, access) in accesses.drain(..) {
+            let locks = &mut self.state.pages[slot].locks;
+            let others = locks.iter().filter(|lock| matches!(lock.holder, Holder::Claim { age, .. } if age < job.age));
+            if others.count() < MAX_CLAIMS_ON_PAGE {
+                locks.push(Lock { access, holder });
+                job.claims.push(slot);
+            }
+        }
+        job.claims.dedup();
+    }
+
+    pub(crate) fn drop_claims(&mut self, job: &mut Job) {
+        self.remove_claims(job);
+        self.jobs.wake(Blocker::Claim(job.id));
+    }
+
+    fn remove_claims(&mut self, job: &mut Job) {
+        let id = job.id;
+        for slot in job.claims.drain(..) {
+            // A page that moved away may have been unloaded, claims and all.
+            if let Some(page) = self.state.pages.get_mut(slot) {
+                page.locks.retain(|lock| !matches!(lock.holder, Holder::Claim { job, .. } if job == id));
+            }
+        }
+    }
+
+    pub(crate) fn time_out_jobs(&mut self) {
+        let now = self.now.moment;
+        let blocked_for = |job: &Job| job.blocked.map_or(Duration::ZERO, |(_, since)| now - since);
+        let is_due = |job: &Job| {
+            let may_wound = matches!(job.blocked, Some((Blocker::Intent(_) | Blocker::Barrier(_), _)));
+            now >= job.expires.min(job.deadline)
+                || (may_wound
+                    && blocked_for(job) >= WOUND_AFTER
+                    && (blocked_for(job) < CLAIMS_LAST || !job.claims.is_empty()))
+        };
+        let mut due: Vec<_> =
+            self.jobs.parked.values().filter(|job| is_due(job)).map(|job| (job.age, job.id)).collect();
+        due.sort_unstable();
+        for (_, id) in due {
+            let Some(mut job) = self.jobs.parked.remove(&id) else { continue };
+            if now >= job.expires {
+                self.retire(job);
+            } else if now >= job.deadline {
+                self.lose_patience(job);
+            } else {
+                if let (Some((blocker, _)), Mode::Real) = (job.blocked, job.mode) {
+                    self.wound(blocker, job.age);
+                    if matches!(blocker, Blocker::Intent(holder) if now - self.intents.since(holder) >= CLAIMS_LAST) {
+                        self.drop_claims(&mut job);
+                    }
+                }
+                self.jobs.put_back(job);
+            }
+        }
+    }
+
+    /// The `limit` events that have waited longest.
+    pub fn waits(&self, now: Moment, limit: usize) -> Vec<Wait> {
+        let mut jobs: Vec<&Job> = self.jobs.parked.values().map(|job| &**job).collect();
+        jobs.sort_unstable_by_key(|job| (job.arrived, job.age));
+        let describe = |job: &&Job| {
+            let (behind, shard) = match job.blocked {
+                Some((Blocker::Intent(holder), _)) => ("a lock of an unfinished event", Some(holder.shard)),
+                Some((Blocker::Claim(_), _)) => ("an older event that is waiting too", None),
+                Some((Blocker::Barrier(owner), _)) => ("a move or a wide read", Some(owner.shard)),
+                Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
+                Some((Blocker::Suspicion, _)) => ("a handler that may never return", None),
+                None => {
+                    let called = job.calls.list.iter().find(|call| call.answer.is_none()).and_then(|call| call.sent_to);
+                    ("another shard's answer", called.or_else(|| job.cut.as_ref()?.awaited().next()))
+                }
+            };
+            Wait { context: job.to.clone(), event: job.method.to_string(), waited: now - job.arrived, behind, shard }
+        };
+        jobs.iter().take(limit).map(describe).collect()
+    }
+}

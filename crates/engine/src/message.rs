@@ -1,0 +1,322 @@
+//! What an engine hears from gateways and other engines, and says to them.
+//!
+//! Any message may be lost, repeated or late. One marked *held* is sent only after everything that the engine had
+//! written by then has committed, which also proves that the engine still led its shard.
+
+use compact_str::CompactString;
+use loom_protocol::{Call, Caller, Outcome, Path, Payload, Stamp};
+use loom_units::{LaneKey, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::{Failure, Refusal, Route};
+
+/// Who sent a message, or is to get it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Address {
+    /// The engine of this shard, wherever its leader is.
+    Shard(ShardId),
+    /// The gateway of this lane.
+    Gateway(NodeId, LaneKey),
+}
+
+/// A message to or from an engine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks the owner of a call's home to run it.
+    Request(Request),
+    /// Answers the request with this ticket.
+    Response(u64, Response),
+    /// The sender of follow-ups has no more use for their retry records. Held.
+    Release(Box<Release>),
+    /// Starts or renews a gateway's interest in a context's outputs.
+    Watch(Box<Watch>),
+    /// Outputs, new or asked for. Held.
+    Feed(Box<Feed>),
+    /// This shard does not own the path that a [`Watch`] named.
+    Astray(Path, Option<Route>),
+
+    /// Calls a method on behalf of an event that runs elsewhere.
+    Branch(Box<Branch>),
+    /// Answers a [`Branch`]. Held if it has a result.
+    Answer(Box<Answer>),
+    /// Ends an attempt at a participant. Held if it commits.
+    Resolve(Box<Resolution>),
+    /// The participant has applied the resolution. Held.
+    Resolved(AttemptId),
+    /// Asks a coordinator what became of an attempt.
+    Ask {
+        /// Which.
+        attempt: AttemptId,
+        /// An older event waits for it: abort it, unless it is decided.
+        wound: bool,
+    },
+
+    /// Asks a shard to stop writes beneath a path, for a wide read.
+    Hold(Box<Hold>),
+    /// Writes are stopped. Carries the shard's clock, and the shards to which it has given parts of the subtree.
+    Holding(AttemptId, u64, Vec<ShardId>),
+    /// Every shard is held: turn the hold with this clock into a snapshot at this stamp, and let writes go on.
+    Cut(AttemptId, u64, Stamp),
+
+    /// Proposes a move to its destination.
+    Offer(Box<Offer>),
+    /// The destination is ready for the pages, or says why it won't take them.
+    Welcome(AttemptId, Result<(), Refusal>),
+    /// The next stretch of a move's pages and writes.
+    Chunk(Box<Chunk>),
+    /// The destination has committed this many chunks. Held.
+    Stored(AttemptId, u64),
+    /// Tells the shard of a subtree's owner where the subtree is now, to shorten the way there.
+    Relocated(Box<Route>),
+}
+
+/// One try at an event across shards, or at a move. It dies with its coordinator's term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    /// The coordinator.
+    pub shard: ShardId,
+    /// Its term.
+    pub term: u64,
+    /// Unique within that term.
+    pub number: u64,
+}
+
+/// A call, on its way to its home.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// The sender's name for this copy of the call.
+    pub ticket: u64,
+    /// What sort of call it is.
+    pub purpose: Purpose,
+    /// Who made it.
+    pub caller: Caller,
+    /// The call.
+    pub call: Call,
+    /// Where it runs and is remembered, if not at its target.
+    pub home: Option<Path>,
+    /// The same client's call that must take effect first.
+    pub after: Option<Predecessor>,
+}
+
+impl Request {
+    /// Where the call runs and is remembered.
+    pub fn home(&self) -> &Path {
+        self.home.as_ref().unwrap_or(&self.call.to)
+    }
+}
+
+/// The call that a pipelined one follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Predecessor {
+    /// Its `seq`.
+    pub seq: u64,
+    /// Its home, if that differs from its follower's.
+    pub home: Option<Path>,
+}
+
+/// What sort of call a [`Request`] carries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A client's event.
+    Event,
+    /// A handler's follow-up event.
+    FollowUp,
+    /// An operator's business with the call's target. It leaves no retry record.
+    Errand(Box<Errand>),
+}
+
+/// An operator's business with a context. Each is rejected if the context is missing, and has a JSON result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Errand {
+    /// Does nothing. The stamp names the shard that owns the context.
+    Locate,
+    /// Gives the context's fields.
+    Inspect,
+    /// Moves the context, and gives `{"pause_ms":…}`. A destination that refuses rejects it with `refused`.
+    Move {
+        /// The destination.
+        to: ShardId,
+        /// For the record of moves.
+        why: String,
+    },
+}
+
+/// What became of a [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// For the client. Held, unless it is an error that says nothing about the state.
+    Done(Outcome),
+    /// This shard does not own the home, and knows this much of who does.
+    Elsewhere(Option<Box<Route>>),
+    /// The predecessor is not here. Send the call again once that one's outcome is final.
+    Bounced,
+}
+
+/// See [`Message::Release`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub(crate) sender: Path,
+    pub(crate) receiver: Path,
+    pub(crate) ack: u64,
+    pub(crate) at: u64,
+}
+
+/// See [`Message::Watch`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watch {
+    /// Whose outputs.
+    pub context: Path,
+    /// Comes back in the answer. Not zero.
+    pub token: u64,
+    /// Asks for earlier outputs, from this number on.
+    pub from: Option<u64>,
+}
+
+/// See [`Message::Feed`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feed {
+    /// Whose outputs.
+    pub context: Path,
+    /// That of the [`Watch`] that this answers; zero for new outputs.
+    pub token: u64,
+    /// Whether the context exists.
+    pub exists: bool,
+    /// Outputs before this number are no longer kept.
+    pub oldest: u64,
+    /// The number that the next output will get.
+    pub next: u64,
+    /// The number of the first of `outputs`.
+    pub first: u64,
+    /// Consecutive outputs, as MessagePack.
+    pub outputs: Vec<(Stamp, ByteBuf)>,
+}
+
+/// How an attempt runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Mode {
+    /// With locks and intents.
+    #[default]
+    Real,
+    /// Holding nothing and changing nothing, only to learn that nothing stands in the way any more.
+    Trial,
+    /// Reading the snapshot that was cut at this stamp.
+    Snapshot(Stamp),
+}
+
+/// Decides conflicts: the lower is the older, and wins. An event keeps its age through all its attempts.
+pub(crate) type Age = Stamp;
+
+/// An intent, as its attempt's other parts know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IntentRef {
+    pub(crate) shard: ShardId,
+    pub(crate) number: u64,
+    /// False if it has no effects, or they were undone. Its locks stay until the attempt ends all the same.
+    pub(crate) applies: bool,
+}
+
+/// See [`Message::Branch`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    pub(crate) call: CallRef,
+    pub(crate) mode: Mode,
+    pub(crate) age: Age,
+    pub(crate) patience_ms: u32,
+    pub(crate) read_only: bool,
+    pub(crate) event: EventFacts,
+    pub(crate) to: Path,
+    pub(crate) method: CompactString,
+    pub(crate) args: Payload,
+    /// The attempt's earlier intents whose effects this call must see.
+    pub(crate) earlier: Vec<IntentRef>,
+}
+
+/// What is the same for all of an event's runs, on every shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EventFacts {
+    pub(crate) caller: Caller,
+    pub(crate) time_ms: u64,
+    pub(crate) seed: u64,
+    /// The same for all of one client's events.
+    pub(crate) voice: u64,
+}
+
+/// One call of one job, at the shard that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CallRef {
+    pub(crate) attempt: AttemptId,
+    pub(crate) job: u64,
+    pub(crate) index: usize,
+}
+
+/// See [`Message::Answer`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub(crate) call: CallRef,
+    pub(crate) said: Said,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Said {
+    Returned(Returned),
+    Elsewhere(Option<Route>),
+    /// The snapshot or the earlier intents that the call relies on are gone.
+    Lost,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Returned {
+    pub(crate) result: Result<ByteBuf, Failure>,
+    /// The committed intents of the call and of the calls that it made, in the order of their effects.
+    pub(crate) intents: Vec<IntentRef>,
+    pub(crate) clock: u64,
+}
+
+/// See [`Message::Resolve`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolution {
+    pub(crate) attempt: AttemptId,
+    /// None for an abort.
+    pub(crate) stamp: Option<Stamp>,
+    /// The intents whose effects to apply, in order. The attempt's others are dropped.
+    pub(crate) apply: Vec<u64>,
+}
+
+/// See [`Message::Hold`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub(crate) attempt: AttemptId,
+    pub(crate) age: Age,
+    pub(crate) prefix: Path,
+    pub(crate) trial: bool,
+}
+
+/// See [`Message::Offer`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// The move.
+    pub attempt: AttemptId,
+    /// What is to move.
+    pub prefix: Path,
+    /// The events a second that it is expected to bring; none if an operator asked for the move.
+    pub load: Option<f32>,
+    /// The parts of the subtree that the source has given to others, and that stay with them.
+    pub(crate) holes: Vec<Route>,
+}
+
+/// See [`Message::Chunk`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub(crate) attempt: AttemptId,
+    pub(crate) number: u64,
+    pub(crate) batch: ByteBuf,
+    /// On the last chunk, sent once the subtree is frozen.
+    pub(crate) seal: Option<Seal>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    pub(crate) expired_before: u64,
+    pub(crate) contexts: u64,
+}

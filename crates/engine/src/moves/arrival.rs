@@ -1,0 +1,173 @@
+//! The destination's side of a move. Pages go straight into the log, and are loaded like any others afterwards.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_pages::{Write, runs, writes};
+use loom_protocol::Stamp;
+use loom_units::Moment;
+
+use super::{ERASE_BUDGET, Refusal, erase};
+use crate::state::layout::{ARRIVALS_PAGE, decode, encode, page_key, parse_page_key};
+use crate::state::{Barrier, Piece, Scan, State, Stops, read_table};
+use crate::{Address, Age, AttemptId, Chunk, Damaged, Engine, Message, Offer, Route, Seal};
+
+const MAX_ARRIVALS: usize = 32;
+const MAX_EARLY_CHUNKS: usize = 64;
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+pub(super) struct Arrival {
+    pub(super) piece: Piece,
+    phase: Phase,
+    ask_at: Moment,
+}
+
+enum Phase {
+    /// Erasing what an earlier stay, or a move that failed, has left of the subtree.
+    Clearing(Scan),
+    Receiving {
+        next: u64,
+        early: BTreeMap<u64, Chunk>,
+    },
+    /// Logged, so that a later leader waits for the decision too.
+    Sealed(Seal),
+}
+
+pub(super) fn load(state: &mut State, now: Moment) -> Result<BTreeMap<AttemptId, Arrival>, Damaged> {
+    let mut arrivals = BTreeMap::new();
+    for (key, value) in read_table(&*state.committed, ARRIVALS_PAGE)?.scan(&[]) {
+        let (attempt, (piece, seal)): (AttemptId, (Piece, Seal)) = (decode(key)?, decode(value)?);
+        state.barriers.push(barrier(attempt, &piece));
+        arrivals.insert(attempt, Arrival { piece, phase: Phase::Sealed(seal), ask_at: now });
+    }
+    Ok(arrivals)
+}
+
+/// Calls that the source sends on may get here before its decision does.
+fn barrier(owner: AttemptId, piece: &Piece) -> Barrier {
+    Barrier { owner, piece: piece.clone(), age: Age::default(), stops: Stops::Everything }
+}
+
+impl Engine {
+    /// Answers an offer that is not to be [handled](Self::handle).
+    pub fn refuse_offer(&mut self, offer: &Offer, refusal: Refusal) {
+        self.mail.send(Address::Shard(offer.attempt.shard), Message::Welcome(offer.attempt, Err(refusal)));
+    }
+
+    pub(crate) fn take_offer(&mut self, offer: Offer) {
+        if self.moves.arrivals.contains_key(&offer.attempt) {
+            return;
+        }
+        if self.moves.overlap(&offer.prefix)
+            || self.moves.arrivals.len() >= MAX_ARRIVALS
+            || self.state.map.owns(&offer.prefix)
+        {
+            return self.refuse_offer(&offer, Refusal::Busy);
+        }
+        let phase = Phase::Clearing(Scan::new(&self.state, page_key(&offer.prefix)));
+        let piece = Piece { prefix: offer.prefix, holes: offer.holes };
+        self.moves.arrivals.insert(offer.attempt, Arrival { piece, phase, ask_at: self.now.moment + ASK_EVERY });
+    }
+
+    /// Returns whether there is more to clear at once.
+    pub(super) fn advance_arrivals(&mut self) -> bool {
+        let mut more = false;
+        for (&attempt, arrival) in &mut self.moves.arrivals {
+            let Phase::Clearing(scan) = &mut arrival.phase else { continue };
+            if !scan.is_ready(&self.state) {
+                continue;
+            }
+            let keys: Vec<_> = std::iter::from_fn(|| scan.next(&mut self.state)).take(ERASE_BUDGET).collect();
+            for (key, (path, _)) in keys.iter().filter_map(|key| Some((key, parse_page_key(key)?))) {
+                if !self.state.map.owns(&path) {
+                    erase(&mut self.state, &path, key);
+                }
+            }
+            if keys.len() == ERASE_BUDGET {
+                more = true;
+            } else {
+                arrival.phase = Phase::Receiving { next: 0, early: BTreeMap::new() };
+                self.mail.send(Address::Shard(attempt.shard), Message::Welcome(attempt, Ok(())));
+            }
+        }
+        more
+    }
+
+    pub(crate) fn take_chunk(&mut self, chunk: Chunk) {
+        let attempt = chunk.attempt;
+        let Some(mut arrival) = self.moves.arrivals.remove(&attempt) else { return };
+        if let Phase::Receiving { next, early } = &mut arrival.phase
+            && chunk.number >= *next
+        {
+            early.insert(chunk.number, chunk);
+            let mut seal = None;
+            while let Some(chunk) = early.remove(next) {
+                if self.log_chunk(&arrival.piece, &chunk.batch).is_none() {
+                    return self.lift_barrier(attempt);
+                }
+                (*next, seal) = (*next + 1, chunk.seal);
+            }
+            while early.len() > MAX_EARLY_CHUNKS {
+                early.pop_last();
+            }
+            self.mail.send_after_commit(Address::Shard(attempt.shard), Message::Stored(attempt, *next));
+            if let Some(seal) = seal {
+                let record = encode(&(&arrival.piece, seal));
+                self.state.log.write_table(ARRIVALS_PAGE, Write::Put(&encode(&attempt), &record));
+                self.state.barriers.push(barrier(attempt, &arrival.piece));
+                arrival.phase = Phase::Sealed(seal);
+            }
+        }
+        self.moves.arrivals.insert(attempt, arrival);
+    }
+
+    /// None if the chunk is malformed, or has a page that this shard owns, as one from a deposed leader may.
+    fn log_chunk(&mut self, piece: &Piece, batch: &[u8]) -> Option<()> {
+        for run in runs(batch) {
+            let (key, run) = run.ok()?;
+            let (path, chunk) = parse_page_key(key)?;
+            (piece.covers(path.as_str()) && !self.state.map.owns(&path)).then_some(())?;
+            for write in writes(run) {
+                if let (Write::Put(cell, value), None) = (write.ok()?, chunk) {
+                    self.agenda.note_arrival(&path, cell, value, &mut self.state.log);
+                }
+            }
+            self.state.write_unowned(&path, key, run);
+        }
+        Some(())
+    }
+
+    pub(crate) fn resolve_arrival(&mut self, attempt: AttemptId, stamp: Option<Stamp>) {
+        let Some(Arrival { piece, phase, .. }) = self.moves.arrivals.remove(&attempt) else { return };
+        self.lift_barrier(attempt);
+        self.sweep.note_activity(self.now.moment);
+        let Phase::Sealed(seal) = phase else { return };
+        let state = &mut *self.state;
+        state.log.write_table(ARRIVALS_PAGE, Write::Remove(&encode(&attempt)));
+        let Some(stamp) = stamp else { return };
+        state.map.take(&piece, stamp.clock, &mut state.log);
+        state.totals.expired_before = state.totals.expired_before.max(seal.expired_before);
+        state.totals.contexts += seal.contexts;
+        self.spoil_snapshots(&piece.prefix);
+
+        let route = Route { prefix: piece.prefix, shard: self.settings.shard, epoch: stamp.clock };
+        self.settings.routes.borrow_mut().learn(route.clone());
+        if let Some(parent) = route.prefix.parent() {
+            let owner = self.likely_owner(&parent);
+            self.mail.send(Address::Shard(owner), Message::Relocated(Box::new(route)));
+        }
+    }
+
+    pub(crate) fn take_relocation(&mut self, route: Route) {
+        let state = &mut *self.state;
+        state.map.shorten(&route, &mut state.log);
+        self.settings.routes.borrow_mut().learn(route);
+    }
+
+    pub(super) fn ask_about_arrivals(&mut self) {
+        for (&attempt, arrival) in self.moves.arrivals.iter_mut().filter(|(_, it)| self.now.moment >= it.ask_at) {
+            arrival.ask_at = self.now.moment + ASK_EVERY;
+            self.mail.send(Address::Shard(attempt.shard), Message::Ask { attempt, wound: false });
+        }
+    }
+}

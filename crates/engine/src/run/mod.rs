@@ -1,0 +1,363 @@
+//! One run of a handler, from its start to its end or its suspension.
+//!
+//! A run never waits. When it meets a lock, or needs an answer from another shard, it unwinds and its draft is
+//! undone. The job is run again later, and then finds the answers that have come. Only the run that gets to the end
+//! counts, and it happens in one instant, so what it reads on this shard needs no lock.
+
+mod calls;
+mod scope;
+mod tree;
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::ops::{Deref, DerefMut};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::rc::Rc;
+
+use loom_pages::Cells;
+use loom_protocol::{Path, Payload, Rejection};
+use loom_units::Random;
+
+pub(crate) use calls::{Calls, Used};
+pub use scope::{Reach, Scope};
+pub use tree::Parcel;
+
+use crate::events::{Job, Origin};
+use crate::state::{Access, Blocker, Holder, Kind, Slot, State, Stops, Usage};
+use crate::{Application, Beacon, Errand, Failure, Mode, limits};
+
+/// A box that is handed to the [`Run`] while a handler runs, and back afterwards. Authors' types can then keep
+/// scopes without lifetimes, and the rest of the engine needs no `RefCell`.
+pub(crate) struct Lent<T>(Option<Box<T>>);
+
+impl<T> Lent<T> {
+    pub(crate) fn new(value: T) -> Self {
+        Self(Some(Box::new(value)))
+    }
+}
+
+impl<T> Default for Lent<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
+impl<T> Deref for Lent<T> {
+    type Target = T;
+
+    #[inline]
+    fn deref(&self) -> &T {
+        self.0.as_ref().expect("a context was used outside its event")
+    }
+}
+
+impl<T> DerefMut for Lent<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut T {
+        self.0.as_mut().expect("a context was used outside its event")
+    }
+}
+
+/// How a run ended.
+pub(crate) enum Ending {
+    /// The draft holds its effects, which after a failure are none of the handler's.
+    Finished(Result<Vec<u8>, Failure>),
+    /// It needs the answers to its calls, or for this blocker to go, or both.
+    Suspended(Option<Blocker>),
+    /// It reads many contexts across shards, and so should read a snapshot.
+    Wide,
+}
+
+/// Why a run is unwinding.
+enum Interrupt {
+    Blocked(Blocker),
+    Waiting,
+    /// The job has learnt that it must run differently.
+    Again,
+    Wide,
+    Failed(Failure),
+}
+
+/// What a run did besides its draft.
+#[derive(Default)]
+pub(crate) struct Trace {
+    /// Kept only for jobs that may need locks or claims; otherwise just the access that was blocked.
+    pub(crate) accesses: Vec<(Slot, Access)>,
+    pub(crate) used: Used,
+    pub(crate) read_only: bool,
+    /// Whether it called many contexts on other shards at once.
+    pub(crate) wide: bool,
+}
+
+/// What scopes share.
+#[derive(Default)]
+struct Run {
+    state: Lent<State>,
+    job: Lent<Job>,
+    trace: Trace,
+    interrupt: Option<Interrupt>,
+    tracked: bool,
+    /// Some call has no answer yet, so nothing that the handler does from here on counts.
+    incomplete: bool,
+    at_once_depth: u32,
+    steps: u32,
+    random: u64,
+    /// Where the handler's own effects start in the draft.
+    floor: usize,
+}
+
+/// Runs handlers.
+pub(crate) struct Runner {
+    run: Rc<RefCell<Run>>,
+    pub(crate) trace: Trace,
+}
+
+/// What the runner needs to call an application safely.
+pub(crate) struct Handlers<'a> {
+    pub(crate) application: &'a dyn Application,
+    pub(crate) beacon: &'a Beacon,
+    pub(crate) fingerprint: u64,
+    /// A watchdog found that this call never returns.
+    pub(crate) guilty: bool,
+}
+
+pub(crate) fn fingerprint(job: &Job) -> u64 {
+    foldhash::fast::FixedState::default().hash_one((&job.to, &job.method, &job.args.bytes))
+}
+
+pub(crate) fn handler_failed(message: impl Into<String>) -> Failure {
+    Failure::Rejected(Rejection::new("handler_failed", message))
+}
+
+impl Runner {
+    pub(crate) fn new() -> Self {
+        Self { run: Rc::default(), trace: Trace::default() }
+    }
+
+    /// Runs `job`, whose home is `slot`. What is in the draft already stays there.
+    pub(crate) fn run(
+        &mut self,
+        state: &mut Lent<State>,
+        job: &mut Lent<Job>,
+        slot: Slot,
+        with: &Handlers<'_>,
+    ) -> Ending {
+        let (method, encoding) = (job.method.clone(), job.args.encoding);
+        let args = Payload { encoding, bytes: std::mem::take(&mut job.args.bytes) };
+        let start = state.draft.mark();
+        with.beacon.enter(with.fingerprint, &method, &job.to);
+        let ending = loop {
+            let scope = Scope::new(&self.run, job.home.is_none().then_some(slot));
+            self.exchange(state, job);
+            self.run.borrow_mut().reset(start);
+            let result = catch_unwind(AssertUnwindSafe(|| dispatch(scope, &method, &args, with)));
+            let ending = self.run.borrow_mut().conclude(result, start);
+            self.exchange(state, job);
+            if let Some(ending) = ending {
+                break ending;
+            }
+        };
+        with.beacon.leave();
+        job.args = args;
+        ending
+    }
+
+    fn exchange(&mut self, state: &mut Lent<State>, job: &mut Lent<Job>) {
+        let run = &mut *self.run.borrow_mut();
+        std::mem::swap(&mut run.state, state);
+        std::mem::swap(&mut run.job, job);
+        std::mem::swap(&mut run.trace, &mut self.trace);
+    }
+}
+
+fn dispatch(scope: Scope, method: &str, args: &Payload, with: &Handlers<'_>) -> Result<Vec<u8>, Failure> {
+    enum Task {
+        Invoke,
+        BuiltIn,
+        Timer(String),
+        Report(Box<crate::Undelivered>),
+        Errand { inspect: bool },
+    }
+    let task = match &scope.run().job.origin {
+        Origin::Branch(_) if method.starts_with(tree::BUILT_IN) => Task::BuiltIn,
+        Origin::Call(_) | Origin::Branch(_) => Task::Invoke,
+        Origin::Timer(hint) => Task::Timer(hint.name.clone()),
+        Origin::Report { undelivered, .. } => Task::Report(undelivered.clone()),
+        Origin::Errand { errand, .. } => Task::Errand { inspect: **errand == Errand::Inspect },
+    };
+    if let Task::Timer(name) = &task {
+        // The timer is spent even if its handler fails.
+        scope.spend_timer(name);
+        let mut run = scope.run();
+        run.floor = run.state.draft.mark();
+    }
+    match task {
+        _ if with.guilty => Err(handler_failed("the handler did not return when this call was last run")),
+        Task::Invoke | Task::Timer(_) => with.application.invoke(scope, method, args),
+        Task::BuiltIn => Ok(scope.built_in(method, &args.bytes)),
+        Task::Report(undelivered) => with.application.report(scope, &undelivered).map(|()| Vec::new()),
+        Task::Errand { inspect } => {
+            scope.begin(true);
+            Ok(if inspect { with.application.inspect(scope).into_bytes() } else { b"{}".to_vec() })
+        }
+    }
+}
+
+impl Run {
+    fn reset(&mut self, floor: usize) {
+        self.trace.accesses.clear();
+        self.trace.used.clear();
+        self.trace.read_only = self.job.read_only;
+        self.trace.wide = false;
+        self.tracked = self.job.mode == Mode::Real && (self.job.has_waited || self.job.is_branch());
+        (self.interrupt, self.incomplete, self.at_once_depth, self.steps) = (None, false, 0, 0);
+        (self.random, self.floor) = (self.job.facts.seed, floor);
+    }
+
+    /// None if the job must be run again at once.
+    fn conclude(&mut self, result: std::thread::Result<Result<Vec<u8>, Failure>>, start: usize) -> Option<Ending> {
+        let ending = match (self.interrupt.take(), result) {
+            (Some(Interrupt::Again), _) => None,
+            (Some(Interrupt::Wide), _) => Some(Ending::Wide),
+            (Some(Interrupt::Blocked(blocker)), _) => Some(Ending::Suspended(Some(blocker))),
+            (Some(Interrupt::Waiting), _) => Some(Ending::Suspended(None)),
+            _ if self.incomplete => Some(Ending::Suspended(None)),
+            (Some(Interrupt::Failed(failure)), _) => Some(Ending::Finished(Err(failure))),
+            (None, Ok(result)) => Some(Ending::Finished(result)),
+            (None, Err(panic)) => {
+                let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                Some(Ending::Finished(Err(handler_failed(format!("the handler panicked: {}", text.unwrap_or("?"))))))
+            }
+        };
+        match ending {
+            Some(Ending::Finished(Ok(_))) => {}
+            Some(Ending::Finished(Err(_))) => {
+                self.state.roll_back(self.floor);
+                self.trace.used.undo_from(0);
+            }
+            _ => self.state.roll_back(start),
+        }
+        ending
+    }
+
+    /// Ends the run. The first reason stands, so a handler that catches the unwinding gains nothing by it.
+    #[cold]
+    fn interrupt(&mut self, why: Interrupt) -> ! {
+        self.interrupt.get_or_insert(why);
+        resume_unwind(Box::new(()))
+    }
+
+    #[cold]
+    fn fail(&mut self, message: String) -> ! {
+        self.interrupt(Interrupt::Failed(handler_failed(message)))
+    }
+
+    #[inline]
+    fn check_limit(&mut self, within: bool, limit: &str) {
+        if !within {
+            self.fail(format!("passed the limit {limit}"));
+        }
+    }
+
+    fn next_random(&mut self) -> u64 {
+        let mut random = Random(self.random);
+        let bits = random.next_u64();
+        self.random = random.0;
+        bits
+    }
+
+    /// The page of a context beneath the job's target, unless it must be reached by a call.
+    #[inline]
+    fn enter(&mut self, path: &str, parse: impl FnOnce() -> Path) -> Result<Slot, Path> {
+        if let Some(barrier) = self.state.frozen_by(path) {
+            self.interrupt(Interrupt::Blocked(Blocker::Barrier(barrier)));
+        }
+        if self.job.detours.iter().any(|detour| detour.contains(path)) {
+            return Err(parse());
+        }
+        self.state.resident(path).map(Ok).unwrap_or_else(|| {
+            let path = parse();
+            self.state.open(&path).ok_or(path)
+        })
+    }
+
+    /// Notes an access, or suspends the run if it must wait.
+    #[inline]
+    fn access(&mut self, slot: Slot, key: &[u8], usage: Usage) {
+        self.steps += 1;
+        self.check_limit(self.steps < limits::EVENT_STEPS, "EVENT_STEPS");
+        if self.tracked || !self.state.pages[slot].locks.is_empty() || !self.state.barriers.is_empty() {
+            self.access_contended(slot, key, usage);
+        }
+    }
+
+    fn access_contended(&mut self, slot: Slot, key: &[u8], usage: Usage) {
+        let blocker = self.blocker(slot, key, usage);
+        if self.tracked || blocker.is_some() {
+            self.trace.accesses.push((slot, Access { key: key.into(), usage }));
+        }
+        if let Some(blocker) = blocker {
+            self.interrupt(Interrupt::Blocked(blocker));
+        }
+    }
+
+    fn blocker(&self, slot: Slot, key: &[u8], usage: Usage) -> Option<Blocker> {
+        let (job, page) = (&*self.job, &self.state.pages[slot]);
+        if matches!(job.mode, Mode::Snapshot(_)) {
+            return None;
+        }
+        let real = job.mode == Mode::Real;
+        let makes_intent = real && job.is_branch();
+        let barrier = self.state.barriers.iter().find(|barrier| {
+            let stopped = match barrier.stops {
+                Stops::NewIntents => makes_intent && !job.has_intent_here && barrier.age < job.age,
+                Stops::Writes => real && !usage.is_read(),
+                Stops::Everything => true,
+            };
+            stopped && barrier.piece.covers(page.path.as_str())
+        });
+        barrier.map(|barrier| Blocker::Barrier(barrier.owner)).or_else(|| {
+            // The newest lock is likely to be the last to go, so waiting for it saves runs.
+            page.locks.iter().rev().filter(|lock| lock.access.conflicts(key, usage)).find_map(|lock| {
+                match lock.holder {
+                    Holder::Intent { attempt, .. } => {
+                        (Some(attempt) != job.attempt).then_some(Blocker::Intent(attempt))
+                    }
+                    Holder::Claim { job: other, age, firm } => {
+                        (age < job.age && (makes_intent || (firm && real))).then_some(Blocker::Claim(other))
+                    }
+                }
+            })
+        })
+    }
+
+    /// The cells of a page, for a read of `key`.
+    #[inline]
+    fn read(&mut self, slot: Slot, key: &[u8], usage: Usage) -> &Cells {
+        self.access(slot, key, usage);
+        let page = &self.state.pages[slot];
+        if matches!(self.job.mode, Mode::Snapshot(_)) {
+            let snapshot = self.state.snapshots.iter().find(|snapshot| Some(snapshot.attempt) == self.job.attempt);
+            return snapshot.and_then(|snapshot| snapshot.before.get(&page.path)).unwrap_or(&page.cells);
+        }
+        &page.cells
+    }
+
+    #[inline]
+    fn write(&mut self, slot: Slot, kind: Kind, key: &[u8], value: &[u8]) {
+        if self.trace.read_only {
+            self.fail("a read-only event tried to change something".into());
+        }
+        let usage = match kind {
+            Kind::Put | Kind::Remove | Kind::Emit | Kind::Send => Usage::Write,
+            Kind::Clear | Kind::Fill => Usage::WriteAll,
+            Kind::Add => Usage::Add,
+        };
+        self.access(slot, key, usage);
+        let before = self.state.pages[slot].cells.bytes();
+        self.state.apply(slot, kind, key, value);
+        let after = self.state.pages[slot].cells.bytes();
+        self.check_limit(after <= limits::STATE_BYTES || after <= before, "STATE_BYTES");
+        self.check_limit(self.state.draft.bytes() <= limits::EVENT_BYTES, "EVENT_BYTES");
+    }
+}

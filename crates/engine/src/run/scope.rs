@@ -1,0 +1,244 @@
+//! A handler's only door to the world: one context, within one run of an event.
+
+use std::cell::{RefCell, RefMut};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::rc::Rc;
+
+use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
+
+use super::{Interrupt, Run};
+use crate::state::layout::{self, Key, OUTBOX_COUNT, TIMER, TIMER_COUNT, VOICE, join, read_counter};
+use crate::state::{FieldId, Kind, Slot, Usage};
+use crate::upkeep::{FollowUp, line_key};
+use crate::{Failure, Timer, limits};
+
+/// One context, within one run. Cheap to clone (an `Rc` and an index).
+///
+/// Any method may *suspend* the run, by unwinding: when it meets a lock, or needs an answer from another shard. The
+/// handler is later run again from its start. Code between the engine and a scope must let unwinding pass.
+#[derive(Clone)]
+pub struct Scope {
+    shared: Rc<RefCell<Run>>,
+    /// None for the target of an event whose home is beneath it: its page may be on another shard.
+    pub(super) page: Option<Slot>,
+}
+
+/// Where an owned context is.
+pub enum Reach {
+    /// On this shard: run its method directly.
+    Here(Scope),
+    /// On another: use [`Scope::call`].
+    Elsewhere(Path),
+}
+
+impl Scope {
+    pub(super) fn new(shared: &Rc<RefCell<Run>>, page: Option<Slot>) -> Self {
+        Self { shared: shared.clone(), page }
+    }
+
+    #[inline]
+    pub(super) fn run(&self) -> RefMut<'_, Run> {
+        self.shared.borrow_mut()
+    }
+
+    #[inline]
+    pub(super) fn own_page(&self) -> (RefMut<'_, Run>, Slot) {
+        let mut run = self.run();
+        let Some(slot) = self.page else {
+            run.fail("an event that names another home can't use its own context's state".into())
+        };
+        (run, slot)
+    }
+
+    #[inline]
+    fn cell(&self, field: FieldId, key: &[u8]) -> (RefMut<'_, Run>, Slot, Key) {
+        let (mut run, slot) = self.own_page();
+        run.check_limit(key.len() <= limits::KEY_BYTES, "KEY_BYTES");
+        (run, slot, field.cell(key))
+    }
+
+    #[inline]
+    pub(super) fn reached(&self, entered: Result<Slot, Path>) -> Reach {
+        entered.map_or_else(Reach::Elsewhere, |slot| Reach::Here(Self::new(&self.shared, Some(slot))))
+    }
+
+    /// This context's name.
+    pub fn path(&self) -> Path {
+        let run = self.run();
+        self.page.map_or(&run.job.to, |slot| &run.state.pages[slot].path).clone()
+    }
+
+    /// Who sent the event. Timers and follow-ups come from the server role, with the sender's path as the subject.
+    pub fn caller(&self) -> Caller {
+        self.run().job.facts.caller.clone()
+    }
+
+    /// The event's time in Unix ms, the same in every run and on every shard.
+    pub fn now_ms(&self) -> u64 {
+        self.run().job.facts.time_ms
+    }
+
+    /// Random bits, the same sequence in every run.
+    pub fn random(&self) -> u64 {
+        self.run().next_random()
+    }
+
+    /// Rejects the whole event, whatever its handlers would do with an error.
+    pub fn abort(&self, rejection: Rejection) -> ! {
+        self.run().interrupt(Interrupt::Failed(Failure::Rejected(rejection)))
+    }
+
+    /// Reads the cell `key` of a field (`key` is empty for a field of one cell). `read` must not use any scope.
+    #[inline]
+    pub fn get<R>(&self, field: FieldId, key: &[u8], read: impl FnOnce(Option<&[u8]>) -> R) -> R {
+        let (mut run, slot, key) = self.cell(field, key);
+        read(run.read(slot, &key, Usage::Read).get(&key))
+    }
+
+    /// Sets a cell.
+    pub fn put(&self, field: FieldId, key: &[u8], value: &[u8]) {
+        let (mut run, slot, key) = self.cell(field, key);
+        run.write(slot, Kind::Put, &key, value);
+    }
+
+    /// Removes a cell.
+    pub fn remove(&self, field: FieldId, key: &[u8]) {
+        let (mut run, slot, key) = self.cell(field, key);
+        run.write(slot, Kind::Remove, &key, &[]);
+    }
+
+    /// Adds to a cell that holds a MessagePack integer (absent is 0), without reading it. Additions commute, and wrap.
+    pub fn add(&self, field: FieldId, key: &[u8], amount: i64) {
+        let (mut run, slot, key) = self.cell(field, key);
+        let mark = run.state.draft.mark();
+        run.write(slot, Kind::Add, &key, &amount.to_le_bytes());
+        if run.state.draft.since(mark).any(|effect| read_counter(effect.old).is_none()) {
+            run.fail("a counter's stored value is not an integer".into());
+        }
+    }
+
+    /// Visits every cell of a field, by key. `visit` must not use any scope.
+    pub fn scan(&self, field: FieldId, mut visit: impl FnMut(&[u8], &[u8])) {
+        let (mut run, slot, prefix) = self.cell(field, &[]);
+        let cells = run.read(slot, &prefix, Usage::ReadAll);
+        cells.scan(&prefix).for_each(|(key, value)| visit(&key[prefix.len()..], value));
+    }
+
+    /// Removes every cell of a field.
+    pub fn clear(&self, field: FieldId) {
+        let (mut run, slot, prefix) = self.cell(field, &[]);
+        run.write(slot, Kind::Clear, &prefix, &[]);
+    }
+
+    /// Emits MessagePack to this context's subscribers, if the event commits.
+    pub fn emit(&self, data: &[u8]) {
+        let (mut run, slot) = self.own_page();
+        // A client's previous event may be answered while its outputs still wait in an intent here.
+        let voice = join(&[VOICE, &run.job.facts.voice.to_be_bytes()]);
+        run.write(slot, Kind::Emit, &voice, data);
+    }
+
+    /// Has another shard [`invoke`](crate::Application::invoke) a method, and returns its result. A failure there
+    /// rejects the whole event, so an error that the caller may handle is encoded in the result.
+    pub fn call(&self, descendant: &Path, method: &str, args: Vec<u8>) -> Vec<u8> {
+        self.run().call(descendant, method, args)
+    }
+
+    /// Runs `body`, and undoes all that it did, here and on other shards, if it returns an error.
+    #[inline]
+    pub fn undo_on_error<T, E>(&self, body: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+        let (mark, calls) = {
+            let run = self.run();
+            (run.state.draft.mark(), run.trace.used.len())
+        };
+        body().inspect_err(|_| {
+            let mut run = self.run();
+            run.state.roll_back(mark);
+            run.trace.used.undo_from(calls);
+        })
+    }
+
+    /// Like mapping `body` over `items` in order, but their calls to other shards are all sent at once.
+    pub fn at_once<I, R>(&self, items: impl IntoIterator<Item = I>, mut body: impl FnMut(I) -> R) -> Vec<R> {
+        self.run().at_once_depth += 1;
+        let (mut results, mut waiting) = (Vec::new(), false);
+        for item in items {
+            match catch_unwind(AssertUnwindSafe(|| body(item))) {
+                Ok(result) => results.push(result),
+                Err(unwinding) => {
+                    let mut run = self.run();
+                    if run.interrupt.take_if(|why| matches!(why, Interrupt::Waiting)).is_none() {
+                        run.at_once_depth -= 1;
+                        resume_unwind(unwinding);
+                    }
+                    waiting = true;
+                }
+            }
+        }
+        let mut run = self.run();
+        run.at_once_depth -= 1;
+        if waiting {
+            run.interrupt(Interrupt::Waiting);
+        }
+        results
+    }
+
+    /// Sends an event to any context, once this one has committed. `args` is MessagePack.
+    pub fn send(&self, to: &Path, method: &str, args: Vec<u8>) {
+        let (mut run, slot) = self.own_page();
+        run.check_limit(to.as_str().len() <= limits::PATH_BYTES, "PATH_BYTES");
+        run.count_one_more(slot, OUTBOX_COUNT, limits::PENDING_FOLLOW_UPS, "PENDING_FOLLOW_UPS");
+        let args = Payload { encoding: Encoding::Binary, bytes: args };
+        let follow_up = FollowUp { to: to.clone(), method: method.into(), args };
+        run.write(slot, Kind::Send, &line_key(to), &layout::encode(&follow_up));
+    }
+
+    /// Sets this context's timer `name`, replacing any of that name.
+    pub fn set_timer(&self, name: &str, timer: &Timer) {
+        let (mut run, slot, key) = self.timer_cell(name);
+        if run.read(slot, &key, Usage::Read).get(&key).is_none() {
+            run.count_one_more(slot, TIMER_COUNT, limits::TIMERS, "TIMERS");
+        }
+        run.write(slot, Kind::Put, &key, &layout::encode(timer));
+    }
+
+    /// Cancels a timer. False if it was not set.
+    pub fn cancel_timer(&self, name: &str) -> bool {
+        let (mut run, slot, key) = self.timer_cell(name);
+        let was_set = run.read(slot, &key, Usage::Read).get(&key).is_some();
+        if was_set {
+            run.write(slot, Kind::Remove, &key, &[]);
+            run.write(slot, Kind::Add, TIMER_COUNT, &(-1_i64).to_le_bytes());
+        }
+        was_set
+    }
+
+    /// Removes a timer that is firing, or sets it for its next time.
+    pub(super) fn spend_timer(&self, name: &str) {
+        let timer = {
+            let (mut run, slot, key) = self.timer_cell(name);
+            run.read(slot, &key, Usage::Read).get(&key).and_then(|timer| layout::decode::<Timer>(timer).ok())
+        };
+        match timer {
+            Some(timer @ Timer { every: Some(every), .. }) => {
+                self.set_timer(name, &Timer { due: timer.due.saturating_add(every.max(1)), ..timer });
+            }
+            _ => drop(self.cancel_timer(name)),
+        }
+    }
+
+    fn timer_cell(&self, name: &str) -> (RefMut<'_, Run>, Slot, Key) {
+        let (mut run, slot) = self.own_page();
+        run.check_limit(name.len() <= limits::KEY_BYTES, "KEY_BYTES");
+        (run, slot, join(&[TIMER, name.as_bytes()]))
+    }
+}
+
+impl Run {
+    /// The count is peeked at without a lock: a limit is no reason for events to wait for each other.
+    fn count_one_more(&mut self, slot: Slot, counter: &[u8], limit: i128, name: &str) {
+        let count = read_counter(self.state.pages[slot].cells.get(counter)).unwrap_or(0);
+        self.check_limit(count < limit, name);
+        self.write(slot, Kind::Add, counter, &1_i64.to_le_bytes());
+    }
+}

@@ -1,0 +1,233 @@
+//! The shape of the tree: finding, creating, deleting and re-owning contexts.
+//!
+//! A context exists if its own page says so, and its owner's page lists it. Both change in one event, though they
+//! may be on different shards. None of this changes the map: a shard owns paths, whether or not contexts live there.
+
+use loom_protocol::{Path, Rejection, is_name};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{Interrupt, Reach, Scope, handler_failed};
+use crate::state::layout::{self, CHILD, EXISTS, FORWARDING, Key, STATE, join};
+use crate::state::{Kind, Usage};
+use crate::upkeep::Forwarding;
+use crate::{Failure, limits};
+
+/// Starts the names of the methods that every context has, and that only another shard can call.
+pub(super) const BUILT_IN: &str = "$";
+const PROBE: &str = "$probe";
+const UPROOT: &str = "$uproot";
+const PLANT: &str = "$plant";
+
+/// A context and all that it owns, on its way to a new owner.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Parcel(ByteBuf, Vec<(String, String, Parcel)>);
+
+/// What becomes of a context that is taken out of the tree.
+#[derive(Serialize, Deserialize)]
+enum Fate {
+    Deleted,
+    Carried(Option<Path>),
+}
+
+/// A refusal by another shard is the fault of the code, not of the client's call.
+pub(super) fn as_rejection(failure: Failure) -> Failure {
+    match failure {
+        Failure::Refused(error) => handler_failed(error.message),
+        rejected => rejected,
+    }
+}
+
+fn listing(kind: &str, name: &str) -> Key {
+    join(&[CHILD, kind.as_bytes(), b":", name.as_bytes()])
+}
+
+impl Scope {
+    /// Starts an invoked method: rejects the event with `no_such_context` (by unwinding) if the context is missing.
+    /// The root always exists. With `read_only`, a write from here on fails the handler.
+    pub fn begin(&self, read_only: bool) {
+        let exists = if self.page.is_some() {
+            self.is_there()
+        } else {
+            // If the home exists then so does the target above it, and the target's shard need not hear of this.
+            let (home, to) = (self.run().job.home().clone(), self.path());
+            to.is_root() || self.exists(&home) || self.exists(&to)
+        };
+        if !exists {
+            let mut rejection = Rejection::new("no_such_context", format!("there is no context {}", self.path()));
+            let forwarding = self.page.and_then(|slot| {
+                layout::decode::<Forwarding>(self.run().state.pages[slot].cells.get(FORWARDING)?).ok()
+            });
+            rejection.moved_to = forwarding.map(|forwarding| forwarding.to);
+            self.abort(rejection);
+        }
+        let mut run = self.run();
+        // A timer has been spent by now, and a snapshot could not hold that write.
+        run.trace.read_only |= read_only && !matches!(run.job.origin, crate::events::Origin::Timer(_));
+    }
+
+    /// Whether this context directly owns `kind:name`. Never leaves the shard. False for a malformed name.
+    pub fn has_child(&self, kind: &str, name: &str) -> bool {
+        let ((mut run, slot), key) = (self.own_page(), listing(kind, name));
+        key.len() <= limits::KEY_BYTES && run.read(slot, &key, Usage::Read).get(&key).is_some()
+    }
+
+    /// The names of the children of one kind, sorted.
+    pub fn children(&self, kind: &str) -> Vec<String> {
+        self.listed(&listing(kind, ""))
+    }
+
+    /// Creates a child with no cells. False if it exists.
+    pub fn create_child(&self, kind: &str, name: &str) -> bool {
+        self.attach_child(kind, name, &Parcel::default())
+    }
+
+    /// Deletes a child and all that it owns. False if it is missing.
+    pub fn delete_child(&self, kind: &str, name: &str) -> bool {
+        self.take_child(kind, name, &Fate::Deleted).is_some()
+    }
+
+    /// Takes a child out, with all that it owns. Calls to its old path will be told that it went to `bound_for`.
+    pub fn detach_child(&self, kind: &str, name: &str, bound_for: Option<&Path>) -> Option<Parcel> {
+        self.take_child(kind, name, &Fate::Carried(bound_for.cloned()))
+    }
+
+    /// Makes a detached context the child `kind:name`. False if that exists.
+    pub fn attach_child(&self, kind: &str, name: &str, parcel: &Parcel) -> bool {
+        if self.has_child(kind, name) {
+            return false;
+        }
+        let (mut run, slot) = self.own_page();
+        if !is_name(kind) || !is_name(name) {
+            run.fail(format!("`{kind}:{name}` can't name a context"));
+        }
+        run.write(slot, Kind::Put, &listing(kind, name), &[]);
+        drop(run);
+        self.plant_child(kind, name, parcel);
+        true
+    }
+
+    /// Whether a context at any depth beneath this one exists. Its owners are not visited.
+    ///
+    /// If another shard must be asked, the run goes on as if it did, so that a call to it can leave in the same
+    /// packet. The run that counts has the true answer.
+    pub fn exists(&self, descendant: &Path) -> bool {
+        if descendant.as_str().len() > limits::PATH_BYTES {
+            return false;
+        }
+        match self.reach(descendant) {
+            Reach::Here(scope) => scope.is_there(),
+            Reach::Elsewhere(path) => self.run().ask(&path, PROBE, Vec::new()).is_none_or(|exists| exists == [1]),
+        }
+    }
+
+    /// Finds a child that is known to exist.
+    #[inline]
+    pub fn reach_child(&self, kind: &str, name: &str) -> Reach {
+        let (mut run, slot) = self.own_page();
+        let page = &run.state.pages[slot];
+        let mut bytes = smallvec::SmallVec::<[u8; 128]>::from_slice(&page.key);
+        [kind, ":", name].iter().for_each(|part| bytes.extend_from_slice(part.as_bytes()));
+        let path = std::str::from_utf8(&bytes).expect("its parts are text");
+        self.reached(run.enter(path, || path.parse().expect("a child's name is checked when it is made")))
+    }
+
+    /// Finds a context at any depth beneath this one, that is known to exist.
+    pub fn reach(&self, descendant: &Path) -> Reach {
+        let mut run = self.run();
+        if !self.page.map_or(&run.job.to, |slot| &run.state.pages[slot].path).contains(descendant) {
+            run.fail(format!("the event reached for {descendant}, which it does not own"));
+        }
+        self.reached(run.enter(descendant.as_str(), || descendant.clone()))
+    }
+
+    pub(super) fn built_in(&self, method: &str, args: &[u8]) -> Vec<u8> {
+        match method {
+            PROBE => vec![u8::from(self.is_there())],
+            UPROOT => layout::encode(&self.uproot(&self.decoded(args))).into_vec(),
+            PLANT => {
+                self.plant(&self.decoded(args));
+                Vec::new()
+            }
+            _ => self.run().fail(format!("there is no method {method}")),
+        }
+    }
+
+    fn decoded<T: serde::de::DeserializeOwned>(&self, bytes: &[u8]) -> T {
+        let malformed = |_| self.run().interrupt(Interrupt::Failed(handler_failed("a malformed parcel")));
+        layout::decode(bytes).unwrap_or_else(malformed)
+    }
+
+    #[inline]
+    fn is_there(&self) -> bool {
+        let (mut run, slot) = self.own_page();
+        run.read(slot, EXISTS, Usage::Read).get(EXISTS).is_some() || run.state.pages[slot].path.is_root()
+    }
+
+    fn listed(&self, prefix: &[u8]) -> Vec<String> {
+        let (mut run, slot) = self.own_page();
+        let cells = run.read(slot, prefix, Usage::ReadAll).scan(prefix);
+        cells.map(|(key, _)| String::from_utf8_lossy(&key[prefix.len()..]).into_owned()).collect()
+    }
+
+    fn take_child(&self, kind: &str, name: &str, fate: &Fate) -> Option<Parcel> {
+        self.has_child(kind, name).then(|| {
+            let (mut run, slot) = self.own_page();
+            run.write(slot, Kind::Remove, &listing(kind, name), &[]);
+            drop(run);
+            self.uproot_child(kind, name, fate)
+        })
+    }
+
+    fn uproot_child(&self, kind: &str, name: &str, fate: &Fate) -> Parcel {
+        match self.reach_child(kind, name) {
+            Reach::Here(child) => child.uproot(fate),
+            Reach::Elsewhere(path) => self.decoded(&self.call(&path, UPROOT, layout::encode(fate).into_vec())),
+        }
+    }
+
+    fn uproot(&self, fate: &Fate) -> Parcel {
+        let segments = self.listed(CHILD);
+        let children = self.at_once(segments.iter().filter_map(|segment| segment.split_once(':')), |(kind, name)| {
+            let fate = match fate {
+                Fate::Deleted => Fate::Deleted,
+                Fate::Carried(to) => Fate::Carried(to.as_ref().and_then(|to| to.child(kind, name).ok())),
+            };
+            (kind.to_owned(), name.to_owned(), self.uproot_child(kind, name, &fate))
+        });
+        let (mut run, slot) = self.own_page();
+        let mut cells = Vec::new();
+        if let Fate::Carried(to) = fate {
+            run.state.pages[slot].cells.encode(STATE, &mut cells);
+            if let Some(to) = to.clone() {
+                let forwarding = Forwarding { to, since_ms: run.job.facts.time_ms };
+                run.write(slot, Kind::Put, FORWARDING, &layout::encode(&forwarding));
+            }
+        }
+        run.write(slot, Kind::Clear, STATE, &[]);
+        if matches!(fate, Fate::Deleted) { Parcel::default() } else { Parcel(cells.into(), children) }
+    }
+
+    fn plant_child(&self, kind: &str, name: &str, parcel: &Parcel) {
+        match self.reach_child(kind, name) {
+            Reach::Here(child) => child.plant(parcel),
+            Reach::Elsewhere(path) => drop(self.call(&path, PLANT, layout::encode(parcel).into_vec())),
+        }
+    }
+
+    fn plant(&self, Parcel(cells, children): &Parcel) {
+        let (mut run, slot) = self.own_page();
+        let length = run.state.pages[slot].path.as_str().len();
+        run.check_limit(length <= limits::PATH_BYTES, "PATH_BYTES");
+        if cells.is_empty() {
+            run.write(slot, Kind::Put, EXISTS, &[]);
+        } else {
+            run.write(slot, Kind::Fill, STATE, cells);
+        }
+        if run.state.pages[slot].cells.get(FORWARDING).is_some() {
+            run.write(slot, Kind::Remove, FORWARDING, &[]);
+        }
+        drop(run);
+        self.at_once(children, |(kind, name, parcel)| self.plant_child(kind, name, parcel));
+    }
+}

@@ -1,0 +1,253 @@
+//! Wide reads, which read a snapshot instead of locking all that they read.
+//!
+//! The coordinator has every shard of the subtree *hold*: finish the intents that write there, then stop writes.
+//! When all hold at the same time it draws the stamp, and each shard *cuts*: raises its clock to the stamp, starts
+//! copying pages before they change, and lets writes go on. The handler then runs at leisure.
+//!
+//! Finding the shards is only a guess. What makes the read right is that a branch is refused by any shard that did
+//! not cut, whose hold lapsed first, or whose share of the subtree has changed since; and that its answer waits for a
+//! commit, like any other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_protocol::{Path, Stamp};
+use loom_units::{HashMap, Moment, ShardId};
+
+use super::caller::IDLE_PATIENCE;
+use crate::events::{Job, Stop};
+use crate::run::Lent;
+use crate::state::{Barrier, Blocker, Piece, Snapshot, Stops};
+use crate::{Address, Age, AttemptId, Engine, Hold, Message, Mode};
+
+/// The longest that a hold stops anybody, whatever happens to its coordinator.
+const MAX_HOLD: Duration = Duration::from_millis(200);
+const ASK_AFTER: Duration = Duration::from_millis(250);
+/// A snapshot that has had to copy more than this is given up.
+const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
+
+/// The coordinator's side: each shard that was asked to hold, and the number of its hold once it does.
+#[derive(Default)]
+pub(crate) struct Cut(BTreeMap<ShardId, Option<u64>>);
+
+impl Cut {
+    pub(crate) fn awaited(&self) -> impl Iterator<Item = ShardId> {
+        self.0.iter().filter(|(_, hold)| hold.is_none()).map(|(&shard, _)| shard)
+    }
+
+    /// Starts afresh, and returns the shards that were asked.
+    pub(super) fn reset(&mut self) -> impl Iterator<Item = ShardId> + use<> {
+        std::mem::take(&mut self.0).into_keys()
+    }
+}
+
+/// The side of the shards that hold.
+#[derive(Default)]
+pub(crate) struct Holds(BTreeMap<AttemptId, Held>);
+
+struct Held {
+    piece: Piece,
+    age: Age,
+    since: Moment,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Stops nobody, and only waits until the intents that it found are gone.
+    Trial,
+    Draining,
+    /// With the clock at which it began, which tells it from one that a repeated message makes after it has lapsed.
+    Holding(u64),
+    Cut {
+        ask_at: Moment,
+    },
+}
+
+impl Holds {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn is_younger(&self, attempt: AttemptId, age: Age) -> bool {
+        self.0.get(&attempt).is_some_and(|held| held.age > age)
+    }
+
+    /// Whether a wide read relies on this shard keeping its share of `prefix`.
+    pub(crate) fn pin(&self, prefix: &Path) -> bool {
+        self.0
+            .values()
+            .any(|held| matches!(held.phase, Phase::Holding(_) | Phase::Cut { .. }) && held.piece.overlaps(prefix))
+    }
+}
+
+impl Engine {
+    pub(crate) fn start_cut(&mut self, mut job: Lent<Job>) {
+        self.abandon_attempt(&mut job);
+        job.cut = Some(Box::default());
+        self.gather_holds(job);
+    }
+
+    pub(crate) fn gather_holds(&mut self, mut job: Lent<Job>) {
+        if job.attempt.is_none() {
+            self.begin_attempt(&mut job, true);
+            job.deadline = job.deadline.min(self.now.moment + MAX_HOLD);
+            // The target may be above the home, and so on another shard.
+            let first = [self.settings.shard, self.likely_owner(&job.to)];
+            self.ask_to_hold(&mut job, first);
+        }
+        self.park(job, None);
+    }
+
+    fn ask_to_hold(&mut self, job: &mut Job, shards: impl IntoIterator<Item = ShardId>) {
+        for shard in shards {
+            if let Some(cut) = job.cut.as_mut().filter(|cut| !cut.0.contains_key(&shard)) {
+                cut.0.insert(shard, None);
+                self.send_hold(job, shard);
+            }
+        }
+    }
+
+    fn send_hold(&mut self, job: &Job, shard: ShardId) {
+        let Some(attempt) = job.attempt else { return };
+        let hold = Hold { attempt, age: job.age, prefix: job.to.clone(), trial: job.mode == Mode::Trial };
+        self.mail.send(Address::Shard(shard), Message::Hold(Box::new(hold)));
+    }
+
+    pub(super) fn resend_holds(&mut self, job: &Job, only_to: Option<ShardId>) {
+        let awaited = job.cut.iter().flat_map(|cut| cut.awaited());
+        awaited.filter(|&shard| only_to.is_none_or(|only| only == shard)).for_each(|shard| self.send_hold(job, shard));
+    }
+
+    pub(crate) fn take_holding(&mut self, from: ShardId, attempt: AttemptId, hold: u64, beyond: Vec<ShardId>) {
+        let Some(mut job) = self.jobs.coordinator_of(attempt).and_then(|id| self.jobs.parked.remove(&id)) else {
+            return;
+        };
+        let Some(holding) = job.cut.as_mut().and_then(|cut| cut.0.get_mut(&from)).filter(|known| known.is_none())
+        else {
+            return self.jobs.put_back(job);
+        };
+        *holding = Some(hold);
+        self.state.witness(hold);
+        self.ask_to_hold(&mut job, beyond);
+        let Some(cut) = job.cut.as_ref().filter(|cut| cut.awaited().next().is_none()) else {
+            return self.jobs.put_back(job);
+        };
+        if job.mode == Mode::Trial {
+            return self.restart(job, Mode::Real);
+        }
+        let stamp = self.state.tick();
+        for (&shard, hold) in &cut.0 {
+            self.mail.send(Address::Shard(shard), Message::Cut(attempt, hold.unwrap_or_default(), stamp));
+        }
+        job.mode = Mode::Snapshot(stamp);
+        job.deadline = self.now.moment + IDLE_PATIENCE / 4 * (1 << job.timeouts.min(5));
+        self.advance(job);
+    }
+
+    pub(crate) fn take_hold(&mut self, Hold { attempt, age, prefix, trial }: Hold) {
+        if self.holds.0.contains_key(&attempt) {
+            return;
+        }
+        let piece = Piece::whole(prefix);
+        if !trial {
+            self.state.barriers.push(Barrier { owner: attempt, piece: piece.clone(), age, stops: Stops::NewIntents });
+        }
+        let phase = if trial { Phase::Trial } else { Phase::Draining };
+        self.holds.0.insert(attempt, Held { piece, age, since: self.now.moment, phase });
+    }
+
+    pub(crate) fn grant_holds(&mut self) {
+        let waiting = self.holds.0.iter().filter(|(_, held)| matches!(held.phase, Phase::Trial | Phase::Draining));
+        for attempt in waiting.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+            let held = &self.holds.0[&attempt];
+            let (age, trial) = (held.age, held.phase == Phase::Trial);
+            let writers = self.intents.within(&held.piece, true);
+            let writers: Vec<_> =
+                writers.filter(|&writer| !trial || self.intents.since(writer) <= held.since).collect();
+            let mut barriers = self.state.barriers.iter();
+            let moving = barriers.any(|it| it.stops == Stops::Everything && it.piece.overlaps(&held.piece.prefix));
+            if moving || !writers.is_empty() {
+                writers.into_iter().filter(|_| !trial).for_each(|writer| self.wound(Blocker::Intent(writer), age));
+                continue;
+            }
+            let (map, prefix) = (&self.state.map, &held.piece.prefix);
+            // Entries that only forward are followed too: an entry that led here may have been stale.
+            let routes =
+                map.route(prefix).into_iter().chain(map.routes().filter(|route| prefix.contains(&route.prefix)));
+            let mut beyond: Vec<ShardId> = routes.map(|route| route.shard).collect();
+            beyond.sort_unstable();
+            beyond.dedup();
+            let number = self.state.tick().clock;
+            let holding = Message::Holding(attempt, number, beyond);
+            if trial {
+                self.holds.0.remove(&attempt);
+                self.mail.send_after_commit(Address::Shard(attempt.shard), holding);
+            } else {
+                self.holds.0.entry(attempt).and_modify(|held| held.phase = Phase::Holding(number));
+                let barriers = self.state.barriers.iter_mut();
+                barriers.filter(|barrier| barrier.owner == attempt).for_each(|barrier| barrier.stops = Stops::Writes);
+                self.mail.send(Address::Shard(attempt.shard), holding);
+            }
+        }
+    }
+
+    pub(crate) fn take_cut(&mut self, attempt: AttemptId, hold: u64, stamp: Stamp) {
+        let Some(held) = self.holds.0.get_mut(&attempt).filter(|held| held.phase == Phase::Holding(hold)) else {
+            return;
+        };
+        held.phase = Phase::Cut { ask_at: self.now.moment + ASK_AFTER };
+        let prefix = held.piece.prefix.clone();
+        self.state.snapshots.push(Snapshot { attempt, prefix, before: HashMap::default(), bytes: 0 });
+        self.state.witness(stamp.clock);
+        self.lift_barrier(attempt);
+    }
+
+    /// Stops a job that is to read a snapshot which this shard does not have, or not yet.
+    pub(crate) fn check_snapshot(&self, job: &Job) -> Result<(), Stop> {
+        match job.attempt.and_then(|attempt| Some((attempt, self.holds.0.get(&attempt)?.phase))) {
+            Some((_, Phase::Cut { .. })) => Ok(()),
+            Some((attempt, Phase::Holding(_))) => Err(Stop::Wait(Blocker::Barrier(attempt))),
+            _ => Err(Stop::Lost),
+        }
+    }
+
+    pub(super) fn drop_hold(&mut self, attempt: AttemptId) {
+        if self.holds.0.remove(&attempt).is_some() {
+            self.state.snapshots.retain(|snapshot| snapshot.attempt != attempt);
+            self.lift_barrier(attempt);
+        }
+    }
+
+    /// This shard's share of `prefix` is changing, so no snapshot that overlaps it can be read any more.
+    pub(crate) fn spoil_snapshots(&mut self, prefix: &Path) {
+        let granted =
+            self.holds.0.iter().filter(|(_, held)| matches!(held.phase, Phase::Holding(_) | Phase::Cut { .. }));
+        let spoilt: Vec<_> =
+            granted.filter(|(_, held)| held.piece.overlaps(prefix)).map(|(&attempt, _)| attempt).collect();
+        spoilt.into_iter().for_each(|attempt| self.drop_hold(attempt));
+    }
+
+    pub(crate) fn lift_barrier(&mut self, owner: AttemptId) {
+        self.state.barriers.retain(|barrier| barrier.owner != owner);
+        self.jobs.wake(Blocker::Barrier(owner));
+    }
+
+    pub(crate) fn time_out_holds(&mut self) {
+        let now = self.now.moment;
+        let too_big = self.state.snapshots.iter().filter(|snapshot| snapshot.bytes > MAX_SNAPSHOT_BYTES);
+        let mut lapsed: Vec<_> = too_big.map(|snapshot| snapshot.attempt).collect();
+        for (&attempt, held) in &mut self.holds.0 {
+            match &mut held.phase {
+                Phase::Trial if now - held.since > IDLE_PATIENCE => lapsed.push(attempt),
+                Phase::Draining | Phase::Holding(_) if now - held.since > MAX_HOLD => lapsed.push(attempt),
+                Phase::Cut { ask_at } if now >= *ask_at => {
+                    *ask_at = now + ASK_AFTER;
+                    self.mail.send(Address::Shard(attempt.shard), Message::Ask { attempt, wound: false });
+                }
+                _ => {}
+            }
+        }
+        lapsed.into_iter().for_each(|attempt| self.drop_hold(attempt));
+    }
+}

@@ -1,0 +1,115 @@
+//! Where everything is stored: the keys of pages, and of the cells in a context's page. This is a disk format.
+//!
+//! | page | holds |
+//! | --- | --- |
+//! | `PATH/` | a context's state, and what belongs to its address. A subtree is thus one range of keys |
+//! | `PATH/#N` | the Nth chunk of its outputs |
+//! | `!…` | the shard's own tables |
+
+use loom_protocol::Path;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
+
+use super::Damaged;
+
+pub(crate) type Key = SmallVec<[u8; 48]>;
+
+pub(crate) const SHARD_PAGE: &[u8] = b"!shard";
+pub(crate) const MAP_PAGE: &[u8] = b"!map";
+pub(crate) const INTENTS_PAGE: &[u8] = b"!intents";
+pub(crate) const DECISIONS_PAGE: &[u8] = b"!decisions";
+pub(crate) const ARRIVALS_PAGE: &[u8] = b"!arrivals";
+pub(crate) const AGENDA_PAGES: &[u8] = b"!agenda";
+
+/// The cells of the context itself, which go with it to a new owner. Fields follow with their top bit set.
+pub(crate) const STATE: &[u8] = &[0];
+pub(crate) const EXISTS: &[u8] = &[0, 1];
+pub(crate) const CHILD: &[u8] = &[0, 2];
+pub(crate) const TIMER: &[u8] = &[0, 3];
+pub(crate) const TIMER_COUNT: &[u8] = &[0, 4];
+
+// The cells of the address, which stay when the context is deleted or changes owner.
+pub(crate) const CLIENT: &[u8] = &[0x10];
+pub(crate) const SENDER: &[u8] = &[0x11];
+pub(crate) const SPILLED: &[u8] = &[0x12];
+pub(crate) const OUTPUTS: &[u8] = &[0x13];
+pub(crate) const HELD_OUTPUT: &[u8] = &[0x14];
+pub(crate) const OUTBOX: &[u8] = &[0x15];
+pub(crate) const OUTBOX_COUNT: &[u8] = &[0x16];
+pub(crate) const FORWARDING: &[u8] = &[0x17];
+/// Never stored, only locked: one client's turn to emit here.
+pub(crate) const VOICE: &[u8] = &[0x18];
+
+/// Names a field within its context. The top bit of the first byte is set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FieldId([u8; 3]);
+
+impl FieldId {
+    /// The id of the field with this name. Two fields of a type must not share one.
+    pub const fn of(name: &str) -> Self {
+        let hash = loom_units::stable_hash(name.as_bytes()).to_le_bytes();
+        Self([hash[0] | 0x80, hash[1], hash[2]])
+    }
+
+    /// The id as a number, to compare at compile time.
+    pub const fn number(self) -> u32 {
+        u32::from_be_bytes([0, self.0[0], self.0[1], self.0[2]])
+    }
+
+    #[inline]
+    pub(crate) fn cell(self, key: &[u8]) -> Key {
+        join(&[&self.number().to_be_bytes(), key])
+    }
+}
+
+#[inline]
+pub(crate) fn join(parts: &[&[u8]]) -> Key {
+    let mut key = Key::new();
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
+}
+
+/// The key of a context's page, which is also the prefix of every page of its subtree.
+pub(crate) fn page_key(path: &Path) -> Key {
+    join(&[path.as_str().as_bytes(), if path.is_root() { b"" } else { b"/" }])
+}
+
+pub(crate) fn chunk_key(page_key: &[u8], chunk: u64) -> Key {
+    join(&[page_key, b"#", &chunk.to_be_bytes()])
+}
+
+/// The context that a page belongs to, and the chunk's number if it is one of outputs.
+pub(crate) fn parse_page_key(key: &[u8]) -> Option<(Path, Option<u64>)> {
+    let (page, chunk) = match key.iter().position(|&byte| byte == b'#') {
+        Some(at) => (&key[..at], Some(u64::from_be_bytes(key[at + 1..].try_into().ok()?))),
+        None => (key, None),
+    };
+    let path = std::str::from_utf8(page).ok()?.strip_suffix('/')?;
+    Some((if path.is_empty() { Path::root() } else { path.parse().ok()? }, chunk))
+}
+
+/// The engine's own values are postcard. A change to one of their types is a new disk format.
+pub(crate) fn encode(value: &impl Serialize) -> SmallVec<[u8; 192]> {
+    postcard::to_io(value, SmallVec::new()).expect("the engine's own types always encode")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
+    postcard::from_bytes(bytes).map_err(|_| Damaged)
+}
+
+/// A counter's value. One that holds something else counts as unreadable.
+pub(crate) fn read_counter(value: Option<&[u8]>) -> Option<i128> {
+    value.map_or(Some(0), |mut bytes| rmp::decode::read_int(&mut bytes).ok())
+}
+
+/// A counter's new cell. It wraps where the range of MessagePack's integers ends.
+pub(crate) fn write_counter(value: i128) -> SmallVec<[u8; 16]> {
+    let mut bytes = SmallVec::new();
+    let written = match i64::try_from(value) {
+        Ok(small) => rmp::encode::write_sint(&mut bytes, small),
+        Err(_) => rmp::encode::write_uint(&mut bytes, value as u64),
+    };
+    written.expect("memory takes every write");
+    bytes
+}

@@ -1,0 +1,72 @@
+//! The writes that have not been proposed yet.
+
+use loom_pages::{Batch, Write};
+use loom_units::HashMap;
+
+use super::Piece;
+use super::layout::{EXISTS, Key};
+use crate::AttemptId;
+
+/// Gathers the next log entry. Batches are numbered from 1 within an engine's life.
+#[derive(Default)]
+pub(crate) struct Log {
+    batch: Batch,
+    sealed: u64,
+    pub(crate) committed: u64,
+    pub(crate) taps: Vec<Tap>,
+}
+
+/// Copies every write to a piece that is being moved.
+pub(crate) struct Tap {
+    pub(crate) attempt: AttemptId,
+    pub(crate) piece: Piece,
+    pub(crate) batch: Batch,
+    /// Every page that went through, and whether it holds a context that exists.
+    pub(crate) pages: HashMap<Key, bool>,
+}
+
+impl Tap {
+    pub(crate) fn write(&mut self, page: &[u8], write: Write<'_>) {
+        self.batch.write(page, write);
+        let exists = self.pages.entry_ref(page).or_default();
+        match write {
+            Write::Put(EXISTS, _) => *exists = true,
+            Write::Clear(prefix) if EXISTS.starts_with(prefix) => *exists = false,
+            _ => {}
+        }
+    }
+}
+
+impl Log {
+    /// The number of the batch that is being gathered.
+    pub(crate) fn open(&self) -> u64 {
+        self.sealed + 1
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.batch.len()
+    }
+
+    /// Writes to one of the pages of the context at `path`.
+    #[inline]
+    pub(crate) fn write(&mut self, path: &str, page: &[u8], write: Write<'_>) {
+        self.batch.write(page, write);
+        for tap in self.taps.iter_mut().filter(|tap| tap.piece.covers(path)) {
+            tap.write(page, write);
+        }
+    }
+
+    /// Writes to a page that no move carries away.
+    pub(crate) fn write_table(&mut self, page: &[u8], write: Write<'_>) {
+        self.batch.write(page, write);
+    }
+
+    pub(super) fn extend(&mut self, page: &[u8], run: &[u8]) {
+        self.batch.extend(page, run);
+    }
+
+    pub(super) fn seal(&mut self) -> Vec<u8> {
+        self.sealed += 1;
+        self.batch.take()
+    }
+}

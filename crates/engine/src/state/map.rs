@@ -1,0 +1,154 @@
+//! Which subtrees this shard owns. Its log says so, and nothing else does.
+//!
+//! The map holds boundaries only. The longest entry that contains a path decides: it names this shard, or the shard
+//! to which the path was last known to go. Entries of the second kind are never dropped while they matter, so
+//! following them from any shard that ever owned a path leads to the one that owns it now.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use loom_pages::Write;
+use loom_protocol::Path;
+use loom_units::ShardId;
+use serde::{Deserialize, Serialize};
+
+use super::layout::{MAP_PAGE, decode, encode};
+use super::{Committed, Damaged, Log, read_table};
+use crate::Route;
+
+pub(crate) struct Map {
+    me: ShardId,
+    routes: BTreeMap<Path, Route>,
+    /// Rises when a subtree is given away, so that resident pages know to check that they are still owned.
+    pub(super) version: u32,
+}
+
+/// A subtree, less some of the subtrees within it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub(crate) prefix: Path,
+    pub(crate) holes: Vec<Route>,
+}
+
+impl Piece {
+    pub(crate) fn whole(prefix: Path) -> Self {
+        Self { prefix, holes: Vec::new() }
+    }
+
+    pub(crate) fn covers(&self, path: &str) -> bool {
+        self.prefix.contains(path) && !self.holes.iter().any(|hole| hole.prefix.contains(path))
+    }
+
+    /// Ignores the holes: a move of either may change them.
+    pub(crate) fn overlaps(&self, prefix: &Path) -> bool {
+        self.prefix.contains(prefix) || prefix.contains(&self.prefix)
+    }
+}
+
+/// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
+pub fn read_map(committed: &dyn Committed) -> Result<Vec<Route>, Damaged> {
+    read_table(committed, MAP_PAGE)?.scan(&[]).map(|(_, route)| decode(route)).collect()
+}
+
+impl Map {
+    pub(super) fn load(me: ShardId, committed: &dyn Committed) -> Result<Self, Damaged> {
+        let routes = read_map(committed)?.into_iter().map(|route| (route.prefix.clone(), route)).collect();
+        Ok(Self { me, routes, version: 0 })
+    }
+
+    pub(crate) fn routes(&self) -> impl Iterator<Item = &Route> {
+        self.routes.values()
+    }
+
+    /// The entry that decides `path`.
+    pub(crate) fn route(&self, path: &Path) -> Option<&Route> {
+        path.lineage().find_map(|prefix| self.routes.get(prefix))
+    }
+
+    pub(crate) fn owns(&self, path: &Path) -> bool {
+        self.route(path).is_some_and(|route| route.shard == self.me)
+    }
+
+    /// Whether this shard owns some part of the subtree, other than its root.
+    pub(crate) fn owns_beneath(&self, prefix: &Path) -> bool {
+        self.beneath(prefix).any(|route| route.shard == self.me)
+    }
+
+    /// The entries beneath `prefix` at which this shard's ownership ends.
+    pub(crate) fn boundaries(&self, prefix: &Path) -> impl Iterator<Item = &Route> {
+        self.beneath(prefix).filter(|route| route.shard != self.me && self.owns_parent(&route.prefix))
+    }
+
+    /// What a move of `prefix` takes: all that can be reached from there without leaving this shard.
+    pub(crate) fn piece(&self, prefix: &Path) -> Piece {
+        let mut holes: Vec<Route> = Vec::new();
+        for route in self.boundaries(prefix) {
+            if !holes.iter().any(|hole| hole.prefix.contains(&route.prefix)) {
+                holes.push(route.clone());
+            }
+        }
+        Piece { prefix: prefix.clone(), holes }
+    }
+
+    pub(crate) fn give(&mut self, route: Route, log: &mut Log) {
+        self.version += 1;
+        self.set(route, log);
+    }
+
+    pub(crate) fn take(&mut self, piece: &Piece, epoch: u64, log: &mut Log) {
+        let covered = self.beneath(&piece.prefix).filter(|route| piece.covers(route.prefix.as_str()));
+        for prefix in covered.map(|route| route.prefix.clone()).collect::<Vec<_>>() {
+            self.remove(&prefix, log);
+        }
+        self.set(Route { prefix: piece.prefix.clone(), shard: self.me, epoch }, log);
+        for hole in &piece.holes {
+            // A hole is a boundary, so if this shard ever owned it, it has an entry of its own.
+            if !self.routes.contains_key(&hole.prefix) {
+                self.set(hole.clone(), log);
+            }
+            self.shorten(hole, log);
+        }
+        for prefix in piece.holes.iter().map(|hole| &hole.prefix).chain([&piece.prefix]) {
+            if self.owns(prefix) && self.owns_parent(prefix) {
+                self.remove(prefix, log);
+            }
+        }
+    }
+
+    /// Points an entry for a subtree that is elsewhere at a later owner of it.
+    pub(crate) fn shorten(&mut self, route: &Route, log: &mut Log) {
+        let known = self.routes.get(&route.prefix);
+        if route.shard != self.me && known.is_some_and(|known| known.shard != self.me && known.epoch < route.epoch) {
+            self.set(route.clone(), log);
+        }
+    }
+
+    fn owns_parent(&self, path: &Path) -> bool {
+        path.lineage().skip(1).find_map(|prefix| self.routes.get(prefix)).is_some_and(|route| route.shard == self.me)
+    }
+
+    fn beneath<'a>(&'a self, prefix: &Path) -> impl Iterator<Item = &'a Route> + use<'a> {
+        descendants(&self.routes, prefix)
+    }
+
+    fn set(&mut self, route: Route, log: &mut Log) {
+        log.write_table(MAP_PAGE, Write::Put(route.prefix.as_str().as_bytes(), &encode(&route)));
+        self.routes.insert(route.prefix.clone(), route);
+    }
+
+    fn remove(&mut self, prefix: &Path, log: &mut Log) {
+        log.write_table(MAP_PAGE, Write::Remove(prefix.as_str().as_bytes()));
+        self.routes.remove(prefix);
+    }
+}
+
+/// The values of the paths strictly beneath `prefix`.
+pub(crate) fn descendants<'a, T>(
+    tree: &'a BTreeMap<Path, T>,
+    prefix: &Path,
+) -> impl Iterator<Item = &'a T> + use<'a, T> {
+    let stem = if prefix.is_root() { "" } else { prefix.as_str() };
+    // '0' is the byte after '/'.
+    let (first, last) = ([stem, "/"].concat(), [stem, "0"].concat());
+    tree.range::<str, _>((Bound::Excluded(&*first), Bound::Excluded(&*last))).map(|(_, value)| value)
+}

@@ -1,0 +1,267 @@
+//! The shard's state as its leader sees it: the committed pages, with the term's writes on top.
+//!
+//! A page becomes resident when first needed, and may leave again once all its writes have committed. So a page that
+//! is not resident is always just as the committed store has it, and a new leader serves before it has loaded any.
+
+mod draft;
+pub(crate) mod layout;
+mod locks;
+mod log;
+mod map;
+mod scan;
+
+use loom_pages::{Cells, Write};
+use loom_protocol::{Path, Stamp};
+use loom_units::{HashMap, ShardId};
+use serde::{Deserialize, Serialize};
+use slab::Slab;
+
+pub(crate) use draft::{Draft, Effect, Kind};
+pub use layout::FieldId;
+use layout::{Key, SHARD_PAGE, decode, encode, page_key};
+pub(crate) use locks::{Access, Barrier, Blocker, Holder, Lock, Stops, Usage};
+pub(crate) use log::{Log, Tap};
+pub use map::read_map;
+pub(crate) use map::{Map, Piece, descendants};
+pub(crate) use scan::Scan;
+
+use crate::AttemptId;
+
+/// What a resident page costs beyond its cells.
+const PAGE_OVERHEAD: usize = 320;
+
+/// A shard's committed pages.
+pub trait Committed {
+    /// A run of writes that builds the page; empty if there is no such page.
+    fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged>;
+    /// In order, up to `limit` keys of pages that start with `prefix` and come after `after`. Some may be empty.
+    fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged>;
+}
+
+/// The committed pages can't be read. The engine stops, and another copy must lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the shard's pages can't be read")]
+pub struct Damaged;
+
+/// A resident page. Valid until the engine next evicts, which it never does to a page with locks, or during a run.
+pub(crate) type Slot = usize;
+
+pub(crate) struct State {
+    pub(crate) me: ShardId,
+    pub(crate) totals: Totals,
+    pub(crate) map: Map,
+    pub(crate) log: Log,
+    pub(crate) draft: Draft,
+    pub(crate) pages: Slab<Page>,
+    pub(crate) barriers: Vec<Barrier>,
+    pub(crate) snapshots: Vec<Snapshot>,
+    pub(crate) committed: Box<dyn Committed>,
+    /// Once set, nothing more is sealed, so nothing that rests on a misread page is ever shown.
+    pub(crate) damaged: bool,
+    pub(crate) resident_bytes: usize,
+    slots: HashMap<Path, Slot>,
+    eviction_hand: Slot,
+}
+
+/// Logged with every batch.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    /// A logical clock, passed along with every lock. It also advances with time, in nanoseconds, so that the ages
+    /// of events on different shards can be compared.
+    pub(crate) clock: u64,
+    /// Calls first sent before this Unix ms are `expired`, unless they still have a record.
+    pub(crate) expired_before: u64,
+    pub(crate) contexts: u64,
+}
+
+pub(crate) struct Page {
+    pub(crate) cells: Cells,
+    pub(crate) locks: Vec<Lock>,
+    pub(crate) path: Path,
+    pub(crate) key: Key,
+    /// The last batch that wrote to it.
+    written: u64,
+    counted_bytes: usize,
+    map_version: u32,
+    recently_used: bool,
+}
+
+/// A subtree as it was at a wide read's cut: each page is copied before its first change.
+pub(crate) struct Snapshot {
+    pub(crate) attempt: AttemptId,
+    pub(crate) prefix: Path,
+    pub(crate) before: HashMap<Path, Cells>,
+    pub(crate) bytes: usize,
+}
+
+pub(crate) fn read_table(committed: &dyn Committed, page: &[u8]) -> Result<Cells, Damaged> {
+    Cells::from_run(&committed.read(page)?).map_err(|_| Damaged)
+}
+
+impl State {
+    pub(crate) fn load(me: ShardId, committed: Box<dyn Committed>) -> Result<Self, Damaged> {
+        Ok(Self {
+            me,
+            totals: read_table(&*committed, SHARD_PAGE)?.get(&[]).map(decode).transpose()?.unwrap_or_default(),
+            map: Map::load(me, &*committed)?,
+            log: Log::default(),
+            draft: Draft::default(),
+            pages: Slab::new(),
+            barriers: Vec::new(),
+            snapshots: Vec::new(),
+            committed,
+            damaged: false,
+            resident_bytes: 0,
+            slots: HashMap::default(),
+            eviction_hand: 0,
+        })
+    }
+
+    /// A stamp above every one that this shard has drawn or heard of.
+    #[inline]
+    pub(crate) fn tick(&mut self) -> Stamp {
+        self.totals.clock += 1;
+        Stamp { clock: self.totals.clock, shard: self.me.0 }
+    }
+
+    pub(crate) fn witness(&mut self, clock: u64) {
+        self.totals.clock = self.totals.clock.max(clock);
+    }
+
+    /// The page of `path`, if this shard owns it.
+    #[inline]
+    pub(crate) fn open(&mut self, path: &Path) -> Option<Slot> {
+        self.resident(path.as_str()).or_else(|| self.load_page(path))
+    }
+
+    /// The page of `path`, if this shard owns it and it is in memory.
+    #[inline]
+    pub(crate) fn resident(&mut self, path: &str) -> Option<Slot> {
+        let slot = *self.slots.get(path)?;
+        let page = &mut self.pages[slot];
+        if page.map_version != self.map.version {
+            if !self.map.owns(&page.path) {
+                return None;
+            }
+            page.map_version = self.map.version;
+        }
+        page.recently_used = true;
+        Some(slot)
+    }
+
+    #[cold]
+    fn load_page(&mut self, path: &Path) -> Option<Slot> {
+        if !self.map.owns(path) {
+            return None;
+        }
+        let key = page_key(path);
+        let cells = read_table(&*self.committed, &key);
+        let cells = self.checked(cells);
+        let (counted_bytes, map_version) = (cells.bytes() + PAGE_OVERHEAD, self.map.version);
+        self.resident_bytes += counted_bytes;
+        let (locks, recently_used) = (Vec::new(), true);
+        let page =
+            Page { cells, locks, path: path.clone(), key, written: 0, counted_bytes, map_version, recently_used };
+        let slot = self.pages.insert(page);
+        self.slots.insert(path.clone(), slot);
+        Some(slot)
+    }
+
+    /// What was read; or, after marking the state as damaged, a placeholder that will never be shown.
+    pub(crate) fn checked<T: Default>(&mut self, read: Result<T, Damaged>) -> T {
+        self.damaged |= read.is_err();
+        read.unwrap_or_default()
+    }
+
+    /// The move that has `path` frozen, if any.
+    #[inline]
+    pub(crate) fn frozen_by(&self, path: &str) -> Option<AttemptId> {
+        let mut frozen = self.barriers.iter().filter(|barrier| barrier.stops == Stops::Everything);
+        frozen.find(|barrier| barrier.piece.covers(path)).map(|barrier| barrier.owner)
+    }
+
+    /// The page of `path`, if it may be written outside any run: it is owned, and not frozen.
+    pub(crate) fn open_for_upkeep(&mut self, path: &Path) -> Option<Slot> {
+        if self.frozen_by(path.as_str()).is_some() { None } else { self.open(path) }
+    }
+
+    /// Changes a resident page and logs it, outside any draft.
+    #[inline]
+    pub(crate) fn write(&mut self, slot: Slot, write: Write<'_>) {
+        self.preserve(slot);
+        self.pages[slot].cells.apply(write);
+        self.log_write(slot, write);
+    }
+
+    /// Logs a change that has been made to a resident page.
+    #[inline]
+    pub(crate) fn log_write(&mut self, slot: Slot, write: Write<'_>) {
+        let page = &mut self.pages[slot];
+        self.log.write(page.path.as_str(), &page.key, write);
+        page.written = self.log.open();
+        let bytes = page.cells.bytes() + PAGE_OVERHEAD;
+        self.resident_bytes = self.resident_bytes + bytes - std::mem::replace(&mut page.counted_bytes, bytes);
+    }
+
+    /// Logs a run of writes to a page of `path`, which this shard does not own.
+    pub(crate) fn write_unowned(&mut self, path: &Path, page: &[u8], run: &[u8]) {
+        if let Some(&slot) = self.slots.get(path) {
+            self.unload(slot);
+        }
+        self.log.extend(page, run);
+    }
+
+    pub(crate) fn seal(&mut self) -> Vec<u8> {
+        self.log.write_table(SHARD_PAGE, Write::Put(&[], &encode(&self.totals)));
+        self.log.seal()
+    }
+
+    /// Looks at up to `effort` pages, and evicts those not used since the last look, until `limit` is kept.
+    pub(crate) fn evict(&mut self, limit: usize, effort: usize) {
+        for _ in 0..effort.min(2 * self.pages.capacity()) {
+            if self.resident_bytes <= limit {
+                break;
+            }
+            self.eviction_hand = (self.eviction_hand + 1) % self.pages.capacity();
+            let page = self.pages.get_mut(self.eviction_hand);
+            if page.is_some_and(|page| !std::mem::take(&mut page.recently_used)) {
+                self.try_evict(self.eviction_hand);
+            }
+        }
+    }
+
+    pub(crate) fn was_used(&self, path: &Path) -> bool {
+        self.slots.get(path).is_some_and(|&slot| self.pages[slot].recently_used)
+    }
+
+    /// Ends a look at a page that is not to count as a use of it. With `age`, an earlier use is forgotten too.
+    pub(crate) fn set_aside(&mut self, slot: Slot, was_used: bool, age: bool) {
+        self.pages[slot].recently_used = was_used && !age;
+        if !was_used && age {
+            self.try_evict(slot);
+        }
+    }
+
+    fn try_evict(&mut self, slot: Slot) {
+        if self.pages[slot].locks.is_empty() && self.pages[slot].written <= self.log.committed {
+            self.unload(slot);
+        }
+    }
+
+    fn unload(&mut self, slot: Slot) {
+        let page = self.pages.remove(slot);
+        self.slots.remove(&page.path);
+        self.resident_bytes -= page.counted_bytes;
+    }
+
+    #[inline]
+    fn preserve(&mut self, slot: Slot) {
+        for snapshot in &mut self.snapshots {
+            let page = &self.pages[slot];
+            if snapshot.prefix.contains(&page.path) && !snapshot.before.contains_key(&page.path) {
+                snapshot.bytes += page.cells.bytes();
+                snapshot.before.insert(page.path.clone(), page.cells.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Finds the contexts that have something due, without keeping them in memory.
+//!
+//! A timer is a cell of its context. The agenda is the shard's index of them, stored by the second, and only the next
+//! few seconds of it are in memory. Its entries are hints: one that no longer matches its cell is dropped. A hint for
+//! time zero says that the context has follow-ups to deliver.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::{Caller, Encoding, Path, Payload, Role};
+use loom_units::{Moment, Now};
+use serde::{Deserialize, Serialize};
+
+use crate::events::{Job, Origin, Stop};
+use crate::state::layout::{AGENDA_PAGES, Key, OUTBOX, TIMER, decode, join};
+use crate::state::{Log, Slot, State, read_table};
+use crate::{Damaged, Engine};
+
+const BUCKET_MS: u64 = 1024;
+const BUCKETS_AHEAD: u64 = 2;
+/// Timers fired in one turn.
+const TURN_BUDGET: usize = 512;
+/// No more timers fire while so many jobs are waiting.
+const MAX_WAITING: usize = 65_536;
+
+/// A durable timer of a context.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Timer {
+    /// When it fires next, in Unix ms.
+    pub due: u64,
+    /// If it repeats, after how many ms.
+    pub every: Option<u64>,
+    /// The context's method to run.
+    pub method: String,
+    /// Its arguments.
+    pub args: Payload,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Hint {
+    due: u64,
+    path: Path,
+    pub(crate) name: String,
+}
+
+impl Hint {
+    fn of_timer(path: &Path, name: &[u8], timer: &[u8]) -> Option<Self> {
+        let due = decode::<Timer>(timer).ok()?.due.max(1);
+        Some(Self { due, path: path.clone(), name: String::from_utf8_lossy(name).into_owned() })
+    }
+
+    pub(super) fn of_outbox(path: &Path) -> Self {
+        Self { due: 0, path: path.clone(), name: String::new() }
+    }
+
+    fn key(&self) -> Key {
+        join(&[&self.due.to_be_bytes(), self.path.as_str().as_bytes(), b" ", self.name.as_bytes()])
+    }
+
+    fn parse(key: &[u8]) -> Option<Self> {
+        let (due, rest) = key.split_first_chunk()?;
+        let (path, name) = std::str::from_utf8(rest).ok()?.split_once(' ')?;
+        Some(Self { due: u64::from_be_bytes(*due), path: path.parse().ok()?, name: name.into() })
+    }
+
+    pub(super) fn store(&self, log: &mut Log) {
+        log.write_table(&bucket_page(self.due / BUCKET_MS), Write::Put(&self.key(), &[]));
+    }
+
+    pub(crate) fn erase(&self, log: &mut Log) {
+        log.write_table(&bucket_page(self.due / BUCKET_MS), Write::Remove(&self.key()));
+    }
+}
+
+fn bucket_page(bucket: u64) -> Key {
+    join(&[AGENDA_PAGES, &bucket.to_be_bytes()])
+}
+
+pub(crate) struct Agenda {
+    near: BTreeSet<Hint>,
+    /// The buckets that are still to be loaded, each with the last batch that added to it.
+    far: BTreeMap<u64, u64>,
+    /// New hints up to this bucket go straight into `near`.
+    horizon: u64,
+}
+
+impl Agenda {
+    pub(crate) fn load(state: &State) -> Result<Self, Damaged> {
+        let pages = state.committed.keys(AGENDA_PAGES, None, usize::MAX)?;
+        let buckets = pages.iter().filter_map(|page| Some((u64::from_be_bytes(*page.last_chunk()?), 0)));
+        Ok(Self { near: BTreeSet::new(), far: buckets.collect(), horizon: 0 })
+    }
+
+    pub(crate) fn deadline(&self, now: Now) -> Moment {
+        let wait = |hint: &Hint| now.moment + Duration::from_millis(hint.due.saturating_sub(now.unix_ms).max(1));
+        self.near.first().map_or(Moment::NEVER, wait)
+    }
+
+    pub(crate) fn replace_timer(
+        &mut self,
+        path: &Path,
+        name: &[u8],
+        old: Option<&[u8]>,
+        new: Option<&[u8]>,
+        log: &mut Log,
+    ) {
+        if let Some(hint) = old.and_then(|timer| Hint::of_timer(path, name, timer)) {
+            hint.erase(log);
+            self.near.remove(&hint);
+        }
+        if let Some(hint) = new.and_then(|timer| Hint::of_timer(path, name, timer)) {
+            self.add(hint, log);
+        }
+    }
+
+    /// Looks at a cell that a move has brought.
+    pub(crate) fn note_arrival(&mut self, path: &Path, cell: &[u8], value: &[u8], log: &mut Log) {
+        if let Some(name) = cell.strip_prefix(TIMER) {
+            self.replace_timer(path, name, None, Some(value), log);
+        } else if cell.starts_with(OUTBOX) {
+            self.add(Hint::of_outbox(path), log);
+        }
+    }
+
+    fn add(&mut self, hint: Hint, log: &mut Log) {
+        hint.store(log);
+        if hint.due / BUCKET_MS <= self.horizon {
+            self.near.insert(hint);
+        } else {
+            self.far.insert(hint.due / BUCKET_MS, log.open());
+        }
+    }
+}
+
+impl Engine {
+    /// Returns whether more are due.
+    pub(crate) fn fire_timers(&mut self) -> bool {
+        let agenda = &mut self.agenda;
+        agenda.horizon = self.now.unix_ms / BUCKET_MS + BUCKETS_AHEAD;
+        let loadable = agenda.far.range(..=agenda.horizon).find(|&(_, &batch)| batch <= self.state.log.committed);
+        let loadable = loadable.map(|(&bucket, _)| bucket);
+        if let Some(bucket) = loadable {
+            agenda.far.remove(&bucket);
+            let cells = read_table(&*self.state.committed, &bucket_page(bucket));
+            agenda.near.extend(self.state.checked(cells).scan(&[]).filter_map(|(key, _)| Hint::parse(key)));
+        }
+        for _ in 0..TURN_BUDGET {
+            let is_due = self.agenda.near.first().is_some_and(|hint| hint.due <= self.now.unix_ms);
+            if !is_due || self.jobs.parked.len() >= MAX_WAITING {
+                return loadable.is_some();
+            }
+            match self.agenda.near.pop_first() {
+                Some(Hint { due: 0, path, .. }) => self.couriers.look_at(path),
+                Some(hint) => {
+                    let (to, voice) = (hint.path.clone(), self.random.next_u64());
+                    let facts = self.new_facts(Caller { subject: to.as_str().into(), role: Role::Server }, voice);
+                    let args = Payload { encoding: Encoding::Binary, bytes: Vec::new() };
+                    let job = self.new_job(Origin::Timer(hint), facts, to, "".into(), args);
+                    self.advance(job);
+                }
+                None => {}
+            }
+        }
+        true
+    }
+
+    /// Gives a timer's job the method to run, if the timer is still set for that time.
+    pub(crate) fn check_timer(&mut self, job: &mut Job, slot: Slot) -> Result<(), Stop> {
+        let Origin::Timer(hint) = &job.origin else { return Ok(()) };
+        let cell = self.state.pages[slot].cells.get(&join(&[TIMER, hint.name.as_bytes()]));
+        let Some(timer) =
+            cell.and_then(|timer| decode::<Timer>(timer).ok()).filter(|timer| timer.due.max(1) == hint.due)
+        else {
+            hint.erase(&mut self.state.log);
+            return Err(Stop::Over);
+        };
+        (job.method, job.args) = (timer.method.into(), timer.args);
+        Ok(())
+    }
+}

@@ -1,0 +1,278 @@
+//! Delivers follow-up events.
+//!
+//! A follow-up is a cell in its sender's outbox, in one *line* for each receiver. The sender is then a client like
+//! any other: the cell's key gives the `seq`, retry records make it apply once, and each names the one before it. The
+//! cell is removed when the outcome is known, which for a rejection is in the event that tells the sender.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::{Call, Caller, Encoding, Outcome, Path, Payload, Role};
+use loom_units::{HashMap, Moment, ShardId, stable_hash};
+use serde::{Deserialize, Serialize};
+
+use super::Hint;
+use crate::events::{Origin, records};
+use crate::state::Slot;
+use crate::state::layout::{Key, OUTBOX, OUTBOX_COUNT, decode, join, read_counter, write_counter};
+use crate::{Address, Engine, Message, Predecessor, Purpose, Release, Request, Response, Undelivered};
+
+/// Follow-ups in flight on one line.
+const WINDOW: usize = 128;
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_millis(10);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FollowUp {
+    pub(crate) to: Path,
+    pub(crate) method: String,
+    pub(crate) args: Payload,
+}
+
+/// What the keys of one line's cells start with. Their `seq` follows.
+pub(crate) fn line_key(receiver: &Path) -> Key {
+    join(&[OUTBOX, &stable_hash(receiver.as_str().as_bytes()).to_be_bytes()])
+}
+
+fn split_key(cell: &[u8]) -> (&[u8], u64) {
+    cell.split_last_chunk().map_or((cell, 0), |(line, seq)| (line, u64::from_be_bytes(*seq)))
+}
+
+/// A sender, and the key of one of its lines.
+type LineId = (Path, Key);
+
+#[derive(Default)]
+pub(crate) struct Couriers {
+    lines: BTreeMap<LineId, Line>,
+    /// Lines that have something to do now.
+    active: Vec<LineId>,
+    /// Senders whose lines are not known yet.
+    unexamined: Vec<Path>,
+    tickets: HashMap<u64, LineId>,
+}
+
+#[derive(Default)]
+struct Line {
+    /// The first of the line's cells, in order.
+    sent: VecDeque<Sent>,
+    /// The receiver, and where the calls went.
+    route: Option<(Path, ShardId)>,
+    last_seq: u64,
+    reporting: bool,
+    /// When to start over, for want of an answer.
+    deadline: Moment,
+}
+
+struct Sent {
+    ticket: u64,
+    seq: u64,
+    outcome: Option<Outcome>,
+}
+
+impl Couriers {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.lines.is_empty() && self.unexamined.is_empty()
+    }
+
+    pub(super) fn look_at(&mut self, sender: Path) {
+        self.unexamined.push(sender);
+    }
+
+    pub(crate) fn hurry(&mut self, shard: ShardId) {
+        let lines = self.lines.values_mut().filter(|line| line.route.as_ref().is_some_and(|route| route.1 == shard));
+        lines.for_each(|line| line.deadline = Moment::default());
+    }
+
+    pub(crate) fn report_ended(&mut self, sender: &Path, cell: &[u8]) {
+        let id = (sender.clone(), Key::from(split_key(cell).0));
+        if let Some(line) = self.lines.get_mut(&id) {
+            line.reporting = false;
+            self.active.push(id);
+        }
+    }
+
+    fn activate(&mut self, id: LineId) {
+        self.lines.entry(id.clone()).or_default();
+        self.active.push(id);
+    }
+
+    fn forget_sent(&mut self, line: &mut Line) {
+        line.sent.drain(..).for_each(|sent| drop(self.tickets.remove(&sent.ticket)));
+    }
+}
+
+impl Engine {
+    /// Puts a follow-up at the end of its line. The clock only rises for an address, so it serves as the `seq`.
+    pub(crate) fn post(&mut self, slot: Slot, line: &[u8], follow_up: &[u8]) {
+        let sender = self.state.pages[slot].path.clone();
+        if self.state.pages[slot].cells.scan(OUTBOX).next().is_none() {
+            Hint::of_outbox(&sender).store(&mut self.state.log);
+        }
+        let key = join(&[line, &self.state.tick().clock.to_be_bytes()]);
+        self.state.write(slot, Write::Put(&key, follow_up));
+        self.couriers.activate((sender, line.into()));
+    }
+
+    pub(crate) fn remove_follow_up(&mut self, slot: Slot, key: &[u8]) {
+        self.state.write(slot, Write::Remove(key));
+        let left = read_counter(self.state.pages[slot].cells.get(OUTBOX_COUNT)).unwrap_or(0) - 1;
+        if left > 0 {
+            self.state.write(slot, Write::Put(OUTBOX_COUNT, &write_counter(left)));
+        } else {
+            self.state.write(slot, Write::Remove(OUTBOX_COUNT));
+        }
+        if self.state.pages[slot].cells.scan(OUTBOX).next().is_none() {
+            Hint::of_outbox(&self.state.pages[slot].path).erase(&mut self.state.log);
+        }
+    }
+
+    pub(crate) fn deliver_follow_ups(&mut self) {
+        for sender in std::mem::take(&mut self.couriers.unexamined) {
+            self.examine(sender);
+        }
+        let mut active = std::mem::take(&mut self.couriers.active);
+        active.sort_unstable();
+        active.dedup();
+        for id in active {
+            let Some(mut line) = self.couriers.lines.remove(&id) else { continue };
+            let report = match self.state.open_for_upkeep(&id.0) {
+                Some(slot) => self.serve_line(&id, slot, &mut line),
+                None => {
+                    self.couriers.forget_sent(&mut line);
+                    self.couriers.unexamined.push(id.0);
+                    continue;
+                }
+            };
+            if !line.sent.is_empty() || line.reporting {
+                self.couriers.lines.insert(id.clone(), line);
+            }
+            if let Some((key, undelivered)) = report {
+                let voice = self.random.next_u64();
+                let facts = self.new_facts(Caller { subject: id.0.as_str().into(), role: Role::Server }, voice);
+                let (method, args) = (format!("the rejection of {}", undelivered.event), undelivered.args.clone());
+                let job = self.new_job(Origin::Report { key, undelivered }, facts, id.0, method.into(), args);
+                self.advance(job);
+            }
+        }
+    }
+
+    fn examine(&mut self, sender: Path) {
+        if self.state.frozen_by(sender.as_str()).is_some() || self.moves.arriving(&sender).is_some() {
+            return self.couriers.unexamined.push(sender);
+        }
+        let cells = self.state.open(&sender).map(|slot| self.state.pages[slot].cells.scan(OUTBOX));
+        let mut lines: Vec<Key> = cells.into_iter().flatten().map(|(key, _)| split_key(key).0.into()).collect();
+        lines.dedup();
+        if lines.is_empty() {
+            Hint::of_outbox(&sender).erase(&mut self.state.log);
+        }
+        lines.into_iter().for_each(|line| self.couriers.activate((sender.clone(), line)));
+    }
+
+    /// Settles the outcomes at the head of a line and fills its window. Returns a rejection to be reported.
+    fn serve_line(&mut self, id: &LineId, slot: Slot, line: &mut Line) -> Option<(Key, Box<Undelivered>)> {
+        let mut report = None;
+        while !line.reporting
+            && let Some(Sent { ticket, seq, outcome: Some(outcome) }) =
+                line.sent.pop_front_if(|sent| sent.outcome.is_some())
+        {
+            self.couriers.tickets.remove(&ticket);
+            let key = join(&[&id.1, &seq.to_be_bytes()]);
+            let Some(cell) = self.state.pages[slot].cells.get(&key) else { continue };
+            if let (Outcome::Rejected(_, rejection), Ok(FollowUp { to, method, args })) = (outcome, decode(cell)) {
+                line.reporting = true;
+                report = Some((key, Box::new(Undelivered { to, event: method, args, rejection: *rejection })));
+            } else {
+                self.remove_follow_up(slot, &key);
+            }
+        }
+        if !line.reporting {
+            self.fill_window(id, slot, line);
+        }
+        report
+    }
+
+    /// Calls wait for a commit: the follow-up must not leave before it is safe, nor `ack` before the removals are.
+    fn fill_window(&mut self, id: &LineId, slot: Slot, line: &mut Line) {
+        let (sender, at) = (&id.0, self.now.unix_ms);
+        let cells = self.state.pages[slot].cells.scan(&id.1).take(WINDOW);
+        let mut cells = cells.map(|(key, follow_up)| (split_key(key).1, follow_up)).peekable();
+        let Some(ack) = cells.peek().map(|(first, _)| first - 1) else {
+            if let Some((receiver, shard)) = line.route.take() {
+                let release = Release { sender: sender.clone(), receiver, ack: line.last_seq, at };
+                self.mail.send_after_commit(Address::Shard(shard), Message::Release(Box::new(release)));
+            }
+            return self.couriers.forget_sent(line);
+        };
+        let sent_through = line.sent.back().map_or(0, |sent| sent.seq);
+        for (seq, follow_up) in cells.filter(|&(seq, _)| seq > sent_through) {
+            let Ok(FollowUp { to, method, args }) = decode(follow_up) else { break };
+            if line.sent.is_empty() {
+                (line.route, line.deadline) =
+                    (Some((to.clone(), self.likely_owner(&to))), self.now.moment + RESEND_AFTER);
+            }
+            let Some((_, shard)) = line.route else { break };
+            let ticket = self.random.next_u64();
+            let request = Request {
+                ticket,
+                purpose: Purpose::FollowUp,
+                caller: Caller { subject: sender.as_str().into(), role: Role::Server },
+                call: Call {
+                    client: "".into(),
+                    seq,
+                    at,
+                    ack,
+                    to,
+                    event: method.into(),
+                    args: Payload { encoding: Encoding::Binary, ..args },
+                },
+                home: None,
+                after: line.sent.back().map(|sent| Predecessor { seq: sent.seq, home: None }),
+            };
+            self.mail.send_after_commit(Address::Shard(shard), Message::Request(request));
+            self.couriers.tickets.insert(ticket, id.clone());
+            line.sent.push_back(Sent { ticket, seq, outcome: None });
+            line.last_seq = line.last_seq.max(seq);
+        }
+    }
+
+    pub(crate) fn take_delivery_response(&mut self, from: ShardId, ticket: u64, response: Response) {
+        let Some(id) = self.couriers.tickets.get(&ticket).cloned() else { return };
+        let Some(line) = self.couriers.lines.get_mut(&id) else { return };
+        match response {
+            Response::Done(outcome @ (Outcome::Ok(..) | Outcome::Rejected(..))) => {
+                if let Some(sent) = line.sent.iter_mut().find(|sent| sent.ticket == ticket) {
+                    (sent.outcome, line.deadline) = (Some(outcome), self.now.moment + RESEND_AFTER);
+                    self.couriers.active.push(id);
+                }
+            }
+            Response::Elsewhere(hint) => {
+                if let Some((receiver, _)) = &line.route {
+                    self.settings.routes.borrow_mut().correct(from, receiver, hint.map(|hint| *hint));
+                }
+                line.deadline = Moment::default();
+            }
+            Response::Done(Outcome::Error(_)) | Response::Bounced => {
+                line.deadline = line.deadline.min(self.now.moment + RETRY_AFTER)
+            }
+        }
+    }
+
+    pub(crate) fn time_out_deliveries(&mut self) {
+        let couriers = &mut self.couriers;
+        for (id, line) in couriers.lines.iter_mut().filter(|(_, line)| self.now.moment >= line.deadline) {
+            line.sent.drain(..).for_each(|sent| drop(couriers.tickets.remove(&sent.ticket)));
+            couriers.active.push(id.clone());
+        }
+    }
+
+    /// If this is lost, the last records stay until the sender's next follow-up acknowledges them.
+    pub(crate) fn take_release(&mut self, release: &Release) {
+        let client = records::client_key(true, release.sender.as_str(), "");
+        let slot = self.state.open_for_upkeep(&release.receiver);
+        if let Some(slot) = slot.filter(|&slot| self.state.pages[slot].cells.get(&client).is_some()) {
+            records::remember(&mut self.state, slot, &client, release.at, release.ack, None);
+        }
+    }
+}

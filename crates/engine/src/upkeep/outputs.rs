@@ -1,0 +1,275 @@
+//! Numbers a context's outputs, keeps the recent ones, and feeds the gateways that watch it.
+//!
+//! Outputs are written to pages of their own, a chunk to a page, and never read back unless a subscriber is behind.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::{Path, Stamp};
+use loom_units::{HashMap, Moment};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::engine::Mail;
+use crate::state::layout::{EXISTS, HELD_OUTPUT, Key, OUTPUTS, VOICE, chunk_key, decode, encode, join};
+use crate::state::{Holder, Piece, Slot, read_table};
+use crate::{Address, Engine, Feed, Message, Route, Watch};
+
+const CHUNK: u64 = 256;
+/// How long outputs are kept, and how many chunks of them. The promise is 10 s and 65,536; a context that has
+/// subscribers gets more, so that one who keeps reading outlasts a failover or a partition.
+const KEPT: (Duration, u64) = (Duration::from_secs(11), 260);
+const KEPT_IF_WATCHED: (Duration, u64) = (Duration::from_secs(30), 4096);
+/// A gateway that wants to go on watching says so more often than this.
+const LEASE: Duration = Duration::from_secs(4);
+const MAX_FEED_BYTES: usize = 256 << 10;
+
+pub(crate) struct Outputs {
+    watched: HashMap<Path, Watched>,
+    /// The watched contexts that have emitted in the open batch.
+    fresh: Vec<Path>,
+    closed: HashMap<Path, Closed>,
+    next_cleaning: Moment,
+    scratch: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Watched {
+    /// Each with the end of its lease.
+    gateways: Vec<(Address, Moment)>,
+    last_renewed: Moment,
+    first_fresh: u64,
+    fresh: Vec<(Stamp, ByteBuf)>,
+}
+
+/// When a context's latest full chunks were filled. Any before them count as filled at `since`.
+struct Closed {
+    since: Moment,
+    times: VecDeque<Moment>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Counter {
+    emitted: u64,
+    oldest_chunk: u64,
+    held: u64,
+}
+
+impl Counter {
+    fn oldest(self) -> u64 {
+        (self.oldest_chunk * CHUNK).max(1)
+    }
+}
+
+impl Outputs {
+    pub(crate) fn new(now: Moment) -> Self {
+        Self {
+            watched: HashMap::default(),
+            fresh: Vec::new(),
+            closed: HashMap::default(),
+            next_cleaning: now,
+            scratch: Vec::new(),
+        }
+    }
+
+    pub(crate) fn forget_watchers(&mut self, now: Moment) {
+        if now >= self.next_cleaning {
+            self.next_cleaning = now + LEASE / 4;
+            self.watched.retain(|_, watched| {
+                watched.gateways.retain(|&(_, until)| now < until);
+                now - watched.last_renewed < KEPT_IF_WATCHED.0
+            });
+        }
+    }
+
+    /// The piece has moved away.
+    pub(crate) fn send_watchers_on(&mut self, piece: &Piece, route: Option<Route>, mail: &mut Mail) {
+        self.closed.retain(|path, _| !piece.covers(path.as_str()));
+        for (path, watched) in self.watched.extract_if(|path, _| piece.covers(path.as_str())) {
+            watched
+                .gateways
+                .iter()
+                .for_each(|&(gateway, _)| mail.send(gateway, Message::Astray(path.clone(), route.clone())));
+        }
+    }
+}
+
+impl Engine {
+    /// Numbers an output, or holds it back.
+    ///
+    /// An event across shards may be resolved here before one that it follows elsewhere. So its outputs wait for
+    /// every open intent that may yet emit here with a lower stamp, and all later outputs wait behind them.
+    pub(crate) fn emit(&mut self, slot: Slot, stamp: Stamp, data: &[u8], may_be_early: bool) {
+        let mut counter = self.output_counter(slot);
+        if counter.held > 0 || (may_be_early && self.earliest_emitter(slot) < stamp.clock) {
+            let key = join(&[HELD_OUTPUT, &stamp_bytes(stamp), &self.state.tick().clock.to_be_bytes()]);
+            self.state.write(slot, Write::Put(&key, data));
+            counter.held += 1;
+        } else {
+            self.publish(slot, &mut counter, stamp, data);
+        }
+        self.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+    }
+
+    pub(crate) fn release_held_outputs(&mut self, slot: Slot) {
+        let (mut counter, earliest) = (self.output_counter(slot), self.earliest_emitter(slot));
+        let held = self.state.pages[slot].cells.scan(HELD_OUTPUT);
+        let held = held
+            .filter_map(|(key, data)| Some((split_stamp(&key[HELD_OUTPUT.len()..])?.0, Key::from(key), data.to_vec())));
+        let free: Vec<_> = held.take_while(|(stamp, ..)| stamp.clock <= earliest).collect();
+        for (stamp, key, data) in &free {
+            self.state.write(slot, Write::Remove(key));
+            self.publish(slot, &mut counter, *stamp, data);
+            counter.held -= 1;
+        }
+        if !free.is_empty() {
+            self.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+        }
+    }
+
+    /// A clock that the stamp of every open intent that would emit here will be above.
+    fn earliest_emitter(&self, slot: Slot) -> u64 {
+        let voices = self.state.pages[slot].locks.iter().filter(|lock| lock.access.key.starts_with(VOICE));
+        let numbers =
+            voices.filter_map(|lock| if let Holder::Intent { number, .. } = lock.holder { Some(number) } else { None });
+        numbers.min().unwrap_or(u64::MAX)
+    }
+
+    fn output_counter(&mut self, slot: Slot) -> Counter {
+        let counter = self.state.pages[slot].cells.get(OUTPUTS).map(decode).transpose();
+        self.state.checked(counter).unwrap_or_default()
+    }
+
+    fn publish(&mut self, slot: Slot, counter: &mut Counter, stamp: Stamp, data: &[u8]) {
+        counter.emitted += 1;
+        let (n, state, outputs) = (counter.emitted, &mut *self.state, &mut self.outputs);
+        let page = &state.pages[slot];
+        outputs.scratch.clear();
+        outputs.scratch.extend_from_slice(&stamp_bytes(stamp));
+        outputs.scratch.extend_from_slice(data);
+        state.log.write(page.path.as_str(), &chunk_key(&page.key, n / CHUNK), Write::Put(&[n as u8], &outputs.scratch));
+
+        let watched = if outputs.watched.is_empty() { None } else { outputs.watched.get_mut(&page.path) };
+        if let Some(watched) = watched.filter(|watched| !watched.gateways.is_empty()) {
+            if watched.fresh.is_empty() {
+                watched.first_fresh = n;
+                outputs.fresh.push(page.path.clone());
+            }
+            watched.fresh.push((stamp, ByteBuf::from(data)));
+        }
+        if n.is_multiple_of(CHUNK) {
+            self.trim(slot, counter, true);
+        }
+    }
+
+    /// Erases the chunks that are too old or too many. Times are the leader's own, so a new one starts them afresh.
+    fn trim(&mut self, slot: Slot, counter: &mut Counter, just_closed: bool) {
+        let (now, state) = (self.now.moment, &mut *self.state);
+        let page = &state.pages[slot];
+        let closed =
+            self.outputs.closed.entry_ref(&page.path).or_insert_with(|| Closed { since: now, times: VecDeque::new() });
+        closed.times.extend(just_closed.then_some(now));
+        let may_be_watched = now - closed.since < LEASE || self.outputs.watched.contains_key(&page.path);
+        let (time, chunks) = if may_be_watched { KEPT_IF_WATCHED } else { KEPT };
+        loop {
+            let full = counter.emitted / CHUNK - counter.oldest_chunk;
+            let is_timed = closed.times.len() as u64 >= full;
+            let filled = closed.times.front().filter(|_| is_timed).map_or(closed.since, |&at| at);
+            if full == 0 || (full <= chunks && now - filled < time) {
+                break;
+            }
+            state.log.write(page.path.as_str(), &chunk_key(&page.key, counter.oldest_chunk), Write::ERASE);
+            counter.oldest_chunk += 1;
+            closed.times.drain(..usize::from(is_timed));
+        }
+        if counter.emitted / CHUNK == counter.oldest_chunk {
+            self.outputs.closed.remove(&page.path);
+        }
+    }
+
+    /// Trims a context that may have fallen silent, or erases its page `chunk` if a move brought that back.
+    pub(super) fn sweep_outputs(&mut self, slot: Slot, chunk: Option<u64>) {
+        let mut counter = self.output_counter(slot);
+        let oldest = counter.oldest_chunk;
+        if let Some(chunk) = chunk.filter(|&chunk| chunk < oldest) {
+            let state = &mut *self.state;
+            state.log.write(state.pages[slot].path.as_str(), &chunk_key(&state.pages[slot].key, chunk), Write::ERASE);
+        } else if chunk.is_none() && oldest < counter.emitted / CHUNK {
+            self.trim(slot, &mut counter, false);
+            if counter.oldest_chunk > oldest {
+                self.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+            }
+        }
+    }
+
+    /// Queues the open batch's outputs, once for each gateway that watches.
+    pub(crate) fn feed_watchers(&mut self) {
+        for context in self.outputs.fresh.drain(..) {
+            let Some(watched) = self.outputs.watched.get_mut(&context) else { continue };
+            let (first, outputs) = (watched.first_fresh, std::mem::take(&mut watched.fresh));
+            let feed =
+                Feed { context, token: 0, exists: true, oldest: 0, next: first + outputs.len() as u64, first, outputs };
+            for &(gateway, _) in &watched.gateways {
+                self.mail.send_after_commit(gateway, Message::Feed(Box::new(feed.clone())));
+            }
+        }
+    }
+
+    pub(crate) fn take_watch(&mut self, from: Address, Watch { context, token, from: wanted }: Watch) {
+        if self.state.frozen_by(context.as_str()).is_some() {
+            // No hint: the gateway is to ask again in a moment, when the move has ended one way or the other.
+            return self.mail.send(from, Message::Astray(context, None));
+        }
+        let Some(slot) = self.state.open(&context) else {
+            let hint = self.state.map.route(&context).cloned();
+            return self.mail.send(from, Message::Astray(context, hint));
+        };
+        let watched = self.outputs.watched.entry_ref(&context).or_default();
+        watched.gateways.retain(|&(gateway, _)| gateway != from);
+        watched.gateways.push((from, self.now.moment + LEASE));
+        watched.last_renewed = self.now.moment;
+
+        let (counter, page) = (self.output_counter(slot), &self.state.pages[slot]);
+        // A creation across shards is answered before it is resolved here, so while one is open nothing can be said.
+        let exists = context.is_root() || page.cells.get(EXISTS).is_some();
+        if !exists && page.locks.iter().any(|lock| lock.access.conflicts(EXISTS, crate::state::Usage::Read)) {
+            return self.mail.send(from, Message::Astray(context, None));
+        }
+        let (oldest, next) = (counter.oldest(), counter.emitted + 1);
+        let first = wanted.map_or(next, |wanted| wanted.max(oldest));
+        let outputs = self.read_outputs(slot, first, next);
+        self.mail.send_after_commit(
+            from,
+            Message::Feed(Box::new(Feed { context, token, exists, oldest, next, first, outputs })),
+        );
+    }
+
+    /// Committed outputs from `first` on, as many as fit in a feed.
+    fn read_outputs(&mut self, slot: Slot, first: u64, next: u64) -> Vec<(Stamp, ByteBuf)> {
+        let (mut outputs, mut bytes, mut cells) = (Vec::new(), 0, loom_pages::Cells::default());
+        for n in first..next {
+            if n == first || n.is_multiple_of(CHUNK) {
+                let chunk = read_table(&*self.state.committed, &chunk_key(&self.state.pages[slot].key, n / CHUNK));
+                cells = self.state.checked(chunk);
+            }
+            let Some((stamp, data)) = cells.get(&[n as u8]).and_then(split_stamp).filter(|_| bytes < MAX_FEED_BYTES)
+            else {
+                break;
+            };
+            bytes += data.len() + size_of::<Stamp>();
+            outputs.push((stamp, ByteBuf::from(data)));
+        }
+        outputs
+    }
+}
+
+fn stamp_bytes(stamp: Stamp) -> [u8; 16] {
+    (u128::from(stamp.clock) << 64 | u128::from(stamp.shard)).to_be_bytes()
+}
+
+fn split_stamp(bytes: &[u8]) -> Option<(Stamp, &[u8])> {
+    let (stamp, rest) = bytes.split_first_chunk()?;
+    let stamp = u128::from_be_bytes(*stamp);
+    Some((Stamp { clock: (stamp >> 64) as u64, shard: stamp as u64 }, rest))
+}
