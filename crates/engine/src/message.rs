@@ -71,6 +71,18 @@ pub enum Message {
     Relocated(Box<Route>),
 }
 
+impl Message {
+    /// Whether its sender is waiting for something from the receiver, whose silence would so be a sign of trouble.
+    pub fn expects_answer(&self) -> bool {
+        match self {
+            Self::Request(_) | Self::Watch(_) | Self::Branch(_) | Self::Ask { .. } => true,
+            Self::Hold(_) | Self::Offer(_) | Self::Chunk(_) => true,
+            Self::Resolve(resolution) => resolution.stamp.is_some(),
+            _ => false,
+        }
+    }
+}
+
 /// One try at an event across shards, or at a move. It dies with its coordinator's term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {

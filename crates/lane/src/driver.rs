@@ -100,11 +100,13 @@ pub struct Tuning {
     pub retry_window: Duration,
     /// How much memory the node's resident contexts may take.
     pub resident_bytes: usize,
+    /// Those of replication and checkpoints.
+    pub copies: loom_replica::Settings,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { retry_window: Duration::from_secs(600), resident_bytes: 1 << 30 }
+        Self { retry_window: Duration::from_secs(600), resident_bytes: 1 << 30, copies: Default::default() }
     }
 }
 

@@ -1,54 +1,244 @@
-//! One core's share of a node, free of I/O.
-#![allow(unused)]
+//! One core's share of a node, free of I/O: its copies of shards, the engines of those that it leads, and the gateway
+//! for its client connections.
 
+mod clocks;
+mod copy;
 mod driver;
+mod gateway;
+mod inputs;
+mod packet;
+mod post;
+mod router;
 
-pub use driver::*;
-
-use loom_engine::{Application, Beacon, Verdict};
-use loom_protocol::{Call, Caller, Path};
-use loom_units::{LaneKey, Moment, NodeId, Now};
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
+
+use loom_cluster::Directory;
+use loom_engine::{Address, Application, Beacon, Engine, Verdict};
+use loom_protocol::NodeMessage;
+use loom_replica::{Disk, DiskError, Host, Replica};
+use loom_units::{HashSet, Moment, NodeId, Now, Random, ShardId};
+
+use crate::clocks::Clocks;
+use crate::copy::Copy;
+pub use crate::driver::*;
+use crate::gateway::{Calls, Desk, ERRANDS, Subscriptions};
+use crate::packet::{Letter, Peer};
+use crate::post::Post;
+use crate::router::{Change, Router};
+
+/// How long a batch stays open when the lane's core is fully used. It shrinks with the load: a batch costs messages
+/// and flushes on five machines whatever its size, so a busy lane gains more from waiting than an idle one.
+const LONGEST_WINDOW: Duration = Duration::from_millis(5);
 
 /// One core's share of a node. Not `Send`: it is made on the thread that runs it.
 ///
-/// A driver calls any number of `handle_*` methods, which are cheap and only take note, then [`Lane::turn`], and
-/// sleeps until the returned deadline or the next input.
-pub struct Lane;
+/// A driver calls any number of `handle_*` methods, then [`Lane::turn`], and sleeps until the returned deadline or the
+/// next input. Nothing leaves the lane but in a turn.
+pub struct Lane {
+    node: Arc<NodeSettings>,
+    application: Arc<dyn Application>,
+    beacon: Arc<Beacon>,
+    host: Host,
+    random: Random,
+    clocks: Clocks,
+    directory: Directory,
+    copies: BTreeMap<ShardId, Copy>,
+    router: Router,
+    calls: Calls,
+    subscriptions: Subscriptions,
+    to_clients: Vec<(ConnectionId, NodeMessage)>,
+    /// The nodes to which there has been a link.
+    linked: HashSet<NodeId>,
+    /// For engines that start later.
+    verdicts: Vec<(u64, Verdict, Moment)>,
+    cpu_use: f32,
+    counted: Gauges,
+    raft_outbox: Vec<(NodeId, loom_replica::Message)>,
+}
 
 impl Lane {
-    // `new` also takes this lane's `loom_replica::Disk`, and `handle_disk` takes that disk's completions.
     /// Starts lane `index` of the node, with the copies that its disk holds.
-    pub fn new(now: Now, node: Arc<NodeSettings>, index: usize, application: Arc<dyn Application>, beacon: Arc<Beacon>) -> Self { todo!() }
-    /// A client's call. The first message of a connection opens it.
-    pub fn handle_call(&mut self, now: Now, connection: ConnectionId, caller: &Caller, call: Call) {}
-    /// A call that the driver could tie to an event but refuses itself. The lane answers it, and keeps the client's
-    /// later calls behind it if the error is retryable.
-    pub fn handle_refused_call(&mut self, connection: ConnectionId, caller: &Caller, client: &str, seq: u64, error: loom_protocol::CallError) {}
-    /// A client's subscription.
-    pub fn handle_subscribe(&mut self, now: Now, connection: ConnectionId, caller: &Caller, context: Path, from: Option<u64>) {}
-    /// The end of a subscription.
-    pub fn handle_unsubscribe(&mut self, connection: ConnectionId, context: &Path) {}
-    /// Whether a connection's send buffer is filling up. While it is, it gets no outputs, and catches up afterwards.
-    pub fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {}
-    /// A connection is gone. Its id is not used again.
-    pub fn handle_close(&mut self, connection: ConnectionId) {}
-    /// A packet from a lane of another node, or of this one.
-    pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: &[u8]) {}
-    /// News of a link to another node. Every lane is told.
-    pub fn handle_link(&mut self, now: Now, news: LinkNews) {}
-    /// An operator's request. These go to the first lane.
-    pub fn handle_operator(&mut self, now: Now, id: RequestId, request: OperatorRequest) {}
-    /// A watchdog's verdict, from this node or another. Every lane is told.
-    pub fn handle_verdict(&mut self, now: Now, fingerprint: u64, verdict: Verdict) {}
-    /// The share of a core, 0 to 1, that this lane has lately used, with its part of the node's other threads.
-    pub fn handle_cpu_use(&mut self, share: f32) {}
-    /// The process was asked to stop: hand leadership over. Every lane is told.
-    pub fn handle_shutdown(&mut self, now: Now) {}
+    pub fn new(
+        now: Now,
+        node: Arc<NodeSettings>,
+        index: usize,
+        application: Arc<dyn Application>,
+        beacon: Arc<Beacon>,
+        disk: Rc<dyn Disk>,
+    ) -> Result<Self, DiskError> {
+        let mut random = Random(Random(node.nonce).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
+        let host = Host { node: NodeId::of(&node.name), disk, settings: node.tuning.copies.clone() };
+        let saved = host.disk.saved_copies()?.into_iter();
+        let copies = saved
+            .map(|saved| (saved.shard, Copy::new(Replica::open(now.moment, host.clone(), saved, random.next_u64()))));
+        Ok(Self {
+            copies: copies.collect(),
+            router: Router::new(Post::new(host.node, index, node.lanes)),
+            calls: Calls::new(random.next_u64()),
+            subscriptions: Subscriptions::new(random.next_u64()),
+            clocks: Clocks::default(),
+            directory: Directory::default(),
+            to_clients: Vec::new(),
+            linked: HashSet::default(),
+            verdicts: Vec::new(),
+            cpu_use: 0.0,
+            counted: Gauges::default(),
+            raft_outbox: Vec::new(),
+            node,
+            application,
+            beacon,
+            host,
+            random,
+        })
+    }
+
     /// Does a bounded amount of work, and returns when to call again at the latest, which may be now.
-    pub fn turn(&mut self, now: Now, driver: &mut impl Driver) -> Moment { Moment::NEVER }
+    pub fn turn(&mut self, own_time: Now, driver: &mut impl Driver) -> Moment {
+        self.clocks.revise(own_time);
+        let now = self.clocks.agreed(own_time);
+        self.router.routes.borrow_mut().root = self.directory.root_shard();
+
+        // Commits come first, since the answers that they release let further calls go into this turn's batch.
+        self.poll_copies(now);
+        self.move_letters(now);
+        self.poll_gateway(now);
+        self.move_letters(now);
+        let mut deadline = self.poll_gateway(now);
+        let window = LONGEST_WINDOW.mul_f32(self.cpu_use);
+        deadline = self.copies.values_mut().map(|copy| copy.work(now, window)).fold(deadline, Moment::min);
+        deadline = deadline.min(self.poll_copies(now));
+        self.collect_engines_mail(now);
+        deadline = deadline.min(self.router.poll(now.moment, &self.directory));
+
+        let cluster = self.cluster_id();
+        self.router.post.flush(cluster, own_time.unix_ms, driver);
+        for (connection, message) in self.to_clients.drain(..) {
+            if connection != ERRANDS {
+                driver.send_client(connection, &message);
+            }
+        }
+        if !self.router.post.local.is_empty() || !self.router.changed.is_empty() { now.moment } else { deadline }
+    }
+
     /// The median of the clocks of this node and its peers, for `hello` and `Date`.
-    pub fn cluster_time(&self, now: Now) -> u64 { now.unix_ms }
+    pub fn cluster_time(&self, now: Now) -> u64 {
+        self.clocks.agreed(now).unix_ms
+    }
+
     /// Counters and gauges since the start.
-    pub fn gauges(&self) -> Gauges { Gauges::default() }
+    pub fn gauges(&self) -> Gauges {
+        let engines = || self.copies.values().flat_map(|copy| &copy.leading).map(|leading| &leading.engine);
+        Gauges {
+            serving: self.directory.root_shard().is_some(),
+            shards_led: engines().count() as u64,
+            copies: self.copies.len() as u64,
+            contexts: engines().map(Engine::contexts).sum(),
+            resident_bytes: engines().map(|engine| engine.resident_bytes() as u64).sum(),
+            open_calls: self.calls.len() as u64,
+            ..self.counted.clone()
+        }
+    }
+
+    /// Zero until the node belongs to a cluster.
+    fn cluster_id(&self) -> u64 {
+        self.directory.root_shard().map_or(0, |root| root.0)
+    }
+
+    /// Lets each copy take its turn, and has the engines follow: start, stop, or learn of commits.
+    fn poll_copies(&mut self, now: Now) -> Moment {
+        let mut deadline = Moment::NEVER;
+        for (&shard, copy) in &mut self.copies {
+            deadline = deadline.min(copy.replica.poll(now.moment, &mut self.raft_outbox));
+            for (node, message) in self.raft_outbox.drain(..) {
+                self.router.post.send_away(Peer(node, shard.lane()), &Letter::Raft(shard, message));
+            }
+            if copy.follow_log(now.moment, &mut self.router.post) {
+                deadline = now.moment;
+            }
+            let routes = &self.router.routes;
+            let settings = |term| loom_engine::Settings {
+                shard,
+                term,
+                application: self.application.clone(),
+                beacon: self.beacon.clone(),
+                routes: routes.clone(),
+                retry_window: self.node.tuning.retry_window,
+                resident_bytes: self.node.tuning.resident_bytes / self.node.lanes,
+                seed: self.random.next_u64(),
+            };
+            // An engine must know whether it is the root's, which a node that lost its notes learns by gossip.
+            if routes.borrow().root.is_some() && copy.start_engine(now, &mut self.router.post, settings) {
+                (self.counted.elections, deadline) = (self.counted.elections + 1, now.moment);
+                self.verdicts.retain(|&(.., until)| now.moment < until);
+                for &(fingerprint, verdict, _) in &self.verdicts {
+                    copy.engine().into_iter().for_each(|engine| engine.handle_verdict(now, fingerprint, verdict));
+                }
+            }
+        }
+        self.copies.retain(|_, copy| !copy.replica.is_destroyed());
+        deadline
+    }
+
+    fn poll_gateway(&mut self, now: Now) -> Moment {
+        let mut changed = std::mem::take(&mut self.router.changed);
+        changed.dedup();
+        for &(shard, _) in changed.iter().filter(|(_, change)| *change == Change::Leader) {
+            self.copies.values_mut().filter_map(Copy::engine).for_each(|engine| engine.handle_new_leader(now, shard));
+        }
+        let (calls, subscriptions, mut desk) = self.gateway(now.moment);
+        for (shard, change) in changed {
+            calls.handle_change(&mut desk, shard, change);
+            subscriptions.handle_change(now.moment, shard);
+        }
+        calls.poll(&mut desk).min(subscriptions.poll(&mut desk))
+    }
+
+    /// Posts what the engines have to send, and delivers the letters that stay on this lane.
+    fn move_letters(&mut self, now: Now) {
+        self.collect_engines_mail(now);
+        let me = self.router.post.me;
+        let mut letters = std::mem::take(&mut self.router.post.local);
+        self.take_letters(now, me, true, letters.drain(..));
+        if self.router.post.local.is_empty() {
+            self.router.post.local = letters;
+        }
+    }
+
+    fn collect_engines_mail(&mut self, now: Now) {
+        for (&from, copy) in &mut self.copies {
+            let Some(engine) = copy.engine() else { continue };
+            self.counted.add(engine.take_counts());
+            for (to, message) in engine.outbox().drain(..) {
+                match to {
+                    Address::Gateway(node, lane) => {
+                        self.router.post.send(Peer(node, lane), Letter::ToGateway(from, message))
+                    }
+                    Address::Shard(to) => {
+                        if let Some(peer) =
+                            self.router.address(now.moment, to, message.expects_answer(), &self.directory)
+                        {
+                            self.router.post.send(peer, Letter::Between { from, to, message });
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn gateway(&mut self, now: Moment) -> (&mut Calls, &mut Subscriptions, Desk<'_>) {
+        let desk = Desk { now, router: &mut self.router, directory: &self.directory, to_clients: &mut self.to_clients };
+        (&mut self.calls, &mut self.subscriptions, desk)
+    }
+}
+
+impl Gauges {
+    fn add(&mut self, counts: loom_engine::Counts) {
+        self.events += counts.events;
+        self.cross_shard_events += counts.cross_shard_events;
+        self.overloaded += counts.overloaded;
+    }
 }

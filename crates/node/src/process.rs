@@ -56,7 +56,7 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
     }
     for (index, poll) in polls.into_iter().enumerate() {
         let disk = storage.disk(index);
-        spawn(&node, format!("lane-{index}"), move |node| Ok(Worker::new(node, index, poll, disk).run()?))?;
+        spawn(&node, format!("lane-{index}"), move |node| Ok(Worker::new(node, index, poll, disk)?.run()?))?;
     }
     spawn(&node, "watchdog".into(), |node| {
         watchdog::run(&node);

@@ -90,12 +90,13 @@ enum Phase {
 }
 
 impl Worker {
-    pub(crate) fn new(node: Arc<Node>, index: usize, poll: Poll, disk: LaneDisk) -> Self {
+    pub(crate) fn new(node: Arc<Node>, index: usize, poll: Poll, disk: LaneDisk) -> io::Result<Self> {
         let (now, beacon) = (clock::now(), node.lanes[index].beacon.clone());
         crate::logging::watch_thread(beacon.clone());
         let disk = Rc::new(disk);
-        Self {
-            lane: Lane::new(now, node.config.settings.clone(), index, node.application.clone(), beacon),
+        let lane = Lane::new(now, node.config.settings.clone(), index, node.application.clone(), beacon, disk.clone());
+        Ok(Self {
+            lane: lane.map_err(io::Error::other)?,
             disk,
             outlet: Outlet::new(node.clone(), index),
             pacing: Pacing::new(node.config.longest_gathering, now.moment),
@@ -108,7 +109,7 @@ impl Worker {
             next_tick: now.moment,
             turns: 0,
             phase: Phase::Running,
-        }
+        })
     }
 
     /// Returns when the node has stopped in good order.
@@ -191,7 +192,7 @@ impl Worker {
             Mail::DialFailed(peer, failure) => outlet.links.dial_failed(peer, failure),
             Mail::News(news) => lane.handle_link(now, news),
             Mail::FaultsChanged => outlet.links.faults = node.faults.read().clone(),
-            Mail::Disk(completion) => drop(completion),
+            Mail::Disk(completion) => lane.handle_disk(now, completion),
             Mail::WebSocket(arrival) => outlet.clients.adopt(*arrival, &desk(node, lane, now), poll.registry()),
             Mail::HttpCall(call, answer) => {
                 let (caller, call) = *call;

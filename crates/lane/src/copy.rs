@@ -1,0 +1,149 @@
+//! One of the lane's copies, with the shard's engine on top while the copy leads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use loom_engine::{Address, Committed, Damaged, Engine, Message, read_map};
+use loom_replica::{Pages, Replica};
+use loom_units::{HashMap, Moment, NodeId, Now};
+
+use crate::packet::{Letter, Peer, Whereabouts};
+use crate::post::Post;
+
+/// A batch of this size is proposed without waiting for the window to end.
+const BATCH_BYTES: usize = 256 << 10;
+/// How long a lane that wrote or asked is remembered, to be told when the engine here starts or stops.
+const INTEREST_LASTS: Duration = Duration::from_secs(3);
+/// Letters kept between winning an election and being able to serve.
+const MAX_EARLY_LETTERS: usize = 16_384;
+
+pub(crate) struct Copy {
+    pub(crate) replica: Replica,
+    pub(crate) leading: Option<Leading>,
+    /// The last term that had an engine. No term gets a second: it could not know what the first had promised.
+    spent_term: u64,
+    early: Vec<(Address, Message)>,
+    interested: HashMap<Peer, Moment>,
+}
+
+pub(crate) struct Leading {
+    pub(crate) engine: Engine,
+    pub(crate) term: u64,
+    /// The log indexes of the batches that have not committed yet.
+    proposed: VecDeque<u64>,
+    last_proposal: Moment,
+}
+
+struct Store(Pages);
+
+impl Committed for Store {
+    fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
+        self.0.read(page).map_err(|_| Damaged)
+    }
+
+    fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
+        self.0.keys(prefix, after, limit).map_err(|_| Damaged)
+    }
+}
+
+impl Copy {
+    pub(crate) fn new(replica: Replica) -> Self {
+        Self { replica, leading: None, spent_term: 0, early: Vec::new(), interested: HashMap::default() }
+    }
+
+    pub(crate) fn engine(&mut self) -> Option<&mut Engine> {
+        self.leading.as_mut().map(|leading| &mut leading.engine)
+    }
+
+    pub(crate) fn note_interest(&mut self, now: Moment, peer: Peer) {
+        if self.interested.insert(peer, now).is_none() && self.interested.len().is_multiple_of(256) {
+            self.interested.retain(|_, &mut heard| now - heard < INTEREST_LASTS);
+        }
+    }
+
+    /// Gives a message to the engine. False if there is none, and none is about to start.
+    #[inline]
+    pub(crate) fn deliver(&mut self, now: Now, me: NodeId, from: Address, message: Message) -> bool {
+        match &mut self.leading {
+            Some(leading) => leading.engine.handle(now, from, message),
+            None if self.replica.leader() == Some(me) && self.early.len() < MAX_EARLY_LETTERS => {
+                self.early.push((from, message))
+            }
+            None => return false,
+        }
+        true
+    }
+
+    pub(crate) fn whereabouts(&self, with_map: bool) -> Letter {
+        Letter::Whereabouts(Box::new(Whereabouts {
+            shard: self.replica.shard(),
+            term: self.leading.as_ref().map_or(0, |leading| leading.term),
+            serving: self.leading.is_some(),
+            members: self.replica.members().voters.clone(),
+            map: with_map.then(|| read_map(&Store(self.replica.pages())).ok()).flatten(),
+        }))
+    }
+
+    /// Tells the engine what has committed, or drops it if its term is over. Returns whether either happened.
+    pub(crate) fn follow_log(&mut self, now: Moment, post: &mut Post) -> bool {
+        let Some(leading) = &mut self.leading else { return false };
+        let open = leading.proposed.len();
+        if self.replica.serving_term() == Some(leading.term) && !leading.engine.is_damaged() {
+            while leading.proposed.pop_front_if(|index| *index <= self.replica.applied()).is_some() {
+                leading.engine.handle_commit();
+            }
+            return leading.proposed.len() < open;
+        }
+        self.leading = None;
+        self.announce(now, post);
+        true
+    }
+
+    /// Starts an engine if the copy has begun to serve, and returns whether it did.
+    pub(crate) fn start_engine(
+        &mut self,
+        now: Now,
+        post: &mut Post,
+        settings: impl FnOnce(u64) -> loom_engine::Settings,
+    ) -> bool {
+        let Some(term) = self.replica.serving_term().filter(|_| self.leading.is_none()) else {
+            if self.replica.leader() != Some(post.me.0) {
+                self.early = Vec::new();
+            }
+            return false;
+        };
+        let is_fresh = std::mem::replace(&mut self.spent_term, term) < term;
+        let engine = is_fresh.then(|| Engine::open(now, settings(term), Box::new(Store(self.replica.pages()))));
+        let Some(Ok(mut engine)) = engine else {
+            // Its pages can't be read. This is tried again at every turn until another copy has taken over.
+            self.replica.transfer_leadership(now.moment, None).ok();
+            return false;
+        };
+        std::mem::take(&mut self.early).into_iter().for_each(|(from, message)| engine.handle(now, from, message));
+        self.leading = Some(Leading { engine, term, proposed: VecDeque::new(), last_proposal: Moment::default() });
+        self.note_interest(now.moment, post.me);
+        self.announce(now.moment, post);
+        true
+    }
+
+    /// Lets the engine work, and proposes its batch if the window has passed. Returns when to call again.
+    pub(crate) fn work(&mut self, now: Now, window: Duration) -> Moment {
+        let Some(leading) = &mut self.leading else { return Moment::NEVER };
+        let may_propose = !self.replica.is_transferring();
+        let deadline = leading.engine.work(now, may_propose && self.replica.has_room());
+        let Some(bytes) = leading.engine.unsealed().filter(|_| may_propose) else { return deadline };
+        let due = leading.last_proposal + window;
+        if now.moment < due && bytes < BATCH_BYTES {
+            return deadline.min(due);
+        }
+        let index = self.replica.propose(&leading.engine.seal()).expect("a serving leader takes every proposal");
+        leading.proposed.push_back(index);
+        leading.last_proposal = now.moment;
+        deadline
+    }
+
+    fn announce(&mut self, now: Moment, post: &mut Post) {
+        self.interested.retain(|_, &mut heard| now - heard < INTEREST_LASTS);
+        self.interested.keys().for_each(|&peer| post.send(peer, self.whereabouts(false)));
+    }
+}

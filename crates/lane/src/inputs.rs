@@ -1,0 +1,217 @@
+//! Everything that a driver tells a lane.
+
+use std::time::Duration;
+
+use loom_engine::{Address, Message, Purpose, Request, Verdict, limits};
+use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path};
+use loom_replica::{Completion, Replica};
+use loom_units::{NodeId, Now, ShardId};
+
+use crate::copy::Copy;
+use crate::packet::{self, Letter, Peer, Whereabouts};
+use crate::{ConnectionId, Lane, LinkNews, OperatorRequest, RequestId};
+
+/// How long a verdict is kept for engines that start later. A suspicion need only outlast a failover.
+const SUSPICION_KEPT: Duration = Duration::from_secs(3);
+const MAX_VERDICTS: usize = 1024;
+
+impl Lane {
+    /// A client's call. The first message of a connection opens it, and its subject must never change.
+    pub fn handle_call(&mut self, now: Now, connection: ConnectionId, caller: &Caller, call: Call) {
+        let admitted = if caller.subject.len() > limits::PATH_BYTES {
+            Err(CallError::new(ErrorCode::Unauthorized, "the token's subject is too long"))
+        } else {
+            self.application.admit(caller, &call.to, &call.event, &call.args)
+        };
+        let (calls, _, mut desk) = self.gateway(now.moment);
+        match admitted {
+            Ok(home) => {
+                let request =
+                    Request { ticket: 0, purpose: Purpose::Event, caller: caller.clone(), call, home, after: None };
+                calls.take(&mut desk, connection, request);
+            }
+            Err(error) => calls.refuse(&mut desk, (connection, call.client), call.seq, error),
+        }
+    }
+
+    /// A call that the driver could tie to an event but refuses itself. The lane answers it, and keeps the client's
+    /// later calls behind it if the error is retryable.
+    pub fn handle_refused_call(
+        &mut self,
+        connection: ConnectionId,
+        _: &Caller,
+        client: &str,
+        seq: u64,
+        error: CallError,
+    ) {
+        let (calls, _, mut desk) = self.gateway(Default::default());
+        calls.refuse(&mut desk, (connection, client.into()), seq, error);
+    }
+
+    /// A client's subscription.
+    pub fn handle_subscribe(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        caller: &Caller,
+        context: Path,
+        from: Option<u64>,
+    ) {
+        if self.application.may_subscribe(caller, &context) {
+            self.subscriptions.subscribe(now.moment, connection, context, from);
+        } else {
+            let error = CallError::new(ErrorCode::Forbidden, "this token may not subscribe to that context");
+            self.to_clients.push((connection, NodeMessage::Error { context: Some(context), error }));
+        }
+    }
+
+    /// The end of a subscription.
+    pub fn handle_unsubscribe(&mut self, connection: ConnectionId, context: &Path) {
+        self.subscriptions.unsubscribe(connection, context);
+    }
+
+    /// Whether a connection's send buffer is filling up. While it is, it gets no outputs, and catches up afterwards.
+    pub fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
+        self.subscriptions.handle_congestion(connection, congested);
+    }
+
+    /// A connection is gone. Its id is not used again.
+    pub fn handle_close(&mut self, connection: ConnectionId) {
+        self.calls.handle_close(connection);
+        self.subscriptions.handle_close(connection);
+    }
+
+    /// A packet from a lane of another node, or of this one.
+    pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: &[u8]) {
+        let Some((header, letters)) = packet::open(packet) else { return };
+        let is_ours = header.cluster != 0 && header.cluster == self.cluster_id();
+        if is_ours && from != self.host.node {
+            self.clocks.hear(now, from, header.unix_ms);
+        }
+        self.take_letters(self.clocks.agreed(now), Peer(from, header.lane), is_ours, letters);
+    }
+
+    /// The end of a write to this lane's disk.
+    pub fn handle_disk(&mut self, now: Now, completion: Completion) {
+        if let Some(copy) = completion.shard().and_then(|shard| self.copies.get_mut(&shard)) {
+            copy.replica.handle_disk(now.moment, completion);
+        }
+    }
+
+    /// News of a link to another node. Every lane is told.
+    pub fn handle_link(&mut self, now: Now, news: LinkNews) {
+        match news {
+            LinkNews::Up(node) if !self.linked.insert(node) => self.router.handle_new_link(node),
+            LinkNews::Refused(node) => {
+                self.copies.values_mut().for_each(|copy| copy.replica.handle_refused(now.moment, node));
+                self.router.handle_refused(now.moment, node);
+            }
+            LinkNews::Up(_) | LinkNews::Greeted(..) => {}
+        }
+    }
+
+    /// An operator's request. These go to the first lane.
+    pub fn handle_operator(&mut self, _now: Now, _id: RequestId, _request: OperatorRequest) {}
+
+    /// A watchdog's verdict, from this node or another. Every lane is told.
+    pub fn handle_verdict(&mut self, now: Now, fingerprint: u64, verdict: Verdict) {
+        let kept = if verdict == Verdict::Guilty { self.node.tuning.retry_window } else { SUSPICION_KEPT };
+        self.verdicts.drain(..self.verdicts.len().saturating_sub(MAX_VERDICTS));
+        self.verdicts.push((fingerprint, verdict, now.moment + kept));
+        self.copies
+            .values_mut()
+            .filter_map(Copy::engine)
+            .for_each(|engine| engine.handle_verdict(now, fingerprint, verdict));
+    }
+
+    /// The share of a core, 0 to 1, that this lane has lately used, with its part of the node's other threads.
+    pub fn handle_cpu_use(&mut self, share: f32) {
+        self.cpu_use = share.clamp(0.0, 1.0);
+    }
+
+    /// The process was asked to stop: hand leadership over. Every lane is told.
+    pub fn handle_shutdown(&mut self, _now: Now) {}
+
+    /// `is_ours` says that the sender belongs to the same cluster as this node.
+    pub(crate) fn take_letters(&mut self, now: Now, from: Peer, is_ours: bool, letters: impl Iterator<Item = Letter>) {
+        // The shard whose engine the previous letter was for, or from. Most letters are like the one before them.
+        let (mut last_to, mut last_from) = (None, None);
+        for letter in letters {
+            let (shard, sender, message) = match letter {
+                _ if !is_ours => continue,
+                Letter::Raft(shard, message) => {
+                    self.take_raft(now, from.0, shard, message);
+                    continue;
+                }
+                Letter::Lookup { shard, with_map } => {
+                    self.tell_whereabouts(now, from, shard, with_map);
+                    continue;
+                }
+                Letter::Whereabouts(said) => {
+                    self.router.handle_whereabouts(now.moment, from.0, *said);
+                    continue;
+                }
+                Letter::ToGateway(shard, message) => {
+                    if last_from.replace(shard) != Some(shard) {
+                        self.router.hear(now.moment, shard, from.0);
+                    }
+                    self.take_for_gateway(now, shard, message);
+                    continue;
+                }
+                Letter::FromGateway(shard, message) => (shard, Address::from(from), message),
+                Letter::Between { from: sender, to, message } => {
+                    self.router.hear(now.moment, sender, from.0);
+                    (to, Address::Shard(sender), message)
+                }
+            };
+            let is_first = last_to.replace(shard) != Some(shard);
+            let delivered = self.copies.get_mut(&shard).is_some_and(|copy| {
+                if is_first {
+                    copy.note_interest(now.moment, from);
+                }
+                copy.deliver(now, self.host.node, sender, message)
+            });
+            if !delivered && is_first {
+                self.tell_whereabouts(now, from, shard, false);
+            }
+        }
+    }
+
+    fn take_raft(&mut self, now: Now, from: NodeId, shard: ShardId, message: loom_replica::Message) {
+        if message.creates_copy() && !self.copies.contains_key(&shard) {
+            self.copies
+                .insert(shard, Copy::new(Replica::empty(now.moment, self.host.clone(), shard, self.random.next_u64())));
+        }
+        if let Some(copy) = self.copies.get_mut(&shard) {
+            copy.replica.handle_message(now.moment, from, message);
+        }
+    }
+
+    #[inline]
+    fn take_for_gateway(&mut self, now: Now, from: ShardId, message: Message) {
+        let (calls, subscriptions, mut desk) = self.gateway(now.moment);
+        match message {
+            Message::Response(ticket, response) => calls.handle_response(&mut desk, from, ticket, response),
+            Message::Feed(feed) => subscriptions.handle_feed(&mut desk, *feed),
+            Message::Astray(context, hint) => subscriptions.handle_astray(&mut desk, from, &context, hint),
+            _ => {}
+        }
+    }
+
+    fn tell_whereabouts(&mut self, now: Now, asker: Peer, shard: ShardId, with_map: bool) {
+        let letter = match self.copies.get_mut(&shard) {
+            Some(copy) => {
+                copy.note_interest(now.moment, asker);
+                copy.whereabouts(with_map)
+            }
+            None => Letter::Whereabouts(Box::new(Whereabouts {
+                shard,
+                term: 0,
+                serving: false,
+                members: Vec::new(),
+                map: None,
+            })),
+        };
+        self.router.post.send(asker, letter);
+    }
+}
