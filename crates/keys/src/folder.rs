@@ -64,7 +64,7 @@ impl KeysArgs {
         node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         node.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = node.signed_by(&key, &Issuer::new(authority(), authority_key))?;
         write(folder, NODE_KEY, &key.serialize_pem(), SECRET)?;
         write(folder, NODE_CERTIFICATE, &certificate.pem(), READABLE)
@@ -89,10 +89,15 @@ fn found_authority(folder: &Path) -> anyhow::Result<KeyPair> {
     aws_lc_rs::rand::fill(&mut secret).map_err(|_| anyhow!("the system gave no random bytes"))?;
     write(folder, TOKEN_SECRET, &hex::encode(secret), SECRET)?;
 
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     write(folder, AUTHORITY_KEY, &key.serialize_pem(), SECRET)?;
     write(folder, AUTHORITY_CERTIFICATE, &authority().self_signed(&key)?.pem(), READABLE)?;
     Ok(key)
+}
+
+/// P-256 is the cheapest curve that all browsers accept.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// A renewal rebuilds the issuer from this, so its name must never change.

@@ -62,7 +62,7 @@ fn tokens_of_the_shared_secret() {
 #[test]
 fn tokens_of_a_login_service() {
     let folder = tempfile::tempdir().unwrap();
-    let pair = rcgen::KeyPair::generate().unwrap();
+    let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     let (x, y) = pair.public_key_raw()[1..].split_at(32);
     let set =
         json!({"keys": [{"kty": "EC", "crv": "P-256", "kid": "k", "x": BASE64.encode(x), "y": BASE64.encode(y)}]});
@@ -83,7 +83,10 @@ fn tokens_of_a_login_service() {
     ] {
         assert_eq!(verdict(&checker, &sign(&pair, &misdirected)), Err(BadToken::Misdirected));
     }
-    assert_eq!(verdict(&checker, &sign(&rcgen::KeyPair::generate().unwrap(), &good)), Err(BadToken::Forged));
+    assert_eq!(
+        verdict(&checker, &sign(&rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap(), &good)),
+        Err(BadToken::Forged)
+    );
     // The public key, passed off as a shared secret.
     assert_eq!(verdict(&checker, &signed_with(pair.public_key_raw(), &good)), Err(BadToken::Forged));
 }

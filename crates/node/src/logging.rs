@@ -15,6 +15,8 @@ use crate::{NodeArgs, clock};
 /// Raft and the log store report each routine step as information.
 const DEFAULT_FILTER: &str = "info,raft=warn,raft_engine=warn";
 
+pub(crate) static HANDLER_PANICS: AtomicU64 = AtomicU64::new(0);
+
 thread_local! {
     static BEACON: OnceCell<Arc<Beacon>> = const { OnceCell::new() };
 }
@@ -39,11 +41,12 @@ pub(crate) fn watch_thread(beacon: Arc<Beacon>) {
 
 /// A client can make a faulty handler panic thousands of times a second, and a backtrace takes milliseconds.
 fn log_handler_panics_briefly() {
-    static PANICS: Throttle = Throttle::new();
+    static LINES: Throttle = Throttle::new();
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         let Some(sighting) = BEACON.try_with(|cell| cell.get()?.look()).ok().flatten() else { return usual(panic) };
-        if let Some(skipped) = PANICS.pass() {
+        HANDLER_PANICS.fetch_add(1, Relaxed);
+        if let Some(skipped) = LINES.pass() {
             let (handler, at) = (sighting.label, panic.location().map(ToString::to_string));
             tracing::error!(handler, at, skipped, "a handler panicked: {}", panic.payload_as_str().unwrap_or(""));
         }

@@ -5,6 +5,8 @@
 
 mod changes;
 mod disk;
+#[doc(hidden)]
+pub mod fuzzing;
 mod log;
 mod message;
 mod pages;

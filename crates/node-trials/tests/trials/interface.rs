@@ -95,3 +95,13 @@ fn nodes_of_several_lanes_serve_through_cuts_and_restarts() {
         trial.cluster.restart(node).unwrap();
     }
 }
+
+#[test]
+fn the_board_and_the_alerts_use_only_metrics_that_exist() {
+    let page = Trial::insecure(1).http("GET /metrics", None, "").body;
+    let users = [include_str!("../../../../ops/alerts.yml"), include_str!("../../../../ops/grafana.json")].concat();
+    let words = users.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    for name in words.filter(|word| word.starts_with("loom_") || word.starts_with("process_")) {
+        assert!(page.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
+    }
+}

@@ -8,9 +8,9 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use crate::clock;
 use crate::figures::{LaneFigures, Latencies};
 use crate::node::Node;
+use crate::{clock, convictions, logging};
 
 pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -76,16 +76,20 @@ impl Snapshot {
         let sum = |part: &Part| lanes.iter().map(part).sum::<u64>();
         let serving = lanes.iter().all(|lane| lane.gauges.serving);
         let memory = memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem);
+        let hung = convictions::load(&node.config).len();
         let connections = node.config.limits.client_connections;
 
         let mut gauges = vec![
             ("loom_serving", "1 if the node is in a founded cluster and its disk works.", u64::from(serving)),
             ("loom_connection_limit", "Clients' connections that the open-file limit allows.", connections as u64),
+            ("loom_hung_calls", "Calls whose handlers never returned here, within the retry window.", hung as u64),
             ("process_resident_memory_bytes", "The memory of the process.", memory as u64),
         ];
         gauges.extend(GAUGES.iter().map(|(name, help, part)| (*name, *help, sum(part))));
-        let mut counters =
-            vec![("process_cpu_seconds", "The CPU time of the process.", clock::process_cpu().as_secs_f64())];
+        let mut counters = vec![
+            ("process_cpu_seconds", "The CPU time of the process.", clock::process_cpu().as_secs_f64()),
+            ("loom_handler_panics", "Handlers that panicked.", logging::HANDLER_PANICS.load(Relaxed) as f64),
+        ];
         if let Some(storage) = node.storage.upgrade() {
             let (disk, read) = (storage.counters(), |count: &AtomicU64| count.load(Relaxed) as f64);
             counters.extend([

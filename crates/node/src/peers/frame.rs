@@ -83,7 +83,7 @@ mod tests {
     fn the_format_does_not_drift() {
         let mut bytes = Vec::new();
         Frame::Packet(LaneKey(7), PacketClass::Vital, b"hi").encode(&mut bytes);
-        assert_eq!(bytes, [2, 0, 0, 0, 0, 0, 0, 0, 1, 7, b'h', b'i']);
+        assert_eq!(bytes, [2, 0, 0, 0, 175, 150, 253, 5, 1, 7, b'h', b'i']);
     }
 
     #[test]

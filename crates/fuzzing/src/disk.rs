@@ -1,0 +1,127 @@
+//! What a node reads back from its disk.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, mpsc};
+
+use loom_pages::{Batch, Cells, Write};
+use loom_replica::{Changes, Disk, LogEntry, LogJob, Mark, PageJob};
+use loom_storage::{Options, Storage};
+use loom_units::ShardId;
+
+use crate::Target;
+
+pub(crate) const TARGETS: &[Target] = &[
+    Target { name: "log_entry", run: log_entry, seeds: log_entry_seeds, test_cases: 5000 },
+    Target { name: "page", run: page, seeds: || vec![run()], test_cases: 5000 },
+    Target { name: "saved_state", run: saved_state, seeds: || vec![vec![1; 40]], test_cases: 5000 },
+    Target { name: "data_folder", run: data_folder, seeds: || vec![(0..48).map(|n| n * 5).collect()], test_cases: 40 },
+];
+
+const SHARD: ShardId = ShardId(0x100);
+const ENTRIES: u64 = 8;
+const PAGES: u8 = 8;
+
+fn run() -> Vec<u8> {
+    let mut run = Vec::new();
+    let writes = [Write::Put(b"ab", &[7; 200]), Write::Put(b"b", b"x"), Write::Clear(b"a"), Write::Remove(b"c")];
+    writes.into_iter().for_each(|write| write.encode(&mut run));
+    run
+}
+
+fn log_entry(data: &[u8]) {
+    let batch = loom_replica::fuzzing::entry(data).unwrap_or_default();
+    loom_pages::runs(&batch).flatten().for_each(|(_, run)| page(run));
+}
+
+fn log_entry_seeds() -> Vec<Vec<u8>> {
+    let entry = |pages| {
+        let mut batch = Batch::default();
+        (0..pages).for_each(|page| batch.extend(&[page], &run()));
+        loom_replica::fuzzing::entry_of(&batch.take())
+    };
+    // The longer one is compressed.
+    vec![entry(1), entry(4), vec![3, 1, 1, 1, 1, 1, 1]]
+}
+
+/// Memory and the page store must make the same page of a run.
+fn page(run: &[u8]) {
+    let (Ok(folded), Ok(cells)) = (loom_pages::fold(&[run]), Cells::from_run(run)) else { return };
+    let mut encoded = Vec::new();
+    cells.encode(&[], &mut encoded);
+    assert_eq!(encoded, folded);
+}
+
+fn saved_state(bytes: &[u8]) {
+    loom_replica::fuzzing::saved(bytes);
+    loom_node::fuzzing::convictions(bytes);
+}
+
+/// The files of a small data folder.
+static FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
+    let machine = tempfile::tempdir().unwrap();
+    let (report, done) = mpsc::channel();
+    let storage = Storage::open(options(machine.path()), move |_, completions| drop(report.send(completions))).unwrap();
+    let disk = storage.disk(0);
+    let entries = (1..=ENTRIES).map(entry).collect();
+    disk.submit_log(SHARD, LogJob::Append { entries, state: "state".into(), mark: Mark::default() });
+    let mut changes = Changes::default();
+    (0..PAGES).for_each(|page| drop(changes.add(&[page], &run()).unwrap()));
+    disk.submit_pages(SHARD, PageJob::Fold { changes: Arc::new(changes), record: Some("record".into()), paced: false });
+    disk.dispatch();
+    assert_eq!(done.iter().flatten().take(2).count(), 2);
+    drop((disk, storage));
+
+    let mut files = Vec::new();
+    collect(machine.path(), Path::new("data"), &mut files);
+    files.sort();
+    files
+});
+
+fn collect(root: &Path, path: &Path, files: &mut Vec<(PathBuf, Vec<u8>)>) {
+    match fs::read_dir(root.join(path)) {
+        Ok(entries) => entries.for_each(|entry| collect(root, &path.join(entry.unwrap().file_name()), files)),
+        Err(_) => files.push((path.into(), fs::read(root.join(path)).unwrap())),
+    }
+}
+
+fn options(machine: &Path) -> Options {
+    let witness_folder = machine.join("witness");
+    Options { witness_folder, log_file_bytes: 64 << 10, ..Options::new(machine.join("data"), "n1", 1) }
+}
+
+fn entry(index: u64) -> LogEntry {
+    LogEntry { index, term: 1, data: format!("entry {index}").into() }
+}
+
+/// Every four bytes of the input damage one byte of a file. Reads may then fail, but must not return wrong data.
+fn data_folder(input: &[u8]) {
+    let mut files = FILES.clone();
+    for &[file, high, low, flips] in input.as_chunks().0 {
+        let bytes = &mut files[usize::from(file) % FILES.len()].1;
+        // Most of a store's file is unused zeros.
+        let used: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
+        if !used.is_empty() {
+            bytes[used[usize::from(u16::from_be_bytes([high, low])) % used.len()]] ^= flips;
+        }
+    }
+    let machine = tempfile::tempdir().unwrap();
+    for (path, bytes) in files {
+        let path = machine.path().join(path);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
+    }
+
+    let Ok(storage) = Storage::open(options(machine.path()), |_, _| {}) else { return };
+    let disk = storage.disk(0);
+    for copy in disk.saved_copies().unwrap_or_default() {
+        assert!(copy.shard == SHARD && (copy.state.is_empty() || copy.state == "state"));
+        let indexes = copy.entries.map_or(0..0, |indexes| *indexes.start()..indexes.end() + 1);
+        for read in disk.read_entries(SHARD, indexes, usize::MAX).unwrap_or_default() {
+            assert_eq!(read, entry(read.index));
+        }
+        if copy.record.is_some_and(|record| record == "record") {
+            let expected = loom_pages::fold(&[&run()]).unwrap();
+            (0..PAGES).flat_map(|page| disk.read_page(SHARD, &[page])).for_each(|page| assert_eq!(page, expected));
+        }
+    }
+}

@@ -1,0 +1,76 @@
+# docs/operations.md says what to do on each of these.
+groups:
+  - name: loom
+    rules:
+      - alert: LoomNodeDown
+        expr: up{job="loom"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: LoomNodeNotServing
+        expr: loom_serving == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not serve."
+      - alert: LoomCallsRefused
+        expr: sum(rate(loom_replies_total{outcome="retryable"}[1m])) / sum(rate(loom_replies_total[1m])) > 0.01
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Over 1% of calls get no outcome."
+      - alert: LoomSlowCalls
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(loom_call_duration_seconds_bucket[2m]))) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 at {{ $labels.instance }} is over 50 ms."
+      - alert: LoomOverloaded
+        expr: rate(loom_overloaded_total[1m]) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering overloaded."
+      - alert: LoomNeedsMachines
+        expr: sum(rate(process_cpu_seconds_total{job="loom"}[5m])) / sum(loom_lanes) > 0.6
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster uses over 60% of its cores."
+      - alert: LoomElectionStorm
+        expr: increase(loom_elections_total[10m]) / loom_lanes > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps winning elections."
+      - alert: LoomDiskFailing
+        expr: increase(loom_disk_failures_total[1m]) > 0
+        for: 0m
+        labels: { severity: critical }
+        annotations:
+          summary: "Writes fail at {{ $labels.instance }}."
+      - alert: LoomDiskFilling
+        expr: loom_disk_free_bytes / loom_disk_size_bytes < 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 80% full."
+      - alert: LoomDiskSlow
+        expr: rate(loom_log_flush_seconds_total[2m]) / rate(loom_log_flushes_total[2m]) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A flush at {{ $labels.instance }} takes over 10 ms."
+      - alert: LoomHandlerFailing
+        expr: increase(loom_handler_panics_total[5m]) > 0 or loom_hung_calls > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "A handler panicked or never returned at {{ $labels.instance }}."
+      - alert: LoomSocketsRunningOut
+        expr: loom_websockets / loom_connection_limit > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its open-file limit."
