@@ -116,6 +116,8 @@ impl Steward {
             });
         }
         match if view.changing { None } else { self.next_change(now, directory) }? {
+            // A lone copy needs a fellow before it can hand over.
+            Order::Replace { new, .. } if self.record.members == [me] => Some(Order::Add(new)),
             Order::Replace { old, .. } | Order::Remove(old) if old == me => {
                 self.successor(directory, false).map(Order::HandOver)
             }
