@@ -317,7 +317,7 @@ impl Engine {
     }
 
     /// Where to send something for `path`.
-    pub(crate) fn likely_owner(&self, path: &Path) -> ShardId {
+    pub fn likely_owner(&self, path: &Path) -> ShardId {
         let me = self.settings.shard;
         match (self.state.map.route(path), self.settings.routes.borrow().owner(path)) {
             (Some(own), _) if own.shard == me => me,

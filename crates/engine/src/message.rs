@@ -311,8 +311,8 @@ pub struct Offer {
     pub attempt: AttemptId,
     /// What is to move.
     pub prefix: Path,
-    /// The events a second that it is expected to bring; none if an operator asked for the move.
-    pub load: Option<f32>,
+    /// What the source's balancer tells the destination's. Empty if an operator asked for the move.
+    pub terms: Vec<u8>,
     /// The parts of the subtree that the source has given to others, and that stay with them.
     pub(crate) holes: Vec<Route>,
 }

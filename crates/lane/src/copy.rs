@@ -29,6 +29,8 @@ pub(crate) struct Copy {
 pub(crate) struct Leading {
     pub(crate) engine: Engine,
     pub(crate) term: u64,
+    /// How many it has run since the balancer's last sample.
+    pub(crate) events: u64,
     /// The log indexes of the batches that have not committed yet.
     proposed: VecDeque<u64>,
     last_proposal: Moment,
@@ -120,7 +122,8 @@ impl Copy {
             return false;
         };
         std::mem::take(&mut self.early).into_iter().for_each(|(from, message)| engine.handle(now, from, message));
-        self.leading = Some(Leading { engine, term, proposed: VecDeque::new(), last_proposal: Moment::default() });
+        self.leading =
+            Some(Leading { engine, term, events: 0, proposed: VecDeque::new(), last_proposal: Moment::default() });
         self.note_interest(now.moment, post.me);
         self.announce(now.moment, post);
         true

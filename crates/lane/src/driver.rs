@@ -135,4 +135,14 @@ pub struct Gauges {
     pub elections: u64,
     /// Subtrees that it moved away.
     pub moves: u64,
+    /// Bytes that its copies have read to bring others up to date.
+    pub repair_bytes_read: u64,
+    /// What those came to on the wire.
+    pub repair_bytes_sent: u64,
+    /// How many more machines the cluster may lose. This and the next two are told by the first lane only.
+    pub cluster_tolerates: u64,
+    /// The cores of all the nodes that take work.
+    pub cluster_cores: u64,
+    /// How many would carry the cluster's load with room to spare.
+    pub cluster_cores_wanted: u64,
 }

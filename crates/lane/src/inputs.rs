@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loom_engine::{Address, Message, Purpose, Request, Verdict, limits};
 use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path};
-use loom_replica::{Completion, Replica};
+use loom_replica::{Completion, Outcome, Replica};
 use loom_units::{NodeId, Now, ShardId};
 
 use crate::copy::Copy;
@@ -95,6 +95,8 @@ impl Lane {
     pub fn handle_disk(&mut self, now: Now, completion: Completion) {
         if let Some(copy) = completion.shard().and_then(|shard| self.copies.get_mut(&shard)) {
             copy.replica.handle_disk(now.moment, completion);
+        } else if let Completion::Note(name, Outcome::Done) = &completion {
+            self.control.handle_note_saved(name, &*self.host.disk);
         }
     }
 
@@ -105,13 +107,19 @@ impl Lane {
             LinkNews::Refused(node) => {
                 self.copies.values_mut().for_each(|copy| copy.replica.handle_refused(now.moment, node));
                 self.router.handle_refused(now.moment, node);
+                self.control.wake().membership.handle_refused(now.moment, node);
+            }
+            LinkNews::Greeted(address, Some(node)) => {
+                self.control.wake().membership.handle_greeted(now.moment, &address, node)
             }
             LinkNews::Up(_) | LinkNews::Greeted(..) => {}
         }
     }
 
     /// An operator's request. These go to the first lane.
-    pub fn handle_operator(&mut self, _now: Now, _id: RequestId, _request: OperatorRequest) {}
+    pub fn handle_operator(&mut self, now: Now, id: RequestId, request: OperatorRequest) {
+        self.control.wake().handle_request(now.moment, id, &request);
+    }
 
     /// A watchdog's verdict, from this node or another. Every lane is told.
     pub fn handle_verdict(&mut self, now: Now, fingerprint: u64, verdict: Verdict) {
@@ -130,7 +138,9 @@ impl Lane {
     }
 
     /// The process was asked to stop: hand leadership over. Every lane is told.
-    pub fn handle_shutdown(&mut self, _now: Now) {}
+    pub fn handle_shutdown(&mut self, _now: Now) {
+        self.control.wake().stopping = true;
+    }
 
     /// `is_ours` says that the sender belongs to the same cluster as this node.
     pub(crate) fn take_letters(&mut self, now: Now, from: Peer, is_ours: bool, letters: impl Iterator<Item = Letter>) {
@@ -138,6 +148,10 @@ impl Lane {
         let (mut last_to, mut last_from) = (None, None);
         for letter in letters {
             let (shard, sender, message) = match letter {
+                Letter::Control(message) => {
+                    self.take_control(now, from, is_ours, *message);
+                    continue;
+                }
                 _ if !is_ours => continue,
                 Letter::Raft(shard, message) => {
                     self.take_raft(now, from.0, shard, message);
@@ -168,6 +182,11 @@ impl Lane {
             let delivered = self.copies.get_mut(&shard).is_some_and(|copy| {
                 if is_first {
                     copy.note_interest(now.moment, from);
+                }
+                if let (Message::Offer(offer), Some(engine)) = (&message, copy.engine())
+                    && !self.control.screen(now.moment, shard, offer, engine)
+                {
+                    return true;
                 }
                 copy.deliver(now, self.host.node, sender, message)
             });

@@ -2,6 +2,7 @@
 //! for its client connections.
 
 mod clocks;
+mod control;
 mod copy;
 mod driver;
 mod gateway;
@@ -15,14 +16,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_cluster::Directory;
 use loom_engine::{Address, Application, Beacon, Engine, Verdict};
 use loom_protocol::NodeMessage;
 use loom_replica::{Disk, DiskError, Host, Replica};
 use loom_units::{HashSet, Moment, NodeId, Now, Random, ShardId};
 
 use crate::clocks::Clocks;
-use crate::copy::Copy;
+use crate::control::Control;
+use crate::copy::{Copy, Leading};
 pub use crate::driver::*;
 use crate::gateway::{Calls, Desk, ERRANDS, Subscriptions};
 use crate::packet::{Letter, Peer};
@@ -44,7 +45,7 @@ pub struct Lane {
     host: Host,
     random: Random,
     clocks: Clocks,
-    directory: Directory,
+    control: Control,
     copies: BTreeMap<ShardId, Copy>,
     router: Router,
     calls: Calls,
@@ -80,7 +81,7 @@ impl Lane {
             calls: Calls::new(random.next_u64()),
             subscriptions: Subscriptions::new(random.next_u64()),
             clocks: Clocks::default(),
-            directory: Directory::default(),
+            control: Control::new(now, &node, index, &*host.disk)?,
             to_clients: Vec::new(),
             linked: HashSet::default(),
             verdicts: Vec::new(),
@@ -99,7 +100,7 @@ impl Lane {
     pub fn turn(&mut self, own_time: Now, driver: &mut impl Driver) -> Moment {
         self.clocks.revise(own_time);
         let now = self.clocks.agreed(own_time);
-        self.router.routes.borrow_mut().root = self.directory.root_shard();
+        self.router.routes.borrow_mut().root = self.control.directory().root_shard();
 
         // Commits come first, since the answers that they release let further calls go into this turn's batch.
         self.poll_copies(now);
@@ -109,14 +110,18 @@ impl Lane {
         let mut deadline = self.poll_gateway(now);
         let window = LONGEST_WINDOW.mul_f32(self.cpu_use);
         deadline = self.copies.values_mut().map(|copy| copy.work(now, window)).fold(deadline, Moment::min);
+        deadline = deadline.min(self.poll_control(now, driver));
         deadline = deadline.min(self.poll_copies(now));
         self.collect_engines_mail(now);
-        deadline = deadline.min(self.router.poll(now.moment, &self.directory));
+        deadline = deadline.min(self.router.poll(now.moment, self.control.directory()));
 
         let cluster = self.cluster_id();
         self.router.post.flush(cluster, own_time.unix_ms, driver);
         for (connection, message) in self.to_clients.drain(..) {
-            if connection != ERRANDS {
+            if connection == ERRANDS {
+                self.control.wake().handle_errand(now.moment, message);
+                deadline = now.moment;
+            } else {
                 driver.send_client(connection, &message);
             }
         }
@@ -132,7 +137,7 @@ impl Lane {
     pub fn gauges(&self) -> Gauges {
         let engines = || self.copies.values().flat_map(|copy| &copy.leading).map(|leading| &leading.engine);
         Gauges {
-            serving: self.directory.root_shard().is_some(),
+            serving: self.control.directory().root_shard().is_some() && self.counted.serving,
             shards_led: engines().count() as u64,
             copies: self.copies.len() as u64,
             contexts: engines().map(Engine::contexts).sum(),
@@ -144,7 +149,7 @@ impl Lane {
 
     /// Zero until the node belongs to a cluster.
     fn cluster_id(&self) -> u64 {
-        self.directory.root_shard().map_or(0, |root| root.0)
+        self.control.directory().root_shard().map_or(0, |root| root.0)
     }
 
     /// Lets each copy take its turn, and has the engines follow: start, stop, or learn of commits.
@@ -209,8 +214,10 @@ impl Lane {
 
     fn collect_engines_mail(&mut self, now: Now) {
         for (&from, copy) in &mut self.copies {
-            let Some(engine) = copy.engine() else { continue };
-            self.counted.add(engine.take_counts());
+            let Some(Leading { engine, events, .. }) = &mut copy.leading else { continue };
+            let counts = engine.take_counts();
+            *events += counts.events;
+            self.counted.add(counts);
             for (to, message) in engine.outbox().drain(..) {
                 match to {
                     Address::Gateway(node, lane) => {
@@ -218,7 +225,7 @@ impl Lane {
                     }
                     Address::Shard(to) => {
                         if let Some(peer) =
-                            self.router.address(now.moment, to, message.expects_answer(), &self.directory)
+                            self.router.address(now.moment, to, message.expects_answer(), self.control.directory())
                         {
                             self.router.post.send(peer, Letter::Between { from, to, message });
                         }
@@ -230,7 +237,12 @@ impl Lane {
 
     #[inline]
     fn gateway(&mut self, now: Moment) -> (&mut Calls, &mut Subscriptions, Desk<'_>) {
-        let desk = Desk { now, router: &mut self.router, directory: &self.directory, to_clients: &mut self.to_clients };
+        let desk = Desk {
+            now,
+            router: &mut self.router,
+            directory: self.control.directory(),
+            to_clients: &mut self.to_clients,
+        };
         (&mut self.calls, &mut self.subscriptions, desk)
     }
 }

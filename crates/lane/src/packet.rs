@@ -32,6 +32,8 @@ pub(crate) enum Letter {
     Lookup { shard: ShardId, with_map: bool },
     /// What a copy knows of its shard. It answers a lookup, or a letter for an engine that is not here.
     Whereabouts(Box<Whereabouts>),
+    /// Gossip, and operators' business.
+    Control(Box<crate::control::Message>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -39,6 +39,7 @@ impl Post {
     pub(crate) fn send_away(&mut self, to: Peer, letter: &Letter) {
         let class = match letter {
             Letter::FromGateway(..) | Letter::ToGateway(..) | Letter::Between { .. } => PacketClass::Ordinary,
+            Letter::Control(message) if message.may_be_large() => PacketClass::Ordinary,
             _ => PacketClass::Vital,
         };
         let found = self.open.iter().rposition(|packet| packet.0 == to && packet.1 == class);

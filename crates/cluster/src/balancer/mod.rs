@@ -54,7 +54,7 @@ pub struct Sample {
     pub contexts: u64,
     /// How many events it ran.
     pub events: u64,
-    /// The homes of a few hundred of those at most, drawn evenly, each with how many it stands for.
+    /// The homes of an even sample of those, each with how many calls it stands for.
     pub calls: Vec<(Path, f32)>,
 }
 
@@ -93,7 +93,6 @@ pub struct Offer {
 
 /// Why a context moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
 pub enum Why {
     /// An operator asked.
     Operator,
@@ -122,6 +121,22 @@ pub enum Decline {
     Full,
     /// It would be no better a place.
     Busy,
+}
+
+impl Why {
+    /// The word that operators see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Operator => "operator",
+            Self::Hot => "hot",
+            Self::Memory => "memory",
+            Self::Spread => "spread",
+            Self::Fold => "fold",
+            Self::Apart => "apart",
+            Self::Pinned => "pinned",
+            Self::WithOwner => "with_owner",
+        }
+    }
 }
 
 impl Offer {

@@ -82,7 +82,7 @@ impl Link {
         last_sent + wait
     }
 
-    /// The next delta for the peer, if one is due. The caller fills in `listening` and `unix_ms`.
+    /// The next delta for the peer, if one is due. The caller fills in `listening`.
     pub(super) fn poll(
         &mut self,
         now: Moment,
@@ -120,7 +120,6 @@ impl Link {
             complete: told_all && settled,
             resend_from: std::mem::take(&mut self.missed_some).then_some(self.received),
             listening: false,
-            unix_ms: 0,
         };
         (self.last_sent, self.owes_answer, self.told_complete) = (Some(now), !told_all, delta.complete);
         Some(delta)

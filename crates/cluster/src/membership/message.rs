@@ -40,8 +40,6 @@ pub(super) struct Delta {
     pub(super) resend_from: Option<Cursor>,
     /// The sender wants to keep hearing from the receiver.
     pub(super) listening: bool,
-    /// Between nodes, the sender's wall clock. Between lanes, how far that clock is behind the cluster's.
-    pub(super) unix_ms: u64,
 }
 
 /// The exchange that lets only one `init` succeed. Each names an attempt.

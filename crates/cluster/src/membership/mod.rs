@@ -15,7 +15,7 @@ mod state;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_units::{LaneKey, Moment, NodeId, Now};
+use loom_units::{LaneKey, Moment, NodeId};
 
 pub use founding::InitError;
 pub use message::Message;
@@ -90,7 +90,6 @@ pub struct Membership {
     /// The first lane has a link to each other lane, and those have one to the first.
     lanes: BTreeMap<LaneKey, Link>,
     speaker: Option<Speaker>,
-    clock_offset_ms: i64,
 }
 
 /// The parts that only the first lane runs.
@@ -120,7 +119,7 @@ impl Membership {
             let seeds = Seeds::new(&identity.seeds, &mut state);
             Some(Speaker { neighbours, seeds, founding, homes, scribe, has_note: note.is_some() })
         });
-        Self { state, lanes, speaker: speaker.flatten(), clock_offset_ms: 0 }
+        Self { state, lanes, speaker: speaker.flatten() }
     }
 
     /// What this lane knows of the cluster.
@@ -136,11 +135,6 @@ impl Membership {
     /// Whether this node hears none of the nodes that it thinks are up, so that its directory can't be trusted.
     pub fn is_isolated(&self, now: Moment) -> bool {
         self.speaker.as_ref().is_some_and(|speaker| speaker.neighbours.is_isolated(now, &self.state))
-    }
-
-    /// The median of the clocks of this node and its neighbours.
-    pub fn cluster_time(&self, now: Now) -> u64 {
-        now.unix_ms.saturating_add_signed(self.clock_offset_ms)
     }
 
     /// Tries to found the cluster. [`Action::InitEnded`] follows, once for all calls made in the meantime.
@@ -189,18 +183,17 @@ impl Membership {
     }
 
     /// A message from another node, or another lane of this one.
-    pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+    pub fn handle_message(&mut self, now: Moment, from: NodeId, message: Message) {
         let Message { cluster, nonce, lane, body } = message;
         let state = &mut self.state;
         if from == state.id {
             if let (Body::Gossip(mut delta), Some(link)) = (body, self.lanes.get_mut(&lane))
                 && nonce == state.own.nonce
             {
-                let merged = merge(now.moment, state, &mut delta);
-                let is_current = link.receive(now.moment, nonce, &delta, merged);
+                let merged = merge(now, state, &mut delta);
+                let is_current = link.receive(now, nonce, &delta, merged);
                 if lane == LaneKey::FIRST {
                     state.settled |= is_current && delta.complete;
-                    self.clock_offset_ms = delta.unix_ms.cast_signed();
                 }
             }
             return;
@@ -212,15 +205,15 @@ impl Membership {
         }
         match body {
             Body::Foreign { in_company, uptime_ms } if is_foreign => {
-                speaker.seeds.turned_away(now.moment, from, in_company, Duration::from_millis(uptime_ms), state);
+                speaker.seeds.turned_away(now, from, in_company, Duration::from_millis(uptime_ms), state);
             }
             Body::Foreign { .. } => {}
             _ if is_foreign => {
-                let uptime_ms = (now.moment - state.started).as_millis() as u64;
+                let uptime_ms = (now - state.started).as_millis() as u64;
                 state.send(from, lane, Body::Foreign { in_company: speaker.seeds.in_company(), uptime_ms });
             }
             Body::Gossip(mut delta) => {
-                let merged = merge(now.moment, state, &mut delta);
+                let merged = merge(now, state, &mut delta);
                 let is_current = speaker.neighbours.receive(now, from, nonce, &delta, merged);
                 state.settled |= is_current && delta.complete;
                 speaker.seeds.heard(from, cluster.is_some());
@@ -230,33 +223,30 @@ impl Membership {
             }
             // Once either side is founded, a pledge is never released: the charter is on its way.
             Body::Pledge(_) if cluster.or(state.cluster()).is_some() => {}
-            Body::Pledge(pledge) => speaker.founding.receive(now.moment, from, pledge, state),
+            Body::Pledge(pledge) => speaker.founding.receive(now, from, pledge, state),
         }
     }
 
     /// Does what is due, and returns when to call again at the latest.
-    pub fn turn(&mut self, now: Now) -> Moment {
-        let (state, moment) = (&mut self.state, now.moment);
+    pub fn turn(&mut self, now: Moment) -> Moment {
+        let state = &mut self.state;
         let mut deadline = Moment::NEVER;
         if let Some(speaker) = &mut self.speaker {
             if speaker.has_note && !state.settled {
                 deadline = state.started + NOTE_SUFFICES_AFTER;
-                state.settled = moment >= deadline;
+                state.settled = now >= deadline;
             }
-            let is_isolated = speaker.neighbours.is_isolated(moment, state);
+            let is_isolated = speaker.neighbours.is_isolated(now, state);
             deadline = deadline
-                .min(speaker.seeds.turn(moment, state, is_isolated))
-                .min(speaker.founding.turn(moment, state, &speaker.seeds))
-                .min(speaker.homes.turn(moment, state))
+                .min(speaker.seeds.turn(now, state, is_isolated))
+                .min(speaker.founding.turn(now, state, &speaker.seeds))
+                .min(speaker.homes.turn(now, state))
                 .min(speaker.neighbours.turn(now, state))
-                .min(speaker.scribe.turn(moment, state));
-            self.clock_offset_ms = speaker.neighbours.clock_offset_ms(moment);
+                .min(speaker.scribe.turn(now, state));
         }
         for (&lane, link) in &mut self.lanes {
-            if let Some(delta) = link.poll(moment, &state.directory, state.settled, LANE_HEARTBEAT) {
-                // Lanes share a wall clock, so they pass on how far it is off.
-                let unix_ms = self.clock_offset_ms.cast_unsigned();
-                state.send(state.id, lane, Body::Gossip(Delta { unix_ms, ..delta }));
+            if let Some(delta) = link.poll(now, &state.directory, state.settled, LANE_HEARTBEAT) {
+                state.send(state.id, lane, Body::Gossip(delta));
             }
             deadline = deadline.min(link.due(&state.directory, state.settled, LANE_HEARTBEAT));
         }

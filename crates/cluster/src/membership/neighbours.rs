@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_units::{LaneKey, Moment, NodeId, Now};
+use loom_units::{LaneKey, Moment, NodeId};
 
 use super::link::Link;
 use super::message::{Body, Delta};
@@ -22,8 +22,6 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 const VISIT: Duration = Duration::from_secs(2);
 /// Bounds how often the rings are worked out while many nodes come or go.
 const CHOICE_INTERVAL: Duration = Duration::from_millis(100);
-/// A smaller difference between clocks can't be told from a slow packet.
-const CLOCK_NOISE_MS: i64 = 1000;
 
 #[derive(Debug, Default)]
 pub(super) struct Neighbours {
@@ -41,7 +39,6 @@ struct Peer {
     listening_until: Moment,
     watched_since: Moment,
     accusations: u32,
-    clock_offset_ms: i64,
 }
 
 impl Peer {
@@ -59,7 +56,7 @@ impl Neighbours {
     /// See [`Link::receive`].
     pub(super) fn receive(
         &mut self,
-        now: Now,
+        now: Moment,
         from: NodeId,
         nonce: u64,
         delta: &Delta,
@@ -67,11 +64,10 @@ impl Neighbours {
     ) -> bool {
         let peer = self.peers.entry(from).or_default();
         if delta.listening {
-            peer.listening_until = now.moment + VISIT;
+            peer.listening_until = now + VISIT;
         }
         peer.accusations = 0;
-        peer.clock_offset_ms = delta.unix_ms.wrapping_sub(now.unix_ms).cast_signed();
-        peer.link.receive(now.moment, nonce, delta, merged)
+        peer.link.receive(now, nonce, delta, merged)
     }
 
     /// Whether there are nodes that we should be hearing from, and we hear none.
@@ -80,29 +76,18 @@ impl Neighbours {
             && !self.peers.values().any(|peer| peer.heard_within(now, PATIENCE))
     }
 
-    /// How far the median of our clock and our neighbours' is ahead of ours.
-    pub(super) fn clock_offset_ms(&self, now: Moment) -> i64 {
-        let peers = self.peers.values().filter(|peer| peer.heard_within(now, PATIENCE));
-        let mut offsets: Vec<_> = peers.map(|peer| peer.clock_offset_ms).chain([0]).collect();
-        offsets.sort_unstable();
-        let middle = [offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]];
-        let offset = std::cmp::min_by_key(middle[0], middle[1], |offset| offset.unsigned_abs());
-        if (-CLOCK_NOISE_MS..CLOCK_NOISE_MS).contains(&offset) { 0 } else { offset }
-    }
-
-    pub(super) fn turn(&mut self, now: Now, state: &mut State) -> Moment {
-        let moment = now.moment;
-        if moment - std::mem::replace(&mut self.last_turn, moment) > PATIENCE / 2 {
+    pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
+        if now - std::mem::replace(&mut self.last_turn, now) > PATIENCE / 2 {
             // We were paused, so the silence was ours.
-            self.peers.values_mut().for_each(|peer| peer.watched_since = moment);
+            self.peers.values_mut().for_each(|peer| peer.watched_since = now);
         }
-        self.accuse_the_silent(moment, state);
-        let mut deadline = self.choose(moment, state);
-        self.peers.retain(|_, peer| peer.on_ring || moment < peer.visiting_until.max(peer.listening_until));
+        self.accuse_the_silent(now, state);
+        let mut deadline = self.choose(now, state);
+        self.peers.retain(|_, peer| peer.on_ring || now < peer.visiting_until.max(peer.listening_until));
         for (&id, peer) in &mut self.peers {
-            if let Some(delta) = peer.link.poll(moment, &state.directory, state.settled, HEARTBEAT) {
-                let listening = peer.on_ring || moment < peer.visiting_until;
-                state.send(id, LaneKey::FIRST, Body::Gossip(Delta { listening, unix_ms: now.unix_ms, ..delta }));
+            if let Some(delta) = peer.link.poll(now, &state.directory, state.settled, HEARTBEAT) {
+                let listening = peer.on_ring || now < peer.visiting_until;
+                state.send(id, LaneKey::FIRST, Body::Gossip(Delta { listening, ..delta }));
             }
             deadline = deadline.min(peer.link.due(&state.directory, state.settled, HEARTBEAT));
         }

@@ -144,17 +144,6 @@ fn a_folder_of_another_node_or_cluster_halts_its_node() {
 }
 
 #[test]
-fn one_wrong_clock_is_outvoted_on_every_lane() {
-    let mut network = Network::founded(5, 2);
-    network.nodes[2].clock_error_ms = 3_600_000;
-    network.run(3.0);
-    for (node, lane) in [(1, 0), (2, 0), (2, 1)] {
-        let time = network.nodes[node].lanes[lane].cluster_time(network.clock(node));
-        assert!(time.abs_diff(network.clock(0).unix_ms) < 100);
-    }
-}
-
-#[test]
 fn an_idle_nodes_peers_and_messages_do_not_grow_with_the_cluster() {
     for count in [25, 200] {
         let mut network = Network::founded(count, 1);

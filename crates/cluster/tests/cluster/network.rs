@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Action, Directory, Identity, InitError, Membership, Message};
-use loom_units::{LaneKey, Moment, NodeId, Now, Random};
+use loom_units::{LaneKey, Moment, NodeId, Random};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -16,7 +16,6 @@ pub(crate) struct Node {
     pub(crate) note: Option<Vec<u8>>,
     pub(crate) inits: Vec<Result<(), InitError>>,
     pub(crate) halted: Option<String>,
-    pub(crate) clock_error_ms: u64,
     pub(crate) peers: BTreeSet<NodeId>,
     pub(crate) sent: usize,
 }
@@ -96,10 +95,6 @@ impl Network {
         self.nodes.iter().flat_map(|node| &node.lanes).map(Membership::directory)
     }
 
-    pub(crate) fn clock(&self, node: usize) -> Now {
-        Now { moment: self.now, unix_ms: self.now.0 / 1_000_000 + self.nodes[node].clock_error_ms }
-    }
-
     pub(crate) fn run(&mut self, seconds: f64) {
         let end = self.now + Duration::from_secs_f64(seconds);
         while self.now < end {
@@ -123,7 +118,7 @@ impl Network {
                     self.in_flight.push((from, to, lane, message));
                 }
             } else if self.reaches(from, target) {
-                let now = self.clock(target);
+                let now = self.now;
                 let lanes = &mut self.nodes[target].lanes;
                 let lane = lane.index(lanes.len());
                 lanes[lane].handle_message(now, id(from), message);
@@ -132,7 +127,7 @@ impl Network {
     }
 
     fn turn(&mut self, node: usize) {
-        let now = self.clock(node);
+        let now = self.now;
         let mut actions = Vec::new();
         for lane in &mut self.nodes[node].lanes {
             lane.turn(now);

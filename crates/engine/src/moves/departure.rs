@@ -57,10 +57,10 @@ impl Departure {
 }
 
 impl Engine {
-    /// Starts moving the subtree at `prefix`, which brings `load` events a second, to the shard `to`. Unless this
+    /// Starts moving the subtree at `prefix` to the shard `to`, with `terms` for the [`Offer`]. Unless this
     /// fails at once, its end is told by [`Self::take_moves`].
-    pub fn start_move(&mut self, prefix: Path, to: ShardId, why: String, load: f32) -> Result<(), Refusal> {
-        self.depart(prefix, to, why, Some(load), None)
+    pub fn start_move(&mut self, prefix: Path, to: ShardId, why: String, terms: Vec<u8>) -> Result<(), Refusal> {
+        self.depart(prefix, to, why, terms, None)
     }
 
     pub(crate) fn start_asked_move(&mut self, prefix: Path, to: ShardId, why: String, asker: Asker) {
@@ -69,7 +69,7 @@ impl Engine {
             same.asker = Some(asker);
         } else if to == self.settings.shard {
             self.tell_asker(asker, &Ok(Duration::ZERO));
-        } else if let Err(refusal) = self.depart(prefix, to, why, None, Some(asker)) {
+        } else if let Err(refusal) = self.depart(prefix, to, why, Vec::new(), Some(asker)) {
             self.tell_asker(asker, &Err(refusal));
         }
     }
@@ -79,7 +79,7 @@ impl Engine {
         prefix: Path,
         to: ShardId,
         why: String,
-        load: Option<f32>,
+        terms: Vec<u8>,
         asker: Option<Asker>,
     ) -> Result<(), Refusal> {
         let busy = self.moves.overlap(&prefix) || self.moves.departures.len() >= MAX_DEPARTURES;
@@ -87,7 +87,7 @@ impl Engine {
             return Err(Refusal::Busy);
         }
         let (attempt, piece, now) = (self.new_attempt(), self.state.map.piece(&prefix), self.now.moment);
-        let offer = Offer { attempt, prefix, load, holes: piece.holes.clone() };
+        let offer = Offer { attempt, prefix, terms, holes: piece.holes.clone() };
         self.mail.send(Address::Shard(to), Message::Offer(Box::new(offer)));
         let phase = Phase::Offered;
         let departure =

@@ -24,6 +24,9 @@ const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_contexts", "Contexts in the shards that it leads.", |lane| lane.gauges.contexts),
     ("loom_resident_bytes", "Memory taken by resident contexts.", |lane| lane.gauges.resident_bytes),
     ("loom_open_calls", "Calls of the node's clients that await an answer.", |lane| lane.gauges.open_calls),
+    ("loom_cluster_tolerates", "How many more machines may be lost.", |lane| lane.gauges.cluster_tolerates),
+    ("loom_cluster_cores", "The cores of all the nodes that take work.", |lane| lane.gauges.cluster_cores),
+    ("loom_cluster_cores_wanted", "The cores that the load calls for.", |lane| lane.gauges.cluster_cores_wanted),
     ("loom_websockets", "Open WebSockets.", |lane| lane.clients.websockets),
     ("loom_peer_connections", "Open links to other nodes.", |lane| lane.peers.connections),
 ];
@@ -34,6 +37,8 @@ const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_overloaded", "Calls that found a queue full.", |lane| lane.gauges.overloaded),
     ("loom_elections", "Elections won.", |lane| lane.gauges.elections),
     ("loom_moves", "Subtrees moved away.", |lane| lane.gauges.moves),
+    ("loom_repair_bytes_read", "Bytes read to bring other copies up to date.", |lane| lane.gauges.repair_bytes_read),
+    ("loom_repair_bytes_sent", "What those came to on the wire.", |lane| lane.gauges.repair_bytes_sent),
     ("loom_outputs_sent", "Outputs sent to subscribers.", |lane| lane.clients.outputs),
     ("loom_clients_evicted", "WebSockets ended for misbehaving or not reading.", |lane| lane.clients.evicted),
     ("loom_peer_messages_sent", "Packets sent to other nodes.", |lane| lane.peers.messages_out),

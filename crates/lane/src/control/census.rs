@@ -1,0 +1,49 @@
+//! The gauges that take some work to find out, and so are brought up to date only now and then.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_cluster::Overview;
+use loom_units::{LaneKey, Moment, ShardId};
+
+use crate::Lane;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// Summing up the directory costs in proportion to the cluster, so it is done as much less often.
+const OVERVIEW_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Census {
+    next: Moment,
+    next_overview: Moment,
+    /// The bytes read and sent for repair that are counted already, since a copy takes its counters with it.
+    repaired: BTreeMap<ShardId, (u64, u64)>,
+}
+
+impl Lane {
+    pub(super) fn take_census(&mut self, now: Moment) {
+        let (census, gauges) = (&mut self.control.census, &mut self.counted);
+        if now < census.next {
+            return;
+        }
+        census.next = now + INTERVAL;
+        gauges.serving = true;
+        let counted = std::mem::take(&mut census.repaired);
+        for (&shard, copy) in &self.copies {
+            let view = copy.replica.view(now);
+            let (read, sent) = (view.counters.repair_bytes_read, view.counters.repair_bytes_sent);
+            let before = counted.get(&shard).copied().unwrap_or_default();
+            gauges.repair_bytes_read += read.saturating_sub(before.0);
+            gauges.repair_bytes_sent += sent.saturating_sub(before.1);
+            gauges.serving &= view.disk_trouble.is_none();
+            census.repaired.insert(shard, (read, sent));
+        }
+        if self.router.post.me.1 == LaneKey::FIRST && now >= census.next_overview {
+            let overview = Overview::of(self.control.membership.directory());
+            census.next_overview = now + OVERVIEW_INTERVAL_PER_SHARD * overview.shards.len() as u32;
+            gauges.cluster_tolerates = overview.tolerates as u64;
+            gauges.cluster_cores = overview.capacity.cores as u64;
+            gauges.cluster_cores_wanted = overview.capacity.cores_wanted as u64;
+        }
+    }
+}

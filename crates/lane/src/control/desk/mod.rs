@@ -1,0 +1,298 @@
+//! Answers operators, on a node's first lane. A request that can't be answered at once becomes a task, which is
+//! looked at again whenever something arrives for it, and a few times a second.
+
+mod drain;
+mod refusal;
+mod request;
+mod status;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_cluster::{Directory, InitError, Membership, NodeRecord, Overview, Place, ShardState, Why};
+use loom_engine::Errand;
+use loom_protocol::{Outcome, Path};
+use loom_units::{LaneKey, Moment, NodeId, ShardId};
+use serde_json::{Value, json};
+
+use super::survey::{Finding, Survey};
+use super::{Effect, Message, name_of};
+use crate::{OperatorRequest, OperatorResponse, RequestId};
+use drain::Drain;
+use refusal::Refusal;
+use request::Request;
+
+/// More open requests than this are answered `overloaded`.
+const MAX_TASKS: usize = 256;
+/// Rules are gossiped to every node and never forgotten, so there can't be one for each context.
+const MAX_RULES: usize = 4096;
+const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
+const SURVEY_LIMIT: Duration = Duration::from_secs(1);
+const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
+const INIT_LIMIT: Duration = Duration::from_secs(25);
+const MOVE_LIMIT: Duration = Duration::from_secs(25);
+const DRAIN_LIMIT: Duration = Duration::from_secs(120);
+
+/// The body of a 200, or else `None` while there is nothing to say yet.
+type Progress = Result<Option<Value>, Refusal>;
+
+#[derive(Debug)]
+pub(super) struct Desk {
+    me: NodeId,
+    tasks: BTreeMap<u64, Task>,
+    /// Starts from the node's nonce, so that an answer meant for an earlier process finds no task.
+    next_ticket: u64,
+    next_review: Moment,
+}
+
+#[derive(Debug)]
+struct Task {
+    request: RequestId,
+    deadline: Moment,
+    job: Job,
+}
+
+#[derive(Debug)]
+enum Job {
+    /// With the membership's verdict, once there is one.
+    Init(Option<Result<(), InitError>>),
+    Where(Path, Trip),
+    Inspect(Path, Trip),
+    Move(Path, String, Trip),
+    Drain(Drain),
+    Survey(Survey),
+}
+
+/// How far an errand to a context has got.
+#[derive(Debug)]
+enum Trip {
+    ToSend,
+    Sent,
+    Back(Outcome),
+}
+
+impl Desk {
+    pub(super) fn new(me: NodeId, nonce: u64) -> Self {
+        Self { me, tasks: BTreeMap::new(), next_ticket: nonce, next_review: Moment::default() }
+    }
+
+    pub(super) fn handle_request(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        request: &OperatorRequest,
+        membership: &mut Membership,
+        effects: &mut Vec<Effect>,
+    ) {
+        let progress = Request::try_from(request).and_then(|request| self.begin(now, id, request, membership, effects));
+        effects.extend(respond(progress).map(|response| Effect::Answer(id, response)));
+    }
+
+    /// The oldest `init` gets the verdict. To any others at this node, it came first.
+    pub(super) fn handle_init_end(&mut self, mut verdict: Result<(), InitError>) {
+        let mut open: Vec<_> = self.tasks.values_mut().filter(|task| matches!(task.job, Job::Init(None))).collect();
+        open.sort_by_key(|task| task.deadline);
+        for task in open {
+            task.job = Job::Init(Some(verdict.clone()));
+            verdict = verdict.and(Err(InitError::AlreadyFounded));
+        }
+    }
+
+    pub(super) fn handle_errand(&mut self, now: Moment, ticket: u64, outcome: Outcome) {
+        let job = self.tasks.get_mut(&ticket).map(|task| &mut task.job);
+        if let Some(Job::Where(_, trip) | Job::Inspect(_, trip) | Job::Move(.., trip)) = job {
+            if matches!(&outcome, Outcome::Error(error) if error.code.is_retryable()) {
+                *trip = Trip::ToSend;
+            } else {
+                (*trip, self.next_review) = (Trip::Back(outcome), now);
+            }
+        }
+    }
+
+    pub(super) fn handle_findings(
+        &mut self,
+        now: Moment,
+        ticket: u64,
+        from: (NodeId, LaneKey),
+        findings: Vec<Finding>,
+    ) {
+        if let Some(Task { job: Job::Survey(survey), .. }) = self.tasks.get_mut(&ticket) {
+            survey.receive(from, findings);
+            if survey.is_complete() {
+                self.next_review = now;
+            }
+        }
+    }
+
+    pub(super) fn turn(&mut self, now: Moment, directory: &Directory, effects: &mut Vec<Effect>) -> Moment {
+        if now >= self.next_review && !self.tasks.is_empty() {
+            self.next_review = now + REVIEW_INTERVAL;
+            self.tasks.retain(|&ticket, task| {
+                let response = respond(task.advance(now, ticket, directory, effects));
+                response.map(|response| effects.push(Effect::Answer(task.request, response))).is_none()
+            });
+        }
+        if self.tasks.is_empty() { Moment::NEVER } else { self.next_review }
+    }
+
+    fn begin(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        request: Request,
+        membership: &mut Membership,
+        effects: &mut Vec<Effect>,
+    ) -> Progress {
+        let directory = membership.directory();
+        let ticket = self.next_ticket;
+        let (job, limit) = match request {
+            Request::Status => return Ok(Some(status::status(directory, self.me, membership.is_isolated(now)))),
+            _ if self.tasks.len() >= MAX_TASKS => {
+                return Err(Refusal::new(429, "overloaded", "too many operators' requests are open at this node"));
+            }
+            Request::Init { .. } if directory.charter().is_some() => return Err(InitError::AlreadyFounded.into()),
+            Request::Init { tolerate } => {
+                membership.init(now, tolerate);
+                (Job::Init(None), INIT_LIMIT)
+            }
+            Request::Survey { question, whole_cluster } => {
+                let asked = directory.nodes().filter(|&(id, node)| id == self.me || (whole_cluster && node.is_up()));
+                (Job::Survey(Survey::begin(ticket, question, asked, effects)), SURVEY_LIMIT)
+            }
+            Request::Rules => return Ok(Some(status::rules(directory))),
+            _ if directory.charter().is_none() => {
+                return Err(Refusal::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
+            }
+            Request::SetRule { target, place } => return set_rule(now, target, place, membership),
+            Request::Lost(name) => return declare_lost(now, &name, membership),
+            Request::Where(context) => (Job::Where(context, Trip::ToSend), LOOKUP_LIMIT),
+            Request::Inspect(context) => (Job::Inspect(context, Trip::ToSend), LOOKUP_LIMIT),
+            Request::Move { context, node } => (Job::Move(context, node, Trip::ToSend), MOVE_LIMIT),
+            Request::Drain(name) => {
+                let node = running_node(directory, &name)?;
+                if !directory.nodes().any(|(_, other)| other.takes_work() && other.name != name) {
+                    return Err(Refusal::new(409, "last_node", "no other node could take its work. Start one first"));
+                }
+                (Job::Drain(Drain { node: node.id(), nonce: node.nonce, last_headway: now }), DRAIN_LIMIT)
+            }
+        };
+        self.tasks.insert(ticket, Task { request: id, deadline: now + limit, job });
+        (self.next_ticket, self.next_review) = (ticket.wrapping_add(1), now);
+        Ok(None)
+    }
+}
+
+impl Task {
+    fn advance(&mut self, now: Moment, ticket: u64, directory: &Directory, effects: &mut Vec<Effect>) -> Progress {
+        let is_late = now >= self.deadline;
+        let mut travel = |trip: &mut Trip, context: &Path, errand| {
+            if matches!(trip, Trip::ToSend) && !is_late {
+                *trip = Trip::Sent;
+                effects.push(Effect::Errand { ticket, context: context.clone(), errand });
+            }
+            trip.result(context)
+        };
+        let body = match &mut self.job {
+            Job::Init(None) => None,
+            Job::Init(Some(verdict)) => {
+                verdict.clone()?;
+                let overview = Overview::of(directory);
+                let serving = overview.shards.iter().filter(|shard| shard.state == ShardState::Serving).count();
+                let lanes: usize = directory.nodes().filter(|(_, node)| node.is_up()).map(|(_, node)| node.lanes).sum();
+                let is_done = is_late || (overview.ready && serving >= lanes);
+                is_done.then(|| json!({ "ready": overview.ready, "tolerates": overview.tolerates }))
+            }
+            Job::Where(context, trip) => {
+                travel(trip, context, Errand::Locate)?.and_then(|(shard, _)| status::whereabouts(directory, shard))
+            }
+            Job::Inspect(context, trip) => travel(trip, context, Errand::Inspect)?.map(|(shard, fields)| {
+                let node = directory.shard(shard).map(|shard| name_of(directory, shard.leader));
+                json!({ "context": context, "node": node, "fields": fields })
+            }),
+            Job::Move(context, node, trip @ Trip::ToSend) => match destination(directory, node)? {
+                Some(to) => {
+                    travel(trip, context, Errand::Move { to, why: Why::Operator.name().into() })?.map(|(_, body)| body)
+                }
+                None => None,
+            },
+            Job::Move(context, _, trip) => trip.result(context)?.map(|(_, body)| body),
+            Job::Drain(drain) => {
+                let node = running_node(directory, &name_of(directory, drain.node))?;
+                if node.nonce != drain.nonce {
+                    return Err(Refusal::unavailable("the node has restarted, which ends a drain"));
+                } else if !node.draining {
+                    effects.push(Effect::Send(drain.node, LaneKey::FIRST, Message::Drain { nonce: drain.nonce }));
+                }
+                (node.draining && drain.is_done(now, directory)).then(|| json!({ "node": node.name }))
+            }
+            Job::Survey(survey) => (is_late || survey.is_complete()).then(|| survey.report(directory)),
+        };
+        if body.is_none() && is_late {
+            return Err(Refusal::unavailable("it did not finish in time. See `loom status`, and try again"));
+        }
+        Ok(body)
+    }
+}
+
+impl Trip {
+    /// The shard that ran the errand and its result, once it is back.
+    fn result(&self, context: &Path) -> Result<Option<(ShardId, Value)>, Refusal> {
+        match self {
+            Self::ToSend | Self::Sent => Ok(None),
+            Self::Back(Outcome::Ok(stamp, result)) => {
+                Ok(Some((ShardId(stamp.shard), result.to_json().unwrap_or_default())))
+            }
+            Self::Back(Outcome::Rejected(_, rejection)) => Err(match rejection.code.as_str() {
+                "no_such_context" => Refusal::new(404, "no_such_context", format!("there is no context {context}")),
+                "refused" => Refusal::new(409, "node_full", &rejection.message),
+                _ => Refusal::unavailable(&rejection.message),
+            }),
+            Self::Back(Outcome::Error(error)) => Err(Refusal::unavailable(&error.message)),
+        }
+    }
+}
+
+fn respond(progress: Progress) -> Option<OperatorResponse> {
+    progress.transpose().map(|result| result.map_or_else(Into::into, |body| OperatorResponse { status: 200, body }))
+}
+
+fn known_node<'a>(directory: &'a Directory, name: &str) -> Result<&'a NodeRecord, Refusal> {
+    let unknown = || Refusal::new(404, "no_such_node", format!("no node is called `{name}`. See `loom status`"));
+    directory.node(NodeId::of(name)).ok_or_else(unknown)
+}
+
+fn running_node<'a>(directory: &'a Directory, name: &str) -> Result<&'a NodeRecord, Refusal> {
+    let node = known_node(directory, name)?;
+    if node.is_up() { Ok(node) } else { Err(Refusal::new(409, "node_down", format!("{name} is down"))) }
+}
+
+/// The least busy shard that stays on this node. A node that has just started has none for a few seconds.
+fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, Refusal> {
+    let node = running_node(directory, name)?;
+    if node.draining {
+        return Err(Refusal::new(409, "node_draining", format!("{name} is draining. Restart it to use it again")));
+    }
+    let id = node.id();
+    let there = directory.shards().filter(|shard| shard.home == id && shard.leader == id && shard.is_founded());
+    Ok(there.min_by(|a, b| a.load.cpu.total_cmp(&b.load.cpu)).map(|shard| shard.id))
+}
+
+fn set_rule(now: Moment, target: String, place: Option<Place>, membership: &mut Membership) -> Progress {
+    let directory = membership.directory();
+    if let Some(Place::Pinned(name)) = &place {
+        known_node(directory, name)?;
+    }
+    if directory.rule(&target).is_none() && directory.rules().count() >= MAX_RULES {
+        return Err(Refusal::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
+    }
+    membership.set_rule(now, target, place);
+    Ok(Some(status::rules(membership.directory())))
+}
+
+fn declare_lost(now: Moment, name: &str, membership: &mut Membership) -> Progress {
+    if known_node(membership.directory(), name)?.is_up() {
+        return Err(Refusal::new(409, "node_up", format!("{name} is up. To retire it, run: loom drain {name}")));
+    }
+    membership.declare_lost(now, NodeId::of(name));
+    Ok(Some(json!({ "node": name })))
+}

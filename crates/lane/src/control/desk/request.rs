@@ -1,0 +1,137 @@
+//! Reads an operator's request, and checks all that can be checked without knowing the cluster.
+
+use loom_cluster::Place;
+use loom_protocol::{Path, is_name};
+use serde_json::Value;
+
+use super::refusal::Refusal;
+use crate::OperatorRequest;
+use crate::control::survey::Question;
+
+const DEFAULT_TOLERATE: u64 = 2;
+const DEFAULT_LIST: u64 = 20;
+const LONGEST_LIST: u64 = 1000;
+const LARGEST_TREE: u64 = 100_000;
+const DEEPEST_TREE: u64 = 64;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Request {
+    Init { tolerate: u8 },
+    Status,
+    Where(Path),
+    Inspect(Path),
+    Move { context: Path, node: String },
+    Drain(String),
+    Lost(String),
+    Rules,
+    SetRule { target: String, place: Option<Place> },
+    Survey { question: Question, whole_cluster: bool },
+}
+
+impl TryFrom<&OperatorRequest> for Request {
+    type Error = Refusal;
+
+    fn try_from(request: &OperatorRequest) -> Result<Self, Refusal> {
+        let arguments = Arguments(&request.arguments);
+        if !request.arguments.is_object() {
+            return Err(Refusal::bad_request("the body must be a JSON object"));
+        }
+        let survey = |question| Self::Survey { question, whole_cluster: true };
+        let list_length = || arguments.number("limit", DEFAULT_LIST, LONGEST_LIST).map(|limit| limit as usize);
+        Ok(match (request.changes, request.endpoint.as_str()) {
+            (true, "init") => Self::Init { tolerate: arguments.number("tolerate", DEFAULT_TOLERATE, 2)? as u8 },
+            (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
+            (true, "drain") => Self::Drain(arguments.text("node")?.into()),
+            (true, "lost") => Self::Lost(arguments.text("node")?.into()),
+            (true, "rules") => Self::SetRule { target: arguments.target()?, place: arguments.place()? },
+            (false, "rules") => Self::Rules,
+            (false, "status") => Self::Status,
+            (false, "where") => Self::Where(arguments.path("context")?),
+            (false, "inspect") => Self::Inspect(arguments.path("context")?),
+            (false, "moves") => {
+                let whole_cluster = matches!(arguments.text("all"), Ok("true" | "1"));
+                Self::Survey { question: Question::Moves, whole_cluster }
+            }
+            (false, "failovers") => survey(Question::Failovers),
+            (false, "top") => survey(Question::Top { limit: list_length()? }),
+            (false, "waits") => survey(Question::Waits { limit: list_length()? }),
+            (false, "tree") => survey(Question::Tree {
+                context: if arguments.0["context"].is_null() { Path::root() } else { arguments.path("context")? },
+                depth: arguments.number("depth", 1, DEEPEST_TREE)? as usize,
+                limit: arguments.number("limit", LARGEST_TREE, LARGEST_TREE)? as usize,
+            }),
+            (changes, endpoint) => {
+                let method = if changes { "POST" } else { "GET" };
+                return Err(Refusal::new(404, "no_such_endpoint", format!("there is no `{method} /v1/{endpoint}`")));
+            }
+        })
+    }
+}
+
+struct Arguments<'a>(&'a Value);
+
+impl Arguments<'_> {
+    fn text(&self, name: &str) -> Result<&str, Refusal> {
+        self.0[name].as_str().ok_or_else(|| Refusal::bad_request(format!("`{name}` must be given, as a string")))
+    }
+
+    fn path(&self, name: &str) -> Result<Path, Refusal> {
+        self.text(name)?.parse().map_err(|error| Refusal::bad_request(format!("`{name}`: {error}")))
+    }
+
+    /// A query has its numbers as strings.
+    fn number(&self, name: &str, default: u64, most: u64) -> Result<u64, Refusal> {
+        let number = match &self.0[name] {
+            Value::Null => Some(default),
+            Value::String(text) => text.parse().ok(),
+            other => other.as_u64(),
+        };
+        let wrong = || Refusal::bad_request(format!("`{name}` must be a whole number from 0 to {most}"));
+        number.filter(|&number| number <= most).ok_or_else(wrong)
+    }
+
+    fn target(&self) -> Result<String, Refusal> {
+        let target = self.text("target")?;
+        let is_valid = is_name(target) || target.parse::<Path>().is_ok_and(|path| !path.is_root());
+        is_valid
+            .then(|| target.into())
+            .ok_or_else(|| Refusal::bad_request("`target` must be a kind, or a path other than `/`"))
+    }
+
+    fn place(&self) -> Result<Option<Place>, Refusal> {
+        Ok(Some(match self.text("place")? {
+            "default" => return Ok(None),
+            "free" => Place::Free,
+            "with_owner" => Place::WithOwner,
+            "apart" => Place::Apart,
+            "pin" => Place::Pinned(self.text("node")?.into()),
+            _ => return Err(Refusal::bad_request("`place` must be `free`, `with_owner`, `apart`, `pin` or `default`")),
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::OperatorResponse;
+
+    #[test]
+    fn bad_requests_are_refused() {
+        for (changes, endpoint, arguments, status) in [
+            (true, "init", json!({ "tolerate": 3 }), 400),
+            (true, "init", json!({ "tolerate": -1 }), 400),
+            (true, "init", json!([]), 400),
+            (false, "init", json!({}), 404),
+            (true, "move", json!({ "context": "room", "node": "n1" }), 400),
+            (true, "drain", json!({ "node": 3 }), 400),
+            (false, "tree", json!({ "depth": "deep" }), 400),
+            (true, "rules", json!({ "target": "/", "place": "apart" }), 400),
+            (true, "rules", json!({ "target": "room", "place": "pin" }), 400),
+        ] {
+            let request = OperatorRequest { changes, endpoint: endpoint.into(), arguments };
+            assert_eq!(OperatorResponse::from(Request::try_from(&request).unwrap_err()).status, status, "{request:?}");
+        }
+    }
+}

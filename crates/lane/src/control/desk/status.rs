@@ -1,0 +1,126 @@
+//! The answers that come from the directory alone.
+
+use loom_cluster::{Advice, Directory, Health, NodeRecord, Overview, Place, ShardState, ShardSummary};
+use loom_units::{NodeId, ShardId};
+use serde_json::{Value, json};
+
+use crate::control::{name_of, rounded};
+
+/// A node that is `isolated` hears no other, so it vouches for nothing.
+pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool) -> Value {
+    let overview = Overview::of(directory);
+    let charter = directory.charter();
+    let mut nodes: Vec<_> = directory.nodes().collect();
+    nodes.sort_by_key(|(_, node)| (node.name.len(), &node.name));
+    let nodes = nodes.into_iter().map(|(id, node)| {
+        let work = &overview.nodes[&id];
+        let is_down = !node.is_up() || (isolated && id != me);
+        json!({
+            "name": node.name,
+            "address": node.client_address,
+            "state": if is_down { "down" } else if node.draining { "draining" } else { "up" },
+            "contexts": work.contexts,
+            "events_per_s": rounded(work.events_per_s, 1),
+            "machine": node.machine,
+            "zone": node.zone,
+            "cores": node.lanes,
+            "cpu": rounded(work.cpu, 3),
+            "resident_bytes": work.resident_bytes,
+            "memory": rounded(work.memory, 3),
+            "leads": work.leads,
+            "copies": work.copies,
+            "lost": node.health == Health::Lost,
+        })
+    });
+    let awaited: Vec<_> = overview.awaited.iter().filter_map(|&id| directory.node(id)).collect();
+    let capacity = overview.capacity;
+    json!({
+        "ready": overview.ready && !isolated,
+        "tolerates": if isolated { 0 } else { overview.tolerates },
+        "founded": charter.is_some(),
+        "tolerate": charter.map(|charter| charter.tolerate),
+        "cluster": charter.map(|charter| format!("{:016x}", charter.cluster)),
+        "node": name_of(directory, me),
+        "nodes": nodes.collect::<Vec<_>>(),
+        "shards": overview.shards.iter().map(|summary| shard(directory, summary)).collect::<Vec<_>>(),
+        "capacity": {
+            "cores": capacity.cores,
+            "cores_used": rounded(capacity.cores_used, 2),
+            "cores_wanted": capacity.cores_wanted,
+            "advice": match capacity.advice {
+                Advice::NeedsMore => "needs_more",
+                Advice::Enough => "enough",
+                Advice::CouldShrink => "could_shrink",
+            },
+        },
+        "awaited": awaited.iter().map(|node| json!({ "node": node.name, "machine": node.machine })).collect::<Vec<_>>(),
+        "advice": advice(directory, &overview, &awaited, isolated),
+    })
+}
+
+fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
+    let record = summary.record;
+    json!({
+        "id": format!("{:016x}", record.id.0),
+        "state": match summary.state {
+            ShardState::Serving => "serving",
+            ShardState::Degraded => "degraded",
+            ShardState::Founding => "founding",
+            ShardState::Unavailable => "unavailable",
+        },
+        "leader": name_of(directory, record.leader),
+        "home": name_of(directory, record.home),
+        "term": record.term,
+        "copies": names(directory, &record.members),
+        "healthy": names(directory, &summary.healthy),
+        "contexts": record.load.contexts,
+        "events_per_s": rounded(record.load.events_per_s, 1),
+    })
+}
+
+fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], isolated: bool) -> Vec<String> {
+    if isolated {
+        return vec!["This node hears no other, so what it says may be old. Ask another node.".into()];
+    } else if directory.charter().is_none() {
+        return vec!["The cluster is not founded. When all its first nodes are listed, run: loom init".into()];
+    }
+    let for_node = |NodeRecord { name, machine, .. }: &&NodeRecord| {
+        format!(
+            "Some contexts have no leader, and {name} on {machine} has a copy of them. Start it again. If it will not \
+             come back with its disk, run: loom lost {name}"
+        )
+    };
+    let mut advice: Vec<_> = awaited.iter().map(for_node).collect();
+    if overview.capacity.advice == Advice::NeedsMore && overview.ready {
+        advice.push("The cluster is short of machines. Start more nodes; they join by themselves.".into());
+    }
+    advice
+}
+
+/// The answer to `where`, if the directory knows who leads the shard.
+pub(super) fn whereabouts(directory: &Directory, shard: ShardId) -> Option<Value> {
+    let shard = directory.shard(shard)?;
+    let leader = directory.node(shard.leader).filter(|leader| leader.is_up())?;
+    Some(json!({
+        "node": leader.name,
+        "address": leader.client_address,
+        "copies": names(directory, &shard.members),
+        "shard": format!("{:016x}", shard.id.0),
+    }))
+}
+
+pub(super) fn rules(directory: &Directory) -> Value {
+    let rules = directory.rules().filter_map(|rule| {
+        Some(match rule.place.as_ref()? {
+            Place::Free => json!({ "target": rule.target, "place": "free" }),
+            Place::WithOwner => json!({ "target": rule.target, "place": "with_owner" }),
+            Place::Apart => json!({ "target": rule.target, "place": "apart" }),
+            Place::Pinned(node) => json!({ "target": rule.target, "place": "pin", "node": node }),
+        })
+    });
+    json!({ "rules": rules.collect::<Vec<_>>() })
+}
+
+fn names(directory: &Directory, nodes: &[NodeId]) -> Vec<String> {
+    nodes.iter().map(|&node| name_of(directory, node)).collect()
+}

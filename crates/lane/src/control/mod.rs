@@ -1,0 +1,274 @@
+//! Joins the cluster layer to the lane: gossip to the post, stewards to copies, balancers to engines, and operators
+//! to all of them. The decisions are `loom_cluster`'s; this module only carries them out.
+
+mod care;
+mod census;
+mod desk;
+mod survey;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use compact_str::format_compact;
+use loom_cluster::{Action, Directory, Health, Identity, Membership};
+use loom_engine::{Errand, Purpose, Request};
+use loom_protocol::{Call, Caller, Encoding, NodeMessage, Path, Payload, Role};
+use loom_replica::{Disk, DiskError, Replica};
+use loom_units::{LaneKey, Moment, NodeId, Now, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::copy::Copy;
+use crate::gateway::ERRANDS;
+use crate::packet::{Letter, Peer};
+use crate::{Driver, Lane, NodeSettings, OperatorRequest, OperatorResponse, RequestId};
+use care::Care;
+use census::Census;
+use desk::Desk;
+use survey::{Finding, Question};
+
+/// The name of the note in which the membership keeps what it knows.
+const NOTE: &str = "cluster";
+/// How many of its moves, and of its failovers, a lane remembers.
+const HISTORY: usize = 4096;
+/// How often an operator's word that nodes are lost is repeated to copies that have no leader.
+const REMINDER: Duration = Duration::from_millis(250);
+
+/// From one lane's control to another's.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The only kind that is taken from a node of no cluster, or of another.
+    Membership(loom_cluster::Message),
+    /// Asks the process with this nonce to drain.
+    Drain {
+        nonce: u64,
+    },
+    Ask {
+        ticket: u64,
+        question: Question,
+    },
+    Tell {
+        ticket: u64,
+        findings: Vec<Finding>,
+    },
+}
+
+impl Message {
+    /// Such a message must not hold up the vital ones.
+    pub(crate) fn may_be_large(&self) -> bool {
+        matches!(self, Self::Tell { .. })
+    }
+}
+
+/// What the desk wants done in the next turn.
+#[derive(Debug)]
+enum Effect {
+    Answer(RequestId, OperatorResponse),
+    Send(NodeId, LaneKey, Message),
+    Errand { ticket: u64, context: Path, errand: Errand },
+}
+
+pub(crate) struct Control {
+    pub(crate) membership: Membership,
+    pub(crate) stopping: bool,
+    desk: Desk,
+    census: Census,
+    effects: Vec<Effect>,
+    cared_for: BTreeMap<ShardId, Care>,
+    moves: VecDeque<Finding>,
+    failovers: VecDeque<Finding>,
+    /// The shape of the directory when the copies were last told what it means for them.
+    briefed_shape: u64,
+    next_reminder: Moment,
+    /// Whether the disk is writing the note, and the newer one that waits for that.
+    saving: Option<Option<Vec<u8>>>,
+    /// Nothing is due before this, unless something arrives. It keeps all this off the path of events.
+    due: Moment,
+}
+
+impl Control {
+    pub(crate) fn new(now: Now, node: &NodeSettings, lane: usize, disk: &dyn Disk) -> Result<Self, DiskError> {
+        let NodeSettings { name, client_address, peer_address, machine, zone, seeds, lanes, nonce, .. } = node.clone();
+        let identity = Identity { name, client_address, peer_address, machine, zone, seeds, lanes, nonce };
+        let note = match (lane == 0).then(|| disk.read_note(NOTE)) {
+            // Gossip tells it all again.
+            None | Some(Err(DiskError::Damaged(_))) => None,
+            Some(note) => note?,
+        };
+        Ok(Self {
+            membership: Membership::new(now.moment, &identity, lane, note.as_deref()),
+            stopping: false,
+            desk: Desk::new(NodeId::of(&node.name), nonce),
+            census: Census::default(),
+            effects: Vec::new(),
+            cared_for: BTreeMap::new(),
+            moves: VecDeque::new(),
+            failovers: VecDeque::new(),
+            briefed_shape: 0,
+            next_reminder: Moment::NEVER,
+            saving: None,
+            due: now.moment,
+        })
+    }
+
+    pub(crate) fn directory(&self) -> &Directory {
+        self.membership.directory()
+    }
+
+    /// Something has arrived that the next turn must look at.
+    pub(crate) fn wake(&mut self) -> &mut Self {
+        self.due = Moment::default();
+        self
+    }
+
+    pub(crate) fn handle_request(&mut self, now: Moment, id: RequestId, request: &OperatorRequest) {
+        self.desk.handle_request(now, id, request, &mut self.membership, &mut self.effects);
+    }
+
+    /// The gateway's answer to an errand.
+    pub(crate) fn handle_errand(&mut self, now: Moment, message: NodeMessage) {
+        if let NodeMessage::Reply(reply) = message
+            && let Ok(ticket) = reply.client.parse()
+        {
+            self.desk.handle_errand(now, ticket, reply.outcome);
+        }
+    }
+
+    pub(crate) fn handle_note_saved(&mut self, name: &str, disk: &dyn Disk) {
+        if name == NOTE
+            && let Some(Some(newer)) = self.saving.take()
+        {
+            self.save(newer, disk);
+        }
+    }
+
+    fn save(&mut self, note: Vec<u8>, disk: &dyn Disk) {
+        match &mut self.saving {
+            Some(waiting) => *waiting = Some(note),
+            None => {
+                disk.write_note(NOTE, note);
+                self.saving = Some(None);
+            }
+        }
+    }
+}
+
+impl Lane {
+    pub(crate) fn take_control(&mut self, now: Now, from: Peer, is_ours: bool, message: Message) {
+        let control = self.control.wake();
+        match message {
+            Message::Membership(message) => control.membership.handle_message(now.moment, from.0, message),
+            _ if !is_ours && from.0 != self.host.node => {}
+            Message::Drain { nonce } if nonce == self.node.nonce => control.membership.start_draining(now.moment),
+            Message::Drain { .. } => {}
+            Message::Tell { ticket, findings } => {
+                control.desk.handle_findings(now.moment, ticket, (from.0, from.1), findings)
+            }
+            Message::Ask { ticket, question } => {
+                let findings = self.answer(now.moment, &question);
+                self.router.post.send(from, Letter::Control(Box::new(Message::Tell { ticket, findings })));
+            }
+        }
+    }
+
+    /// Does what is due for the cluster, and returns when to call again.
+    pub(crate) fn poll_control(&mut self, now: Now, driver: &mut impl Driver) -> Moment {
+        self.follow_engines(now);
+        if now.moment < self.control.due {
+            return self.control.due;
+        }
+        let mut due = self.care_for_shards(now).min(self.control.membership.turn(now.moment));
+        let control = &mut self.control;
+        while let Some(action) = control.membership.poll_action() {
+            match action {
+                Action::Send { to, lane, message } => {
+                    control.effects.push(Effect::Send(to, lane, Message::Membership(message)))
+                }
+                Action::Greet(address) => driver.greet(&address),
+                Action::LearnAddress(node, address) => driver.learn_address(node, &address),
+                Action::Save(note) => control.save(note, &*self.host.disk),
+                Action::InitEnded(verdict) => control.desk.handle_init_end(verdict),
+                Action::Halt(advice) => driver.halt(advice),
+            }
+        }
+        due = due.min(control.desk.turn(now.moment, control.membership.directory(), &mut control.effects));
+        for effect in std::mem::take(&mut control.effects) {
+            match effect {
+                Effect::Answer(id, response) => driver.answer_operator(id, response),
+                Effect::Send(node, lane, message) => {
+                    self.router.post.send(Peer(node, lane), Letter::Control(Box::new(message)))
+                }
+                Effect::Errand { ticket, context, errand } => self.send_errand(now, ticket, context, errand),
+            }
+        }
+        self.take_census(now.moment);
+        self.control.due = due.min(self.brief_copies(now.moment));
+        self.control.due
+    }
+
+    /// Each errand is a client of its own, so that none waits for another.
+    fn send_errand(&mut self, now: Now, ticket: u64, to: Path, errand: Errand) {
+        let (client, args) = (format_compact!("{ticket}"), Payload::empty_object(Encoding::Json));
+        let request = Request {
+            ticket: 0,
+            purpose: Purpose::Errand(Box::new(errand)),
+            caller: Caller { subject: Default::default(), role: Role::Operator },
+            call: Call { client, seq: 1, at: now.unix_ms, ack: 0, to, event: "errand".into(), args },
+            home: None,
+            after: None,
+        };
+        let (calls, _, mut desk) = self.gateway(now.moment);
+        calls.take(&mut desk, ERRANDS, request);
+    }
+
+    /// Founds this lane's shard, and tells copies of lost nodes. Returns when to do so again.
+    fn brief_copies(&mut self, now: Moment) -> Moment {
+        let Control { membership, briefed_shape, next_reminder, .. } = &mut self.control;
+        let directory = membership.directory();
+        if !membership.is_settled() || (*briefed_shape == directory.shape() && now < *next_reminder) {
+            return if membership.is_settled() { *next_reminder } else { Moment::NEVER };
+        }
+        (*briefed_shape, *next_reminder) = (directory.shape(), Moment::NEVER);
+        let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
+        for shard in directory.shards().filter(|it| !it.is_founded() && it.home == self.host.node && is_here(it.id)) {
+            match self.copies.get_mut(&shard.id) {
+                Some(Copy { replica, .. }) if shard.is_abandoned() && replica.applied() == 0 => replica.destroy(),
+                None if !shard.is_abandoned() => {
+                    let replica =
+                        Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
+                    self.copies.insert(shard.id, Copy::new(replica));
+                }
+                _ => {}
+            }
+        }
+        let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
+        for (&shard, Copy { replica, .. }) in &mut self.copies {
+            let listed = directory.shard(shard).into_iter().flat_map(|shard| shard.members.iter().copied());
+            let mut lost: Vec<_> = replica.members().all().chain(listed).filter(is_lost).collect();
+            lost.sort_unstable();
+            lost.dedup();
+            if !lost.is_empty() {
+                *next_reminder = now + REMINDER;
+                if replica.leader().is_none() {
+                    replica.declare_lost(&lost);
+                }
+            }
+        }
+        *next_reminder
+    }
+}
+
+fn remember(history: &mut VecDeque<Finding>, finding: Finding) {
+    if history.len() == HISTORY {
+        history.pop_front();
+    }
+    history.push_back(finding);
+}
+
+fn name_of(directory: &Directory, node: NodeId) -> String {
+    directory.node(node).map_or_else(|| format!("{node:?}"), |node| node.name.clone())
+}
+
+/// For JSON, where an `f32` would show digits that mean nothing.
+fn rounded(figure: f32, decimals: i32) -> f64 {
+    (f64::from(figure) * 10f64.powi(decimals)).round() / 10f64.powi(decimals)
+}
