@@ -43,6 +43,9 @@ pub enum Failure {
     Rejected(Rejection),
     /// The method never started: it is unknown, or its arguments are malformed.
     Refused(CallError),
+    /// A read-only event met state that must first be upgraded. The engine runs the event again, and no caller hears
+    /// of this.
+    Outdated,
 }
 
 /// A follow-up event that its receiver rejected.

@@ -252,6 +252,8 @@ pub(crate) struct EventFacts {
     pub(crate) seed: u64,
     /// The same for all of one client's events.
     pub(crate) voice: u64,
+    /// It is read-only, but has met state that must be upgraded.
+    pub(crate) upgrades: bool,
 }
 
 /// One call of one job, at the shard that made it.

@@ -16,6 +16,8 @@ use crate::{Applicant, Context, Root, Undelivered, finding, schema};
 
 /// Tells a context on another shard that it has just been created.
 pub(crate) const CREATED: &str = "loom.created";
+/// Carries a rejected follow-up to a sender that has changed owner since it sent it.
+const RETURNED: &str = "loom.returned";
 
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
 ///
@@ -100,6 +102,27 @@ impl Kinds {
         permit(caller.is_trusted() || (kind.may_find)(Applicant { target, ..caller }), finding::FIND)?;
         Ok(Some(wanted.bucket()))
     }
+
+    /// Tells the context at `scope` that its follow-up was rejected, or passes the news on if it has changed owner.
+    fn return_to_sender(&self, scope: &Scope, undelivered: Undelivered) -> Invocation {
+        let sender = scope.path();
+        let why = if undelivered.event() == RETURNED {
+            "its sender's `#[on_rejected]` method failed"
+        } else if scope.exists(&sender) {
+            match self.at(&sender).and_then(|kind| (kind.report)(scope, &undelivered)) {
+                Some(invocation) => return invocation,
+                None => "its sender has no `#[on_rejected]` method for it",
+            }
+        } else if let Some(moved_to) = scope.moved_to() {
+            scope.send(&moved_to, RETURNED, encode(&undelivered.0));
+            return Ok(Ok(vec![EMPTY_MAP]));
+        } else {
+            "its sender is gone"
+        };
+        let loom_engine::Undelivered { to, event, rejection, .. } = undelivered.0;
+        tracing::warn!(%sender, %to, event, code = %rejection.code, rejection.message, "a follow-up was rejected, and {why}");
+        Ok(Ok(vec![EMPTY_MAP]))
+    }
 }
 
 impl Application for Kinds {
@@ -126,6 +149,9 @@ impl Application for Kinds {
         let path = scope.path();
         flatten(match self.at(&path) {
             Some(_) if method == finding::FIND && path.is_root() => finding::find(&scope, args),
+            Some(_) if method == RETURNED => {
+                decode_arguments(args).and_then(|undelivered| self.return_to_sender(&scope, Undelivered(undelivered)))
+            }
             Some(kind) => (kind.invoke)(&scope, method, args),
             None => finding::invoke(&scope, &path, method, args).unwrap_or_else(|| {
                 scope.begin(true);
@@ -135,17 +161,7 @@ impl Application for Kinds {
     }
 
     fn report(&self, scope: Scope, undelivered: &loom_engine::Undelivered) -> Result<(), Failure> {
-        let sender = scope.path();
-        let handled = self.at(&sender).and_then(|kind| (kind.report)(&scope, &Undelivered(undelivered.clone())));
-        if let Some(invocation) = handled {
-            return flatten(invocation).map(drop);
-        }
-        let loom_engine::Undelivered { to, event, rejection, .. } = undelivered;
-        tracing::warn!(
-            %sender, %to, event, code = %rejection.code, reason = rejection.message,
-            "a follow-up was rejected, and its sender has no `#[on_rejected]` method for it"
-        );
-        Ok(())
+        flatten(self.return_to_sender(&scope, Undelivered(undelivered.clone()))).map(drop)
     }
 
     fn placement(&self, kind: &str) -> Placement {

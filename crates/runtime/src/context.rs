@@ -121,9 +121,10 @@ fn upgrade<C: Context>(context: &C, scope: &Scope, stored: u32) {
     if stored > C::VERSION {
         fail(scope, format_args!("its state has version {stored}, and this build knows only {}", C::VERSION));
     }
-    // The version goes first, so that nothing which the upgrade calls can start it again.
-    mark_current::<C>(scope);
-    context.upgrade_from(scope, stored);
+    scope.upgrade(|| {
+        mark_current::<C>(scope);
+        context.upgrade_from(scope, stored);
+    });
 }
 
 /// Records that the state at `scope` has the version of this build.

@@ -14,6 +14,7 @@ impl Engine {
         let result = match result {
             Ok(result) => Ok(result),
             Err(Failure::Rejected(rejection)) => Err(rejection),
+            Err(Failure::Outdated) => unreachable!("the event is run again instead"),
             Err(Failure::Refused(error)) => match &job.origin {
                 Origin::Call(call) if !records::is_follow_up(&call.client) => {
                     self.respond_now(&job, Response::Done(error.into()));

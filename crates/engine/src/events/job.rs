@@ -147,7 +147,7 @@ impl Engine {
     /// The facts of an event that starts here.
     #[inline]
     pub(crate) fn new_facts(&mut self, caller: loom_protocol::Caller, voice: u64) -> EventFacts {
-        EventFacts { caller, time_ms: self.now.unix_ms, seed: self.random.next_u64(), voice }
+        EventFacts { caller, time_ms: self.now.unix_ms, seed: self.random.next_u64(), voice, upgrades: false }
     }
 }
 

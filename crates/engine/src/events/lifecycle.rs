@@ -9,7 +9,7 @@ use super::records::{self, Known};
 use super::{Job, Origin};
 use crate::run::{Ending, Handlers, Lent, fingerprint};
 use crate::state::{Blocker, Slot};
-use crate::{Engine, Message, Mode, Response, Verdict};
+use crate::{Engine, Failure, Message, Mode, Response, Verdict};
 
 /// Woken jobs that are run in one turn.
 const TURN_BUDGET: usize = 1024;
@@ -58,6 +58,12 @@ impl Engine {
         let handlers = Handlers { application, beacon, fingerprint, guilty: verdict.is_some() };
         match self.runner.run(&mut self.state, &mut job, slot, &handlers) {
             Ending::Finished(result) if job.is_branch() => self.finish_branch(job, mark, result),
+            Ending::Finished(Err(Failure::Outdated)) => {
+                self.state.roll_back(0);
+                self.abandon_attempt(&mut job);
+                (job.facts.upgrades, job.cut) = (true, None);
+                self.restart(job, Mode::Real);
+            }
             Ending::Finished(_) if job.mode == Mode::Trial => {
                 self.state.roll_back(0);
                 self.restart(job, Mode::Real);

@@ -133,7 +133,8 @@ impl Run {
     pub(super) fn ask(&mut self, to: &Path, method: &str, args: Vec<u8>) -> Option<Vec<u8>> {
         if self.at_once_depth > 0 {
             self.trace.wide = true;
-            if self.trace.read_only && self.job.mode == Mode::Real && !self.job.is_branch() {
+            let only_reads = self.trace.read_only && !self.job.facts.upgrades;
+            if only_reads && self.job.mode == Mode::Real && !self.job.is_branch() {
                 self.interrupt(Interrupt::Wide);
             }
         }

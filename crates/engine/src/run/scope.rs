@@ -158,6 +158,21 @@ impl Scope {
         })
     }
 
+    /// Runs `body`, which brings stored state up to date and so may write even in a read-only event. Such an event
+    /// first starts over as one that takes locks, since a snapshot could not hold the writes.
+    pub fn upgrade(&self, body: impl FnOnce()) {
+        let read_only = {
+            let mut run = self.run();
+            if run.trace.read_only && !run.job.facts.upgrades {
+                run.interrupt(Interrupt::Failed(Failure::Outdated));
+            }
+            std::mem::take(&mut run.trace.read_only)
+        };
+        let result = catch_unwind(AssertUnwindSafe(body));
+        self.run().trace.read_only = read_only;
+        result.unwrap_or_else(|unwinding| resume_unwind(unwinding));
+    }
+
     /// Like mapping `body` over `items` in order, but their calls to other shards are all sent at once.
     pub fn at_once<I, R>(&self, items: impl IntoIterator<Item = I>, mut body: impl FnMut(I) -> R) -> Vec<R> {
         self.run().at_once_depth += 1;

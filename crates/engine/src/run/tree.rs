@@ -50,20 +50,24 @@ impl Scope {
             self.is_there()
         } else {
             // If the home exists then so does the target above it, and the target's shard need not hear of this.
-            let (home, to) = (self.run().job.home().clone(), self.path());
+            let to = self.path();
+            let home = self.run().job.home().clone();
             to.is_root() || self.exists(&home) || self.exists(&to)
         };
         if !exists {
             let mut rejection = Rejection::new("no_such_context", format!("there is no context {}", self.path()));
-            let forwarding = self.page.and_then(|slot| {
-                layout::decode::<Forwarding>(self.run().state.pages[slot].cells.get(FORWARDING)?).ok()
-            });
-            rejection.moved_to = forwarding.map(|forwarding| forwarding.to);
+            rejection.moved_to = self.moved_to();
             self.abort(rejection);
         }
         let mut run = self.run();
         // A timer has been spent by now, and a snapshot could not hold that write.
         run.trace.read_only |= read_only && !matches!(run.job.origin, crate::events::Origin::Timer(_));
+    }
+
+    /// Where the context that was here went, if it changed owner lately.
+    pub fn moved_to(&self) -> Option<Path> {
+        let forwarding = layout::decode::<Forwarding>(self.run().state.pages[self.page?].cells.get(FORWARDING)?);
+        Some(forwarding.ok()?.to)
     }
 
     /// Whether this context directly owns `kind:name`. Never leaves the shard. False for a malformed name.

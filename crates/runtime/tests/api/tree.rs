@@ -19,6 +19,7 @@ struct Drive {
 struct Folder {
     folders: Children<Self>,
     files: Children<File>,
+    returns: Outputs<String>,
 }
 
 #[loom::context(owner = Folder, findable = caller.is_target())]
@@ -36,6 +37,12 @@ impl Drive {
     #[event]
     fn remove(&self, folder: Name) -> bool {
         self.folders.delete(&folder)
+    }
+
+    #[event]
+    fn write_and_leave(&self, cx: &Cx<Self>, folder: Address<Folder>, to: Address<Folder>) -> Result<(), Refusal> {
+        cx.owned(&folder).ok_or(Refusal::Missing)?.write_to_nobody();
+        Self::shift(cx, name(folder.name()), folder.owner().ok_or(Refusal::Missing)?, to)
     }
 
     #[event(home = from)]
@@ -67,6 +74,16 @@ impl Folder {
     #[event(read_only)]
     fn size_of(&self, cx: &Cx<Self>, folder: Address<Self>) -> Option<i64> {
         Some(cx.owned(&folder)?.size())
+    }
+
+    #[internal]
+    fn write_to_nobody(&self, cx: &Cx) {
+        cx.send(&Address::<Drive>::root().child::<Self>(&name("nobody"))).make(name("x"));
+    }
+
+    #[on_rejected(Folder::make)]
+    fn returned(&self, folder: Name) {
+        self.returns.emit(folder.to_string());
     }
 
     #[internal]
@@ -172,4 +189,11 @@ fn finding_follows_the_rule_of_its_kind() {
     let find = |by, kind| drive.call_as(by, "/", "loom.find", json!({"kind": kind, "name": "x"})).map_err(|it| it.code);
     assert!(find("x", "file").is_ok());
     assert_eq!([find("y", "file"), find("x", "folder")], [Err("forbidden".into()), Err("bad_request".into())]);
+}
+
+#[test]
+fn a_rejected_follow_up_finds_a_sender_that_has_changed_owner() {
+    let drive = drive();
+    drive.call("/", "write_and_leave", json!({"folder": "/folder:a/folder:b", "to": "/folder:z"})).unwrap();
+    assert_eq!(drive.outputs("/folder:z/folder:b"), ["x"]);
 }
