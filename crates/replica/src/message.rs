@@ -73,6 +73,8 @@ pub(crate) enum Body {
     /// Asks for the vote of any copy, silent or not.
     RollCall {
         last: Position,
+        /// An operator has accepted that committed entries may be lost.
+        accepts_loss: bool,
     },
     /// Grants a roll call.
     Here,
@@ -99,6 +101,8 @@ pub(crate) struct Append {
     /// Each one's term and data.
     pub(crate) entries: Vec<(u64, Bytes)>,
     pub(crate) committed: u64,
+    /// The last membership that all of its voters are known to hold.
+    pub(crate) settled_version: u64,
     /// Admits a silent copy for this term. It may vote once it holds the entry with this index, committed.
     pub(crate) admission: Option<u64>,
 }

@@ -28,6 +28,9 @@ pub(crate) struct Promises {
     /// The entry for which this copy was last admitted. Older memberships say nothing about it.
     pub(crate) admitted_at: u64,
     pub(crate) members_version: u64,
+    /// The base of the last snapshot that this copy gave up its log for. It votes for nobody whose log is worse, as
+    /// it would not have with that log: a candidate with an old membership may not have to ask anyone who knows better.
+    pub(crate) least_candidate: Position,
 }
 
 impl Promises {
@@ -38,6 +41,7 @@ impl Promises {
         contents: Contents::Whole,
         admitted_at: 0,
         members_version: 0,
+        least_candidate: Position { term: 0, index: 0 },
     };
 }
 

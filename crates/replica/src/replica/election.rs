@@ -54,6 +54,7 @@ impl Replica {
         if now >= self.campaign.presence_at {
             self.campaign.presence_at = now + self.host.settings.heartbeat * 2;
             self.announce(true);
+            self.call_roll();
         }
         if now >= self.campaign.at {
             // A copy that is still replaying or flushing would make a slow leader, and may know too old a membership.
@@ -91,7 +92,7 @@ impl Replica {
         let pause = (timeout / 32 * (1 << self.campaign.tries.min(5))).min(timeout / 2);
         self.campaign.at = now + pause + self.jitter(pause);
         self.campaign.tries += 1;
-        if !self.try_roll_call(now) && self.standing == Standing::Voter {
+        if !self.try_roll_call(now) && self.may_vote_for(self.log().last()) {
             self.step(now, RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() });
         }
     }
@@ -134,8 +135,13 @@ impl Replica {
         self.host.settings.election_timeout / 50 * ahead.count() as u32
     }
 
+    /// What `raft` does not know to check, of a candidate with this last entry.
+    fn may_vote_for(&self, last: Position) -> bool {
+        self.standing == Standing::Voter && last >= self.least_candidate
+    }
+
     pub(super) fn handle_ask_vote(&mut self, now: Moment, from: NodeId, term: u64, kind: Ballot, last: Position) {
-        if self.standing != Standing::Voter {
+        if !self.may_vote_for(last) {
             return self.send_presence(from, false);
         }
         if !self.has_living_leader(now) {

@@ -17,13 +17,23 @@ pub(super) struct Following {
     /// The log is known to agree with the leader's up to here.
     pub(super) agreed: u64,
     pub(super) owes_ack: bool,
+    /// The nonce of the candidate whose roll call this copy granted, in this life.
+    pub(super) granted_roll: Option<u64>,
     acknowledged: u64,
     acknowledged_at: Moment,
 }
 
 impl Following {
     pub(super) fn new(term: u64) -> Self {
-        Self { term, admission: None, agreed: 0, owes_ack: false, acknowledged: 0, acknowledged_at: Moment(0) }
+        Self {
+            term,
+            admission: None,
+            agreed: 0,
+            owes_ack: false,
+            granted_roll: None,
+            acknowledged: 0,
+            acknowledged_at: Moment(0),
+        }
     }
 }
 
@@ -43,6 +53,7 @@ impl Replica {
 
     pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: u64, append: Append) {
         self.follow(now, from, term);
+        self.settled_version = self.settled_version.max(append.settled_version);
         if let Some(index) = append.admission.filter(|_| !self.may_acknowledge()) {
             self.following.admission = Some(index);
             self.admitted_at = index;

@@ -125,10 +125,12 @@ impl Replica {
 
     pub(super) fn handle_mismatch(&mut self, now: Moment, from: NodeId, previous: u64, hint: Position) {
         let log = &self.raft.raft_log.store;
-        let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(from)) else { return };
+        let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
+        // A barred copy must not count as answering, or a leader that can admit nobody would never make way.
+        let Some(peer) = peer.filter(|peer| !peer.is_barred()) else { return };
         peer.answered = now;
         let is_current = if peer.is_probing { previous == peer.next - 1 } else { previous < peer.next };
-        if !is_current || previous <= peer.matched || peer.snapshot.is_some() || peer.is_barred() {
+        if !is_current || previous <= peer.matched || peer.snapshot.is_some() {
             return;
         }
         if previous <= log.floor() {
@@ -260,6 +262,7 @@ impl Replica {
             previous: self.log().position(peer.next - 1),
             entries: entries.into_iter().map(|entry| (entry.term, entry.data)).collect(),
             committed: self.committed(),
+            settled_version: self.settled_version,
             admission: if let Admission::Granted(index) = peer.admission { Some(index) } else { None },
         };
         self.send(peer.node, Body::Append(append));

@@ -81,7 +81,12 @@ impl Replica {
     pub(super) fn steer_membership(&mut self, now: Moment) {
         if let Some(lead) = &mut self.lead
             && self.writer.flushed_members_version == self.members.version
+            && lead
+                .peers
+                .iter()
+                .all(|peer| peer.matched >= self.members.version || Some(peer.node) == self.members.learner)
         {
+            self.settled_version = self.members.version;
             std::mem::take(&mut lead.dismissed).into_iter().for_each(|node| self.tell_if_removed(node));
         }
         if !self.is_changing() || self.check_may_change().is_err() {
@@ -129,9 +134,10 @@ impl Replica {
         lead.peers.iter_mut().for_each(|peer| peer.owes_heartbeat = true);
     }
 
-    /// Not before the change is durable here: after a restart this copy might otherwise wait for one that is gone.
+    /// Not before every voter holds the change. Until then some may still count on the removed copy, and its erasure
+    /// would be one more lost disk to them.
     pub(super) fn tell_if_removed(&mut self, node: NodeId) {
-        if !self.members.contains(node) && self.writer.flushed_members_version == self.members.version {
+        if !self.members.contains(node) && self.settled_version >= self.members.version {
             self.send(node, Body::Removed { version: self.members.version });
         }
     }

@@ -31,7 +31,7 @@ use self::follower::Following;
 use self::leader::Lead;
 use self::rebuild::{Incoming, Life};
 use self::writer::Writer;
-use crate::log::Log;
+use crate::log::{Log, Position};
 use crate::message::{Ballot, Body, Message};
 use crate::post::Post;
 use crate::saved::Contents;
@@ -53,9 +53,13 @@ pub struct Replica {
     checkpoints: Checkpoints,
     /// As of the last applied entry.
     members: Members,
+    /// The last membership that all of its voters are known to hold.
+    settled_version: u64,
     standing: Standing,
     contents: Contents,
     admitted_at: u64,
+    /// See [`crate::saved::Promises::least_candidate`].
+    least_candidate: Position,
     campaign: Campaign,
     /// What holds for the current term only.
     following: Following,
@@ -86,7 +90,7 @@ impl Replica {
             Body::Presence(presence) => self.handle_presence(now, from, term, &presence),
             Body::AskVote { kind, last } => self.handle_ask_vote(now, from, term, kind, last),
             Body::Vote { pre, granted } => self.handle_vote(now, from, term, pre, granted),
-            Body::RollCall { last } => self.handle_roll_call(now, from, term, last),
+            Body::RollCall { last, accepts_loss } => self.handle_roll_call(now, from, term, last, accepts_loss),
             Body::Removed { version } => self.handle_removed(now, version),
             Body::Append(_) | Body::Chunk(_) if term < self.raft.term => self.send_presence(from, false),
             Body::Append(append) => self.handle_append(now, from, term, append),

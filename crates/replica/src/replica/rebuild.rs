@@ -2,7 +2,7 @@
 //!
 //! The state is first marked `Partial`, then the log is cleared, then the pages. A crash at any point leaves a copy
 //! that starts empty and clears again. Its term, vote and standing are kept: it lacks a committed entry, so the three
-//! disks that committed that entry hold all that this copy gives up.
+//! disks that committed that entry hold all that this copy gives up; and it goes on voting as if it held that entry.
 
 use std::sync::Arc;
 
@@ -120,6 +120,7 @@ impl Replica {
             }
             _ if chunk.number > 0 => self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: 0 }),
             _ => {
+                self.least_candidate = self.least_candidate.max(base);
                 self.clear(now);
                 let base = chunk.base.clone();
                 self.incoming = Some(Incoming { id, base, stored: 0, waiting: Some(chunk), storing: None });

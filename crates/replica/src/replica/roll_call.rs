@@ -13,12 +13,18 @@ use crate::message::{Body, Presence};
 use crate::post::Report;
 use crate::{RollCallView, Standing};
 
-/// A roll call in progress: each other copy that it names, and whether that copy has granted it.
-pub(super) struct Roll(Vec<(NodeId, bool)>);
+/// A roll call in progress.
+pub(super) struct Roll {
+    /// The other copies that it names.
+    named: Vec<NodeId>,
+    /// Those of them that have not granted it.
+    awaited: Vec<NodeId>,
+    accepts_loss: bool,
+}
 
 impl Roll {
     pub(super) fn names(&self, node: NodeId) -> bool {
-        self.0.iter().any(|(named, _)| *named == node)
+        self.named.contains(&node)
     }
 }
 
@@ -135,11 +141,24 @@ impl Replica {
         }
     }
 
-    /// The copies to name, if this one can hold a roll call now.
-    fn plan_roll(&self, now: Moment) -> Option<Vec<NodeId>> {
-        let census = self.census(now);
-        let is_allowed = self.losses_to_declare(&census)?.iter().all(|node| self.campaign.lost.contains(node));
-        (is_allowed && self.needs_roll_call(&census) && self.log().last() >= census.best).then_some(census.present)
+    /// The roll call that this copy can hold now, if any.
+    fn plan_roll(&self, now: Moment) -> Option<Roll> {
+        let mut census = self.census(now);
+        let losses = self.losses_to_declare(&census)?;
+        let accepts_loss = census.absent.is_empty() && !losses.is_empty();
+        let is_allowed = losses.iter().all(|node| self.campaign.lost.contains(node)) && self.needs_roll_call(&census);
+        let has_best_log = self.log().last() >= census.best && self.is_good_enough(self.log().last(), accepts_loss);
+        census.present.retain(|node| *node != self.host.node);
+        (is_allowed && has_best_log).then(|| Roll {
+            awaited: census.present.clone(),
+            named: census.present,
+            accepts_loss,
+        })
+    }
+
+    /// Whether a candidate with this last entry holds all that this copy holds, or gave up for a snapshot.
+    fn is_good_enough(&self, last: Position, accepts_loss: bool) -> bool {
+        last >= self.log().last() && (accepts_loss || last >= self.least_candidate)
     }
 
     pub(super) fn roll_call_view(&self, now: Moment) -> Option<RollCallView> {
@@ -158,44 +177,63 @@ impl Replica {
 
     /// Starts a roll call, if one is needed and allowed.
     pub(super) fn try_roll_call(&mut self, now: Moment) -> bool {
-        let Some(mut named) = self.plan_roll(now) else { return false };
-        named.retain(|node| *node != self.host.node);
+        let Some(roll) = self.plan_roll(now) else { return false };
         // Presences have already raised this copy's term to the highest of theirs.
         self.raft.become_candidate();
         self.follow_raft(now);
         tracing::info!(shard = ?self.shard, term = self.raft.term, "holding a roll call");
-        for &node in &named {
-            self.post.send_after_flush(node, self.raft.term, Body::RollCall { last: self.log().last() });
-        }
-        self.campaign.roll = Some(Roll(named.into_iter().map(|node| (node, false)).collect()));
+        self.campaign.roll = Some(roll);
         self.campaign.candidacies += 1;
+        self.call_roll();
         self.allow_time_for_votes(now);
         self.count_roll(now);
         true
     }
 
-    pub(super) fn handle_roll_call(&mut self, now: Moment, from: NodeId, term: u64, last: Position) {
-        // Strictly above, because a silent copy can't know whom it voted for in its own term.
-        if term <= self.raft.term || last < self.log().last() || self.has_living_leader(now) {
-            return self.send_presence(from, false);
+    /// Asks those that have not granted yet. This is repeated, since a single lost message would fail the roll call.
+    pub(super) fn call_roll(&mut self) {
+        let Some(Roll { awaited, accepts_loss, .. }) = &self.campaign.roll else { return };
+        let call = Body::RollCall { last: self.log().last(), accepts_loss: *accepts_loss };
+        for &node in awaited {
+            self.post.send_after_flush(node, self.raft.term, call.clone());
         }
-        self.become_follower(now, term);
-        self.raft.vote = from.0;
-        self.postpone_election(now);
+    }
+
+    pub(super) fn handle_roll_call(
+        &mut self,
+        now: Moment,
+        from: NodeId,
+        term: u64,
+        last: Position,
+        accepts_loss: bool,
+    ) {
+        let candidate = Some(self.post.nonce_of(from));
+        let is_repeat = term == self.raft.term && self.following.granted_roll == candidate;
+        if !is_repeat {
+            // Strictly above, because a silent copy can't know whom it voted for in its own term.
+            if term <= self.raft.term || !self.is_good_enough(last, accepts_loss) || self.has_living_leader(now) {
+                return self.send_presence(from, false);
+            }
+            self.become_follower(now, term);
+            self.raft.vote = from.0;
+            self.following.granted_roll = candidate;
+            self.postpone_election(now);
+        }
         self.post.send_after_flush(from, term, Body::Here);
     }
 
     pub(super) fn handle_here(&mut self, now: Moment, from: NodeId) {
-        for (node, granted) in self.campaign.roll.iter_mut().flat_map(|roll| &mut roll.0) {
-            *granted |= *node == from;
+        if let Some(roll) = &mut self.campaign.roll {
+            roll.awaited.retain(|node| *node != from);
         }
         self.count_roll(now);
     }
 
     fn count_roll(&mut self, now: Moment) {
-        if let Some(roll) = self.campaign.roll.take_if(|roll| roll.0.iter().all(|(_, granted)| *granted)) {
+        if let Some(mut roll) = self.campaign.roll.take_if(|roll| roll.awaited.is_empty()) {
+            roll.named.push(self.host.node);
             self.raft.become_leader();
-            self.take_lead(now, roll.0.into_iter().map(|(node, _)| node).chain([self.host.node]).collect());
+            self.take_lead(now, roll.named);
         }
     }
 }

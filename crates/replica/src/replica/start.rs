@@ -59,6 +59,8 @@ impl Replica {
             standing: Promises::NONE.standing,
             contents: Promises::NONE.contents,
             admitted_at: 0,
+            least_candidate: Position::default(),
+            settled_version: 0,
             campaign: Campaign::new(now),
             following: Following::new(0),
             lead: None,
@@ -79,6 +81,7 @@ impl Replica {
         self.become_follower(now, state.promises.term);
         self.raft.vote = state.promises.vote;
         self.admitted_at = state.promises.admitted_at;
+        self.least_candidate = state.promises.least_candidate;
         let proof = judge(state.mark, saved.witness);
         self.standing = state.promises.standing.max(proof);
         if proof == Standing::Voter {

@@ -86,7 +86,10 @@ impl Bench {
 
     fn grants_roll_call(&mut self, term: u64, last: Position) -> bool {
         self.now.0 += SECOND;
-        assert!(!self.tell(term, Body::RollCall { last }).contains(&"here"), "a vote must be flushed first");
+        assert!(
+            !self.tell(term, Body::RollCall { last, accepts_loss: false }).contains(&"here"),
+            "a vote must be flushed first"
+        );
         self.flush().contains(&"here")
     }
 }
@@ -97,7 +100,7 @@ fn at(term: u64, index: u64) -> Position {
 
 fn append(previous: Position, terms: &[u64], committed: u64, admission: Option<u64>) -> Body {
     let entries = terms.iter().map(|term| (*term, Bytes::new())).collect();
-    Body::Append(Append { previous, entries, committed, admission })
+    Body::Append(Append { previous, entries, committed, settled_version: 0, admission })
 }
 
 #[test]
@@ -109,7 +112,7 @@ fn a_roll_call_is_granted_only_for_a_higher_term_and_a_log_as_good() {
     assert!(!bench.grants_roll_call(4, at(2, 50)));
     assert!(!bench.grants_roll_call(4, at(3, 2)));
     assert!(bench.grants_roll_call(4, at(3, 3)));
-    assert!(!bench.grants_roll_call(4, at(3, 3)));
+    assert!(bench.tell(4, Body::RollCall { last: at(3, 3), accepts_loss: false }).contains(&"here"), "a repeat");
 }
 
 #[test]
@@ -146,7 +149,10 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
     for data in [&[9][..], &[1, 200], &[2, 255, 255, 255, 255, 0], &[2, 9, 0, 0, 0, 240], &[3], &no_voters] {
         let entries = vec![(2, Bytes::copy_from_slice(data))];
         let mut bench = Bench::new();
-        bench.tell(2, Body::Append(Append { previous: at(1, 1), entries, committed: 2, admission: Some(2) }));
+        bench.tell(
+            2,
+            Body::Append(Append { previous: at(1, 1), entries, committed: 2, settled_version: 0, admission: Some(2) }),
+        );
         assert!(bench.copy.pages().read(b"any").is_err(), "{data:?}");
     }
 }
@@ -156,7 +162,7 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
 fn the_formats_stay_as_they_are() {
     let promises = Promises { term: 3, vote: 4, admitted_at: 5, members_version: 6, ..Promises::NONE };
     let state = State { mark: Mark { lineage: 1, serial: 2 }, promises, committed: 7, last_index: 8 };
-    assert_eq!(saved::encode(&state), [1, 1, 2, 3, 4, 2, 0, 5, 6, 7, 8][..]);
+    assert_eq!(saved::encode(&state), [1, 1, 2, 3, 4, 2, 0, 5, 6, 0, 0, 7, 8][..]);
 
     let members = Members { version: 1, voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
     assert_eq!(payload::encode_members(&members), [3, 1, 1, 2, 1, 3, 0][..]);
@@ -164,5 +170,5 @@ fn the_formats_stay_as_they_are() {
 
     let body = append(at(4, 5), &[6], 7, Some(8));
     let message = Message { from_nonce: 1, to_nonce: 2, term: 3, standing: Standing::Unproven, body };
-    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 1, 8]);
+    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8]);
 }

@@ -173,6 +173,7 @@ impl Replica {
             standing: self.standing,
             contents: self.contents,
             admitted_at: self.admitted_at,
+            least_candidate: self.least_candidate,
             members_version: self.members.version,
         };
         let last_index = self.log().last().index;

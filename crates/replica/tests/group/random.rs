@@ -4,12 +4,31 @@ use std::collections::BTreeSet;
 use std::panic::catch_unwind;
 
 use loom_replica::{Replication, Standing};
+use loom_units::Random;
 
 use crate::disk::Folder;
 use crate::world::{NODES, World, id, number, small_settings};
 
+const KINDS_OF_FAULT: u64 = 24;
+
 #[test]
 fn no_confirmed_write_is_lost_and_the_group_recovers() {
+    for_each_seed(play);
+}
+
+/// A few kinds of fault, often and in quick succession, reach states that an even mix hardly ever does.
+#[test]
+fn no_confirmed_write_is_lost_under_a_few_kinds_of_fault() {
+    for_each_seed(|seed| {
+        let mut random = Random(!seed);
+        let mut faults: Vec<_> = (0..2 + random.below(6)).map(|_| random.below(KINDS_OF_FAULT)).collect();
+        // Losing a disk, replacing a copy and healing are always among them.
+        faults.extend([10, 15, 20]);
+        play_with(seed, &faults, 300 << random.below(4))
+    });
+}
+
+fn for_each_seed(play: fn(u64) -> World) {
     let seeds = std::env::var("LOOM_SEEDS").unwrap_or_else(|_| "0..60".into());
     let (first, end) = seeds.split_once("..").expect("LOOM_SEEDS is a range");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
@@ -44,6 +63,10 @@ struct Mischief {
 }
 
 fn play(seed: u64) -> World {
+    play_with(seed, &Vec::from_iter(0..KINDS_OF_FAULT), 3000)
+}
+
+fn play_with(seed: u64, faults: &[u64], most_steps_between: u64) -> World {
     let voters = [5, 5, 5, 5, 5, 5, 3, 1][seed as usize % 8];
     let mut settings = small_settings();
     if seed.is_multiple_of(3) {
@@ -58,8 +81,8 @@ fn play(seed: u64) -> World {
     let old_folders = (0..NODES).map(|node| world.folder(node)).collect();
     let mut mischief = Mischief { world, lost: BTreeSet::new(), old_folders, tolerance: voters / 2 };
     for _ in 0..80 {
-        mischief.strike();
-        let steps = mischief.world.random.below(3000) >> mischief.world.random.below(8);
+        mischief.strike(faults);
+        let steps = mischief.world.random.below(most_steps_between) >> mischief.world.random.below(8);
         mischief.load(steps);
     }
     mischief.heal();
@@ -82,13 +105,13 @@ impl Mischief {
         }
     }
 
-    fn strike(&mut self) {
+    fn strike(&mut self, faults: &[u64]) {
         let world = &mut self.world;
         let any = world.random.below(NODES as u64) as usize;
         let voter = number(world.members.voters[world.random.below(world.members.voters.len() as u64) as usize]);
         let (leader, now) = (world.leader(), world.now);
         let node = [any, voter, voter, leader.unwrap_or(voter)][world.random.below(4) as usize];
-        match world.random.below(24) {
+        match faults[world.random.below(faults.len() as u64) as usize] {
             0 => world.kill(node),
             1 => {
                 world.kill(node);

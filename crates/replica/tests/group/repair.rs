@@ -120,3 +120,33 @@ fn a_voter_that_is_cut_off_during_a_snapshot_keeps_its_vote() {
     world.cut(&[]);
     world.write(1);
 }
+
+#[test]
+fn a_voter_that_gave_up_its_log_for_a_snapshot_does_not_elect_a_replaced_copy() {
+    let mut world = World::founding(1, 3, crate::world::small_settings());
+    world.write(10);
+    world.settle();
+    world.kill(2);
+    world.copy(0).replace_copy(id(2), id(5)).unwrap();
+    world.settle();
+    world.cut(&[1]);
+    world.write(300);
+    world.cut(&[]);
+    world.run_until("the snapshot starts", |world| world.view(1).members.version == 0);
+    world.cut(&[1, 2]);
+    world.start(2);
+    let terms = world.leaders.len();
+    world.run(5000);
+    assert_eq!(world.leaders.len(), terms);
+}
+
+#[test]
+fn a_removed_copy_stays_until_every_voter_holds_its_removal() {
+    let mut world = with_history();
+    world.cut(&[3]);
+    world.copy(0).replace_copy(id(4), id(5)).unwrap();
+    world.run(10_000);
+    assert!(!world.members.contains(id(4)) && world.nodes[4].replica.is_some());
+    world.cut(&[]);
+    world.run_until("the old copy erases itself", |world| world.nodes[4].replica.is_none());
+}
