@@ -9,7 +9,7 @@ import { expect, onTestFinished } from "vitest";
 export async function openPage(url: string): Promise<Page> {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   const browser = await chromium.launch({ executablePath });
-  const page = await browser.newPage({ viewport: { width: 1500, height: 940 } });
+  const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1500, height: 940 } });
   const errors: Error[] = [];
   page.on("pageerror", (error) => errors.push(error));
   page.setDefaultTimeout(60_000);

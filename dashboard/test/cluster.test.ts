@@ -1,0 +1,100 @@
+// The dashboard as real nodes serve it. EMBERFALL names the binary; without it, the release one is built.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { beforeAll, expect, onTestFinished, test } from "vitest";
+import { openPage, screenshot } from "./browser";
+
+const binary = process.env.EMBERFALL ?? join(process.env.CARGO_TARGET_DIR ?? "../target", "release/emberfall");
+const BUILD_MS = 1_800_000;
+const patiently = { timeout: 60_000 };
+
+beforeAll(() => {
+  if (!process.env.EMBERFALL) execFileSync("cargo", ["build", "--release", "--bin", "emberfall"], { cwd: ".." });
+}, BUILD_MS);
+
+/** Runs the binary until the test ends. */
+function start(args: string[], env = {}) {
+  const child = spawn(binary, args, { stdio: ["ignore", "pipe", "inherit"], env: { ...process.env, ...env } });
+  const exited = once(child, "exit");
+  onTestFinished(async () => {
+    child.kill("SIGINT");
+    await exited;
+  });
+  return child;
+}
+
+async function freeAddress() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return `127.0.0.1:${port}`;
+}
+
+test("in the demo, a newcomer calls a room, opens a festival and kills the node that served the page", async () => {
+  const url = await new Promise<string>((found, failed) => {
+    const lines = createInterface(start([]).stdout);
+    lines.on("line", (line) => line.match(/http:\S+\?demo=\d+/)?.forEach(found));
+    lines.on("close", () => failed(new Error("the demo ended without naming its dashboard")));
+  });
+  const page = await openPage(url);
+  await page.getByText("Healthy · can lose 2 machines").waitFor();
+
+  const context = page.getByRole("region", { name: "Context", exact: true });
+  await context.getByLabel("Path").fill("/region:0/room:1");
+  await context.getByLabel("Path").press("Enter");
+  await context.getByLabel("State").getByText("till").waitFor();
+  await context.getByLabel("Event").selectOption("say");
+  await context.getByLabel("player").fill("nobody");
+  await context.getByRole("button", { name: "Call" }).click();
+  await context.getByText("no_such_player").waitFor();
+  await context.getByLabel("Event").selectOption("look");
+  await context.getByRole("button", { name: "Call" }).click();
+  await context.getByText('"players"').waitFor();
+
+  await page.getByRole("button", { name: "Open a festival" }).click();
+  await page.getByText("A festival in /region:0").waitFor();
+  await screenshot(page, "festival");
+
+  const source = () => page.getByText("seen from").innerText();
+  const server = (await source()).split(" ").pop()!;
+  await page.locator("button.node", { hasText: server }).click();
+  await page.getByRole("button", { name: `Kill ${server}` }).click();
+  await expect.poll(source, patiently).not.toBe(`seen from ${server}`);
+  await page.locator(".activity .failover").first().waitFor();
+  await screenshot(page, "failover");
+
+  await page.getByText("5 / 5").waitFor();
+  await page.getByText("Healthy · can lose 2 machines").waitFor();
+  await page.getByText("✓ conserved").waitFor();
+}, 300_000);
+
+test("a secure node shows nothing until it is given an operator's token", async () => {
+  const folder = mkdtempSync(join(tmpdir(), "loom-dashboard-"));
+  onTestFinished(() => rmSync(folder, { recursive: true }));
+  const run = (...args: string[]) => execFileSync(binary, [...args, "--keys", folder], { encoding: "utf8" });
+  run("keys");
+  const [address, peers] = [await freeAddress(), await freeAddress()];
+  const addresses = ["--listen", address, "--peer-listen", peers, "--seeds", peers];
+  const storage = ["--data", join(folder, "data"), "--keys", folder];
+  start(["node", "--name", "n1", "--cores", "1", ...storage, ...addresses], { LOOM_WITNESS_DIR: folder });
+
+  const page = await openPage("about:blank");
+  await expect.poll(() => page.goto(`https://${address}/`).catch(() => undefined), patiently).toBeDefined();
+  const signIn = async (role: string) => {
+    await page.getByLabel("Token").fill(run("token", "--subject", "ada", "--role", role).trim());
+    await page.getByRole("button", { name: "Sign in" }).click();
+  };
+  await signIn("player");
+  await page.locator(".sign-in .trouble").waitFor();
+  await screenshot(page, "sign-in");
+  await signIn("operator");
+  await page.getByText("Not founded yet").waitFor();
+  await screenshot(page, "unfounded");
+});
