@@ -74,7 +74,7 @@ pub fn closing_reads(history: &mut History) -> Vec<Event> {
     sort_by_stamp(history);
     let mut model = Model::new(history.focus.clone());
     for record in history.records.iter().filter(|record| record.event.writes() && history.follows(&record.event)) {
-        if let Some(answer) = record.answer() {
+        if let Some(answer) = record.answer().filter(|answer| !matches!(answer, Answer::Rejected(_))) {
             model.run(&record.event, answer);
         }
     }

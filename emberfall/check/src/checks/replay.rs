@@ -9,7 +9,7 @@ use super::Run;
 use super::conflicts::{Conflicts, Edges};
 use crate::model::{Model, is_well_formed};
 use crate::parts::{Marks, Part};
-use crate::{Answer, Check, Ending, Event, Focus, Name, Record, Scope, Time};
+use crate::{Answer, Check, Code, Ending, Event, Focus, Name, Record, Scope, Time};
 
 /// How many earlier events a counter-example shows.
 const SHOWN_BEFORE: usize = 4;
@@ -36,6 +36,13 @@ pub(super) fn check(run: &Run<'_>) -> Replayed {
             conflicts.push(&[]);
             continue;
         };
+        if let Answer::Rejected(Code::Other(code)) = observed {
+            // It changed nothing, so leaving it out of the model keeps one fault from looking like thousands.
+            replies.examined += 1;
+            replies.violate(|| format!("the rules never reject an event with `{code}`\n  {record}"));
+            conflicts.push(&[]);
+            continue;
+        }
         let expected = model.run(event, observed);
         if doubt.touch(event, record.ended..=record.ended) {
             doubted += 1;
@@ -83,7 +90,14 @@ fn refusals(run: &Run<'_>, check: &mut Check) {
 fn counter_example(earlier: &[Record], record: &Record, expected: Answer) -> String {
     let mut text = format!("the reply should have been {expected:?}\n  {record}");
     text.push_str("\n  It follows these in stamp order, latest first:");
-    for before in earlier.iter().rev().filter(|before| bears_on(&before.event, &record.event)).take(SHOWN_BEFORE) {
+    for before in earlier
+        .iter()
+        .rev()
+        .filter(|before| {
+            !matches!(before.answer(), Some(Answer::Rejected(_))) && bears_on(&before.event, &record.event)
+        })
+        .take(SHOWN_BEFORE)
+    {
         text.push_str(&format!("\n  {before}"));
     }
     text
@@ -98,7 +112,7 @@ fn bears_on(earlier: &Event, event: &Event) -> bool {
     match (earlier, event) {
         _ if !earlier.writes() => false,
         (_, Event::Walk { .. } | Event::Inspect { .. }) => same_player,
-        (Event::Walk { .. }, _) => false,
+        (Event::Walk { .. }, _) | (Event::Trade { .. } | Event::SetTax { .. }, Event::Audit { .. }) => false,
         (_, Event::Trade { .. } | Event::Grant { .. }) => same_player || same_part(),
         _ => same_player || (players(event) == [None; 2] && same_part()),
     }

@@ -12,6 +12,14 @@ fn a_lost_write_breaks_the_replay() {
 }
 
 #[test]
+fn a_failed_handler_is_one_violation() {
+    let mut story = Story::new();
+    story.add(1, (1, 2), (walk(1, 1).0, Answer::Rejected(Code::Other("handler_failed".into()))));
+    story.add(2, (3, 4), walk(1, 1));
+    assert_eq!(story.breaks(&["replay"]).checks[0].violations, 1);
+}
+
+#[test]
 fn half_a_trade_shows_in_the_final_state() {
     let mut story = Story::new();
     story.add(1, (1, 2), trade(1));
