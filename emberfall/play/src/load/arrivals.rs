@@ -30,13 +30,13 @@ impl<T: Copy> Lottery<T> {
     }
 }
 
-/// The bursts of one stream that begin with travel, or those that don't. The two draw their rooms differently, so a
-/// thread has a different share of each.
+/// The bursts of one stream that begin with one kind of travel, or with none. These draw their rooms differently, so
+/// a thread has a different share of each.
 pub(super) struct Source {
     plan: Arc<Plan>,
     thread: usize,
     pub(super) stream: usize,
-    is_travel: bool,
+    travel: Option<Kind>,
     /// The second of the run at which the stream's own time begins.
     pub(super) origin: f64,
     pub(super) first_kinds: Lottery<Kind>,
@@ -48,16 +48,17 @@ pub(super) struct Source {
 
 impl Source {
     pub(super) fn all(plan: &Arc<Plan>, thread: usize, random: &mut Rng) -> Vec<Self> {
-        let halves = (0..plan.scenario.streams.len()).flat_map(|stream| [(stream, false), (stream, true)]);
-        let sources = halves.filter_map(|(stream, is_travel)| {
+        let travels = [None, Some(Kind::Travel), Some(Kind::TravelFar)];
+        let classes = (0..plan.scenario.streams.len()).flat_map(|stream| travels.map(|travel| (stream, travel)));
+        let sources = classes.filter_map(|(stream, travel)| {
             let mix = plan.scenario.streams[stream].mix.0.iter().copied();
             let mut source = Self {
                 plan: plan.clone(),
                 thread,
                 stream,
-                is_travel,
+                travel,
                 origin: 0.0,
-                first_kinds: Lottery::new(mix.filter(|(kind, _)| kind.is_travel() == is_travel))?,
+                first_kinds: Lottery::new(mix.filter(|&(kind, _)| kind.is_travel().then_some(kind) == travel))?,
                 rooms: None,
                 reshuffles: 0,
                 until_next: random.sample(Exp1),
@@ -73,7 +74,7 @@ impl Source {
         let stream = &self.plan.scenario.streams[self.stream];
         let time = (from + to) / 2.0 - self.origin;
         let reshuffles =
-            if stream.reshuffle.0 > 0.0 && !self.is_travel { (time / stream.reshuffle.0) as u64 } else { 0 };
+            if stream.reshuffle.0 > 0.0 && self.travel.is_none() { (time / stream.reshuffle.0) as u64 } else { 0 };
         if reshuffles != self.reshuffles {
             self.reshuffles = reshuffles;
             self.rooms = self.weigh_rooms();
@@ -89,16 +90,22 @@ impl Source {
 
     fn weigh_rooms(&self) -> Option<Lottery<RoomId>> {
         let stream = &self.plan.scenario.streams[self.stream];
-        let shares =
-            if self.is_travel { travel_shares(&self.plan, stream) } else { self.plan.shares(stream, self.reshuffles) };
+        let shares = match self.travel {
+            Some(kind) => travel_shares(&self.plan, stream, kind),
+            None => self.plan.shares(stream, self.reshuffles),
+        };
         Lottery::new(shares.into_iter().filter(|&(room, _)| self.plan.thread_of(room) == Some(self.thread)))
     }
 }
 
 /// Travel leaves evenly from the rooms `within`. A player never changes load machine, so with `towards`, a machine
 /// plays as much of the travel as it has of the rooms where it ends.
-fn travel_shares(plan: &Plan, stream: &Stream) -> Vec<(RoomId, f64)> {
-    let within = *stream.within.get_ref();
+fn travel_shares(plan: &Plan, stream: &Stream, kind: Kind) -> Vec<(RoomId, f64)> {
+    let within = match (*stream.within.get_ref(), stream.towards().and_then(Place::region)) {
+        // Near travel can reach a region only from inside it.
+        (Place::World, Some(region)) if kind == Kind::Travel => Place::Region(region),
+        (within, _) => within,
+    };
     let own_share = |place: Place| plan.own_rooms(place).count() as f64 / plan.rooms_in(place).len() as f64;
     let each = own_share(stream.towards().unwrap_or(within)) / plan.own_rooms(within).count() as f64;
     plan.own_rooms(within).map(|room| (room, each)).collect()

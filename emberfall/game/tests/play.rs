@@ -1,0 +1,137 @@
+//! The scenario runner and the demo, run as a person would run them: real processes, real faults, the checker on.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+
+use loom_local::{LocalCluster, Operator, Options};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_emberfall");
+
+/// The checker holds a cluster to its promises about waiting, so clusters do not compete for a small machine.
+fn one_at_a_time() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn play(scenario: &str, folder: &Path) -> Command {
+    let mut command = Command::new(BINARY);
+    let file = format!("{}/../../scenarios/{scenario}.toml", env!("CARGO_MANIFEST_DIR"));
+    command.args(["play", &file]).current_dir(folder).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+/// Demands a run in which every happening took place, every event was answered, and these checks had work to do.
+fn expect_clean(output: &Output, folder: &Path, checks: &[&str]) {
+    let printed = format!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{printed}");
+    let result: Value = serde_json::from_slice(&std::fs::read(folder.join("result.json")).unwrap()).unwrap();
+    assert_eq!(result["summary"]["verdict"], "check passed", "{printed}");
+    assert_eq!(result["summary"]["total"]["failed"], 0, "{printed}");
+    assert_eq!(result["raw"]["observations"]["notices"], json!([]), "{printed}");
+    for name in checks {
+        let check = result["raw"]["verdict"]["checks"].as_array().unwrap().iter().find(|check| check["name"] == *name);
+        assert!(check.is_some_and(|check| check["examined"] != 0), "{name} examined nothing:\n{printed}");
+    }
+}
+
+fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < Duration::from_secs(120), "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn smoke_keeps_every_promise() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let output =
+        play("smoke", folder.path()).args(["--json", "result.json", "--html", "report.html"]).output().unwrap();
+    expect_clean(&output, folder.path(), &["replay", "order", "retries", "outputs", "waits", "moves"]);
+    assert!(std::fs::read_to_string(folder.path().join("report.html")).unwrap().contains("<svg"));
+}
+
+#[test]
+fn every_kind_of_happening_keeps_every_promise() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let output =
+        play("happenings", folder.path()).args(["--json", "result.json", "--encoding", "json"]).output().unwrap();
+    expect_clean(&output, folder.path(), &["replay", "outputs", "bystanders"]);
+}
+
+#[test]
+fn players_with_their_own_secure_sockets_keep_every_promise() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let flags = ["--json", "result.json", "--secure", "--socket-per-player", "--seconds", "3", "--rate-scale", "0.2"];
+    expect_clean(&play("smoke", folder.path()).args(flags).output().unwrap(), folder.path(), &["replay", "outputs"]);
+}
+
+#[test]
+fn the_parts_of_a_run_merge_into_one_that_is_checked() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let cluster = LocalCluster::start(Options::new(BINARY)).unwrap();
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
+    let parts = [0, 1].map(|part| {
+        let flags = format!(
+            "--cluster {} --part {part}/2 --start-at {start} --json {part}.json --history {part}.history",
+            cluster.address(0)
+        );
+        play("smoke", folder.path()).args(flags.split(' ')).args(["--seconds", "5", "--threads", "2"]).spawn().unwrap()
+    });
+    for part in parts {
+        let output = part.wait_with_output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let merge = |words: &str| Command::new(BINARY).args(words.split(' ')).current_dir(folder.path()).output().unwrap();
+    expect_clean(
+        &merge("merge 0.json 1.json --history 0.history 1.history --json result.json"),
+        folder.path(),
+        &["replay"],
+    );
+    assert_eq!(merge("merge 0.json").status.code(), Some(2));
+}
+
+#[test]
+fn a_malformed_scenario_is_refused_with_its_line() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "seed = 1\nseconds = \"long\"\n").unwrap();
+    let output = Command::new(BINARY).arg("play").arg(file.path()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("line 2"));
+}
+
+#[test]
+fn the_demo_keeps_its_gold_through_a_kill_and_leaves_nothing_behind() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let mut demo = KilledOnDrop(
+        Command::new(BINARY).env("TMPDIR", folder.path()).stdin(Stdio::null()).stdout(Stdio::piped()).spawn().unwrap(),
+    );
+    let mut lines = BufReader::new(demo.0.stdout.take().unwrap()).lines();
+    let link = lines.find_map(|line| Some(line.ok()?.split_once("http://")?.1.to_owned())).expect("the demo ended");
+    let (node, port) = link.split_once("/?demo=").unwrap();
+    let (operator, buttons) = (Operator::new(None).unwrap(), format!("127.0.0.1:{port}"));
+    let gold = || operator.get::<Value>(&buttons, "/demo").unwrap()["gold"].clone();
+
+    operator.post(&buttons, "/demo/kill", &json!({ "node": "n1" })).unwrap();
+    assert_eq!(operator.request(&buttons, "/demo/kill", Some(&json!({ "node": "n1" }))).unwrap().0, 409);
+    let audits = gold()["audits"].as_u64().unwrap();
+    eventually("the gold is audited again", || gold()["audits"].as_u64().unwrap() > audits + 1);
+    assert_eq!(gold()["mismatches"], 0);
+
+    drop(demo);
+    eventually("the files are gone", || std::fs::read_dir(folder.path()).unwrap().next().is_none());
+    eventually("the nodes are gone", || operator.status(node).is_err());
+}
+
+struct KilledOnDrop(std::process::Child);
+
+impl Drop for KilledOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
