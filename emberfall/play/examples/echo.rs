@@ -36,7 +36,6 @@ fn serve(mut stream: TcpStream, address: &str) -> Result<()> {
     Ok(write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{status}", status.len())?)
 }
 
-#[expect(clippy::result_large_err, reason = "the handshake's callback has that type")]
 fn echo(stream: TcpStream) -> Result<()> {
     stream.set_nodelay(true)?;
     let mut encoding = None;
