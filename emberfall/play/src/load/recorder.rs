@@ -100,6 +100,9 @@ impl Recorder {
         match outcome {
             Some(Outcome::Ok(..)) => {}
             Some(Outcome::Rejected(..)) if matches!(call.purpose, Purpose::Chore) => {}
+            Some(Outcome::Rejected(_, rejection)) if rejection.code == "handler_failed" => {
+                self.tally.note(&format!("`{}` failed: {}", call.event.name(), rejection.message), 1);
+            }
             Some(Outcome::Rejected(_, rejection)) => self.tally.note(&format!("rejected: {}", rejection.code), 1),
             Some(Outcome::Error(error)) => self.tally.note(&format!("failed: {error}"), 1),
             None => self.tally.note("never answered", 1),

@@ -12,6 +12,8 @@ use crate::scenario::Kind;
 pub(crate) const WINDOW_SECONDS: usize = 10;
 /// The resolution of [`Tally::longest_waits_us`].
 pub(crate) const SLICES_PER_SECOND: f64 = 100.0;
+/// A node's messages may name a context, and so be all different.
+const MAX_INCIDENTS: usize = 20;
 
 /// What clients saw. An event is filed under the time when it was due, unless a field says otherwise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -118,6 +120,8 @@ impl Absorb for Tally {
 
 impl Tally {
     pub(crate) fn note(&mut self, incident: &str, times: u64) {
+        let is_room = self.incidents.len() < MAX_INCIDENTS || self.incidents.contains_key(incident);
+        let incident = if is_room { incident } else { "others" };
         match self.incidents.get_mut(incident) {
             Some(count) => *count += times,
             None if times > 0 => drop(self.incidents.insert(incident.to_owned(), times)),
