@@ -50,3 +50,7 @@ the few events that create or destroy it are always kept.
 **Waiting.** The protocol gives no number for "a bystander waits". The checker takes 500 ms beside a fault and 200 ms
 beside a move, or twice the slowest undisturbed event of the 10 s before, if that is more. So on an overloaded cluster
 this check says little; the report prints the limit that it used, and the bystanders' worst p99 in any second.
+
+The first real run passed this check having examined no event at all. Any move in the 10 s before a fault counted as
+having possibly put its context on the failed node, and every region is moved during set-up. Now only moves within a
+second of the fault count. Since then the count of examined events is the first thing to read in a report.

@@ -61,7 +61,7 @@ export function sum(values: number[]) {
 /** Lines up the nodes' histories, for the window that ends at second `now`. */
 export function combine(histories: Second[][], now: number): Curves {
   const first = Math.min(now, ...histories.map((history) => Math.floor((history[0]?.at ?? Infinity) / 1000)));
-  const from = Math.max(now - WINDOW_S, Math.min(first, now - 60));
+  const from = Math.max(now - WINDOW_S, Math.min(first, now - 20));
   const seconds = Array.from({ length: now - from + 1 }, (_, index) => from + index);
   const bySecond = histories.map((history) => new Map(history.map((second) => [Math.floor(second.at / 1000), second])));
   // A tick that drifts across a boundary skips one second, which is no drop in load.

@@ -29,6 +29,7 @@ export function Cluster({ status, stale }: { status: Status; stale: boolean }) {
   const up = nodes.filter((node) => node.state !== "down");
   const p99 = curves.p99.at(-1);
   const [mood, health] = healthOf(status, stale);
+  const advice = status.advice?.join(" ");
   const port = demoPort();
   return (
     <>
@@ -39,16 +40,17 @@ export function Cluster({ status, stale }: { status: Status; stale: boolean }) {
         <span class={`health ${mood}`} role="status">
           {health}
         </span>
-        <span class="quiet grow">seen from {status.node}</span>
+        <span class="quiet">seen from {status.node}</span>
+        <span class="hint grow" title={advice}>
+          {status.ready && advice}
+        </span>
         <Figure label="nodes up" value={`${up.length} / ${nodes.length}`} />
         <Figure label="contexts" value={exact(sum(up.map((node) => node.contexts)))} />
-        <Figure label="events/s" value={exact(curves.events.at(-1) ?? sum(up.map((node) => node.events_per_s)))} />
+        <Figure label="events/s" value={exact(sum(up.map((node) => node.events_per_s)))} />
         <Figure label="p99" value={p99 == null ? "–" : millis(p99)} />
       </header>
-      {status.advice?.slice(0, 3).map((advice) => (
-        <p class="advice">{advice}</p>
-      ))}
-      {port && <Demo port={port} node={picked} />}
+      {!status.ready && advice && <p class="advice">{advice}</p>}
+      {port && <Demo port={port} node={picked} unpick={() => pick(undefined)} />}
       <main class={stale ? "stale" : ""}>
         <Chart
           title="Events per second"

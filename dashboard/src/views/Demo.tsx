@@ -18,7 +18,7 @@ export function demoPort() {
   return new URLSearchParams(location.search).get("demo")?.match(/^\d{1,5}$/)?.[0];
 }
 
-export function Demo({ port, node }: { port: string; node?: string }) {
+export function Demo({ port, node, unpick }: { port: string; node?: string; unpick: () => void }) {
   const ask = async <T,>(path: string, request: RequestInit = {}) => {
     const url = `http://${location.hostname}:${port}/demo${path}`;
     return readAnswer<T>(await fetch(url, { ...request, signal: AbortSignal.timeout(ANSWER_MS) }));
@@ -27,6 +27,7 @@ export function Demo({ port, node }: { port: string; node?: string }) {
   const [refusal, setRefusal] = useState<string>();
   const press = (path: string, body: object) => {
     setRefusal(undefined);
+    unpick();
     const request = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
     ask(path, request).catch((error: Error) => setRefusal(error.message));
   };

@@ -36,6 +36,7 @@ export function HeatMap({ status, palette, node, selected, select }: Props) {
   const down = status.nodes.filter((node) => node.state === "down").map((node) => node.name);
 
   useEffect(() => {
+    if (!width || !height) return;
     const element = canvas.current!;
     element.width = width * devicePixelRatio;
     element.height = height * devicePixelRatio;

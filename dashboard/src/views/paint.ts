@@ -62,12 +62,14 @@ export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Lo
     const down = look.down.has(entry.node);
     const gap = width > 14 ? 2 : width > TINY_CELL ? 1 : 0;
     pen.fillStyle = down ? stripes : look.by === "load" ? heatColour(warm) : (look.palette.get(entry.node) ?? "gray");
-    pen.globalAlpha = look.node && look.node !== entry.node ? 0.1 : look.by === "node" && !down ? 0.3 + 0.7 * warm : 1;
+    pen.globalAlpha = look.node && look.node !== entry.node ? 0.15 : look.by === "node" && !down ? 0.3 + 0.7 * warm : 1;
     pen.fillRect(snap(x), snap(y), snap(x + width) - snap(x) - gap, snap(y + height) - snap(y) - gap);
+    const bright = !down && (look.by === "load" ? warm > 0.7 : warm > 0.35);
+    const ink = bright && pen.globalAlpha > 0.2 ? "#14101c" : "#cdd5ea";
     pen.globalAlpha = 1;
     if (width > 44 && height > 24) {
       const name = lastSegment(entry.context);
-      write(pen, name.slice(name.indexOf(":") + 1), x + 5, y + 14, 10, warm > 0.7 ? "#1a1220" : "#cdd5ea", width - 10);
+      write(pen, name.slice(name.indexOf(":") + 1), x + 5, y + 14, 10, ink, width - 10);
     }
     if (entry.context === look.selected) {
       pen.strokeStyle = "white";

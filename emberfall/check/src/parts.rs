@@ -3,7 +3,7 @@
 //! It errs on the wide side, so it serves only to excuse: an unanswered event casts doubt on what it may have changed,
 //! and a stuck one may hold up whatever it overlaps.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use loom_protocol::Path;
 use loom_units::HashMap;
@@ -94,31 +94,43 @@ impl Event {
     }
 }
 
-/// Parts that are marked for a time. Several marks on one part count as one that spans them all.
+/// Parts that are marked for spans of time.
 #[derive(Default)]
 pub(crate) struct Marks {
-    whole: HashMap<Part, (Time, Time)>,
-    somewhere_within: HashMap<Part, (Time, Time)>,
+    whole: HashMap<Part, Spans>,
+    somewhere_within: HashMap<Part, Spans>,
 }
+
+/// In order, and apart from each other.
+#[derive(Default)]
+struct Spans(Vec<(Time, Time)>);
 
 impl Marks {
     pub(crate) fn mark(&mut self, part: Part, during: RangeInclusive<Time>) {
-        let (from, to) = during.into_inner();
-        let widen = |spans: &mut HashMap<Part, (Time, Time)>, part| {
-            let span = spans.entry(part).or_insert((from, to));
-            *span = (span.0.min(from), span.1.max(to));
-        };
-        widen(&mut self.whole, part);
-        part.lineage().for_each(|outer| widen(&mut self.somewhere_within, outer));
+        self.whole.entry(part).or_default().add(&during);
+        part.lineage().for_each(|outer| self.somewhere_within.entry(outer).or_default().add(&during));
     }
 
     /// Whether `event` may touch anything that is marked at some time in `during`.
     pub(crate) fn touch(&self, event: &Event, during: RangeInclusive<Time>) -> bool {
-        let meets =
-            |span: Option<&(Time, Time)>| span.is_some_and(|(from, to)| from <= during.end() && during.start() <= to);
+        let meets = |spans: Option<&Spans>| spans.is_some_and(|spans| !spans.meeting(&during).is_empty());
         !self.whole.is_empty()
             && event.parts().any(|part| {
                 meets(self.somewhere_within.get(&part)) || part.lineage().any(|outer| meets(self.whole.get(&outer)))
             })
+    }
+}
+
+impl Spans {
+    fn add(&mut self, during: &RangeInclusive<Time>) {
+        let met = self.meeting(during);
+        let joined =
+            self.0[met.clone()].iter().fold((*during.start(), *during.end()), |a, b| (a.0.min(b.0), a.1.max(b.1)));
+        self.0.splice(met, [joined]);
+    }
+
+    fn meeting(&self, during: &RangeInclusive<Time>) -> Range<usize> {
+        let first = self.0.partition_point(|(_, to)| to < during.start());
+        first..first + self.0[first..].partition_point(|(from, _)| from <= during.end())
     }
 }

@@ -14,6 +14,9 @@ use crate::{Client, Event, Fault, Move, Name, Record, Time};
 /// What a client loses when it was connected to the failed node: a second of silence, and as much to reconnect.
 const LEAVING_A_NODE: Duration = Duration::from_secs(2);
 
+/// How far the listing of a node's contexts may be from the blow that it precedes.
+const LISTING: Duration = Duration::from_secs(1);
+
 /// A fault or a move.
 pub(super) struct Disturbance {
     pub(super) from: Time,
@@ -30,10 +33,15 @@ pub(super) struct Disturbance {
 }
 
 impl Disturbance {
-    pub(super) fn of_fault(fault: &Fault) -> Self {
+    pub(super) fn of_fault(fault: &Fault, moves: &[Move]) -> Self {
         let to = fault.until.unwrap_or(fault.from).plus(LONGEST_WAIT);
         let contexts = fault.hosted.iter().flatten().map(Part::at).collect();
-        let subtrees = fault.hosted.is_none().then_some(Part::World).into_iter().collect();
+        // What was moving just then may have reached the node after its contexts were listed.
+        let moving = moves
+            .iter()
+            .filter(|moved| moved.began <= fault.from.plus(LISTING) && fault.from <= moved.ended.plus(LISTING));
+        let subtrees =
+            moving.map(|moved| Part::at(&moved.context)).chain(fault.hosted.is_none().then_some(Part::World)).collect();
         Self::new(fault.from, to, Some(fault.node), contexts, subtrees)
     }
 
@@ -111,12 +119,8 @@ impl<'a> Timeline<'a> {
         });
         let limit = least_limit.max(2 * usual.map(Record::wait).max().unwrap_or_default());
 
-        // A move may have put a context on the failed node since its contexts were listed.
         let faulty = |record: &Record| during(record).any(|other| other.node.is_some());
-        let needy = |record: &Record| {
-            during(record).any(|other| other.hits(&record.event))
-                || (faulty(record) && nearby.iter().any(|other| other.node.is_none() && other.hits(&record.event)))
-        };
+        let needy = |record: &Record| during(record).any(|other| other.hits(&record.event));
         let mut held = Marks::default();
         for record in self.sent_between(earliest, latest).filter(|record| record.wait() > limit / 4 && needy(record)) {
             record

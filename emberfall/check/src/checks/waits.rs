@@ -17,7 +17,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(300);
 pub(super) fn check(run: &Run<'_>, patience: &Patience) -> [Check; 3] {
     let (faults, moves) = (&run.history.faults, &run.history.moves);
     let outages = outages(faults, patience.tolerates);
-    let mut disturbances: Vec<_> = faults.iter().map(Disturbance::of_fault).collect();
+    let mut disturbances: Vec<_> = faults.iter().map(|fault| Disturbance::of_fault(fault, moves)).collect();
     disturbances.extend(moves.iter().map(Disturbance::of_move));
     disturbances
         .extend(outages.iter().map(|&(from, to)| Disturbance::of_subtree(Part::World, from, to.plus(LONGEST_WAIT))));

@@ -42,6 +42,17 @@ fn a_bystander_waits() {
 }
 
 #[test]
+fn a_held_room_is_an_excuse_only_while_it_is_held() {
+    let mut story = Story::new();
+    kill(&mut story, "n1");
+    let audit = || (Event::Audit { on: Scope::World }, Answer::Audited { players: 4, gold: 2_400 });
+    story.add(1, (1_100, 2_000), audit());
+    story.add(2, (2_100, 3_000), walk(3, 1));
+    story.add(3, (3_100, 4_000), audit());
+    story.breaks(&["bystanders"]);
+}
+
+#[test]
 fn each_excuse_of_the_protocol_counts() {
     let excuses: [fn(&mut Story); 3] = [
         |story| story.history.records.last_mut().unwrap().node = Some("n1".into()),
