@@ -38,6 +38,8 @@ pub struct Engine {
     pub(crate) counts: Counts,
     pub(crate) verdicts: HashMap<u64, (Verdict, Moment)>,
     next_tick: Moment,
+    #[cfg(feature = "planted")]
+    pub(crate) opening_clock: u64,
 
     pub(crate) intake: Intake,
     pub(crate) jobs: Jobs,
@@ -128,6 +130,8 @@ impl Engine {
             heat: Heat::new(now.moment),
             sweep: Sweep::new(now),
             outputs: Outputs::new(now.moment),
+            #[cfg(feature = "planted")]
+            opening_clock: state.totals.clock,
             state: Lent::new(state),
             runner: Runner::new(),
             mail: Mail::default(),

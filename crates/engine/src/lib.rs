@@ -19,6 +19,8 @@ mod events;
 pub mod limits;
 mod message;
 mod moves;
+#[cfg(feature = "planted")]
+pub mod planted;
 mod routes;
 mod run;
 mod spanning;

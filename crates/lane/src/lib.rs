@@ -25,6 +25,7 @@ use crate::clocks::Clocks;
 use crate::control::Control;
 use crate::copy::{Copy, Leading};
 pub use crate::driver::*;
+pub use crate::packet::describe_packet;
 use crate::gateway::{Calls, Desk, ERRANDS, Subscriptions};
 use crate::packet::{Letter, Peer};
 use crate::post::Post;
@@ -131,6 +132,11 @@ impl Lane {
     /// The median of the clocks of this node and its peers, for `hello` and `Date`.
     pub fn cluster_time(&self, now: Now) -> u64 {
         self.clocks.agreed(now).unix_ms
+    }
+
+    /// The copies that this lane holds, for the simulator's checks.
+    pub fn copies(&self) -> impl Iterator<Item = &Replica> {
+        self.copies.values().map(|copy| &copy.replica)
     }
 
     /// Counters and gauges since the start.

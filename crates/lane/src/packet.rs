@@ -67,3 +67,8 @@ pub(crate) fn open(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Letter
     });
     (VERSION.checked_sub(header.version)? <= 1).then_some((header, letters))
 }
+
+/// A packet's letters as text, for traces and for tests that hold chosen ones back.
+pub fn describe_packet(packet: &[u8]) -> Vec<String> {
+    open(packet).into_iter().flat_map(|(_, letters)| letters).map(|letter| format!("{letter:?}")).collect()
+}

@@ -59,6 +59,8 @@ impl Engine {
         }
         self.counts.events += u64::from(encoding == Encoding::Binary);
         self.sweep.note_activity(self.now.moment);
+        #[cfg(feature = "planted")]
+        self.respond_too_soon(&job, &outcome);
         self.respond_after_commit(&job, outcome);
         self.retire(job);
     }

@@ -120,6 +120,8 @@ impl Engine {
         let window = self.settings.retry_window.as_millis() as u64;
         let expired = |why| Outcome::from(CallError::new(ErrorCode::Expired, why));
         let outcome = match records::look_up(&self.state.pages[slot].cells, &call.client, call.seq) {
+            #[cfg(feature = "planted")]
+            Ok(Known::Outcome(outcome)) if self.has_lost(&outcome) => return Ok(()),
             Ok(Known::Outcome(outcome)) => outcome,
             Ok(Known::GivenUp) => expired("the client has acknowledged this event"),
             Ok(Known::Nothing)

@@ -57,6 +57,10 @@ impl Engine {
         for intent in self.runner.trace.used.intents(&job.calls) {
             participants.entry(intent.shard).or_default().extend(intent.applies.then_some(intent.number));
         }
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::HalfTrade) && job.method == "trade" {
+            participants.values_mut().for_each(Vec::clear);
+        }
         let mut others = job.calls.shards();
         others.extend(job.cut.iter_mut().flat_map(|cut| cut.reset()));
         others.retain(|shard| !participants.contains_key(shard));

@@ -1,0 +1,153 @@
+//! All that can be done to machines and to the network. Nothing here asks whether the promises tolerate it.
+
+use std::time::Duration;
+
+use super::machine::Input;
+use super::{Cluster, Happening, Harm, Packet, Weather};
+use crate::dice::{micros, ms};
+use crate::trace::trace;
+
+pub(super) const USUAL_FLUSH_TIME: Duration = ms(1);
+
+impl Cluster {
+    /// Starts the node's process, unless it has one.
+    pub fn start(&mut self, node: usize) {
+        if self.machines[node].process.is_none() {
+            trace!("n{node} starts");
+            let (time, nonce) = (self.time(), self.random.next_u64());
+            self.machines[node].start(time, &self.application, nonce);
+            self.wake_all(node);
+        }
+    }
+
+    /// `kill -9`.
+    pub fn kill(&mut self, node: usize) {
+        if self.machines[node].process.take().is_some() {
+            trace!("n{node} is killed");
+            self.machines[node].disk.borrow_mut().interrupt(&mut self.random);
+            self.break_links(node);
+        }
+    }
+
+    /// Like [`Self::kill`], but nobody is told, and the witness is lost.
+    pub fn power_off(&mut self, node: usize) {
+        trace!("n{node} loses power");
+        self.machines[node].has_power = false;
+        self.kill(node);
+        self.machines[node].disk.borrow_mut().reboot();
+    }
+
+    /// Asks the process to hand its leadership over. It still has to be killed.
+    pub fn ask_to_stop(&mut self, node: usize) {
+        trace!("n{node} is asked to stop");
+        self.tell_lanes(node, || Input::Shutdown);
+    }
+
+    /// Freezes the process, or wakes it.
+    pub fn set_paused(&mut self, node: usize, is_paused: bool) {
+        let time = self.time();
+        if let Some(process) = self.machines[node].process.as_mut().filter(|process| process.is_paused != is_paused) {
+            trace!("n{node} is {}", if is_paused { "paused" } else { "woken" });
+            (process.is_paused, process.running_since) = (is_paused, time);
+            self.wake_all(node);
+        }
+    }
+
+    /// Copies the disk, for [`Harm::Rewind`] and its like.
+    pub fn back_up(&mut self, node: usize) {
+        self.machines[node].disk.borrow_mut().back_up();
+    }
+
+    /// Harms the node's disk. Only rot can happen under a running process; for the rest it is killed.
+    pub fn harm(&mut self, node: usize, harm: Harm) {
+        if harm != Harm::Rot {
+            self.kill(node);
+        }
+        trace!("n{node}'s disk suffers {harm:?}");
+        self.machines[node].disk.borrow_mut().harm(harm, &mut self.random);
+    }
+
+    /// Makes flushes take about this long, or as long as usual.
+    pub fn slow_disk(&mut self, node: usize, flush_time: Option<Duration>) {
+        trace!("n{node}'s flushes take {flush_time:?}");
+        self.machines[node].flush_time = flush_time.unwrap_or(USUAL_FLUSH_TIME);
+    }
+
+    /// Makes every write fail, or succeed again.
+    pub fn fill_disk(&mut self, node: usize, is_full: bool) {
+        trace!("n{node}'s disk is {}", if is_full { "full" } else { "not full" });
+        self.machines[node].disk.borrow_mut().is_full = is_full;
+    }
+
+    /// Sets how far the node's wall clock is ahead.
+    pub fn skew_clock(&mut self, node: usize, skew_ms: i64) {
+        trace!("n{node}'s clock is {skew_ms} ms ahead");
+        self.machines[node].skew_ms = skew_ms;
+    }
+
+    /// Tells the node's lanes that they use this share of their cores, which the balancer acts on.
+    pub fn claim_cpu_use(&mut self, node: usize, share: f32) {
+        trace!("n{node} uses {share} of its cores");
+        self.tell_lanes(node, || Input::CpuUse(share));
+    }
+
+    /// Drops all that `from` sends to `to`, or stops doing so.
+    pub fn set_cut(&mut self, from: usize, to: usize, is_cut: bool) {
+        self.network.routes[from][to].is_cut = is_cut && from != to;
+    }
+
+    /// Cuts the node off from all others in both directions, or reconnects it.
+    pub fn set_isolated(&mut self, node: usize, is_isolated: bool) {
+        trace!("n{node} is {}", if is_isolated { "cut off" } else { "reconnected" });
+        for other in 0..super::MAX_NODES {
+            self.set_cut(node, other, is_isolated);
+            self.set_cut(other, node, is_isolated);
+        }
+    }
+
+    /// Sets what befalls packets from now on.
+    pub fn set_weather(&mut self, weather: Weather) {
+        trace!("{weather:?}");
+        self.network.weather = weather;
+    }
+
+    /// Keeps back each packet that `sieve` picks from now on. It replaces any earlier one.
+    pub fn hold(&mut self, sieve: impl FnMut(&Packet) -> bool + 'static) {
+        self.network.sieve = Some(Box::new(sieve));
+    }
+
+    /// The packets that have been kept back.
+    pub fn held(&self) -> &[Packet] {
+        &self.network.held
+    }
+
+    /// Stops keeping packets back, and hands over those that were: to be dropped, or [released](Self::release).
+    pub fn stop_holding(&mut self) -> Vec<Packet> {
+        self.network.sieve = None;
+        std::mem::take(&mut self.network.held)
+    }
+
+    /// Delivers these packets now.
+    pub fn release(&mut self, packets: Vec<Packet>) {
+        packets.into_iter().for_each(|packet| self.agenda.add(self.time(), Happening::Packet(packet)));
+    }
+
+    /// Undoes every fault but the loss of a machine or of data.
+    pub(crate) fn heal(&mut self) {
+        trace!("everything heals");
+        let held = self.stop_holding();
+        self.release(held);
+        self.network.weather = Weather::default();
+        self.network.routes.iter_mut().flatten().for_each(|route| route.is_cut = false);
+        for node in 0..self.size() {
+            let machine = &mut self.machines[node];
+            (machine.flush_time, machine.skew_ms, machine.disk.borrow_mut().is_full) = (USUAL_FLUSH_TIME, 0, false);
+            self.set_paused(node, false);
+            self.tell_lanes(node, || Input::CpuUse(0.1));
+        }
+    }
+
+    fn wake_all(&mut self, node: usize) {
+        (0..self.machines[node].settings.lanes).for_each(|lane| self.wake(node, lane, micros(10)));
+    }
+}

@@ -1,0 +1,91 @@
+//! The cluster as clients and operators reach it. Their connections keep order, and no partition cuts them.
+
+use loom_lane::{ConnectionId, OperatorRequest, OperatorResponse, RequestId};
+use loom_protocol::{ClientMessage, NodeMessage};
+use loom_units::Moment;
+
+use super::machine::Input;
+use super::{Cluster, Happening};
+use crate::dice::{Dice, micros, ms};
+
+/// Something that reaches the outside world.
+pub(crate) enum Arrival {
+    Message(ConnectionId, NodeMessage),
+    Answer(RequestId, OperatorResponse),
+    /// A script's sieve has kept back its first packet, and the script may want to act at this very moment.
+    Held,
+    /// The name of a check that the driver itself makes, and how it failed.
+    Broken(&'static str, String),
+}
+
+pub(super) struct Connection {
+    node: usize,
+    life: u32,
+    lane: usize,
+    last_sent: Moment,
+    last_received: Moment,
+}
+
+impl Cluster {
+    /// Opens a connection, if the node runs.
+    pub(crate) fn connect(&mut self, node: usize) -> Option<ConnectionId> {
+        let machine = Some(&self.machines[node]).filter(|machine| machine.is_running())?;
+        let (life, lane) = (machine.life, self.random.index(machine.settings.lanes));
+        self.last_number += 1;
+        let id = ConnectionId(self.last_number);
+        self.connections.insert(id, Connection { node, life, lane, last_sent: Moment(0), last_received: Moment(0) });
+        Some(id)
+    }
+
+    /// Since when the process at the other end has run without a pause. `None` if it would not answer a ping.
+    pub(crate) fn responsive_since(&self, id: ConnectionId) -> Option<Moment> {
+        let connection = self.connections.get(&id)?;
+        let machine = Some(&self.machines[connection.node]).filter(|machine| machine.life == connection.life)?;
+        machine.process.as_ref().filter(|process| !process.is_paused).map(|process| process.running_since)
+    }
+
+    pub(crate) fn send(&mut self, id: ConnectionId, message: ClientMessage) {
+        self.send_input(id, Input::Client(id, Box::new(message)));
+    }
+
+    pub(crate) fn congest(&mut self, id: ConnectionId, congested: bool) {
+        self.send_input(id, Input::Congestion(id, congested));
+    }
+
+    /// What was sent before still arrives, as it would in a socket's buffer.
+    pub(crate) fn disconnect(&mut self, id: ConnectionId) {
+        self.send_input(id, Input::Close(id));
+        self.connections.remove(&id);
+    }
+
+    /// Sends an operator's request, which is lost if the node is down.
+    pub(crate) fn request(
+        &mut self,
+        node: usize,
+        changes: bool,
+        endpoint: &str,
+        arguments: serde_json::Value,
+    ) -> RequestId {
+        self.last_number += 1;
+        let (id, request) =
+            (RequestId(self.last_number), OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments });
+        self.post(node, 0, Input::Operator(id, Box::new(request)));
+        id
+    }
+
+    pub(super) fn send_to_client(&mut self, id: ConnectionId, message: NodeMessage) {
+        let arrival = self.time() + self.random.between(micros(50), ms(1));
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.last_received = connection.last_received.max(arrival);
+            self.agenda.add(connection.last_received, Happening::Arrival(Arrival::Message(id, message)));
+        }
+    }
+
+    fn send_input(&mut self, id: ConnectionId, input: Input) {
+        let arrival = self.time() + self.random.between(micros(50), ms(1));
+        if let Some(Connection { node, life, lane, last_sent, .. }) = self.connections.get_mut(&id) {
+            *last_sent = arrival.max(*last_sent);
+            self.agenda.add(*last_sent, Happening::Input(*node, *life, *lane, input));
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! What only a simulator can know: the state of every copy at one instant.
+
+use std::collections::BTreeMap;
+
+use loom_replica::{DiskError, Replica, Standing, View};
+use loom_units::ShardId;
+
+use super::Cluster;
+
+/// The engine's tables of unfinished business across shards.
+const UNFINISHED: [&[u8]; 3] = [b"!intents", b"!decisions", b"!arrivals"];
+
+/// Each running copy of one shard, with its node.
+type Group<'a> = Vec<(usize, &'a Replica, View)>;
+
+impl Cluster {
+    /// Whether the node has a process, paused or not.
+    pub fn is_up(&self, node: usize) -> bool {
+        self.machines[node].process.is_some()
+    }
+
+    /// How often the node has been started.
+    pub(crate) fn life(&self, node: usize) -> u32 {
+        self.machines[node].life
+    }
+
+    /// The node that serves the shard, if any does.
+    pub fn leader(&self, shard: ShardId) -> Option<usize> {
+        leader(self.groups().get(&shard)?).map(|(node, ..)| *node)
+    }
+
+    /// The nodes that hold the shard's votes, according to its leader.
+    pub fn voters(&self, shard: ShardId) -> Vec<usize> {
+        let groups = self.groups();
+        let view = groups.get(&shard).and_then(leader).map(|(.., view)| view);
+        view.into_iter().flat_map(|view| &view.members.voters).filter_map(|&id| self.index_of(id)).collect()
+    }
+
+    /// Whether the node has stopped counting as lost: every shard is served, and has a sound copy there or needs none.
+    pub fn has_caught_up(&self, node: usize) -> bool {
+        let machine = &self.machines[node];
+        // A shard all of whose copies are down would be overlooked.
+        let few_are_down = (0..self.size()).filter(|&other| !self.is_up(other)).count() <= 2;
+        let is_sound = |group: &Group<'_>| {
+            let Some((.., led)) = leader(group) else {
+                return group.iter().all(|(.., view)| view.members.version == 0);
+            };
+            let own = group.iter().find(|(holder, ..)| *holder == node);
+            let votes = own.is_some_and(|(.., view)| view.standing == Standing::Voter && view.term == led.term);
+            !led.members.contains(machine.id) || (votes && !machine.disk.borrow().is_damaged())
+        };
+        few_are_down && self.groups().values().all(is_sound)
+    }
+
+    /// Something that a healed and idle cluster should be rid of, if there is any.
+    pub(crate) fn unrest(&self) -> Option<String> {
+        self.groups().iter().find_map(|(shard, group)| {
+            let Some((node, replica, led)) = leader(group) else {
+                let views: Vec<_> = group.iter().map(|(node, _, view)| format!("\n  n{node}: {view:?}")).collect();
+                let is_founded = group.iter().any(|(.., view)| view.members.version > 0);
+                return is_founded.then(|| format!("{shard:?} has no leader{}", views.concat()));
+            };
+            let is_running = |id| self.index_of(id).is_some_and(|node| self.is_up(node));
+            if let Some(copy) = led.copies.iter().find(|copy| !copy.healthy && is_running(copy.node)) {
+                return Some(format!("{shard:?}, led by n{node}, has not repaired {copy:?}"));
+            }
+            let left = UNFINISHED.iter().find(|key| replica.pages().read(key).is_ok_and(|page| !page.is_empty()))?;
+            Some(format!("{shard:?}, led by n{node}, still has {}", left.escape_ascii()))
+        })
+    }
+
+    /// A page on which two copies differ though they have applied the same entries, if there is one.
+    pub(crate) fn divergence(&self) -> Option<String> {
+        self.groups().iter().find_map(|(shard, group)| {
+            let (first, replica, led) = leader(group)?;
+            let expected = contents(replica).ok()?;
+            let level =
+                group.iter().filter(|(.., view)| view.applied == led.applied && view.standing == Standing::Voter);
+            level.into_iter().find_map(|(second, replica, _)| {
+                let found = contents(replica).ok()?;
+                let key = expected.keys().chain(found.keys()).find(|&key| expected.get(key) != found.get(key))?;
+                Some(format!("n{first} and n{second} differ on page {} of {shard:?}", key.escape_ascii()))
+            })
+        })
+    }
+
+    fn groups(&self) -> BTreeMap<ShardId, Group<'_>> {
+        let mut groups: BTreeMap<_, Group<'_>> = BTreeMap::new();
+        for (node, machine) in self.machines.iter().enumerate() {
+            let now = machine.now(self.time()).moment;
+            for replica in machine.process.iter().flat_map(|process| &process.lanes).flat_map(|core| core.lane.copies())
+            {
+                groups.entry(replica.shard()).or_default().push((node, replica, replica.view(now)));
+            }
+        }
+        groups
+    }
+}
+
+/// The copy that serves in the highest term that any member has seen.
+fn leader<'a, 'b>(group: &'a Group<'b>) -> Option<&'a (usize, &'b Replica, View)> {
+    let serving = group.iter().filter(|(_, replica, _)| replica.serving_term().is_some());
+    let best = serving.max_by_key(|(.., view)| view.term)?;
+    group
+        .iter()
+        .all(|(.., view)| view.term <= best.2.term || view.members.version < best.2.members.version)
+        .then_some(best)
+}
+
+fn contents(replica: &Replica) -> Result<BTreeMap<Vec<u8>, Vec<u8>>, DiskError> {
+    let pages = replica.pages();
+    let read = pages.keys(b"", None, usize::MAX)?.into_iter().map(|key| Ok((pages.read(&key)?, key)));
+    read.filter(|page| !page.as_ref().is_ok_and(|(page, _)| page.is_empty()))
+        .map(|page| page.map(|(page, key)| (key, page)))
+        .collect()
+}

@@ -1,0 +1,172 @@
+//! One machine: a disk, a clock, and perhaps a process that runs production lanes.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_engine::Application;
+use loom_lane::{
+    ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorResponse, PacketClass, RequestId,
+};
+use loom_protocol::{Caller, ClientMessage, NodeMessage, Role};
+use loom_replica::Completion;
+use loom_units::{HashSet, LaneKey, Moment, NodeId, Now};
+
+use super::disk::{LaneDisk, Platter};
+
+/// The wall clock at the start of every run.
+pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
+
+pub(crate) struct Machine {
+    pub(crate) id: NodeId,
+    pub(crate) settings: NodeSettings,
+    pub(crate) disk: Rc<RefCell<Platter>>,
+    /// About how long a flush takes.
+    pub(crate) flush_time: Duration,
+    /// How far its wall clock is ahead.
+    pub(crate) skew_ms: i64,
+    /// Without power it does not even refuse connections.
+    pub(crate) has_power: bool,
+    /// Counts its starts, so that what was meant for an earlier process is dropped.
+    pub(crate) life: u32,
+    pub(crate) process: Option<Process>,
+}
+
+pub(crate) struct Process {
+    pub(crate) lanes: Vec<Core>,
+    pub(crate) is_paused: bool,
+    /// When it last started or was woken.
+    pub(crate) running_since: Moment,
+    /// The nodes whose addresses it knows.
+    pub(crate) can_dial: HashSet<NodeId>,
+    pub(crate) is_folding: bool,
+    /// Where its monotonic clock began.
+    clock_origin: u64,
+}
+
+/// A lane and its thread.
+pub(crate) struct Core {
+    pub(crate) lane: Lane,
+    pub(crate) inbox: Vec<Input>,
+    /// When its next turn is scheduled.
+    pub(crate) wake_at: Moment,
+    /// Turns in a row that had no input and asked for another at once.
+    pub(crate) spins: u32,
+}
+
+pub(crate) enum Input {
+    Packet(NodeId, Vec<u8>),
+    Link(LinkNews),
+    Disk(Completion),
+    Client(ConnectionId, Box<ClientMessage>),
+    Congestion(ConnectionId, bool),
+    Close(ConnectionId),
+    Operator(RequestId, Box<OperatorRequest>),
+    CpuUse(f32),
+    Shutdown,
+}
+
+/// What a lane asked of its driver.
+pub(crate) enum Effect {
+    Packet(NodeId, LaneKey, Vec<u8>),
+    Client(ConnectionId, NodeMessage),
+    Operator(RequestId, OperatorResponse),
+    LearnAddress(NodeId),
+    Greet(String),
+    Halt(String),
+}
+
+impl Machine {
+    pub(crate) fn start(&mut self, time: Moment, application: &Arc<dyn Application>, nonce: u64) {
+        self.life += 1;
+        self.has_power = true;
+        self.disk.borrow_mut().recover();
+        let settings = Arc::new(NodeSettings { nonce, ..self.settings.clone() });
+        // No two processes agree on what a `Moment` means.
+        let clock_origin = nonce >> 20;
+        let now = Now { moment: Moment(time.0 + clock_origin), unix_ms: self.wall_clock(time) };
+        let lanes = (0..settings.lanes).map(|lane| {
+            let disk = Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.lanes });
+            let lane = Lane::new(now, settings.clone(), lane, application.clone(), Arc::default(), disk);
+            let lane = lane.expect("a simulated disk can always be listed");
+            Core { lane, inbox: Vec::new(), wake_at: Moment::NEVER, spins: 0 }
+        });
+        let (lanes, can_dial) = (lanes.collect(), HashSet::default());
+        self.process =
+            Some(Process { lanes, is_paused: false, running_since: time, can_dial, is_folding: false, clock_origin });
+    }
+
+    /// What this machine's process takes the simulator's `time` for.
+    pub(crate) fn now(&self, time: Moment) -> Now {
+        let origin = self.process.as_ref().map_or(0, |process| process.clock_origin);
+        Now { moment: Moment(time.0 + origin), unix_ms: self.wall_clock(time) }
+    }
+
+    fn wall_clock(&self, time: Moment) -> u64 {
+        (EPOCH_MS + time.0 / 1_000_000).saturating_add_signed(self.skew_ms)
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.is_paused)
+    }
+}
+
+impl Core {
+    /// Hands the lane its inputs and gives it a turn. Returns how long it may sleep.
+    pub(crate) fn turn(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
+        let was_idle = self.inbox.is_empty();
+        let (lane, caller) = (&mut self.lane, Caller { subject: "".into(), role: Role::Operator });
+        for input in self.inbox.drain(..) {
+            match input {
+                Input::Packet(from, packet) => lane.handle_packet(now, from, &packet),
+                Input::Link(news) => lane.handle_link(now, news),
+                Input::Disk(completion) => lane.handle_disk(now, completion),
+                Input::Client(connection, message) => match *message {
+                    ClientMessage::Call(call) => lane.handle_call(now, connection, &caller, call),
+                    ClientMessage::Subscribe { context, from } => {
+                        lane.handle_subscribe(now, connection, &caller, context, from)
+                    }
+                    ClientMessage::Unsubscribe(context) => lane.handle_unsubscribe(connection, &context),
+                    ClientMessage::Auth(_) | ClientMessage::Ping => {}
+                },
+                Input::Congestion(connection, congested) => lane.handle_congestion(connection, congested),
+                Input::Close(connection) => lane.handle_close(connection),
+                Input::Operator(id, request) => lane.handle_operator(now, id, *request),
+                Input::CpuUse(share) => lane.handle_cpu_use(share),
+                Input::Shutdown => lane.handle_shutdown(now),
+            }
+        }
+        let sleep = lane.turn(now, &mut Recorder(effects)) - now.moment;
+        self.spins = if was_idle && sleep.is_zero() { self.spins + 1 } else { 0 };
+        sleep
+    }
+}
+
+struct Recorder<'a>(&'a mut Vec<Effect>);
+
+impl Driver for Recorder<'_> {
+    fn send_packet(&mut self, to: NodeId, lane: LaneKey, _: PacketClass, packet: Vec<u8>) {
+        self.0.push(Effect::Packet(to, lane, packet));
+    }
+
+    fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage) {
+        self.0.push(Effect::Client(connection, message.clone()));
+    }
+
+    fn answer_operator(&mut self, id: RequestId, response: OperatorResponse) {
+        self.0.push(Effect::Operator(id, response));
+    }
+
+    fn learn_address(&mut self, node: NodeId, _: &str) {
+        self.0.push(Effect::LearnAddress(node));
+    }
+
+    fn greet(&mut self, address: &str) {
+        self.0.push(Effect::Greet(address.to_owned()));
+    }
+
+    fn halt(&mut self, reason: String) {
+        self.0.push(Effect::Halt(reason));
+    }
+}

@@ -1,0 +1,262 @@
+//! The simulated machines, and all that lies between them. This is the lanes' driver, and decides nothing for them.
+
+mod agenda;
+mod disk;
+mod faults;
+mod front;
+mod inspection;
+mod machine;
+mod network;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_engine::Application;
+use loom_lane::{ConnectionId, LinkNews, NodeSettings, Tuning};
+use loom_units::{HashMap, Moment, NodeId, Random, stable_hash};
+
+use self::agenda::Agenda;
+pub use self::disk::Harm;
+use self::disk::Report;
+pub(crate) use self::front::Arrival;
+use self::front::Connection;
+pub(crate) use self::machine::EPOCH_MS;
+use self::machine::{Effect, Input, Machine};
+use self::network::Network;
+pub use self::network::{Packet, Weather};
+use crate::dice::{Dice, micros, ms};
+
+pub(crate) const MAX_NODES: usize = 12;
+/// A lane that asks for this many turns in a row, with no input and no sleep, would burn a real core.
+const MAX_SPINS: u32 = 5_000;
+const DISK_RETRY_INTERVAL: Duration = ms(250);
+const SEEDS: usize = 3;
+
+/// The machines, their disks and their network. Nodes are known by their index; the node at 0 is named `n0`.
+pub struct Cluster {
+    agenda: Agenda<Happening>,
+    machines: Vec<Machine>,
+    network: Network,
+    connections: HashMap<ConnectionId, Connection>,
+    /// Numbers connections and operators' requests.
+    last_number: u64,
+    arrivals: VecDeque<Arrival>,
+    application: Arc<dyn Application>,
+    tuning: Tuning,
+    random: Random,
+    /// A hash of every packet and its time.
+    pub(crate) fingerprint: u64,
+    pub(crate) packets: u64,
+}
+
+/// Each names its node, and that node's life if it ends with the process.
+enum Happening {
+    Turn(usize, u32, usize),
+    Input(usize, u32, usize, Input),
+    News(usize, u32, LinkNews),
+    Flushed(usize, u32),
+    Fold(usize, u32),
+    Packet(Packet),
+    Arrival(Arrival),
+}
+
+impl Cluster {
+    pub(crate) fn new(application: Arc<dyn Application>, tuning: Tuning, latency: Duration, random: Random) -> Self {
+        Self {
+            agenda: Agenda::new(),
+            machines: Vec::new(),
+            network: Network { latency, ..Network::default() },
+            connections: HashMap::default(),
+            last_number: 0,
+            arrivals: VecDeque::new(),
+            application,
+            tuning,
+            random,
+            fingerprint: 0,
+            packets: 0,
+        }
+    }
+
+    /// Starts a node on a new machine, and returns its index.
+    pub fn add_node(&mut self, lanes: usize) -> usize {
+        let node = self.machines.len();
+        assert!(node < MAX_NODES, "the simulated network has no room for another node");
+        let name = node_name(node);
+        let settings = NodeSettings {
+            client_address: format!("{name}:7700"),
+            peer_address: format!("{name}:7800"),
+            machine: name.clone(),
+            zone: None,
+            seeds: (0..SEEDS).map(|seed| format!("{}:7800", node_name(seed))).collect(),
+            lanes,
+            nonce: 0,
+            tuning: self.tuning.clone(),
+            name,
+        };
+        self.machines.push(Machine {
+            id: NodeId::of(&settings.name),
+            settings,
+            disk: Default::default(),
+            flush_time: faults::USUAL_FLUSH_TIME,
+            skew_ms: 0,
+            has_power: true,
+            life: 0,
+            process: None,
+        });
+        self.start(node);
+        node
+    }
+
+    /// How many machines there are, running or not.
+    pub fn size(&self) -> usize {
+        self.machines.len()
+    }
+
+    /// The true time since the run began.
+    pub fn time(&self) -> Moment {
+        self.agenda.now
+    }
+
+    /// Runs until something reaches the outside world, or else until `limit`.
+    pub(crate) fn next_arrival(&mut self, limit: Moment) -> Option<Arrival> {
+        while self.arrivals.is_empty() {
+            let happening = self.agenda.next(limit)?;
+            crate::trace::set_time(self.time());
+            self.carry_out(happening);
+        }
+        self.arrivals.pop_front()
+    }
+
+    fn carry_out(&mut self, happening: Happening) {
+        let lives = |node: usize, life| self.machines[node].life == life && self.machines[node].process.is_some();
+        match happening {
+            Happening::Turn(node, life, lane) if lives(node, life) => self.turn(node, lane),
+            Happening::Input(node, life, lane, input) if lives(node, life) => self.post(node, lane, input),
+            Happening::News(node, life, news) if lives(node, life) => {
+                self.tell_lanes(node, || Input::Link(news.clone()))
+            }
+            Happening::Flushed(node, life) if lives(node, life) => self.end_flush(node),
+            Happening::Fold(node, life) if lives(node, life) => self.fold(node),
+            Happening::Packet(packet) => self.deliver(packet),
+            Happening::Arrival(arrival) => self.arrivals.push_back(arrival),
+            _ => {}
+        }
+    }
+
+    fn post(&mut self, node: usize, lane: usize, input: Input) {
+        if let Some(process) = &mut self.machines[node].process {
+            process.lanes[lane].inbox.push(input);
+            // A thread takes a moment to wake, and so meets its inputs in batches.
+            let wait = micros(10 + self.random.below(200));
+            self.wake(node, lane, wait);
+        }
+    }
+
+    fn tell_lanes(&mut self, node: usize, input: impl Fn() -> Input) {
+        (0..self.machines[node].settings.lanes).for_each(|lane| self.post(node, lane, input()));
+    }
+
+    fn wake(&mut self, node: usize, lane: usize, wait: Duration) {
+        let (at, machine) = (self.time() + wait, &mut self.machines[node]);
+        let Some(core) = machine.process.as_mut().map(|process| &mut process.lanes[lane]) else { return };
+        if at < core.wake_at {
+            core.wake_at = at;
+            self.agenda.add(at, Happening::Turn(node, machine.life, lane));
+        }
+    }
+
+    fn turn(&mut self, node: usize, lane: usize) {
+        let time = self.time();
+        let now = self.machines[node].now(time);
+        let process = self.machines[node].process.as_mut().expect("only a live process is given turns");
+        let core = &mut process.lanes[lane];
+        if core.wake_at != time {
+            return;
+        }
+        core.wake_at = Moment::NEVER;
+        if process.is_paused {
+            return;
+        }
+        crate::trace::set_lane(Some((node, lane)));
+        let mut effects = Vec::new();
+        let sleep = core.turn(now, &mut effects);
+        if core.spins > MAX_SPINS {
+            self.arrivals.push_back(Arrival::Broken("idle", format!("lane {lane} of n{node} never sleeps")));
+        }
+        for effect in effects {
+            match effect {
+                Effect::Packet(to, lane, bytes) => self.send_packet(node, to, lane, bytes),
+                Effect::Client(connection, message) => self.send_to_client(connection, message),
+                Effect::Operator(id, response) => self.arrivals.push_back(Arrival::Answer(id, response)),
+                Effect::LearnAddress(peer) => self.learn_address(node, peer),
+                Effect::Greet(address) => self.greet(node, address),
+                Effect::Halt(reason) => self.arrivals.push_back(Arrival::Broken("halt", format!("n{node}: {reason}"))),
+            }
+        }
+        crate::trace::set_lane(None);
+        self.drive_disk(node);
+        self.wake(node, lane, sleep.clamp(micros(50), Duration::from_secs(3600)));
+    }
+
+    fn drive_disk(&mut self, node: usize) {
+        let (now, machine) = (self.time(), &mut self.machines[node]);
+        let (Some(process), mut disk) = (&mut machine.process, machine.disk.borrow_mut()) else { return };
+        if disk.begin_flush() {
+            let takes = self.random.between(machine.flush_time / 2, machine.flush_time * 4);
+            self.agenda.add(now + takes, Happening::Flushed(node, machine.life));
+        }
+        if disk.has_page_jobs() && !std::mem::replace(&mut process.is_folding, true) {
+            let takes = if disk.is_full {
+                DISK_RETRY_INTERVAL
+            } else {
+                self.random.between(machine.flush_time, machine.flush_time + ms(30))
+            };
+            self.agenda.add(now + takes, Happening::Fold(node, machine.life));
+        }
+    }
+
+    fn end_flush(&mut self, node: usize) {
+        let machine = &self.machines[node];
+        let reports = machine.disk.borrow_mut().end_flush();
+        if machine.disk.borrow().is_full {
+            self.agenda.add(self.time() + DISK_RETRY_INTERVAL, Happening::Flushed(node, machine.life));
+        }
+        reports.into_iter().for_each(|report| self.report(node, report));
+        self.drive_disk(node);
+    }
+
+    fn fold(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        machine.process.iter_mut().for_each(|process| process.is_folding = false);
+        let report = machine.disk.borrow_mut().step_pages(&mut self.random);
+        report.into_iter().for_each(|report| self.report(node, report));
+        self.drive_disk(node);
+    }
+
+    fn report(&mut self, node: usize, (lane, completion): Report) {
+        let lane = completion.shard().map_or(lane, |shard| shard.lane().index(self.machines[node].settings.lanes));
+        self.post(node, lane, Input::Disk(completion));
+    }
+
+    fn note_packet(&mut self, packet: &Packet) {
+        self.packets += 1;
+        // The tail alone: a run that goes another way soon shows in times and lengths too.
+        let tail = stable_hash(&packet.bytes[packet.bytes.len().saturating_sub(16)..]);
+        self.fingerprint = Random(self.fingerprint ^ tail ^ self.time().0 ^ packet.bytes.len() as u64).next_u64();
+        if tracing::enabled!(target: "packets", tracing::Level::INFO) {
+            for message in packet.messages() {
+                tracing::info!(target: "packets", "-> n{} {message}", packet.to);
+            }
+        }
+    }
+
+    fn index_of(&self, id: NodeId) -> Option<usize> {
+        self.machines.iter().position(|machine| machine.id == id)
+    }
+}
+
+/// The name of the node with this index.
+pub fn node_name(node: usize) -> String {
+    format!("n{node}")
+}

@@ -1,0 +1,181 @@
+//! The network between nodes: links that open and break as real ones do, and packets that may fare badly.
+
+use std::time::Duration;
+
+use loom_lane::LinkNews;
+use loom_units::{LaneKey, Moment, NodeId};
+
+use super::machine::Input;
+use super::{Arrival, Cluster, Happening, MAX_NODES};
+use crate::dice::{Dice, micros, ms};
+
+/// A node's dials to a closed port are at least this far apart.
+const REDIAL_INTERVAL: Duration = ms(200);
+const GREETING_TIMEOUT: Duration = ms(1000);
+
+/// What befalls packets between nodes, each in parts of a thousand.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// Lost.
+    pub loss: u64,
+    /// Delivered a second time, perhaps much later.
+    pub duplication: u64,
+    /// Held up, so that others pass.
+    pub delay: u64,
+    /// The longest that a packet is held up.
+    pub longest_delay: Duration,
+}
+
+/// A packet on its way.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    /// The sender.
+    pub from: usize,
+    /// The receiver.
+    pub to: usize,
+    pub(crate) lane: LaneKey,
+    pub(crate) bytes: Vec<u8>,
+}
+
+impl Packet {
+    /// Its messages, as `Debug` shows them.
+    pub fn messages(&self) -> Vec<String> {
+        loom_lane::describe_packet(&self.bytes)
+    }
+
+    /// The same packet, as if a stale route had sent it to another node.
+    pub fn sent_to(self, to: usize) -> Self {
+        Self { to, ..self }
+    }
+
+    /// Whether one of its messages mentions this, such as `Resolve(`.
+    pub fn mentions(&self, text: &str) -> bool {
+        self.messages().iter().any(|message| message.contains(text))
+    }
+}
+
+pub(crate) type Sieve = Box<dyn FnMut(&Packet) -> bool>;
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pub(crate) latency: Duration,
+    pub(crate) weather: Weather,
+    /// By sender, then receiver.
+    pub(crate) routes: [[Route; MAX_NODES]; MAX_NODES],
+    /// A script's choice of packets to keep back, and those that it has kept.
+    pub(crate) sieve: Option<Sieve>,
+    pub(crate) held: Vec<Packet>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Route {
+    pub(crate) is_cut: bool,
+    is_linked: bool,
+    /// Packets keep their order unless the weather says otherwise.
+    last_arrival: Moment,
+    next_dial: Moment,
+}
+
+impl Cluster {
+    pub(super) fn send_packet(&mut self, from: usize, to: NodeId, lane: LaneKey, bytes: Vec<u8>) {
+        let Some(to) = self.index_of(to) else { return };
+        let packet = Packet { from, to, lane, bytes };
+        self.note_packet(&packet);
+        if self.network.sieve.as_mut().is_some_and(|sieve| sieve(&packet)) {
+            self.arrivals.extend(self.network.held.is_empty().then_some(Arrival::Held));
+            return self.network.held.push(packet);
+        }
+        let now = self.time();
+        if from == to {
+            return self.agenda.add(now, Happening::Packet(packet));
+        }
+        if !self.machines[from].process.as_ref().is_some_and(|process| process.can_dial.contains(&self.machines[to].id))
+        {
+            return;
+        }
+        let Network { latency, weather, .. } = self.network;
+        let route = &mut self.network.routes[from][to];
+        route.last_arrival = route.last_arrival.max(now + self.random.between(latency, latency * 2));
+        let mut arrival = route.last_arrival;
+        if self.random.permille(weather.duplication) {
+            self.agenda.add(
+                arrival + self.random.between(micros(100), weather.longest_delay),
+                Happening::Packet(packet.clone()),
+            );
+        }
+        if self.random.permille(weather.delay) {
+            arrival = arrival + self.random.between(micros(100), weather.longest_delay);
+        }
+        if !self.random.permille(weather.loss) {
+            self.agenda.add(arrival, Happening::Packet(packet));
+        }
+    }
+
+    pub(super) fn deliver(&mut self, Packet { from, to, lane, bytes }: Packet) {
+        if self.network.routes[from][to].is_cut {
+            return self.set_linked(from, to, false);
+        }
+        if self.machines[to].process.is_none() {
+            return self.dial_closed_port(from, to);
+        }
+        let both_run = self.machines[from].is_running() && self.machines[to].is_running();
+        if from != to && !self.network.routes[from][to].is_linked && both_run && self.can_talk(from, to) {
+            self.set_linked(from, to, true);
+            for (node, peer) in [(from, self.machines[to].id), (to, self.machines[from].id)] {
+                self.learn_address(node, peer);
+                self.tell_lanes(node, || Input::Link(LinkNews::Up(peer)));
+            }
+        }
+        let lane = lane.index(self.machines[to].settings.lanes);
+        self.post(to, lane, Input::Packet(self.machines[from].id, bytes));
+    }
+
+    /// The node's process has ended. Its peers notice if its machine still runs.
+    pub(super) fn break_links(&mut self, node: usize) {
+        for peer in 0..self.machines.len() {
+            if self.network.routes[peer][node].is_linked {
+                self.set_linked(peer, node, false);
+                self.network.routes[peer][node].next_dial = Moment(0);
+                self.dial_closed_port(peer, node);
+            }
+        }
+    }
+
+    pub(super) fn greet(&mut self, from: usize, address: String) {
+        let to = self.machines.iter().position(|machine| machine.settings.peer_address == address);
+        let to = to.filter(|&to| self.can_talk(from, to) && self.machines[to].has_power);
+        let found = to.filter(|&to| self.machines[to].is_running()).map(|to| self.machines[to].id);
+        let is_refused = to.is_some_and(|to| self.machines[to].process.is_none());
+        found.into_iter().for_each(|peer| self.learn_address(from, peer));
+        let wait = if found.is_some() || is_refused { self.network.latency * 4 } else { GREETING_TIMEOUT };
+        self.news_later(from, wait, LinkNews::Greeted(address, found));
+    }
+
+    pub(super) fn learn_address(&mut self, node: usize, peer: NodeId) {
+        if let Some(process) = &mut self.machines[node].process {
+            process.can_dial.insert(peer);
+        }
+    }
+
+    fn dial_closed_port(&mut self, from: usize, to: usize) {
+        let now = self.time();
+        if self.machines[to].has_power && self.can_talk(from, to) && self.network.routes[from][to].next_dial <= now {
+            self.network.routes[from][to].next_dial = now + REDIAL_INTERVAL;
+            let wait = self.random.between(self.network.latency, ms(20));
+            self.news_later(from, wait, LinkNews::Refused(self.machines[to].id));
+        }
+    }
+
+    fn news_later(&mut self, node: usize, wait: Duration, news: LinkNews) {
+        self.agenda.add(self.time() + wait, Happening::News(node, self.machines[node].life, news));
+    }
+
+    fn can_talk(&self, one: usize, other: usize) -> bool {
+        !self.network.routes[one][other].is_cut && !self.network.routes[other][one].is_cut
+    }
+
+    fn set_linked(&mut self, one: usize, other: usize, is_linked: bool) {
+        self.network.routes[one][other].is_linked = is_linked;
+        self.network.routes[other][one].is_linked = is_linked;
+    }
+}

@@ -1,0 +1,25 @@
+//! A deterministic simulator: Loom's production lanes on a simulated clock, network and disk.
+//!
+//! A seed decides a cluster, a workload and a storm of faults, and reproduces its run exactly ([`run_seed`]). A script
+//! stages one interleaving on a [`Simulation`] instead. Both end by healing the cluster, demanding progress, and
+//! checking all that clients saw. `docs/simulator.md` lists the faults and the checks.
+
+mod cluster;
+mod dice;
+mod outside;
+mod plan;
+#[cfg(feature = "planted")]
+pub mod planted;
+mod seeds;
+mod simulation;
+mod storm;
+mod trace;
+mod verdict;
+pub mod workloads;
+
+pub use cluster::{Cluster, Harm, Packet, Weather, node_name};
+pub use plan::Shape;
+pub use seeds::{Failure, Summary, for_each_seed, run_seed};
+pub use simulation::{Simulation, Ticket};
+pub use trace::print_trace;
+pub use verdict::Violation;

@@ -1,0 +1,109 @@
+//! Runs a range of the simulator's seeds.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use loom_sim::{Summary, for_each_seed, print_trace, run_seed};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs Loom on a simulated clock, network and disk, and checks its promises.
+#[derive(Parser)]
+struct Arguments {
+    /// One seed, or a range such as 0..100000.
+    #[arg(default_value = "0..1000", value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// How many runs at once [default: one for each core].
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop after so many failures.
+    #[arg(long, default_value_t = 5)]
+    failures: u64,
+    /// Print the run: `sim` (faults), `calls`, `packets`, or any filter of RUST_LOG.
+    #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "debug")]
+    trace: Option<String>,
+    /// Plant each deliberate bug in turn, and tell which check catches it and how soon.
+    #[cfg(feature = "planted")]
+    #[arg(long)]
+    planted: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
+    match text.split_once("..") {
+        Some((first, end)) => Ok(first.parse()?..end.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1)),
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    arguments.trace.iter().for_each(|filter| print_trace(filter));
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = if arguments.trace.is_some() { 1 } else { arguments.threads.unwrap_or(cores) };
+    #[cfg(feature = "planted")]
+    if arguments.planted {
+        return hunt_planted_bugs(arguments.seeds, threads);
+    }
+    run_seeds(arguments.seeds, threads, arguments.failures)
+}
+
+fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64) -> ExitCode {
+    let (mut total, mut passed, mut weakened) = (Summary::default(), 0, 0);
+    let (mut failed, mut busy) = (BTreeMap::<String, u64>::new(), 0.0);
+    let timed = |seed| {
+        let started = Instant::now();
+        (run_seed(seed), started.elapsed())
+    };
+    for_each_seed(seeds, threads, timed, |(result, took)| {
+        match result {
+            Ok(run) => {
+                (passed, weakened, busy) =
+                    (passed + 1, weakened + u64::from(run.expired > 0), busy + took.as_secs_f64());
+                total.simulated += run.simulated;
+                total.commits += run.commits;
+                total.moves += run.moves;
+                total.packets += run.packets;
+            }
+            Err(failure) => {
+                println!("{failure}");
+                *failed.entry(failure.violation.check).or_default() += 1;
+            }
+        }
+        if failed.values().sum::<u64>() < most_failures { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    let Summary { simulated, commits, moves, packets, .. } = total;
+    println!("{passed} seeds passed, {weakened} of them with events whose outcome had expired");
+    println!("{commits} commits, {moves} moves and {packets} packets in {simulated:.0?} of simulated time");
+    println!("each thread ran {:.0} times faster than real time", simulated.as_secs_f64() / busy.max(f64::EPSILON));
+    if failed.is_empty() {
+        return ExitCode::SUCCESS;
+    }
+    println!("failed checks: {failed:?}");
+    ExitCode::FAILURE
+}
+
+#[cfg(feature = "planted")]
+fn hunt_planted_bugs(seeds: Range<u64>, threads: usize) -> ExitCode {
+    println!(
+        "| bug | first seed | check | at simulated time | seeds that caught it |\n| --- | --- | --- | --- | --- |"
+    );
+    let mut code = ExitCode::SUCCESS;
+    for bug in loom_sim::planted::BUGS {
+        let failures = bug.hunt(seeds.clone(), threads);
+        let mut checks = BTreeMap::<&str, u64>::new();
+        failures.iter().for_each(|failure| *checks.entry(&failure.violation.check).or_default() += 1);
+        let checks: Vec<_> = checks.iter().map(|(check, count)| format!("`{check}` {count}")).collect();
+        let Some(loom_sim::Failure { seed, violation }) = failures.first() else {
+            println!("| {} | none | | | 0 |", bug.name);
+            code = ExitCode::FAILURE;
+            continue;
+        };
+        let (check, at) = (&violation.check, violation.at - loom_units::Moment(0));
+        println!("| {} | {seed} | `{check}` | {at:.1?} | {}: {} |", bug.name, failures.len(), checks.join(", "));
+    }
+    code
+}

@@ -1,0 +1,174 @@
+//! A client that pipelines, retries, changes nodes and repeats answered calls, and checks what only it can see.
+
+use std::time::Duration;
+
+use loom_client::Outbox;
+use loom_lane::ConnectionId;
+use loom_protocol::{Call, ClientMessage, ErrorCode, Outcome, Reply};
+use loom_units::{Moment, Random};
+
+use super::{Exchange, Line, Request};
+use crate::cluster::{Cluster, EPOCH_MS};
+use crate::dice::{Dice, ms};
+use crate::verdict::{Violation, demand};
+
+/// "A running node answers every call within 5 s", and the way there and back.
+const ANSWER_LIMIT: Duration = ms(5010);
+/// A node that keeps saying "try again" is given up for another.
+const REFUSALS_BEFORE_LEAVING: u32 = 3;
+
+pub(crate) struct Client {
+    number: usize,
+    line: Line,
+    /// For sending answered calls again, at another node.
+    spare: Line,
+    /// Each open call's place among the exchanges, and when its last copy was sent if that is unanswered.
+    outbox: Outbox<(usize, Option<Moment>)>,
+    /// All its exchanges, by `seq` from 1.
+    places: Vec<usize>,
+    sends_acks: bool,
+    refusals: u32,
+    random: Random,
+}
+
+impl Client {
+    pub(crate) fn new(number: usize, pinned: Option<usize>, mut random: Random) -> Self {
+        Self {
+            number,
+            line: Line { pinned, ..Line::default() },
+            spare: Line::default(),
+            outbox: Outbox::default(),
+            places: Vec::new(),
+            sends_acks: pinned.is_none() && !random.one_in(3),
+            refusals: 0,
+            random,
+        }
+    }
+
+    pub(crate) fn open_calls(&self) -> usize {
+        self.outbox.len()
+    }
+
+    pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
+        [&self.line, &self.spare].iter().any(|line| line.connection == Some(connection))
+    }
+
+    pub(crate) fn submit(&mut self, request: Request, exchanges: &mut Vec<Exchange>) {
+        let seq = self.outbox.push((exchanges.len(), None));
+        self.places.push(exchanges.len());
+        exchanges.push(Exchange { client: self.number, seq, request, at: 0, sent: Moment::NEVER, ending: None });
+    }
+
+    /// Leaves its node for another, with whatever is in flight.
+    pub(crate) fn wander(&mut self, cluster: &mut Cluster) {
+        self.refusals = 0;
+        self.line.pinned = None;
+        self.line.hang_up(cluster);
+    }
+
+    /// Sends an answered call once more, at any node: a recent one, or any.
+    pub(crate) fn repeat(&mut self, cluster: &mut Cluster, exchanges: &[Exchange]) {
+        let reach = if self.random.one_in(2) { 4 } else { usize::MAX };
+        let answered =
+            self.places.iter().rev().map(|&place| &exchanges[place]).filter(|exchange| exchange.ending.is_some());
+        let Some(exchange) = self.random.any(answered.take(reach)) else { return };
+        self.spare.hang_up(cluster);
+        self.spare.maintain(cluster, &mut self.random);
+        if let Some(connection) = self.spare.connection {
+            cluster.send(connection, call(exchange, 0));
+        }
+    }
+
+    /// Sends what is due.
+    pub(crate) fn poll(&mut self, cluster: &mut Cluster, exchanges: &mut [Exchange]) -> Result<(), Violation> {
+        if self.outbox.is_empty() {
+            return Ok(());
+        }
+        if self.line.maintain(cluster, &mut self.random) {
+            self.outbox.handle_new_connection();
+        }
+        let (Some(connection), now) = (self.line.connection, cluster.time()) else { return Ok(()) };
+        while let Some(sending) = self.outbox.poll_send(now) {
+            let exchange = &mut exchanges[sending.call.0];
+            if sending.is_first {
+                (exchange.sent, exchange.at) = (now, EPOCH_MS + now.0 / 1_000_000);
+            }
+            sending.call.1 = Some(now);
+            let Request { to, event, .. } = &exchange.request;
+            tracing::info!(target: "calls", "c{} sends {} ({event} at {to}) on {connection:?}", self.number, sending.seq);
+            cluster.send(connection, call(exchange, if self.sends_acks { sending.ack } else { 0 }));
+        }
+        let Some(running_since) = cluster.responsive_since(connection).filter(|_| self.outbox.resend_at().is_none())
+        else {
+            return Ok(());
+        };
+        let ignored = self
+            .outbox
+            .iter()
+            .find(|(_, (_, sent))| sent.is_some_and(|sent| now - sent.max(running_since) > ANSWER_LIMIT));
+        demand("answers", ignored.is_none(), || {
+            format!("c{} got no answer within 5 s to {ignored:?} on {connection:?}", self.number)
+        })
+    }
+
+    /// Returns the exchange's place if this reply ends it. A call first sent before `may_expire_before` may expire.
+    pub(crate) fn handle_reply(
+        &mut self,
+        cluster: &mut Cluster,
+        connection: ConnectionId,
+        Reply { seq, outcome, .. }: Reply,
+        exchanges: &mut [Exchange],
+        may_expire_before: Moment,
+    ) -> Result<Option<usize>, Violation> {
+        let (now, place) = (cluster.time(), self.places[seq as usize - 1]);
+        let exchange = &mut exchanges[place];
+        tracing::info!(target: "calls", "c{} gets for {seq} on {connection:?}: {}", self.number, describe(&outcome));
+        let error = if let Outcome::Error(error) = &outcome { Some(error) } else { None };
+        if let Some(error) = error.filter(|error| error.code.is_retryable()) {
+            let is_news = self.line.connection == Some(connection)
+                && self.outbox.handle_retryable(now, seq, error.after_ms).is_some();
+            self.refusals += u32::from(is_news);
+            if self.refusals >= REFUSALS_BEFORE_LEAVING {
+                self.wander(cluster);
+            }
+            return Ok(None);
+        }
+        let may_expire = exchange.sent < may_expire_before || (self.sends_acks && seq <= self.outbox.ack());
+        let is_fair = error.is_none_or(|error| error.code == ErrorCode::Expired && may_expire);
+        demand("refusals", is_fair, || format!("{exchange}\n  was refused: {error:?}"))?;
+        let Some((_, original)) = &exchange.ending else {
+            self.refusals = 0;
+            self.outbox.handle_outcome(seq);
+            exchange.ending = Some((now, outcome));
+            return Ok(Some(place));
+        };
+        let is_same = error.is_some() || matches!(original, Outcome::Error(_)) || *original == outcome;
+        demand("retries", is_same, || format!("{exchange}\n  and then got {}", describe(&outcome))).map(|()| None)
+    }
+}
+
+fn call(exchange: &Exchange, ack: u64) -> ClientMessage {
+    let Exchange { client, seq, at, .. } = *exchange;
+    let Request { to, event, args } = exchange.request.clone();
+    ClientMessage::Call(Call { client: format!("c{client}").into(), seq, at, ack, to, event: event.into(), args })
+}
+
+fn describe(outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Ok(stamp, result) => format!("{} at {stamp}", result.to_json().unwrap_or_default()),
+        Outcome::Rejected(stamp, rejection) => format!("{} ({}) at {stamp}", rejection.code, rejection.message),
+        Outcome::Error(error) => error.to_string(),
+    }
+}
+
+impl std::fmt::Display for Exchange {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { client, seq, request: Request { to, event, args }, sent, .. } = self;
+        let args = args.to_json().unwrap_or_default();
+        write!(f, "c{client} seq {seq}: {event} {args} at {to}, sent at {:.6?}", *sent - Moment(0))?;
+        match &self.ending {
+            Some((ended, outcome)) => write!(f, ", answered at {:.6?}: {}", *ended - Moment(0), describe(outcome)),
+            None => write!(f, ", not answered"),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Those who use the cluster, each as the protocol tells them to: clients, subscribers and an operator.
+
+mod client;
+mod operator;
+mod subscriber;
+
+use std::time::Duration;
+
+use loom_lane::ConnectionId;
+use loom_protocol::{Outcome, Output, Path, Payload};
+use loom_units::{Moment, Random};
+
+pub(crate) use self::client::Client;
+pub(crate) use self::operator::Operator;
+pub(crate) use self::subscriber::Subscriber;
+use crate::cluster::Cluster;
+use crate::dice::{Dice, ms};
+
+/// "A client leaves a node that has been silent for a second."
+const SILENCE: Duration = ms(1000);
+
+/// What a client asks for.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The target.
+    pub to: Path,
+    /// The event's name.
+    pub event: &'static str,
+    /// Its arguments.
+    pub args: Payload,
+}
+
+/// One event, from its first sending to its final reply.
+#[derive(Clone, Debug)]
+pub struct Exchange {
+    pub(crate) client: usize,
+    pub(crate) seq: u64,
+    pub(crate) request: Request,
+    /// The call's `at`, once it has been sent.
+    pub(crate) at: u64,
+    pub(crate) sent: Moment,
+    pub(crate) ending: Option<(Moment, Outcome)>,
+}
+
+/// What one subscriber saw. It starts from the first output, and always resumes where it left off.
+#[derive(Clone, Debug)]
+pub struct Feed {
+    pub(crate) context: Path,
+    pub(crate) outputs: Vec<(Moment, Output)>,
+    /// Whether it was away or cut off for so long that it was rightly told of a gap. It stops there.
+    pub(crate) has_lapsed: bool,
+}
+
+/// A connection to some node, that is replaced when it goes silent.
+#[derive(Default)]
+struct Line {
+    connection: Option<ConnectionId>,
+    silent_since: Option<Moment>,
+    /// The node to use, for a script that cares.
+    pinned: Option<usize>,
+}
+
+impl Line {
+    /// True if there is now a new connection.
+    fn maintain(&mut self, cluster: &mut Cluster, random: &mut Random) -> bool {
+        if let Some(connection) = self.connection {
+            let now = cluster.time();
+            self.silent_since =
+                cluster.responsive_since(connection).is_none().then(|| self.silent_since.unwrap_or(now));
+            // Some leave sooner, as when the socket is reset.
+            if self.silent_since.is_none_or(|since| now - since < SILENCE && !random.one_in(50)) {
+                return false;
+            }
+            self.pinned = None;
+            self.hang_up(cluster);
+        }
+        self.connection = cluster.connect(self.pinned.unwrap_or_else(|| random.index(cluster.size())));
+        self.connection.is_some()
+    }
+
+    fn hang_up(&mut self, cluster: &mut Cluster) {
+        self.silent_since = None;
+        self.connection.take().into_iter().for_each(|connection| cluster.disconnect(connection));
+    }
+}

@@ -1,0 +1,46 @@
+//! An operator's open requests, and the answers to the others.
+
+use loom_lane::{OperatorResponse, RequestId};
+use loom_units::HashMap;
+use serde_json::Value;
+
+use crate::cluster::Cluster;
+use crate::trace::trace;
+use crate::verdict::{Violation, demand};
+
+#[derive(Default)]
+pub(crate) struct Operator {
+    requests: HashMap<RequestId, (&'static str, Option<OperatorResponse>)>,
+    pub(crate) moves: u64,
+}
+
+impl Operator {
+    pub(crate) fn ask(
+        &mut self,
+        cluster: &mut Cluster,
+        node: usize,
+        endpoint: &'static str,
+        arguments: Value,
+    ) -> RequestId {
+        let changes = matches!(endpoint, "init" | "move" | "drain" | "lost");
+        let id = cluster.request(node, changes, endpoint, arguments.clone());
+        trace!("the operator asks n{node} for {endpoint} {arguments} as {id:?}");
+        self.requests.insert(id, (endpoint, None));
+        id
+    }
+
+    pub(crate) fn answer(&self, id: RequestId) -> Option<&OperatorResponse> {
+        self.requests.get(&id)?.1.as_ref()
+    }
+
+    pub(crate) fn handle_answer(&mut self, id: RequestId, response: OperatorResponse) -> Result<(), Violation> {
+        let (endpoint, answer) = self.requests.get_mut(&id).expect("only requests are answered");
+        let OperatorResponse { status, body } = &response;
+        trace!("the operator gets for {id:?}: {status} {body}");
+        self.moves += u64::from(*endpoint == "move" && *status == 200);
+        let is_sensible = answer.is_none() && matches!(status, 200 | 404 | 409 | 412 | 429 | 503);
+        demand("operator", is_sensible, || format!("{endpoint} was answered {answer:?}, then {status} {body}"))?;
+        *answer = Some(response);
+        Ok(())
+    }
+}

@@ -1,0 +1,85 @@
+//! A subscriber to one context's outputs, that changes nodes and sometimes reads slowly.
+
+use std::time::Duration;
+
+use loom_lane::ConnectionId;
+use loom_protocol::{ClientMessage, NodeMessage, Path};
+use loom_units::{Moment, Random};
+
+use super::{Feed, Line};
+use crate::cluster::Cluster;
+use crate::dice::{Dice, ms};
+use crate::verdict::{Violation, demand};
+
+/// "Nor does one that resumes within 10 s."
+const RETENTION: Duration = ms(10_000);
+/// How long it waits after being told that its context does not exist.
+const RETRY_WAIT: Duration = ms(300);
+
+pub(crate) struct Subscriber {
+    pub(crate) feed: Feed,
+    line: Line,
+    is_congested: bool,
+    retry_at: Moment,
+    random: Random,
+}
+
+impl Subscriber {
+    pub(crate) fn new(context: Path, random: Random) -> Self {
+        let feed = Feed { context, outputs: Vec::new(), has_lapsed: false };
+        Self { feed, line: Line::default(), is_congested: false, retry_at: Moment(0), random }
+    }
+
+    pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
+        self.line.connection == Some(connection)
+    }
+
+    pub(crate) fn poll(&mut self, cluster: &mut Cluster, is_restless: bool) {
+        if is_restless && self.random.one_in(600) {
+            self.line.hang_up(cluster);
+        }
+        if self.feed.has_lapsed || cluster.time() < self.retry_at {
+            return;
+        }
+        let is_new = self.line.maintain(cluster, &mut self.random);
+        let Some(connection) = self.line.connection else { return };
+        if is_new {
+            self.is_congested = false;
+            cluster.send(
+                connection,
+                ClientMessage::Subscribe { context: self.feed.context.clone(), from: Some(self.next()) },
+            );
+        } else if if self.is_congested { self.random.one_in(20) } else { is_restless && self.random.one_in(400) } {
+            self.is_congested = !self.is_congested;
+            cluster.congest(connection, self.is_congested);
+        }
+    }
+
+    pub(crate) fn handle_message(&mut self, cluster: &mut Cluster, message: NodeMessage) -> Result<(), Violation> {
+        let (now, awaited) = (cluster.time(), self.next());
+        tracing::info!(target: "calls", "a subscriber to {} gets {message:?}", self.feed.context);
+        let is_in_turn = match &message {
+            NodeMessage::Subscribed { next, .. } => *next == awaited,
+            NodeMessage::Output(output) => {
+                self.feed.outputs.push((now, (**output).clone()));
+                output.n == awaited
+            }
+            NodeMessage::Gap { .. } => {
+                self.feed.has_lapsed = true;
+                self.line.hang_up(cluster);
+                now - self.feed.outputs.last().map_or(Moment(0), |(at, _)| *at) > RETENTION
+            }
+            NodeMessage::Error { .. } => {
+                self.retry_at = now + RETRY_WAIT;
+                self.line.hang_up(cluster);
+                true
+            }
+            NodeMessage::Hello { .. } | NodeMessage::Reply(_) => false,
+        };
+        demand("outputs", is_in_turn, || format!("a subscriber awaited output {awaited}, and got {message:?}"))
+    }
+
+    fn next(&self) -> u64 {
+        self.feed.outputs.len() as u64 + 1
+    }
+}

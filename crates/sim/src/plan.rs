@@ -1,0 +1,125 @@
+//! What a seed decides before its run begins.
+//!
+//! Each run has only some kinds of fault, and its own sizes and rates. With everything at once in every run, the
+//! cluster would be down most of the time, and the rarer paths would never be reached.
+
+use std::time::Duration;
+
+use loom_lane::Tuning;
+use loom_units::Random;
+
+use crate::dice::{Dice, micros, ms};
+
+/// The machines that a run starts with.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// How many lanes each node has.
+    pub lanes: Vec<usize>,
+    /// About how long a packet takes.
+    pub latency: Duration,
+    /// Every node's.
+    pub tuning: Tuning,
+}
+
+impl Shape {
+    /// So many nodes of one lane, which checkpoint and evict all the time.
+    pub fn of(nodes: usize) -> Self {
+        let mut tuning = Tuning { resident_bytes: 16 << 10, ..Tuning::default() };
+        tuning.copies.checkpoint_log_bytes = 1 << 10;
+        tuning.copies.retained_log_bytes = 2 << 10;
+        Self { lanes: vec![1; nodes], latency: micros(300), tuning }
+    }
+
+    fn draw(random: &mut Random) -> Self {
+        let nodes = random.pick(&[5, 5, 5, 6, 6, 7, 8, 9]);
+        let most_lanes = random.pick(&[1, 1, 2]);
+        let mut tuning = Tuning {
+            retry_window: ms(random.pick(&[4000, 15_000, 600_000, 600_000])),
+            resident_bytes: random.pick(&[2 << 10, 16 << 10, 1 << 30]),
+            ..Tuning::default()
+        };
+        let copies = &mut tuning.copies;
+        copies.checkpoint_log_bytes = random.pick(&[200, 2 << 10, 16 << 10]);
+        copies.checkpoint_age = ms(random.pick(&[300, 3000, 60_000]));
+        copies.retained_log_bytes = random.pick(&[500, 8 << 10, 1 << 20]);
+        copies.backlog_bytes = random.pick(&[2 << 10, 1 << 20]);
+        copies.cache_bytes = random.pick(&[200, 1 << 20]);
+        copies.message_bytes = random.pick(&[300, 4 << 10, 256 << 10]);
+        copies.window_bytes = copies.message_bytes * random.pick(&[2, 8]);
+        copies.snapshot_bytes_per_second = random.pick(&[50 << 10, 32 << 20]);
+        if random.one_in(3) {
+            copies.replication = loom_replica::Replication::Eager;
+        }
+        let lanes = (0..nodes).map(|_| 1 + random.index(most_lanes)).collect();
+        Self { lanes, latency: random.between(micros(100), ms(3)), tuning }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Kill,
+    PowerLoss,
+    /// An orderly one.
+    Restart,
+    /// To the disk.
+    Harm,
+    Destroy,
+    Pause,
+    Isolate,
+    Join,
+    Drain,
+    /// A claim of high load, which sets the balancer going.
+    Heat,
+    FullDisk,
+    Blackout,
+    Partition,
+    Weather,
+    SlowDisk,
+    ClockJump,
+}
+
+/// The faults of one machine, after which no event may wait long.
+const GENTLE: [Fault; 11] = {
+    use Fault::*;
+    [Kill, PowerLoss, Restart, Harm, Destroy, Pause, Isolate, Join, Drain, Heat, FullDisk]
+};
+const WILD: [Fault; 5] = [Fault::Blackout, Fault::Partition, Fault::Weather, Fault::SlowDisk, Fault::ClockJump];
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    pub(crate) shape: Shape,
+    pub(crate) duration: Duration,
+    pub(crate) clients: usize,
+    /// The most events that one client has in flight.
+    pub(crate) pipeline: usize,
+    pub(crate) event_interval: Duration,
+    pub(crate) move_interval: Duration,
+    /// A kind that is here twice is twice as likely.
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) fault_interval: Duration,
+    pub(crate) longest_fault: Duration,
+    pub(crate) is_gentle: bool,
+}
+
+impl Plan {
+    pub(crate) fn draw(random: &mut Random) -> Self {
+        let is_gentle = random.one_in(5);
+        let mut faults = Vec::new();
+        for &fault in GENTLE.iter().chain(if is_gentle { &[][..] } else { &WILD }) {
+            let is_rare = matches!(fault, Fault::Destroy | Fault::Join | Fault::Drain | Fault::Blackout);
+            faults.extend(std::iter::repeat_n(fault, random.pick(if is_rare { &[0, 0, 1] } else { &[0, 0, 1, 4] })));
+        }
+        Self {
+            shape: Shape::draw(random),
+            duration: ms(if is_gentle { 18_000 } else { random.pick(&[4000, 8000, 14_000]) }),
+            clients: 2 + random.index(7),
+            pipeline: random.pick(&[1, 3, 6]),
+            event_interval: ms(if is_gentle { 200 } else { random.pick(&[30, 100, 200]) }),
+            move_interval: random.between(ms(30), ms(1000)),
+            faults,
+            fault_interval: random.between(ms(150), ms(1500)),
+            longest_fault: ms(if is_gentle { 14_000 } else { random.pick(&[600, 2000, 5000]) }),
+            is_gentle,
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Deliberate bugs, which show that the checks can fail. Only with the `planted` feature.
+
+use std::ops::{ControlFlow, Range};
+
+use loom_engine::planted as engine;
+use loom_replica::planted as replica;
+
+use crate::{Failure, for_each_seed, run_seed};
+
+/// A deliberate bug.
+pub struct Bug {
+    /// For people.
+    pub name: &'static str,
+    site: Site,
+}
+
+enum Site {
+    Engine(engine::Bug),
+    Replica(replica::Bug),
+}
+
+/// All of them.
+pub const BUGS: [Bug; 7] = [
+    Bug { name: "a reply before commit", site: Site::Engine(engine::Bug::EarlyReply) },
+    Bug { name: "commit on two copies", site: Site::Replica(replica::Bug::CommitOnTwo) },
+    Bug { name: "a skipped flush", site: Site::Replica(replica::Bug::SkippedFlush) },
+    Bug { name: "a retry record lost in failover", site: Site::Engine(engine::Bug::LostRetryRecord) },
+    Bug { name: "a half-applied trade", site: Site::Engine(engine::Bug::HalfTrade) },
+    Bug { name: "a stale read at a deposed leader", site: Site::Engine(engine::Bug::StaleRead) },
+    Bug { name: "a wiped node that votes", site: Site::Replica(replica::Bug::WipedNodeVotes) },
+];
+
+impl Bug {
+    /// Runs these seeds with the bug in place, and returns the failures by seed.
+    pub fn hunt(&self, seeds: Range<u64>, threads: usize) -> Vec<Failure> {
+        let run = |seed| {
+            // These threads end with the hunt, and their switches with them.
+            match self.site {
+                Site::Engine(bug) => engine::plant(Some(bug)),
+                Site::Replica(bug) => replica::plant(Some(bug)),
+            }
+            run_seed(seed).err()
+        };
+        let mut failures = Vec::new();
+        for_each_seed(seeds, threads, run, |failure| {
+            failures.extend(failure);
+            ControlFlow::Continue(())
+        });
+        failures.sort_by_key(|failure| failure.seed);
+        failures
+    }
+}

@@ -1,0 +1,105 @@
+//! Runs seeds: one, or many on several threads.
+
+use std::fmt;
+use std::ops::{ControlFlow, Range};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use loom_protocol::Outcome;
+use loom_units::{Moment, Random};
+
+use crate::plan::Plan;
+use crate::simulation::Simulation;
+use crate::storm::Storm;
+use crate::trace::trace;
+use crate::verdict::Violation;
+use crate::workloads::{Emberfall, Grove, Workload};
+
+/// What a run did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// How long it took in simulated time.
+    pub simulated: Duration,
+    /// Events that committed.
+    pub commits: u64,
+    /// Events that expired with their outcome unknown. Each weakens the checks of its run.
+    pub expired: u64,
+    /// Moves that the operator asked for and got.
+    pub moves: u64,
+    /// Packets between lanes.
+    pub packets: u64,
+    /// A hash of the packets and their times.
+    pub fingerprint: u64,
+}
+
+/// A seed whose run broke a promise.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// The seed.
+    pub seed: u64,
+    /// What broke.
+    pub violation: Violation,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, violation } = self;
+        write!(f, "seed {seed}: {violation}\n  repeat it with: cargo run --release -p loom-sim -- {seed} --trace")
+    }
+}
+
+/// One run. Even seeds play Emberfall, and odd ones the grove.
+pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
+    let run = || if seed.is_multiple_of(2) { run::<Emberfall>(seed) } else { run::<Grove>(seed) };
+    let verdict = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Violation::new("panic", text.unwrap_or("with no message").to_owned()))
+    });
+    verdict.map_err(|violation| Failure { seed, violation })
+}
+
+/// Calls `run` for each seed, on so many threads, and shows `report` each result, until it breaks.
+pub fn for_each_seed<T>(
+    seeds: Range<u64>,
+    threads: usize,
+    run: impl Fn(u64) -> T + Sync,
+    report: impl FnMut(T) -> ControlFlow<()> + Send,
+) {
+    let shared = Mutex::new((seeds, report));
+    let lock = || shared.lock().expect("reporting does not panic");
+    let work = || {
+        while let Some(seed) = { lock().0.next() } {
+            let result = run(seed);
+            let (seeds, report) = &mut *lock();
+            if report(result).is_break() {
+                *seeds = 0..0;
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            // Emberfall's checker would spread over all cores. In a pool of one, it stays on its run's thread.
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+            scope.spawn(move || pool.install(work));
+        }
+    });
+}
+
+fn run<W: Workload>(seed: u64) -> Result<Summary, Violation> {
+    let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
+    let plan = Plan::draw(&mut random);
+    trace!("{plan:?}");
+    let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;
+    Storm::new(&mut simulation, &plan).blow()?;
+    simulation.finish()?;
+    let outcomes = || simulation.exchanges.iter().flat_map(|exchange| &exchange.ending).map(|(_, outcome)| outcome);
+    Ok(Summary {
+        simulated: simulation.cluster.time() - Moment(0),
+        commits: outcomes().filter(|outcome| matches!(outcome, Outcome::Ok(..))).count() as u64,
+        expired: outcomes().filter(|outcome| matches!(outcome, Outcome::Error(_))).count() as u64,
+        moves: simulation.operator.moves,
+        packets: simulation.cluster.packets,
+        fingerprint: simulation.cluster.fingerprint,
+    })
+}

@@ -1,0 +1,291 @@
+//! One run: a founded cluster and its users. A seed's storm and a test's script both drive it through these methods.
+
+use std::time::Duration;
+
+use loom_lane::{OperatorResponse, RequestId};
+use loom_protocol::{NodeMessage, Outcome, Path};
+use loom_units::{Moment, Random, ShardId};
+use serde_json::{Value, json};
+
+use crate::cluster::{Arrival, Cluster, node_name};
+use crate::dice::{Dice, ms};
+use crate::outside::{Client, Exchange, Operator, Subscriber};
+use crate::plan::Shape;
+use crate::verdict::{Violation, demand};
+use crate::workloads::Workload;
+
+/// How often clients look at their timers.
+pub(crate) const TICK: Duration = ms(5);
+/// How long a healed cluster may take over anything. It is far above the promised 10 s, since a storm may leave
+/// every node with copies to repair.
+const PATIENCE: Duration = ms(30_000);
+/// How long a healed cluster is given for its last timers, follow-ups and outputs, before they are first looked for.
+const SETTLING: Duration = ms(1000);
+
+/// Names an event that was submitted.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket(usize);
+
+/// A cluster that runs `W`'s application, with clients, subscribers and an operator.
+pub struct Simulation<W: Workload> {
+    /// For faults.
+    pub cluster: Cluster,
+    pub(crate) workload: W,
+    pub(crate) clients: Vec<Client>,
+    pub(crate) operator: Operator,
+    /// What was asked for, in step with `exchanges`.
+    events: Vec<W::Event>,
+    pub(crate) exchanges: Vec<Exchange>,
+    subscribers: Vec<Subscriber>,
+    retry_window: Duration,
+    /// Calls sent before this may be refused as expired, for a clock has been wrong.
+    pub(crate) clocks_right_since: Moment,
+    /// Machines that will never run again.
+    pub(crate) destroyed: Vec<usize>,
+    pub(crate) is_stormy: bool,
+    pub(crate) random: Random,
+}
+
+impl<W: Workload> Simulation<W> {
+    /// Starts the nodes, founds the cluster, and sets the workload's world up.
+    pub fn found(shape: &Shape, seed: u64) -> Result<Self, Violation> {
+        let mut random = Random(seed);
+        crate::trace::set_time(Moment(0));
+        let mut cluster = Cluster::new(W::application(), shape.tuning.clone(), shape.latency, random.fork());
+        shape.lanes.iter().for_each(|&lanes| _ = cluster.add_node(lanes));
+        let mut simulation = Self {
+            cluster,
+            workload: W::new(random.fork()),
+            clients: Vec::new(),
+            operator: Operator::default(),
+            events: Vec::new(),
+            exchanges: Vec::new(),
+            subscribers: Vec::new(),
+            retry_window: shape.tuning.retry_window,
+            clocks_right_since: Moment(0),
+            destroyed: Vec::new(),
+            is_stormy: false,
+            random,
+        };
+        simulation.run_for(ms(300))?;
+        simulation.insist("init", json!({}), |answer| answer.status == 200 || answer.status == 409)?;
+        simulation.await_readiness()?;
+        let client = simulation.add_client(None);
+        for event in simulation.workload.set_up() {
+            simulation.submit(client, event);
+        }
+        simulation.await_replies()?;
+        let watched = simulation.workload.watched().into_iter();
+        simulation.subscribers = watched.map(|context| Subscriber::new(context, simulation.random.fork())).collect();
+        Ok(simulation)
+    }
+
+    /// A new client. One that is pinned to a node stays there until that node fails it, and sends no `ack`.
+    pub fn add_client(&mut self, pinned: Option<usize>) -> usize {
+        self.clients.push(Client::new(self.clients.len(), pinned, self.random.fork()));
+        self.clients.len() - 1
+    }
+
+    /// Has a client send an event, behind its earlier ones.
+    pub fn submit(&mut self, client: usize, event: W::Event) -> Ticket {
+        self.clients[client].submit(W::request(&event), &mut self.exchanges);
+        self.events.push(event);
+        Ticket(self.events.len() - 1)
+    }
+
+    /// The event's final reply, if it has come.
+    pub fn outcome(&self, ticket: Ticket) -> Option<&Outcome> {
+        self.exchanges[ticket.0].ending.as_ref().map(|(_, outcome)| outcome)
+    }
+
+    /// Sends an event from a new client, and waits for its final reply.
+    pub fn call(&mut self, event: W::Event) -> Result<Outcome, Violation> {
+        let client = self.add_client(None);
+        let ticket = self.submit(client, event);
+        self.run_until("a reply", |simulation| simulation.outcome(ticket).is_some())?;
+        Ok(self.outcome(ticket).cloned().expect("it was waited for"))
+    }
+
+    /// Has a client send one of its answered calls again, at any node.
+    pub fn repeat(&mut self, client: usize) {
+        self.clients[client].repeat(&mut self.cluster, &self.exchanges);
+    }
+
+    /// Has a client change to another node, and send its open calls again there.
+    pub fn wander(&mut self, client: usize) {
+        self.clients[client].wander(&mut self.cluster);
+    }
+
+    /// Sends an operator's request to a node.
+    pub fn ask(&mut self, node: usize, endpoint: &'static str, arguments: Value) -> RequestId {
+        self.operator.ask(&mut self.cluster, node, endpoint, arguments)
+    }
+
+    /// The answer to an operator's request, if it has come.
+    pub fn answer(&self, request: RequestId) -> Option<&OperatorResponse> {
+        self.operator.answer(request)
+    }
+
+    /// Repeats an operator's request, at one node or another, until its answer is `wanted`. Returns that one's body.
+    pub fn insist(
+        &mut self,
+        endpoint: &'static str,
+        arguments: Value,
+        wanted: impl Fn(&OperatorResponse) -> bool,
+    ) -> Result<Value, Violation> {
+        let deadline = self.cluster.time() + PATIENCE;
+        loop {
+            let node = self.random.any((0..self.cluster.size()).filter(|&node| self.cluster.is_up(node))).unwrap_or(0);
+            let (request, asked) = (self.ask(node, endpoint, arguments.clone()), self.cluster.time());
+            self.run_until("an answer", |this| {
+                this.answer(request).is_some() || this.cluster.time() - asked > PATIENCE / 4
+            })?;
+            let answer = self.answer(request);
+            if let Some(answer) = answer.filter(|answer| wanted(answer)) {
+                return Ok(answer.body.clone());
+            }
+            demand("progress", self.cluster.time() < deadline, || {
+                format!("{endpoint} {arguments} still gets {answer:?}")
+            })?;
+            self.run_for(ms(100))?;
+        }
+    }
+
+    /// Moves a context to a node, and waits until it is there.
+    pub fn place(&mut self, context: &Path, node: usize) -> Result<(), Violation> {
+        self.insist("move", json!({"context": context, "node": node_name(node)}), |answer| answer.status == 200)
+            .map(drop)
+    }
+
+    /// The shard that ran an event.
+    pub fn shard_of(&mut self, event: W::Event) -> Result<ShardId, Violation> {
+        match self.call(event)? {
+            Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _) => Ok(ShardId(stamp.shard)),
+            Outcome::Error(error) => Err(Violation::new("refusals", error.to_string())),
+        }
+    }
+
+    /// Takes a machine away for good, with its disk.
+    pub fn destroy(&mut self, node: usize) {
+        self.cluster.power_off(node);
+        self.destroyed.push(node);
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.cluster.time() + duration;
+        while self.cluster.time() < end {
+            self.advance(end.min(self.cluster.time() + TICK))?;
+        }
+        Ok(())
+    }
+
+    /// Lets time pass until `done`. It is a failure if that takes long.
+    pub fn run_until(&mut self, what: &str, mut done: impl FnMut(&Self) -> bool) -> Result<(), Violation> {
+        let deadline = self.cluster.time() + PATIENCE;
+        while !done(self) {
+            demand("progress", self.cluster.time() < deadline, || {
+                let open = self.exchanges.iter().filter(|exchange| exchange.ending.is_none()).take(3);
+                let open: String = open.map(|exchange| format!("\n  {exchange}")).collect();
+                format!("still waiting for {what}{open}\n  {}", self.cluster.unrest().unwrap_or_default())
+            })?;
+            self.advance(self.cluster.time() + TICK)?;
+        }
+        Ok(())
+    }
+
+    /// Heals the cluster, demands that it finishes all that was begun, and holds the run against every promise.
+    pub fn finish(&mut self) -> Result<(), Violation> {
+        self.heal()?;
+        self.await_replies()?;
+        self.await_readiness()?;
+        self.await_calm()?;
+        // Timers, follow-ups and outputs have no deadline, so what they may yet mend is given time.
+        let (deadline, client) = (self.cluster.time() + PATIENCE, self.add_client(None));
+        loop {
+            self.run_for(SETTLING)?;
+            for event in self.workload.closing_reads(&self.events, &self.exchanges) {
+                self.submit(client, event);
+            }
+            self.await_replies()?;
+            let feeds: Vec<_> = self.subscribers.iter().map(|subscriber| &subscriber.feed).collect();
+            self.workload.check(&self.events, &self.exchanges, &feeds, false)?;
+            match self.workload.check(&self.events, &self.exchanges, &feeds, true) {
+                Err(_) if self.cluster.time() < deadline => self.run_for(SETTLING)?,
+                verdict => break verdict?,
+            }
+        }
+        self.await_calm()?;
+        self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("copies", evidence)))
+    }
+
+    fn heal(&mut self) -> Result<(), Violation> {
+        self.is_stormy = false;
+        self.cluster.heal();
+        self.clocks_right_since = self.clocks_right_since.min(self.cluster.time());
+        for node in (0..self.cluster.size()).filter(|node| !self.destroyed.contains(node)) {
+            self.cluster.start(node);
+        }
+        for node in self.destroyed.clone() {
+            // A machine may be destroyed before anybody has heard of it.
+            self.insist("lost", json!({"node": node_name(node)}), |answer| matches!(answer.status, 200 | 404))?;
+        }
+        Ok(())
+    }
+
+    fn await_replies(&mut self) -> Result<(), Violation> {
+        self.run_until("replies", |this| this.clients.iter().all(|client| client.open_calls() == 0))
+    }
+
+    fn await_readiness(&mut self) -> Result<(), Violation> {
+        self.insist("status", json!({}), |answer| answer.body["ready"] == true).map(drop)
+    }
+
+    fn await_calm(&mut self) -> Result<(), Violation> {
+        let deadline = self.cluster.time() + PATIENCE;
+        while let Some(unrest) = self.cluster.unrest() {
+            demand("leftovers", self.cluster.time() < deadline, || unrest)?;
+            self.run_for(ms(200))?;
+        }
+        Ok(())
+    }
+
+    /// Runs to `limit`, or until a script's sieve first holds a packet.
+    fn advance(&mut self, limit: Moment) -> Result<(), Violation> {
+        for client in &mut self.clients {
+            client.poll(&mut self.cluster, &mut self.exchanges)?;
+        }
+        self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.is_stormy));
+        while let Some(arrival) = self.cluster.next_arrival(limit) {
+            match arrival {
+                Arrival::Broken(check, evidence) => return Err(Violation::new(check, evidence)),
+                Arrival::Answer(id, response) => self.operator.handle_answer(id, response)?,
+                Arrival::Held => break,
+                Arrival::Message(connection, NodeMessage::Reply(reply)) => {
+                    let Some(client) = self.clients.iter_mut().find(|client| client.uses(connection)) else { continue };
+                    let aged = Moment(self.cluster.time().0.saturating_sub(self.retry_window.as_nanos() as u64));
+                    let may_expire_before = aged.max(self.clocks_right_since);
+                    let ended = client.handle_reply(
+                        &mut self.cluster,
+                        connection,
+                        reply,
+                        &mut self.exchanges,
+                        may_expire_before,
+                    )?;
+                    if let Some(place) =
+                        ended.filter(|&place| matches!(self.outcome(Ticket(place)), Some(Outcome::Ok(..))))
+                    {
+                        self.workload.learn(&self.events[place]);
+                    }
+                }
+                Arrival::Message(connection, message) => {
+                    if let Some(subscriber) = self.subscribers.iter_mut().find(|subscriber| subscriber.uses(connection))
+                    {
+                        subscriber.handle_message(&mut self.cluster, message)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! The applications that the simulated cluster runs, each with its traffic and its model.
+
+mod emberfall;
+mod grove;
+
+use std::sync::Arc;
+
+use loom_engine::Application;
+use loom_protocol::Path;
+use loom_units::Random;
+
+pub use self::emberfall::Emberfall;
+pub use self::grove::{Grove, GroveEvent, Step};
+pub use crate::outside::{Exchange, Feed, Request};
+use crate::verdict::Violation;
+
+/// An application, what to ask of it, and how to judge its answers.
+pub trait Workload {
+    /// What a client may ask for.
+    type Event;
+
+    /// A workload that draws from `random`.
+    fn new(random: Random) -> Self;
+    /// The application.
+    fn application() -> Arc<dyn Application>;
+    /// The call for an event.
+    fn request(event: &Self::Event) -> Request;
+    /// The events that build the first world, in order.
+    fn set_up(&mut self) -> Vec<Self::Event>;
+    /// The contexts that get a subscriber each.
+    fn watched(&mut self) -> Vec<Path>;
+    /// An event that is likely, but not sure, to make sense.
+    fn draw(&mut self) -> Self::Event;
+    /// A context that is likely to exist.
+    fn draw_context(&mut self) -> Path;
+    /// Takes note that an event committed, so that later draws make sense.
+    fn learn(&mut self, event: &Self::Event);
+    /// The events that read the final state. `events` and `exchanges` are in step, and all have ended.
+    fn closing_reads(&self, events: &[Self::Event], exchanges: &[Exchange]) -> Vec<Self::Event>;
+    /// Holds all that was seen against the model. With `complete`, nothing may be still on its way.
+    fn check(
+        &self,
+        events: &[Self::Event],
+        exchanges: &[Exchange],
+        feeds: &[&Feed],
+        complete: bool,
+    ) -> Result<(), Violation>;
+}

@@ -1,0 +1,9 @@
+//! Interleavings that break a naive design, each staged on the simulator: hold this message, crash that node.
+//!
+//! Every script ends with `finish`, so all of the simulator's checks apply on top of its own assertions.
+
+mod every_step;
+mod moves;
+mod retries;
+mod spanning;
+mod stage;

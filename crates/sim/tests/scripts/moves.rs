@@ -1,0 +1,120 @@
+//! Moves against intents, failovers and stale messages; routes; and outputs through all of them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use emberfall_check::Event;
+use loom_sim::{Harm, Shape, node_name};
+use serde_json::json;
+
+use crate::stage::*;
+
+fn ask_to_move(stage: &mut Stage, room: u32, to: usize) -> loom_lane::RequestId {
+    stage.ask(GATEWAY, "move", json!({"context": room_path(room), "node": node_name(to)}))
+}
+
+#[test]
+fn an_open_intent_keeps_its_context_from_moving_but_not_from_serving() -> Verdict {
+    let mut stage = stage()?;
+    stage.hold_all("Resolve(");
+    let journey = stage.send(travel(0, 0, 1));
+    stage.reply(journey)?;
+    let request = ask_to_move(&mut stage, 1, SPARE);
+    for _ in 0..10 {
+        let bystander = stage.send(walk(7, 1));
+        stage.run_for(ms(100))?;
+        assert!(stage.outcome(bystander).is_some());
+    }
+    assert!(stage.answer(request).is_none_or(|answer| answer.status != 200));
+    stage.release_all();
+    stage.place(&room_path(1), SPARE)?;
+    assert!(committed(&stage.call(walk(0, 1))?));
+    stage.finish()
+}
+
+#[test]
+fn a_destination_serves_only_on_the_sources_committed_decision() -> Verdict {
+    let mut stage = stage()?;
+    let source = stage.shard_of(look(0))?;
+    let sealed = Rc::new(RefCell::new(false));
+    // From the seal on, the source's leader commits nothing: it decides, and takes the decision to its grave.
+    stage.cluster.hold(move |packet| {
+        *sealed.borrow_mut() |= packet.mentions("seal: Some");
+        *sealed.borrow() && packet.from == FIRST && packet.mentions(&format!("Raft({source:?}"))
+    });
+    ask_to_move(&mut stage, 0, SPARE);
+    stage.await_held()?;
+    stage.run_for(ms(100))?;
+    stage.cluster.harm(FIRST, Harm::Wipe);
+    stage.cluster.stop_holding();
+    assert_eq!(stage.shard_of(walk(0, 0))?, source);
+    stage.finish()
+}
+
+#[test]
+fn a_move_there_and_back_is_not_undone_by_its_old_messages() -> Verdict {
+    let mut stage = stage()?;
+    let home = stage.shard_of(look(0))?;
+    let recorded = Rc::new(RefCell::new(Vec::new()));
+    let recording = recorded.clone();
+    stage.cluster.hold(move |packet| {
+        recording.borrow_mut().extend(carries(packet, "").then(|| packet.clone()));
+        false
+    });
+    stage.place(&room_path(0), SPARE)?;
+    stage.cluster.stop_holding();
+    stage.call(walk(0, 0))?;
+    stage.place(&room_path(0), FIRST)?;
+    stage.call(walk(0, 0))?;
+    stage.hold_all("Ask");
+    for packet in recorded.take() {
+        stage.cluster.release(vec![packet]);
+        stage.run_for(ms(15))?;
+    }
+    for node in 0..stage.cluster.size() {
+        let client = stage.add_client(Some(node));
+        let step = stage.submit(client, walk(0, 0));
+        assert_eq!(stamp(&stage.reply(step)?).shard, home.0);
+    }
+    stage.finish()
+}
+
+#[test]
+fn a_shard_is_found_after_every_one_of_its_copies_was_replaced() -> Verdict {
+    let mut stage = stage_in(&Shape::of(11))?;
+    let shard = stage.shard_of(look(0))?;
+    let old = stage.cluster.voters(shard);
+    let sleeper = (0..stage.cluster.size()).find(|node| !old.contains(node)).unwrap();
+    let client = stage.add_client(Some(sleeper));
+    let before = stage.submit(client, walk(0, 0));
+    stage.reply(before)?;
+    stage.cluster.set_isolated(sleeper, true);
+    for &node in &old {
+        stage.insist("drain", json!({"node": node_name(node)}), |answer| answer.status == 200)?;
+        stage.destroy(node);
+    }
+    assert!(stage.cluster.voters(shard).iter().all(|node| !old.contains(node)));
+    stage.cluster.set_isolated(sleeper, false);
+    stage.run_for(ms(3000))?;
+    let after = stage.submit(client, walk(0, 0));
+    assert!(committed(&stage.reply(after)?));
+    stage.finish()
+}
+
+#[test]
+fn outputs_keep_their_numbers_when_feeds_are_lost_to_moves_and_failovers() -> Verdict {
+    let mut stage = stage()?;
+    let say = |text: &str| Event::Say { room: room(0), player: name(6), text: text.into() };
+    stage.cluster.hold(|packet| packet.mentions("Feed("));
+    stage.call(say("before"))?;
+    stage.place(&room_path(0), SPARE)?;
+    stage.call(travel(1, 1, 0))?;
+    // This one is numbered, but its entry never commits.
+    stage.cluster.set_isolated(SPARE, true);
+    let client = stage.add_client(Some(SPARE));
+    stage.submit(client, say("lost"));
+    stage.run_for(ms(100))?;
+    stage.cluster.harm(SPARE, Harm::Wipe);
+    stage.call(say("after"))?;
+    stage.finish()
+}

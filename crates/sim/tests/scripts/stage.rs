@@ -1,0 +1,125 @@
+//! The world that most scripts start from, and shorthand for what they do to it.
+
+use std::time::Duration;
+
+use emberfall_check::{Event, Name, Room, Scope};
+use loom_protocol::{Outcome, Path, Stamp};
+use loom_sim::workloads::{Emberfall, Workload};
+use loom_sim::{Packet, Shape, Simulation, Ticket, Violation};
+
+pub(crate) type Stage = Simulation<Emberfall>;
+pub(crate) type Verdict = Result<(), Violation>;
+
+/// The node of region 0 and of its room 2.
+pub(crate) const REGION: usize = 0;
+/// The node of room 0, where players 0, 6 and 12 are.
+pub(crate) const FIRST: usize = 1;
+/// The node of room 1, where players 1, 7 and 13 are.
+pub(crate) const SECOND: usize = 2;
+/// The node of the world and of region 1.
+pub(crate) const WORLD: usize = 3;
+/// Nodes that serve nothing.
+pub(crate) const SPARE: usize = 4;
+pub(crate) const GATEWAY: usize = 5;
+
+pub(crate) fn stage() -> Result<Stage, Violation> {
+    stage_in(&Shape::of(7))
+}
+
+pub(crate) fn stage_in(shape: &Shape) -> Result<Stage, Violation> {
+    let mut stage = Stage::found(shape, 1)?;
+    // The regions first go where the balancer wants them.
+    stage.run_for(ms(1500))?;
+    for (context, node) in [("/", WORLD), ("/region:1", WORLD), ("/region:0", REGION)] {
+        stage.place(&path(context), node)?;
+    }
+    stage.place(&room_path(0), FIRST)?;
+    stage.place(&room_path(1), SECOND)?;
+    Ok(stage)
+}
+
+pub(crate) fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub(crate) fn path(text: &str) -> Path {
+    text.parse().unwrap()
+}
+
+pub(crate) fn name(number: u32) -> Name {
+    Name::number(number)
+}
+
+pub(crate) fn room(number: u32) -> Room {
+    Room::new(name(0), name(number))
+}
+
+pub(crate) fn room_path(number: u32) -> Path {
+    path(&format!("/region:0/room:{number}"))
+}
+
+pub(crate) fn travel(player: u32, from: u32, to: u32) -> Event {
+    Event::Travel { on: Scope::Region(name(0)), player: name(player), from: room(from), to: room(to) }
+}
+
+pub(crate) fn walk(player: u32, at: u32) -> Event {
+    Event::Walk { room: room(at), player: name(player), x: 1, y: 1 }
+}
+
+pub(crate) fn trade(seller: u32, buyer: u32, at: u32) -> Event {
+    Event::Trade { room: room(at), seller: name(seller), buyer: name(buyer), item: Name::item(0), count: 1, price: 40 }
+}
+
+pub(crate) fn look(at: u32) -> Event {
+    Event::Look { room: room(at) }
+}
+
+/// Whether the packet has a message of this kind from one engine to another.
+pub(crate) fn carries(packet: &Packet, kind: &str) -> bool {
+    packet.mentions(&format!("message: {kind}"))
+}
+
+pub(crate) fn stamp(outcome: &Outcome) -> Stamp {
+    match outcome {
+        Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _) => *stamp,
+        Outcome::Error(error) => panic!("{error}"),
+    }
+}
+
+pub(crate) fn committed(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Ok(..))
+}
+
+pub(crate) trait Script<W: Workload> {
+    /// Sends an event from a new client, through a node that no script harms.
+    fn send(&mut self, event: W::Event) -> Ticket;
+    fn reply(&mut self, ticket: Ticket) -> Result<Outcome, Violation>;
+    fn hold_all(&mut self, kind: &'static str);
+    fn await_held(&mut self) -> Verdict;
+    fn release_all(&mut self);
+}
+
+impl<W: Workload> Script<W> for Simulation<W> {
+    fn send(&mut self, event: W::Event) -> Ticket {
+        let client = self.add_client(Some(GATEWAY));
+        self.submit(client, event)
+    }
+
+    fn reply(&mut self, ticket: Ticket) -> Result<Outcome, Violation> {
+        self.run_until("a reply", |this| this.outcome(ticket).is_some())?;
+        Ok(self.outcome(ticket).unwrap().clone())
+    }
+
+    fn hold_all(&mut self, kind: &'static str) {
+        self.cluster.hold(move |packet| carries(packet, kind));
+    }
+
+    fn await_held(&mut self) -> Verdict {
+        self.run_until("the chosen packet", |this| !this.cluster.held().is_empty())
+    }
+
+    fn release_all(&mut self) {
+        let held = self.cluster.stop_holding();
+        self.cluster.release(held);
+    }
+}

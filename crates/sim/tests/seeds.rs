@@ -1,0 +1,41 @@
+//! The seeds that every change must pass.
+
+use std::ops::ControlFlow;
+
+use loom_sim::{for_each_seed, run_seed};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[test]
+fn a_thousand_seeds_keep_every_promise() {
+    let (mut failures, mut commits, mut moves) = (Vec::new(), 0, 0);
+    for_each_seed(0..1000, cores(), run_seed, |result| {
+        match result {
+            Ok(run) => (commits, moves) = (commits + run.commits, moves + run.moves),
+            Err(failure) => failures.push(failure.to_string()),
+        }
+        if failures.len() < 3 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(commits > 100_000 && moves > 10_000, "with {commits} commits and {moves} moves, the runs prove little");
+}
+
+#[test]
+fn a_seed_reproduces_its_run_exactly() {
+    // The second run is on another thread, whose randomly keyed maps and whose addresses differ.
+    let twice = |seed| (seed, run_seed(seed).ok(), std::thread::spawn(move || run_seed(seed).ok()).join().unwrap());
+    let mut runs = Vec::new();
+    for_each_seed(0..24, cores(), twice, |run| {
+        runs.push(run);
+        ControlFlow::Continue(())
+    });
+    for (seed, first, second) in &runs {
+        assert_eq!(first, second, "seed {seed}");
+    }
+    assert_ne!(runs[0].1, runs[1].1);
+}
