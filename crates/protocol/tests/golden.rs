@@ -82,6 +82,7 @@ fn each_fault_is_blamed_on_its_own_message() {
     let good = call(r#""new":[{"field":1}]"#);
     let cases = [
         (call(r#""ack":null,"at":1.5,"to":"\/a:b""#), "ok"),
+        (call(r#""s\u0065q":0"#), "bad_request@0"),
         (call(r#""seq":0"#), "bad_request@0"),
         (call(r#""seq":"2""#), "bad_request"),
         (call(r#""seq":-1"#), "bad_request"),
