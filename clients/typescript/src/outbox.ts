@@ -69,12 +69,12 @@ export class Outbox {
     const call = this.open[index];
     // An error speaks only of one copy of a call, and the copy that counts is on the session's connection.
     if (call?.at === undefined || (reply.error && link !== this.link)) return;
+    if (reply.via) this.pool.handleVia(reply.via, reply.error ? undefined : call.to);
     if (reply.error?.retry) return this.resendLater(link, reply.error.after_ms ?? 0);
     this.open.splice(index, 1);
     if (index < this.sent) this.sent--;
     this.setbacks = 0;
     this.progressAt = performance.now();
-    if (reply.via) this.pool.handleVia(call.to, reply.via);
     if (this.open.length === 0) {
       this.use(this.link);
       this.busy.delete(this.name);

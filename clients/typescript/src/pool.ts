@@ -78,7 +78,8 @@ export class Pool implements LinkOwner {
     this.chooseHome();
   }
 
-  handleVia(context: string, address: string): void {
+  /** With a retryable error there is no `context`: the address is not its host, only another node to try. */
+  handleVia(address: string, context?: string): void {
     const limit = this.options.maxConnections ?? 8;
     if (limit > 1 && !this.nodes.has(address) && this.nodes.size < MAX_KNOWN_NODES) {
       this.nodes.set(address, new KnownNode(address));
@@ -86,7 +87,7 @@ export class Pool implements LinkOwner {
     const node = this.nodes.get(address);
     if (!node) return;
     if (this.routes.size === MAX_ROUTES) this.routes.clear();
-    this.routes.set(context, node);
+    if (context) this.routes.set(context, node);
     if (mayDial(node) && this.links().length < limit) node.link = new Link(address, this);
   }
 

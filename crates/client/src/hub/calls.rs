@@ -118,6 +118,9 @@ impl Calls {
                 if let Some(resend_at) = session.outbox.handle_retryable(now, reply.seq, error.after_ms) {
                     self.resends.push(Reverse((resend_at, id)));
                 }
+                if let Some(via) = reply.via {
+                    nodes.handle_via(now, None, &via);
+                }
                 return;
             }
         }
@@ -129,7 +132,7 @@ impl Calls {
             self.sessions.remove(&id);
         }
         if let Some(via) = reply.via {
-            nodes.handle_via(now, call.to, &via);
+            nodes.handle_via(now, Some(call.to), &via);
         }
         drop(place);
         let _ = waiter.send(reply.outcome);

@@ -116,13 +116,14 @@ impl Nodes {
         Some(Err(Error::Unreachable(faults.join("; "))))
     }
 
-    pub(super) fn handle_via(&mut self, now: Moment, context: Path, address: &str) {
+    /// With a retryable error there is no `context`: the address is not its host, only another node to try.
+    pub(super) fn handle_via(&mut self, now: Moment, context: Option<Path>, address: &str) {
         let limit = self.transport.settings.max_connections;
         let Some(node) = (limit > 1).then(|| self.learn(address)).flatten() else { return };
         if self.routes.len() == MAX_ROUTES {
             self.routes.clear();
         }
-        self.routes.insert(context, node);
+        self.routes.extend(context.map(|context| (context, node)));
         if self.may_dial(now, node)
             && self.nodes.iter().filter(|node| !matches!(node.state, State::Closed)).count() < limit
         {
