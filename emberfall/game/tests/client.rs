@@ -90,7 +90,7 @@ async fn a_player_plays_over_tls_for_longer_than_a_token_lasts() {
     let token = move |role, valid_for| TokenArgs { keys: keys.clone(), subject: "p".into(), role, valid_for }.make();
     let operators_token = token(Role::Operator, Duration::from_secs(3600)).unwrap();
     let access = Some(Access { authority: authority.clone(), token: operators_token.clone() });
-    let cluster = LocalCluster::start(Options { nodes: 3, flags, access, ..options() }).unwrap();
+    let cluster = LocalCluster::start(Options { nodes: 3, flags, access, allow_faults: false, ..options() }).unwrap();
 
     let settings = Settings::new(cluster.addresses()).authority(authority);
     let server = Client::connect(settings.clone().token(&operators_token)).await.unwrap().session();
