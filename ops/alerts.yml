@@ -14,6 +14,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} runs but does not serve."
+      - alert: LoomRedundancyLow
+        expr: min(loom_cluster_tolerates and loom_serving == 1) < 2
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The cluster can no longer lose two machines."
       - alert: LoomCallsRefused
         expr: sum(rate(loom_replies_total{outcome="retryable"}[1m])) / sum(rate(loom_replies_total[1m])) > 0.01
         for: 2m
@@ -33,11 +39,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps answering overloaded."
       - alert: LoomNeedsMachines
-        expr: sum(rate(process_cpu_seconds_total{job="loom"}[5m])) / sum(loom_lanes) > 0.6
+        expr: max(loom_cluster_cores_wanted - loom_cluster_cores) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "The cluster uses over 60% of its cores."
+          summary: "The load calls for more cores than the cluster has."
       - alert: LoomElectionStorm
         expr: increase(loom_elections_total[10m]) / loom_lanes > 10
         for: 1m

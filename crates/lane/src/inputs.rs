@@ -1,5 +1,6 @@
 //! Everything that a driver tells a lane.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use loom_engine::{Address, Message, Purpose, Request, Verdict, limits};
@@ -21,7 +22,9 @@ impl Lane {
         let admitted = if caller.subject.len() > limits::PATH_BYTES {
             Err(CallError::new(ErrorCode::Unauthorized, "the token's subject is too long"))
         } else {
-            self.application.admit(caller, &call.to, &call.event, &call.args)
+            // Access rules and the decoding of arguments are the author's code, and any client can reach them.
+            catch_unwind(AssertUnwindSafe(|| self.application.admit(caller, &call.to, &call.event, &call.args)))
+                .unwrap_or_else(|_| Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")))
         };
         let (calls, _, mut desk) = self.gateway(now.moment);
         match admitted {
@@ -57,7 +60,7 @@ impl Lane {
         context: Path,
         from: Option<u64>,
     ) {
-        if self.application.may_subscribe(caller, &context) {
+        if catch_unwind(AssertUnwindSafe(|| self.application.may_subscribe(caller, &context))).unwrap_or(false) {
             self.subscriptions.subscribe(now.moment, connection, context, from);
         } else {
             let error = CallError::new(ErrorCode::Forbidden, "this token may not subscribe to that context");

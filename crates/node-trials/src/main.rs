@@ -66,6 +66,12 @@ impl Yard {
         panic!("boom at {}", self.add_one());
     }
 
+    /// Has an access rule that panics for a player, unless the number is small.
+    #[event(allow = [true, false][number as usize])]
+    fn pick(&self, number: u32) -> u32 {
+        number
+    }
+
     /// Counts, and then never returns.
     #[event]
     fn hang(&self) {

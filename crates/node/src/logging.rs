@@ -42,9 +42,13 @@ pub(crate) fn watch_thread(beacon: Arc<Beacon>) {
 /// A client can make a faulty handler panic thousands of times a second, and a backtrace takes milliseconds.
 fn log_handler_panics_briefly() {
     static LINES: Throttle = Throttle::new();
+    static OTHERS: Throttle = Throttle::new();
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        let Some(sighting) = BEACON.try_with(|cell| cell.get()?.look()).ok().flatten() else { return usual(panic) };
+        let Some(sighting) = BEACON.try_with(|cell| cell.get()?.look()).ok().flatten() else {
+            // Access rules run outside handlers. A panic that ends the node is reported in any case.
+            return OTHERS.pass().map_or((), |_| usual(panic));
+        };
         HANDLER_PANICS.fetch_add(1, Relaxed);
         if let Some(skipped) = LINES.pass() {
             let (handler, at) = (sighting.label, panic.location().map(ToString::to_string));

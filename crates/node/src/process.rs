@@ -96,7 +96,11 @@ fn spawn(
         node.notify(match catch_unwind(AssertUnwindSafe(|| work(node.clone()))) {
             Ok(Ok(())) => Notice::LaneStopped,
             Ok(Err(error)) => Notice::Halt(format!("{error:#}")),
-            Err(_) => Notice::Halt(format!("{name} panicked, which is a bug in Loom: restart the node, and report it")),
+            Err(panic) => {
+                let what = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+                let what = what.unwrap_or_default();
+                Notice::Halt(format!("{name} panicked ({what}), which is a bug in Loom: restart, and report it"))
+            }
         });
     });
     spawned.map(drop).context("can't start a thread")

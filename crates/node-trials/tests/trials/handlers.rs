@@ -20,6 +20,14 @@ fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
     assert!(log.lines().count() < 100, "{log}");
 }
 
+#[test]
+fn an_access_rule_that_panics_forbids() {
+    let trial = Trial::secure(1, &[]);
+    let mut player = trial.player("alice");
+    assert_eq!(code(&player.call("pick", json!({"number": 7}))), "forbidden");
+    assert_eq!(player.call("pick", json!({"number": 0}))["ok"], 0);
+}
+
 /// Retries a call at one node after another, as a client does, until it has an outcome.
 fn retry_everywhere(trial: &Trial, call: &Value) -> Value {
     let (mut node, mut reply) = (0, Value::Null);
