@@ -168,7 +168,7 @@ impl Engine {
             Message::Resolved(attempt) => self.take_resolved(from, attempt),
             Message::Ask { attempt, wound } => self.take_ask(from, attempt, wound),
             Message::Hold(hold) => self.take_hold(*hold),
-            Message::Holding(attempt, clock, beyond) => self.take_holding(from, attempt, clock, beyond),
+            Message::Holding(holding) => self.take_holding(from, holding),
             Message::Cut(attempt, hold, stamp) => self.take_cut(attempt, hold, stamp),
             Message::Offer(offer) => self.take_offer(*offer),
             Message::Welcome(attempt, welcome) => self.take_welcome(attempt, welcome),

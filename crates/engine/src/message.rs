@@ -54,8 +54,8 @@ pub enum Message {
 
     /// Asks a shard to stop writes beneath a path, for a wide read.
     Hold(Box<Hold>),
-    /// Writes are stopped. Carries the shard's clock, and the shards to which it has given parts of the subtree.
-    Holding(AttemptId, u64, Vec<ShardId>),
+    /// Writes are stopped.
+    Holding(Box<Holding>),
     /// Every shard is held: turn the hold with this clock into a snapshot at this stamp, and let writes go on.
     Cut(AttemptId, u64, Stamp),
 
@@ -304,6 +304,15 @@ pub struct Hold {
     pub(crate) age: Age,
     pub(crate) prefix: Path,
     pub(crate) trial: bool,
+}
+
+/// See [`Message::Holding`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub(crate) attempt: AttemptId,
+    pub(crate) clock: u64,
+    /// The shard's map of the subtree, sorted, and whether its ownership ends at each entry.
+    pub(crate) routes: Vec<(Route, bool)>,
 }
 
 /// See [`Message::Offer`].

@@ -26,6 +26,8 @@ pub(crate) struct Job {
     pub(crate) args: Payload,
     pub(crate) age: Age,
     pub(crate) arrived: Moment,
+    /// This shard's clock when the job last started afresh.
+    pub(crate) began: u64,
     /// When it is dropped, because whoever asked for it has stopped waiting.
     pub(crate) expires: Moment,
 
@@ -124,6 +126,7 @@ impl Engine {
             args,
             age: self.state.tick(),
             arrived: self.now.moment,
+            began: self.state.totals.clock,
             expires: Moment::NEVER,
             attempt: None,
             mode: Mode::Real,

@@ -144,7 +144,7 @@ impl Engine {
     /// Aborts the attempt of a job that is coordinated here, and has the job start over.
     pub(crate) fn restart(&mut self, mut job: Lent<Job>, mode: Mode) {
         self.abandon_attempt(&mut job);
-        job.mode = mode;
+        (job.mode, job.began) = (mode, self.state.tick().clock);
         let id = job.id;
         self.park(job, None);
         self.jobs.wake_job(id);

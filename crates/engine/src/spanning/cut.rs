@@ -18,7 +18,7 @@ use super::caller::IDLE_PATIENCE;
 use crate::events::{Job, Stop};
 use crate::run::Lent;
 use crate::state::{Barrier, Blocker, Piece, Snapshot, Stops};
-use crate::{Address, Age, AttemptId, Engine, Hold, Message, Mode};
+use crate::{Address, Age, AttemptId, Engine, Hold, Holding, Message, Mode};
 
 /// The longest that a hold stops anybody, whatever happens to its coordinator.
 const MAX_HOLD: Duration = Duration::from_millis(200);
@@ -26,13 +26,20 @@ const ASK_AFTER: Duration = Duration::from_millis(250);
 /// A snapshot that has had to copy more than this is given up.
 const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
 
-/// The coordinator's side: each shard that was asked to hold, and the number of its hold once it does.
+/// The coordinator's side: each shard that was asked to hold.
 #[derive(Default)]
-pub(crate) struct Cut(BTreeMap<ShardId, Option<u64>>);
+pub(crate) struct Cut(BTreeMap<ShardId, Part>);
+
+#[derive(Default)]
+struct Part {
+    /// The subtrees that the shard is thought to own.
+    sought: Vec<Path>,
+    answer: Option<Box<Holding>>,
+}
 
 impl Cut {
     pub(crate) fn awaited(&self) -> impl Iterator<Item = ShardId> {
-        self.0.iter().filter(|(_, hold)| hold.is_none()).map(|(&shard, _)| shard)
+        self.0.iter().filter(|(_, part)| part.answer.is_none()).map(|(&shard, _)| shard)
     }
 
     /// Starts afresh, and returns the shards that were asked.
@@ -93,16 +100,25 @@ impl Engine {
             self.begin_attempt(&mut job, true);
             job.deadline = job.deadline.min(self.now.moment + MAX_HOLD);
             // The target may be above the home, and so on another shard.
-            let first = [self.settings.shard, self.likely_owner(&job.to)];
-            self.ask_to_hold(&mut job, first);
+            let (home, to) = (job.home().clone(), job.to.clone());
+            let leads = vec![(self.likely_owner(&to), to), (self.settings.shard, home)];
+            self.seek(&mut job, leads);
         }
         self.park(job, None);
     }
 
-    fn ask_to_hold(&mut self, job: &mut Job, shards: impl IntoIterator<Item = ShardId>) {
-        for shard in shards {
-            if let Some(cut) = job.cut.as_mut().filter(|cut| !cut.0.contains_key(&shard)) {
-                cut.0.insert(shard, None);
+    /// Follows each lead until it ends at a shard that holds and owns the subtree, or at one that has yet to answer.
+    /// Shards that merely once had a part are left out, since a read must not wait for a machine that it does not need.
+    fn seek(&mut self, job: &mut Job, mut leads: Vec<(ShardId, Path)>) {
+        while let Some((shard, prefix)) = leads.pop() {
+            let Some(cut) = &mut job.cut else { return };
+            let part = cut.0.entry(shard).or_default();
+            if part.sought.contains(&prefix) {
+                continue;
+            }
+            leads.extend(part.answer.iter().filter_map(|answer| answer.onward(shard, &prefix)));
+            part.sought.push(prefix);
+            if part.sought.len() == 1 {
                 self.send_hold(job, shard);
             }
         }
@@ -119,17 +135,21 @@ impl Engine {
         awaited.filter(|&shard| only_to.is_none_or(|only| only == shard)).for_each(|shard| self.send_hold(job, shard));
     }
 
-    pub(crate) fn take_holding(&mut self, from: ShardId, attempt: AttemptId, hold: u64, beyond: Vec<ShardId>) {
+    pub(crate) fn take_holding(&mut self, from: ShardId, holding: Box<Holding>) {
+        let attempt = holding.attempt;
         let Some(mut job) = self.jobs.coordinator_of(attempt).and_then(|id| self.jobs.parked.remove(&id)) else {
             return;
         };
-        let Some(holding) = job.cut.as_mut().and_then(|cut| cut.0.get_mut(&from)).filter(|known| known.is_none())
+        let Some(part) = job.cut.as_mut().and_then(|cut| cut.0.get_mut(&from)).filter(|part| part.answer.is_none())
         else {
             return self.jobs.put_back(job);
         };
-        *holding = Some(hold);
-        self.state.witness(hold);
-        self.ask_to_hold(&mut job, beyond);
+        self.state.witness(holding.clock);
+        let boundaries = holding.routes.iter().filter(|(_, is_boundary)| *is_boundary);
+        let mut leads: Vec<_> = boundaries.map(|(route, _)| (route.shard, route.prefix.clone())).collect();
+        leads.extend(part.sought.iter().filter_map(|prefix| holding.onward(from, prefix)));
+        part.answer = Some(holding);
+        self.seek(&mut job, leads);
         let Some(cut) = job.cut.as_ref().filter(|cut| cut.awaited().next().is_none()) else {
             return self.jobs.put_back(job);
         };
@@ -137,8 +157,8 @@ impl Engine {
             return self.restart(job, Mode::Real);
         }
         let stamp = self.state.tick();
-        for (&shard, hold) in &cut.0 {
-            self.mail.send(Address::Shard(shard), Message::Cut(attempt, hold.unwrap_or_default(), stamp));
+        for (shard, holding) in cut.0.iter().filter_map(|(&shard, part)| Some((shard, part.answer.as_ref()?))) {
+            self.mail.send(Address::Shard(shard), Message::Cut(attempt, holding.clock, stamp));
         }
         job.mode = Mode::Snapshot(stamp);
         job.deadline = self.now.moment + IDLE_PATIENCE / 4 * (1 << job.timeouts.min(5));
@@ -172,14 +192,10 @@ impl Engine {
                 continue;
             }
             let (map, prefix) = (&self.state.map, &held.piece.prefix);
-            // Entries that only forward are followed too: an entry that led here may have been stale.
-            let routes =
-                map.route(prefix).into_iter().chain(map.routes().filter(|route| prefix.contains(&route.prefix)));
-            let mut beyond: Vec<ShardId> = routes.map(|route| route.shard).collect();
-            beyond.sort_unstable();
-            beyond.dedup();
-            let number = self.state.tick().clock;
-            let holding = Message::Holding(attempt, number, beyond);
+            let above = map.route(prefix).map(|route| (route.clone(), false));
+            let beneath = map.beneath(prefix).map(|route| (route.clone(), map.is_boundary(route)));
+            let (routes, number) = (above.into_iter().chain(beneath).collect(), self.state.tick().clock);
+            let holding = Message::Holding(Box::new(Holding { attempt, clock: number, routes }));
             if trial {
                 self.holds.0.remove(&attempt);
                 self.mail.send_after_commit(Address::Shard(attempt.shard), holding);
@@ -249,5 +265,14 @@ impl Engine {
             }
         }
         lapsed.into_iter().for_each(|attempt| self.drop_hold(attempt));
+    }
+}
+
+impl Holding {
+    /// Where to look next for `prefix`, unless the shard that said this owns it.
+    fn onward(&self, shard: ShardId, prefix: &Path) -> Option<(ShardId, Path)> {
+        // The routes are sorted, so the last that contains it is the longest.
+        let (route, _) = self.routes.iter().rfind(|(route, _)| route.prefix.contains(prefix))?;
+        (route.shard != shard).then(|| (route.shard, prefix.clone()))
     }
 }

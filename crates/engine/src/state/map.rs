@@ -74,15 +74,15 @@ impl Map {
         self.beneath(prefix).any(|route| route.shard == self.me)
     }
 
-    /// The entries beneath `prefix` at which this shard's ownership ends.
-    pub(crate) fn boundaries(&self, prefix: &Path) -> impl Iterator<Item = &Route> {
-        self.beneath(prefix).filter(|route| route.shard != self.me && self.owns_parent(&route.prefix))
+    /// Whether this shard's ownership ends at one of its entries.
+    pub(crate) fn is_boundary(&self, route: &Route) -> bool {
+        route.shard != self.me && self.owns_parent(&route.prefix)
     }
 
     /// What a move of `prefix` takes: all that can be reached from there without leaving this shard.
     pub(crate) fn piece(&self, prefix: &Path) -> Piece {
         let mut holes: Vec<Route> = Vec::new();
-        for route in self.boundaries(prefix) {
+        for route in self.beneath(prefix).filter(|route| self.is_boundary(route)) {
             if !holes.iter().any(|hole| hole.prefix.contains(&route.prefix)) {
                 holes.push(route.clone());
             }
@@ -127,7 +127,7 @@ impl Map {
         path.lineage().skip(1).find_map(|prefix| self.routes.get(prefix)).is_some_and(|route| route.shard == self.me)
     }
 
-    fn beneath<'a>(&'a self, prefix: &Path) -> impl Iterator<Item = &'a Route> + use<'a> {
+    pub(crate) fn beneath<'a>(&'a self, prefix: &Path) -> impl Iterator<Item = &'a Route> + use<'a> {
         descendants(&self.routes, prefix)
     }
 
