@@ -226,6 +226,11 @@ impl Scope {
         if cells.is_empty() {
             run.write(slot, Kind::Put, EXISTS, &[]);
         } else {
+            // A trial does not see its own earlier calls, so what it uprooted may still be here. Undoing a fill would
+            // take that away too.
+            if run.state.pages[slot].cells.scan(STATE).next().is_some() {
+                run.write(slot, Kind::Clear, STATE, &[]);
+            }
             run.write(slot, Kind::Fill, STATE, cells);
         }
         if run.state.pages[slot].cells.get(FORWARDING).is_some() {

@@ -94,8 +94,7 @@ impl Client {
                 (exchange.sent, exchange.at) = (now, EPOCH_MS + now.0 / 1_000_000);
             }
             sending.call.1 = Some(now);
-            let Request { to, event, .. } = &exchange.request;
-            tracing::info!(target: "calls", "c{} sends {} ({event} at {to}) on {connection:?}", self.number, sending.seq);
+            tracing::info!(target: "calls", "on {connection:?} goes {exchange}");
             cluster.send(connection, call(exchange, if self.sends_acks { sending.ack } else { 0 }));
         }
         let Some(running_since) = cluster.responsive_since(connection).filter(|_| self.outbox.resend_at().is_none())
