@@ -19,6 +19,12 @@ and now a test. Founding is the exception, since there everyone is empty.
 and need an atomic swap. Marking the copy stale meanwhile would stop a group that also has two nodes down. Neither is
 needed: a copy that lacks a committed entry was not among the three that committed it, and they hold all that it drops.
 
+That argument was incomplete, and it **lost confirmed writes** in 2 of 40,000 seeds, after 44,000 had shown no loss. It
+assumes that a candidate must ask one of those three. A replaced copy that wakes with an old membership need not: the
+copy in mid-snapshot, with its empty log, voted for it. Now a copy records the snapshot's base before it clears anything,
+and votes for no worse log. The same thought showed that a removed copy must not erase itself while some voter may still
+count on it, so it is told only when all hold the change.
+
 **What I got wrong.** An empty copy that hears from nobody removes itself after a while, so that stray messages leave no
 litter. A voter in the middle of a snapshot also looks empty. Cut off for long enough, it erased itself, became a third
 stale copy beside two wiped ones, and the group waited for an operator. One seed in the first 12,000 found it. Now only a
@@ -38,3 +44,12 @@ unless a message is late. They now have tests with hand-made messages, and all 1
 | a wiped node votes | a new leader holds every confirmed write | 4 |
 
 (`cargo test -p loom-replica --features planted planted -- --nocapture`.)
+
+**Later rounds.** Those 40,000 seeds also found two stalls. A leader that could admit nobody stayed in office, because a
+barred copy's `mismatch` counted as an answer. And a roll call was sent once, so with 8% of messages lost, founding failed
+fifteen times in a row; it is now repeated until granted.
+
+Then I added a mode that repeats a few kinds of fault quickly, and 5 of its 40,000 seeds lost writes, all in groups of
+one. Accepting loss was at first the same command as declaring a node lost, and that word is passed around. It reached a
+replaced copy, which revived its old state. Now `lost` can never lose anything, and `salvage` is a command of its own
+that goes only to a shard's current voters.

@@ -97,7 +97,7 @@ pub enum Standing {
     KnownStale,
 }
 
-/// Why a group that needs a roll call has not held it. With both lists empty, it is being held.
+/// Why a group that needs a roll call has not held it. If nothing is awaited or needed, it is being held.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RollCallView {
     /// The voters that don't answer, and have not been declared lost.
@@ -106,6 +106,8 @@ pub struct RollCallView {
     pub stale: Vec<NodeId>,
     /// Whom an operator could declare lost so that it goes ahead. Empty if that would not help.
     pub could_declare_lost: Vec<NodeId>,
+    /// Whether all answer but too many are stale, so that only [`crate::Replica::salvage`] can help.
+    pub needs_salvage: bool,
 }
 
 /// Counts since a copy was opened.

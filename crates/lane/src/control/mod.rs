@@ -50,6 +50,8 @@ pub(crate) enum Message {
         ticket: u64,
         findings: Vec<Finding>,
     },
+    /// An operator's word that this shard may go on without what it has lost.
+    Salvage(ShardId),
 }
 
 impl Message {
@@ -160,6 +162,9 @@ impl Lane {
             _ if !is_ours && from.0 != self.host.node => {}
             Message::Drain { nonce } if nonce == self.node.nonce => control.membership.start_draining(now.moment),
             Message::Drain { .. } => {}
+            Message::Salvage(shard) => {
+                self.copies.get_mut(&shard).into_iter().for_each(|copy| copy.replica.salvage(now.moment))
+            }
             Message::Tell { ticket, findings } => {
                 control.desk.handle_findings(now.moment, ticket, (from.0, from.1), findings)
             }

@@ -28,12 +28,23 @@ pub(super) struct Campaign {
     tries: u32,
     pub(super) candidacies: u32,
     pub(super) roll: Option<Roll>,
+    /// What an operator has said.
     pub(super) lost: Vec<NodeId>,
+    pub(super) accepts_loss: bool,
 }
 
 impl Campaign {
     pub(super) fn new(now: Moment) -> Self {
-        Self { at: now, lease_until: now, presence_at: now, tries: 0, candidacies: 0, roll: None, lost: Vec::new() }
+        Self {
+            at: now,
+            lease_until: now,
+            presence_at: now,
+            tries: 0,
+            candidacies: 0,
+            roll: None,
+            lost: Vec::new(),
+            accepts_loss: false,
+        }
     }
 }
 

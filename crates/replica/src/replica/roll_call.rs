@@ -43,14 +43,23 @@ impl Replica {
     /// An operator's word that these nodes' disks are gone for good. Any one copy may be told. It holds until the
     /// group has a leader.
     ///
-    /// A roll call then goes ahead without those that don't answer, if that is sure to lose nothing. Naming more
-    /// known-stale copies than the group tolerates accepts the best log that is left, which may lack commits.
+    /// A roll call then goes ahead without those that don't answer, if they and the known-stale copies together are
+    /// within the group's tolerance.
     pub fn declare_lost(&mut self, nodes: &[NodeId]) {
         for node in nodes {
             if self.lead.is_none() && self.members.voters.contains(node) && !self.campaign.lost.contains(node) {
                 self.campaign.lost.push(*node);
             }
         }
+    }
+
+    /// An operator's word to go on from the best log that is left, which may lack commits, because more copies are
+    /// known to be stale than the group tolerates. It does nothing unless [`RollCallView::needs_salvage`].
+    ///
+    /// Tell each of the shard's *current* voters. Copies don't pass this on: to one that was replaced long ago, its
+    /// erased fellows look just the same, and it would revive its old state.
+    pub fn salvage(&mut self, now: Moment) {
+        self.campaign.accepts_loss |= self.roll_call_view(now).is_some_and(|roll_call| roll_call.needs_salvage);
     }
 
     pub(super) fn announce(&mut self, asks: bool) {
@@ -126,30 +135,21 @@ impl Replica {
         self.members.version != 0 && !census.someone_has_leader && census.voting < self.members.quorum()
     }
 
-    /// Whose loss an operator must have declared for a roll call to go ahead, or `None` if no word would do.
-    fn losses_to_declare<'a>(&self, census: &'a Census) -> Option<&'a [NodeId]> {
-        let is_founding = self.committed() <= FOUNDING.index;
-        if census.absent.len() + census.stale.len() <= self.members.tolerance() {
-            Some(&census.absent)
-        } else if !census.absent.is_empty() {
-            None
-        } else if is_founding {
-            Some(&[])
-        } else {
-            // Otherwise a copy that was replaced long ago could revive its old state among its emptied fellows.
-            Some(&census.stale)
-        }
+    /// Whether some copy that answers is sure to hold each committed entry.
+    fn is_within_tolerance(&self, census: &Census) -> bool {
+        let is_founding = self.committed() <= FOUNDING.index && census.absent.is_empty();
+        is_founding || census.absent.len() + census.stale.len() <= self.members.tolerance()
     }
 
     /// The roll call that this copy can hold now, if any.
     fn plan_roll(&self, now: Moment) -> Option<Roll> {
         let mut census = self.census(now);
-        let losses = self.losses_to_declare(&census)?;
-        let accepts_loss = census.absent.is_empty() && !losses.is_empty();
-        let is_allowed = losses.iter().all(|node| self.campaign.lost.contains(node)) && self.needs_roll_call(&census);
+        let accepts_loss = self.campaign.accepts_loss && census.absent.is_empty();
+        let may_omit = census.absent.iter().all(|node| self.campaign.lost.contains(node));
+        let is_allowed = accepts_loss || may_omit && self.is_within_tolerance(&census);
         let has_best_log = self.log().last() >= census.best && self.is_good_enough(self.log().last(), accepts_loss);
         census.present.retain(|node| *node != self.host.node);
-        (is_allowed && has_best_log).then(|| Roll {
+        (self.needs_roll_call(&census) && is_allowed && has_best_log).then(|| Roll {
             awaited: census.present.clone(),
             named: census.present,
             accepts_loss,
@@ -163,16 +163,15 @@ impl Replica {
 
     pub(super) fn roll_call_view(&self, now: Moment) -> Option<RollCallView> {
         let census = self.census(now);
-        let undeclared =
-            |nodes: &[NodeId]| nodes.iter().copied().filter(|node| !self.campaign.lost.contains(node)).collect();
-        (self.leader().is_none() && self.needs_roll_call(&census)).then(|| match self.losses_to_declare(&census) {
-            Some(losses) => RollCallView {
-                awaited: undeclared(&census.absent),
-                stale: census.stale.clone(),
-                could_declare_lost: undeclared(losses),
-            },
-            None => RollCallView { awaited: census.absent.clone(), stale: census.stale.clone(), ..Default::default() },
-        })
+        if self.leader().is_some() || !self.needs_roll_call(&census) {
+            return None;
+        }
+        let is_within_tolerance = self.is_within_tolerance(&census);
+        let needs_salvage = !is_within_tolerance && census.absent.is_empty();
+        let mut awaited = census.absent;
+        awaited.retain(|node| !is_within_tolerance || !self.campaign.lost.contains(node));
+        let could_declare_lost = if is_within_tolerance { awaited.clone() } else { Vec::new() };
+        Some(RollCallView { awaited, stale: census.stale, could_declare_lost, needs_salvage })
     }
 
     /// Starts a roll call, if one is needed and allowed.

@@ -101,6 +101,8 @@ fn a_copy_that_was_replaced_long_ago_does_not_revive_its_group() {
     }
     world.run(1000);
     world.start(2);
+    world.run(100);
+    world.copy(2).declare_lost(&[id(0), id(1)]);
     world.run(10_000);
     assert_eq!((world.standing(2), world.view(2).leader), (Some(Standing::Unproven), None));
 }

@@ -190,7 +190,7 @@ fn a_roll_call_needs_every_copy_until_an_operator_declares_it_lost() {
     world.power_off(4);
     assert_stuck(&mut world);
     let awaited = vec![id(3), id(4)];
-    let expected = RollCallView { awaited: awaited.clone(), stale: Vec::new(), could_declare_lost: awaited };
+    let expected = RollCallView { awaited: awaited.clone(), could_declare_lost: awaited, ..RollCallView::default() };
     assert_eq!(world.view(1).roll_call, Some(expected));
     world.copy(1).declare_lost(&[id(3)]);
     assert_stuck(&mut world);
@@ -215,9 +215,11 @@ fn three_lost_disks_wait_for_an_operator() {
     let mut world = World::five();
     [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, Folder::default()));
     assert_stuck(&mut world);
-    let lost = world.view(4).roll_call.unwrap().could_declare_lost;
-    assert_eq!(lost, [0, 1, 2].map(id));
-    world.copy(4).declare_lost(&lost);
+    world.copy(4).declare_lost(&[0, 1, 2].map(id));
+    assert_stuck(&mut world);
+    assert!(world.view(4).roll_call.unwrap().needs_salvage);
+    let now = world.now;
+    ALL.into_iter().for_each(|node| world.copy(node).salvage(now));
     heal(&mut world);
 }
 

@@ -165,6 +165,7 @@ impl Desk {
             }
             Request::SetRule { target, place } => return set_rule(now, target, place, membership),
             Request::Lost(name) => return declare_lost(now, &name, membership),
+            Request::Salvage(shard) => return salvage(directory, &shard, effects),
             Request::Where(context) => (Job::Where(context, Trip::ToSend), LOOKUP_LIMIT),
             Request::Inspect(context) => (Job::Inspect(context, Trip::ToSend), LOOKUP_LIMIT),
             Request::Move { context, node } => (Job::Move(context, node, Trip::ToSend), MOVE_LIMIT),
@@ -295,4 +296,14 @@ fn declare_lost(now: Moment, name: &str, membership: &mut Membership) -> Progres
     }
     membership.declare_lost(now, NodeId::of(name));
     Ok(Some(json!({ "node": name })))
+}
+
+fn salvage(directory: &Directory, name: &str, effects: &mut Vec<Effect>) -> Progress {
+    let unknown = || Refusal::new(404, "no_such_shard", format!("no shard is called `{name}`. See `loom status`"));
+    let shard = u64::from_str_radix(name, 16).ok().and_then(|id| directory.shard(ShardId(id))).ok_or_else(unknown)?;
+    for &member in &shard.members {
+        running_node(directory, &name_of(directory, member))?;
+    }
+    effects.extend(shard.members.iter().map(|&node| Effect::Send(node, shard.id.lane(), Message::Salvage(shard.id))));
+    Ok(Some(json!({ "shard": name })))
 }

@@ -91,6 +91,17 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
         )
     };
     let mut advice: Vec<_> = awaited.iter().map(for_node).collect();
+    let is_up = |&node: &NodeId| directory.node(node).is_some_and(NodeRecord::is_up);
+    let stuck =
+        |shard: &&ShardSummary| shard.state == ShardState::Unavailable && shard.record.members.iter().all(is_up);
+    if let Some(shard) = overview.shards.iter().find(stuck) {
+        advice.push(format!(
+            "Some contexts have no leader, though all their nodes are up. If that lasts, and their disks have room and \
+             their links work, too many disks are empty or old. Put the right ones back, or give up the writes that \
+             only they held: loom salvage {:016x}",
+            shard.record.id.0
+        ));
+    }
     if overview.capacity.advice == Advice::NeedsMore && overview.ready {
         advice.push("The cluster is short of machines. Start more nodes; they join by themselves.".into());
     }
