@@ -3,8 +3,8 @@
 use super::State;
 use super::layout::Key;
 
-/// Listing keys costs about the same for few or many.
-const KEYS_AT_ONCE: usize = 8192;
+/// Listing keys reads their pages, on the lane's own thread.
+const KEYS_AT_ONCE: usize = 256;
 
 pub(crate) struct Scan {
     prefix: Key,
