@@ -35,7 +35,7 @@ export function Chart({ title, seconds, lines, show, logarithmic, marks }: Props
       });
     const options: uPlot.Options = {
       ...size,
-      padding: [8, 8, 0, 0],
+      padding: [8, 22, 0, 0],
       legend: { show: false },
       cursor: { y: false, drag: { x: false }, sync: { key: "time" } },
       scales: { y: logarithmic ? { distr: 3, range: decades } : { range: (_, __, most) => [0, (most || 1) * 1.1] } },

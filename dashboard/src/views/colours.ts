@@ -27,7 +27,7 @@ export function warmth(load: number, hottest: number) {
 
 /** The top of the scale: a power of ten, so that it seldom changes. */
 export function scaleFor(load: number) {
-  return Math.max(1000, 10 ** Math.ceil(Math.log10(load || 1)));
+  return Math.max(10_000, 10 ** Math.ceil(Math.log10(load || 1)));
 }
 
 export function heatColour(warm: number) {

@@ -62,14 +62,23 @@ export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Lo
     const down = look.down.has(entry.node);
     const gap = width > 14 ? 2 : width > TINY_CELL ? 1 : 0;
     pen.fillStyle = down ? stripes : look.by === "load" ? heatColour(warm) : (look.palette.get(entry.node) ?? "gray");
-    pen.globalAlpha = look.node && look.node !== entry.node ? 0.15 : look.by === "node" && !down ? 0.3 + 0.7 * warm : 1;
+    pen.globalAlpha =
+      look.node && look.node !== entry.node ? 0.15 : look.by === "node" && !down ? 0.45 + 0.55 * warm : 1;
     pen.fillRect(snap(x), snap(y), snap(x + width) - snap(x) - gap, snap(y + height) - snap(y) - gap);
-    const bright = !down && (look.by === "load" ? warm > 0.7 : warm > 0.35);
-    const ink = bright && pen.globalAlpha > 0.2 ? "#14101c" : "#cdd5ea";
+    const bright = pen.globalAlpha > 0.2 && !down && (look.by === "node" || warm > 0.75);
+    const ink = bright ? "#14101c" : "#eef1fb";
     pen.globalAlpha = 1;
     if (width > 44 && height > 24) {
       const name = lastSegment(entry.context);
       write(pen, name.slice(name.indexOf(":") + 1), x + 5, y + 14, 10, ink, width - 10);
+    }
+    if (width > 50 && height > 40) {
+      // Large cells name their node, so that one view shows both the heat and its spread.
+      pen.fillStyle = "#0b0e17b0";
+      pen.beginPath();
+      pen.roundRect(x + 3, y + height - 19, Math.min(width - 8, 10 + 6 * entry.node.length), 14, 4);
+      pen.fill();
+      write(pen, entry.node, x + 8, y + height - 8.5, 10, look.palette.get(entry.node) ?? "gray", width - 18);
     }
     if (entry.context === look.selected) {
       pen.strokeStyle = "white";
