@@ -16,10 +16,13 @@ use slab::Slab;
 use super::network::{LinkId, Network, NodeIndex};
 use super::routes::{Routes, home_of};
 use crate::clock;
-use crate::scenario::{Kind, Place};
+use crate::scenario::Kind;
 
-/// The wait when an error names none, or no node can be reached.
+/// The wait when no node can be reached.
 const USUAL_WAIT: Duration = Duration::from_millis(50);
+/// The wait after a retryable error doubles while the client gets no event through, as the Rust client's does.
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 /// A client changes link for free when nothing is open. One that is never idle does so after this many calls the long
 /// way round, at the price of sending its open calls again.
 const MAX_DETOURS: u8 = 32;
@@ -74,6 +77,7 @@ struct Client {
     /// All its open calls are to be sent again, and new ones stay behind them.
     waiting: bool,
     detours: u8,
+    setbacks: u8,
 }
 
 pub(super) struct Calls {
@@ -102,8 +106,18 @@ impl Calls {
     pub(super) fn admit(&mut self, number: u32, next_seq: u64, own_link: Option<LinkId>) {
         let (link, owns_link) = (own_link.unwrap_or_default(), own_link.is_some());
         let acked = next_seq - 1;
-        let client =
-            Client { next_seq, acked, first: NONE, last: NONE, open: 0, link, owns_link, waiting: false, detours: 0 };
+        let client = Client {
+            next_seq,
+            acked,
+            first: NONE,
+            last: NONE,
+            open: 0,
+            link,
+            owns_link,
+            waiting: false,
+            detours: 0,
+            setbacks: 0,
+        };
         self.clients.insert(number, client);
     }
 
@@ -184,7 +198,7 @@ impl Calls {
         };
         let home = home_of(&self.open[key as usize].event);
         if let Some(error) = retryable {
-            self.back_off(number, link, home, error, now, network);
+            self.back_off(key, link, error, now, network);
         }
         if let Some(via) = &reply.via {
             self.routes.learn(home, network.node_at(via));
@@ -199,7 +213,7 @@ impl Calls {
                 if client.last == key {
                     client.last = before;
                 }
-                client.open -= 1;
+                (client.open, client.setbacks) = (client.open - 1, 0);
                 Answer::Final(call)
             }
             _ => Answer::Nothing,
@@ -248,27 +262,23 @@ impl Calls {
         }
     }
 
-    fn back_off(
-        &mut self,
-        number: u32,
-        link: LinkId,
-        home: Place,
-        error: &CallError,
-        now: Time,
-        network: &mut Network,
-    ) {
+    fn back_off(&mut self, key: u32, link: LinkId, error: &CallError, now: Time, network: &mut Network) {
+        let Open { client: number, ref event, .. } = self.open[key as usize];
         // An error on a link that the client has left is about a copy that it has already replaced.
         let Some(client) = self.clients.get_mut(&number).filter(|client| client.link == link && !client.waiting) else {
             return;
         };
         client.waiting = true;
-        let wait = error.after_ms.map_or(USUAL_WAIT, |ms| Duration::from_millis(ms.into()));
+        let backoff = (FIRST_BACKOFF * (1 << client.setbacks.min(8))).min(LONGEST_BACKOFF);
+        let wait = backoff.max(Duration::from_millis(error.after_ms.unwrap_or(0).into()));
+        client.setbacks = client.setbacks.saturating_add(1);
         self.retries.push(Reverse((clock::after(now, wait), number)));
-        // The node may be the one that is cut off.
+        // The node may be the one that is cut off. An error for a later call may only mean that it came out of turn.
         if error.code == ErrorCode::Unavailable
+            && client.first == key
             && let Some(node) = network.node_of(link)
         {
-            self.routes.avoid(home, node, network);
+            self.routes.avoid(home_of(event), node, network);
         }
     }
 

@@ -28,7 +28,7 @@ const CONNECT_TIME: Duration = Duration::from_secs(3);
 /// Subscribers stop when they have heard nothing for this long after the last reply.
 const OUTPUTS_QUIET: Duration = Duration::from_secs(1);
 /// A thread that has fallen behind catches up in steps of this length, and reads replies in between.
-const MAX_STEP_SECONDS: f64 = 0.005;
+const MAX_STEP_SECONDS: f64 = 0.02;
 /// A thread that is still behind this long after the end leaves the rest unplayed.
 const MAX_OVERTIME: Duration = Duration::from_secs(5);
 /// Beyond this, a thread's events are counted as unsent.
@@ -320,10 +320,7 @@ impl Worker {
                 if let Outcome::Error(error) = &reply.outcome
                     && error.code.is_retryable()
                 {
-                    let is_overloaded = error.code == loom_protocol::ErrorCode::Overloaded;
-                    self.recorder
-                        .tally
-                        .note(if is_overloaded { "retried: overloaded" } else { "retried: unavailable" }, 1);
+                    self.recorder.tally.note(&["retried: ", &error.message].concat(), 1);
                 }
             }
         }
