@@ -236,7 +236,7 @@ impl Lane {
         let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
         for shard in directory.shards().filter(|it| !it.is_founded() && it.home == self.host.node && is_here(it.id)) {
             match self.copies.get_mut(&shard.id) {
-                Some(Copy { replica, .. }) if shard.is_abandoned() && replica.applied() == 0 => replica.destroy(),
+                Some(Copy { replica, .. }) if shard.is_abandoned() && replica.applied() <= 1 => replica.destroy(),
                 None if !shard.is_abandoned() => {
                     let replica =
                         Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
