@@ -3,10 +3,11 @@
 //! A cool owner is not enough: it may be cool only because it lent them out, and noise would then send them to and fro.
 //! So the borrowed contexts must have cooled themselves, or else the owner must have room to spare.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_protocol::Path;
-use loom_units::Moment;
+use loom_units::{Moment, ShardId};
 
 use super::pressure::{COOL, ROOMY};
 use super::{Balancer, Move, Offer, Scene, Why};
@@ -14,6 +15,8 @@ use crate::Place;
 
 /// Nothing is returned for this long after the last context came for load's sake.
 const CALM: Duration = Duration::from_secs(10);
+/// An owner must have been cool this long under one leader. One that has stalled or failed over looks cool at first.
+const COOL_FOR: Duration = Duration::from_secs(5);
 /// Borrowed contexts have cooled when their calls are below this share of their peak.
 const COOLED: f32 = 0.5;
 /// An owner that would stay below this share of a core takes back even contexts that have not cooled.
@@ -29,14 +32,17 @@ pub(super) struct Borrowed {
     calm_from: Moment,
     calls_per_s: f32,
     peak: f32,
+    /// The owners' shards that are cool, each with its term and since when.
+    cool_owners: BTreeMap<ShardId, (u64, Moment)>,
 }
 
 impl Borrowed {
     pub(super) fn new(now: Moment) -> Self {
-        Self { calm_from: now + CALM, calls_per_s: 0.0, peak: 0.0 }
+        Self { calm_from: now + CALM, calls_per_s: 0.0, peak: 0.0, cool_owners: BTreeMap::new() }
     }
 
-    pub(super) fn handle_arrival(&mut self, now: Moment, why: Why) {
+    /// A move to or from this shard. What is passed on has not cooled, so the peak starts afresh either way.
+    pub(super) fn handle_move(&mut self, now: Moment, why: Why) {
         if matches!(why, Why::Hot | Why::Memory) {
             (self.calm_from, self.peak) = (now + CALM, self.calls_per_s);
         }
@@ -51,6 +57,12 @@ impl Balancer {
     pub(super) fn watch_borrowed(&mut self, scene: &Scene, elapsed: Duration) {
         let roots = self.roots.keys().map(Path::as_str).filter(|root| self.is_borrowed(scene, root));
         let roots: loom_units::HashSet<&str> = roots.collect();
+        let owners = roots.iter().filter_map(|root| scene.directory.shard(self.owners_shard(root)?));
+        let cool = owners.filter(|owner| owner.load.cpu < COOL).map(|owner| {
+            let known = self.borrowed.cool_owners.get(&owner.id).filter(|(term, _)| *term == owner.term);
+            (owner.id, known.copied().unwrap_or((owner.term, scene.now)))
+        });
+        self.borrowed.cool_owners = cool.collect();
         let is_borrowed = |home: &Path| !roots.is_empty() && home.lineage().any(|path| roots.contains(path));
         let calls: f32 = self.heat.latest().filter(|(home, _)| is_borrowed(home)).map(|(_, calls)| calls).sum();
         let Borrowed { calls_per_s, peak, .. } = &mut self.borrowed;
@@ -76,6 +88,9 @@ impl Balancer {
             let Some(owner) = owner.filter(|owner| self.neighbourhood.is_open(owner, scene.directory)) else {
                 continue;
             };
+            if self.borrowed.cool_owners.get(&owner.id).is_none_or(|&(_, since)| scene.now - since < COOL_FOR) {
+                continue;
+            }
             let theirs = self.neighbourhood.load(owner);
             // Both costs of an event include a fixed part, so the busier shard's is nearer the truth.
             let cost = f32::min(own.cpu / own.events_per_s.max(1.0), theirs.cpu / theirs.events_per_s.max(1.0));

@@ -273,7 +273,10 @@ impl Balancer {
             self.holds.remove(context);
         }
         match ended {
-            Some(ended) if moved => self.pressure.relieve(ended.events_per_s / self.load().events_per_s.max(1.0)),
+            Some(ended) if moved => {
+                self.pressure.relieve(ended.events_per_s / self.load().events_per_s.max(1.0));
+                self.borrowed.handle_move(now, ended.offer.why);
+            }
             Some(failed) => {
                 self.neighbourhood.avoid(now, failed.to);
                 let called_off = self.planned.iter().filter(|planned| planned.to == failed.to).chain([&failed]);
@@ -309,7 +312,7 @@ impl Balancer {
         }
         self.pressure.admit(now, offer.cpu);
         self.pressure.load.apart += u32::from(offer.why == Why::Apart);
-        self.borrowed.handle_arrival(now, offer.why);
+        self.borrowed.handle_move(now, offer.why);
         let hold = if matches!(offer.why, Why::Operator | Why::Spread) { DELIBERATE_HOLD } else { ARRIVAL_HOLD };
         if self.holds.len() < MAX_HOLDS {
             self.holds.insert(context.clone(), now + hold);

@@ -11,8 +11,8 @@ use crate::Load;
 pub(super) const HOT: f32 = 0.62;
 /// It sheds down to this, and fills no other beyond it while there is a choice.
 pub(super) const COMFORTABLE: f32 = 0.48;
-/// It takes its contexts back only up to this. The gap to [`HOT`] is what keeps them from going to and fro.
-pub(super) const COOL: f32 = 0.45;
+/// It takes back contexts that have cooled up to this. On a slow machine, merely leading a shard takes almost as much.
+pub(super) const COOL: f32 = 0.55;
 /// Above this share of its memory, a shard sheds contexts and takes none.
 pub(super) const FULL: f32 = 0.9;
 /// It takes contexts that merely want room only below this.

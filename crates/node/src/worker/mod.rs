@@ -124,6 +124,7 @@ impl Worker {
                 self.tick(now);
             }
             deadline = self.turn(clock::now()).min(self.next_tick);
+            self.pacing.end_turn(clock::moment());
             if !matches!(self.phase, Phase::Running) {
                 if self.advance_shutdown(now) {
                     self.outlet.clients.flush(&mut self.lane);

@@ -21,16 +21,23 @@ pub(super) struct Pacing {
     gap: Duration,
     turn_began: Moment,
     measured: (Moment, Duration),
+    /// The time spent in turns since then. It exceeds the CPU time if the lane waits for a disk, or for its own core.
+    busy: Duration,
     share: f64,
 }
 
 impl Pacing {
     pub(super) fn new(longest_gap: Duration, now: Moment) -> Self {
-        Self { longest_gap, gap: Duration::ZERO, turn_began: now, measured: (now, clock::thread_cpu()), share: 0.0 }
+        let (gap, busy) = Default::default();
+        Self { longest_gap, gap, turn_began: now, measured: (now, clock::thread_cpu()), busy, share: 0.0 }
     }
 
     pub(super) fn begin_turn(&mut self, now: Moment) {
         self.turn_began = now;
+    }
+
+    pub(super) fn end_turn(&mut self, now: Moment) {
+        self.busy += now - self.turn_began;
     }
 
     /// Lets input pile up until the gap is over or the lane's deadline comes.
@@ -41,11 +48,13 @@ impl Pacing {
         }
     }
 
-    /// Takes the thread's CPU time and its part of the other threads' use. Returns the share of a core lately used.
+    /// Takes the thread's CPU time and its part of the other threads' use. Returns the share of a core lately used,
+    /// which is 1 for a lane that never rests, however little of a crowded machine it gets.
     pub(super) fn measure(&mut self, now: Moment, cpu: Duration, beside: f64) -> f64 {
         let (then, earlier_cpu) = std::mem::replace(&mut self.measured, (now, cpu));
-        let own = cpu.saturating_sub(earlier_cpu).as_secs_f64() / (now - then).as_secs_f64().max(0.1);
-        self.share = self.share.midpoint((own + beside).min(1.0));
+        let share_of = |time: Duration| time.as_secs_f64() / (now - then).as_secs_f64().max(0.1);
+        let (own, busy) = (share_of(cpu.saturating_sub(earlier_cpu)), share_of(std::mem::take(&mut self.busy)));
+        self.share = self.share.midpoint((own + beside).max(busy).min(1.0));
         self.gap = self.longest_gap.mul_f64(((self.share - RELAXED) / (STRAINED - RELAXED)).clamp(0.0, 1.0));
         self.share
     }
