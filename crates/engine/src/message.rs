@@ -61,8 +61,8 @@ pub enum Message {
 
     /// Proposes a move to its destination.
     Offer(Box<Offer>),
-    /// The destination is ready for the pages, or says why it won't take them.
-    Welcome(AttemptId, Result<(), Refusal>),
+    /// The destination is ready for the pages, or says why it won't take them. The chunks are to repeat its number.
+    Welcome(AttemptId, Result<u64, Refusal>),
     /// The next stretch of a move's pages and writes.
     Chunk(Box<Chunk>),
     /// The destination has committed this many chunks. Held.
@@ -332,6 +332,8 @@ pub struct Offer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub(crate) attempt: AttemptId,
+    /// From the welcome. An offer that is repeated long after its move gets another, so the old chunks don't fit it.
+    pub(crate) welcome: u64,
     pub(crate) number: u64,
     pub(crate) batch: ByteBuf,
     /// On the last chunk, sent once the subtree is frozen.

@@ -26,6 +26,7 @@ enum Phase {
     /// Erasing what an earlier stay, or a move that failed, has left of the subtree.
     Clearing(Scan),
     Receiving {
+        welcome: u64,
         next: u64,
         early: BTreeMap<u64, Chunk>,
     },
@@ -86,8 +87,9 @@ impl Engine {
             if keys.len() == ERASE_BUDGET {
                 more = true;
             } else {
-                arrival.phase = Phase::Receiving { next: 0, early: BTreeMap::new() };
-                self.mail.send(Address::Shard(attempt.shard), Message::Welcome(attempt, Ok(())));
+                let welcome = self.random.next_u64();
+                arrival.phase = Phase::Receiving { welcome, next: 0, early: BTreeMap::new() };
+                self.mail.send(Address::Shard(attempt.shard), Message::Welcome(attempt, Ok(welcome)));
             }
         }
         more
@@ -96,7 +98,8 @@ impl Engine {
     pub(crate) fn take_chunk(&mut self, chunk: Chunk) {
         let attempt = chunk.attempt;
         let Some(mut arrival) = self.moves.arrivals.remove(&attempt) else { return };
-        if let Phase::Receiving { next, early } = &mut arrival.phase
+        if let Phase::Receiving { welcome, next, early } = &mut arrival.phase
+            && chunk.welcome == *welcome
             && chunk.number >= *next
         {
             early.insert(chunk.number, chunk);

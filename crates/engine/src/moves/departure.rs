@@ -31,6 +31,7 @@ pub(super) struct Departure {
     why: String,
     asker: Option<Asker>,
     phase: Phase,
+    welcome: u64,
     sent: u64,
     stored: u64,
     last_sent: Moment,
@@ -90,17 +91,29 @@ impl Engine {
         let offer = Offer { attempt, prefix, terms, holes: piece.holes.clone() };
         self.mail.send(Address::Shard(to), Message::Offer(Box::new(offer)));
         let phase = Phase::Offered;
-        let departure =
-            Departure { piece, to, why, asker, phase, sent: 0, stored: 0, last_sent: now, last_heard: now, drains: 0 };
+        let departure = Departure {
+            piece,
+            to,
+            why,
+            asker,
+            phase,
+            welcome: 0,
+            sent: 0,
+            stored: 0,
+            last_sent: now,
+            last_heard: now,
+            drains: 0,
+        };
         self.moves.departures.insert(attempt, departure);
         Ok(())
     }
 
-    pub(crate) fn take_welcome(&mut self, attempt: AttemptId, welcome: Result<(), Refusal>) {
+    pub(crate) fn take_welcome(&mut self, attempt: AttemptId, welcome: Result<u64, Refusal>) {
         let departure = self.moves.departures.get_mut(&attempt);
         let Some(departure) = departure.filter(|departure| matches!(departure.phase, Phase::Offered)) else { return };
-        if let Err(refusal) = welcome {
-            return self.call_off(attempt, refusal);
+        match welcome {
+            Ok(number) => departure.welcome = number,
+            Err(refusal) => return self.call_off(attempt, refusal),
         }
         departure.last_heard = self.now.moment;
         departure.phase = Phase::Copying(Scan::new(&self.state, page_key(&departure.piece.prefix)));
@@ -236,7 +249,8 @@ impl Engine {
 
     /// Chunks run ahead of the source's commits, which is safe: the decision comes later in the same log.
     fn send_chunk(&mut self, attempt: AttemptId, departure: &mut Departure, seal: Option<Seal>) {
-        let chunk = Chunk { attempt, number: departure.sent, batch: self.tap(attempt).batch.take().into(), seal };
+        let batch = self.tap(attempt).batch.take().into();
+        let chunk = Chunk { attempt, welcome: departure.welcome, number: departure.sent, batch, seal };
         self.mail.send(Address::Shard(departure.to), Message::Chunk(Box::new(chunk)));
         if departure.sent == departure.stored {
             departure.last_heard = self.now.moment;

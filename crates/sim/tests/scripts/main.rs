@@ -3,6 +3,7 @@
 //! Every script ends with `finish`, so all of the simulator's checks apply on top of its own assertions.
 
 mod every_step;
+mod found;
 mod moves;
 mod retries;
 mod spanning;

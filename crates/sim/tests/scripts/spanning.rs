@@ -70,7 +70,7 @@ fn a_rerun_does_not_commit_the_first_attempts_intent() -> Verdict {
 fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     let mut stage = stage()?;
     stage.cluster.set_paused(FIRST, true);
-    stage.hold_all("Resolve(");
+    stage.cluster.hold(|packet| packet.mentions("stamp: Some"));
     let journey = stage.send(travel(0, 0, 1));
     stage.reply(journey)?;
     // The participant keeps asking, and the old leader hears it before it hears that it is deposed.

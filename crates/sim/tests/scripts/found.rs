@@ -1,0 +1,43 @@
+//! Bugs that a seed found, each reduced to a script. `journal/simulator-bugs.md` tells their stories.
+
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{Shape, Simulation, node_name};
+use serde_json::json;
+
+use crate::stage::*;
+
+#[test]
+fn a_trial_that_plants_a_context_where_it_uprooted_it_leaves_its_state_alone() -> Verdict {
+    let mut grove = Simulation::<Grove>::found(&Shape::of(7), 1)?;
+    let (owner, moved) = (path("/branch:a"), path("/branch:a/branch:c"));
+    grove.place(&owner, FIRST)?;
+    grove.place(&moved, SECOND)?;
+    grove.call(GroveEvent::Run(moved.clone(), vec![Step::Mix(1)]))?;
+    // The first attempt runs out of time, and a trial follows.
+    grove.hold_all("Branch(");
+    let transplant = grove.send(GroveEvent::Transplant { from: owner.clone(), branch: "c".into(), to: owner });
+    grove.run_for(ms(150))?;
+    grove.cluster.stop_holding();
+    assert!(committed(&grove.reply(transplant)?));
+    grove.call(GroveEvent::Survey(moved))?;
+    grove.finish()
+}
+
+#[test]
+fn a_machine_declared_lost_at_a_node_that_knew_it_only_from_its_note_stays_lost() -> Verdict {
+    let mut stage = stage()?;
+    stage.destroy(SPARE);
+    stage.run_for(ms(4000))?;
+    stage.cluster.kill(GATEWAY);
+    stage.cluster.set_isolated(GATEWAY, true);
+    stage.cluster.start(GATEWAY);
+    stage.run_for(ms(500))?;
+    let request = stage.ask(GATEWAY, "lost", json!({"node": node_name(SPARE)}));
+    stage.run_for(ms(100))?;
+    assert_eq!(stage.answer(request).map(|answer| answer.status), Some(200));
+    stage.cluster.set_isolated(GATEWAY, false);
+    stage.run_for(ms(4000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    assert_eq!(status["nodes"][SPARE]["lost"], true);
+    stage.finish()
+}
