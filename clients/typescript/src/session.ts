@@ -1,9 +1,11 @@
 import { Refused, Rejected } from "./errors.js";
 import { MAX_CALL_BYTES, type Reply, isPath } from "./protocol.js";
-import type { ArgsOf, EventName, ResultOf } from "./schema.js";
+import type { AnyApplication, ArgsOf, EventName, ResultOf } from "./schema.js";
 
 /** How many times `callFollowing` goes on to a new path. */
 const MAX_HOPS = 8;
+/** How often `find` asks the directory, while its hints lead to a context that keeps moving. */
+const MAX_SEARCHES = 4;
 
 /** The result of an event that committed. */
 export interface Committed<Result> {
@@ -59,5 +61,32 @@ export class Session<A> {
         to = error.movedTo as Path;
       }
     }
+  }
+
+  /**
+   * The present path of the context `kind:name`, whose type must be `findable`. If several have that name, any one.
+   *
+   * The context was at the returned path at some moment during this call. One that was created a moment ago may not be
+   * found yet, since no event waits for the directory of names.
+   */
+  async find(kind: string, name: string): Promise<string | undefined> {
+    // Loom's own events are in no application's schema.
+    const untyped = new Session<AnyApplication>(this.push);
+    let lastHints = "";
+    for (let searches = 0; searches < MAX_SEARCHES; searches++) {
+      const { paths } = (await untyped.call("/", "loom.find", { kind, name })).value as { paths: string[] };
+      let moving = false;
+      for (const hint of paths) {
+        try {
+          return (await untyped.callFollowing(hint, "loom.here", {})).path;
+        } catch (error) {
+          if (!(error instanceof Rejected)) throw error;
+          moving ||= error.movedTo !== undefined;
+        }
+      }
+      if (paths.join() === lastHints && !moving) break;
+      lastHints = paths.join();
+    }
+    return undefined;
   }
 }

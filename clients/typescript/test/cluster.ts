@@ -1,4 +1,4 @@
-// Five real Emberfall nodes, by way of `emberfall dev`.
+// Five real nodes of one of the workspace's applications, by way of its `dev` subcommand.
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
@@ -9,9 +9,10 @@ export interface Cluster {
   stop(): Promise<unknown>;
 }
 
-/** `EMBERFALL` may name the binary; otherwise it is built. */
-export async function startCluster(): Promise<Cluster> {
-  const dev = spawn(process.env.EMBERFALL ?? build(), ["dev", "--port", "0"], { stdio: ["ignore", "pipe", "inherit"] });
+/** `EMBERFALL` may name that application's binary; otherwise it is built. */
+export async function startCluster(application = "emberfall"): Promise<Cluster> {
+  const binary = (application === "emberfall" && process.env.EMBERFALL) || build(application);
+  const dev = spawn(binary, ["dev", "--port", "0"], { stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(dev, "exit");
   const nodes: Cluster["nodes"] = [];
   await new Promise((ready, fail) => {
@@ -25,8 +26,8 @@ export async function startCluster(): Promise<Cluster> {
   return { nodes, stop: () => (dev.kill("SIGINT"), exited) };
 }
 
-function build(): string {
-  const command = ["build", "--quiet", "--bin", "emberfall", "--message-format", "json"];
+function build(application: string): string {
+  const command = ["build", "--quiet", "--bin", application, "--message-format", "json"];
   const lines = execFileSync("cargo", command, { encoding: "utf8", maxBuffer: 1 << 26 })
     .trim()
     .split("\n");
