@@ -54,3 +54,7 @@ this check says little; the report prints the limit that it used, and the bystan
 The first real run passed this check having examined no event at all. Any move in the 10 s before a fault counted as
 having possibly put its context on the failed node, and every region is moved during set-up. Now only moves within a
 second of the fault count. Since then the count of examined events is the first thing to read in a report.
+
+The first run of `failures.toml` raised one false alarm: spawns that queued behind each other while the world was being
+built were blamed on the moves of that moment. Events sent before the first event of play are no longer bystanders.
+The limits were not changed.

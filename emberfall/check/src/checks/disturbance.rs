@@ -74,6 +74,8 @@ impl Disturbance {
 pub(super) struct Timeline<'a> {
     run: &'a Run<'a>,
     by_time: Vec<Index>,
+    /// The world is built in bulk, so until then events wait for each other and say nothing about disturbances.
+    play_began: Time,
     pub(super) disturbances: Vec<Disturbance>,
 }
 
@@ -93,7 +95,10 @@ impl<'a> Timeline<'a> {
         } else {
             sorted_by(run.records, |record| (record.sent, record.seq))
         };
-        Self { run, by_time, disturbances }
+        let builds =
+            |event: &Event| matches!(event, Event::Spawn { .. } | Event::OpenRoom { .. } | Event::OpenRegion { .. });
+        let first_of_play = by_time.iter().map(|&index| run.record(index)).find(|record| !builds(&record.event));
+        Self { run, by_time, play_began: first_of_play.map_or(Time::NEVER, |record| record.sent), disturbances }
     }
 
     pub(super) fn sent_between(&self, from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
@@ -111,12 +116,10 @@ impl<'a> Timeline<'a> {
             nearby.iter().filter(move |other| other.meets(from, to))
         };
 
-        // A cluster that was slow before is not slow because of this. Building the world is slow by design.
-        let usual = self.sent_between(earliest, subject.from).filter(|record| {
-            let sets_up =
-                matches!(record.event, Event::Spawn { .. } | Event::OpenRoom { .. } | Event::OpenRegion { .. });
-            !sets_up && during(record).next().is_none()
-        });
+        // A cluster that was slow before is not slow because of this.
+        let usual = self
+            .sent_between(earliest.max(self.play_began), subject.from)
+            .filter(|record| during(record).next().is_none());
         let limit = least_limit.max(2 * usual.map(Record::wait).max().unwrap_or_default());
 
         let faulty = |record: &Record| during(record).any(|other| other.node.is_some());
@@ -139,7 +142,7 @@ impl<'a> Timeline<'a> {
             if excused {
                 let until = excused_until.entry(record.client).or_default();
                 *until = record.ended.max(*until);
-            } else if record.ended >= subject.from {
+            } else if record.ended >= subject.from && record.sent >= self.play_began {
                 found.waits.entry(record.sent.since(subject.from).as_secs()).or_default().push(record.wait());
                 let allowance = if record.node.is_none() && faulty(record) { LEAVING_A_NODE } else { Duration::ZERO };
                 if record.wait() > limit + allowance {

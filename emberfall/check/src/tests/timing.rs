@@ -88,6 +88,18 @@ fn a_move_is_judged_by_what_is_reported_and_by_what_is_seen() {
 }
 
 #[test]
+fn a_slow_spawn_is_held_against_a_move_only_once_play_has_begun() {
+    for (walked_at, broken) in [(2_000, &[][..]), (500, &["moves"])] {
+        let mut story = Story::new();
+        move_room(&mut story, 1, 5);
+        let spawn = Event::Spawn { room: room(1), player: 9.into(), gold: 0, items: Items::default() };
+        story.add(1, (1_100, 1_500), (spawn, Answer::Done));
+        story.add(2, (walked_at, walked_at + 1), walk(1, 1));
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn one_move_in_a_hundred_may_be_slow() {
     for (slow, broken) in [(1, &[][..]), (2, &["moves"])] {
         let mut story = Story::new();
