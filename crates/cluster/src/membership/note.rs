@@ -35,8 +35,9 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
     }
     for record in note.records {
         // Addresses and members are worth remembering. Who was well is not, so all of it ranks below any live word.
+        // Nor is who was lost: the node may have come back since, and then hold writes that only it can vouch for.
         let record = match record {
-            Record::Node(node) if node.health != Health::Lost && node.name != note.name => {
+            Record::Node(node) if node.name != note.name => {
                 Record::Node(NodeRecord { version: 0, health: Health::Down, ..node })
             }
             Record::Shard(shard) => {

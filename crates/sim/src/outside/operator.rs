@@ -22,7 +22,7 @@ impl Operator {
         endpoint: &'static str,
         arguments: Value,
     ) -> RequestId {
-        let changes = matches!(endpoint, "init" | "move" | "drain" | "lost");
+        let changes = matches!(endpoint, "init" | "move" | "drain" | "lost") || !arguments["place"].is_null();
         let id = cluster.request(node, changes, endpoint, arguments.clone());
         trace!("the operator asks n{node} for {endpoint} {arguments} as {id:?}");
         self.requests.insert(id, (endpoint, None));

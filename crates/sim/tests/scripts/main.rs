@@ -5,6 +5,7 @@
 mod every_step;
 mod found;
 mod moves;
+mod operations;
 mod retries;
 mod spanning;
 mod stage;

@@ -1,0 +1,134 @@
+//! What a cluster does by itself as machines come and go, and what its operator sees and may order.
+
+use std::time::Duration;
+
+use loom_sim::{Shape, Violation, node_name};
+use serde_json::{Value, json};
+
+use crate::stage::*;
+
+/// Nodes with all the memory that they need, so that nothing moves for the lack of it.
+fn roomy_stage(nodes: usize) -> Result<Stage, Violation> {
+    let mut shape = Shape::of(nodes);
+    shape.tuning.resident_bytes = 1 << 30;
+    stage_in(&shape)
+}
+
+fn get(stage: &mut Stage, endpoint: &'static str, arguments: Value) -> Result<Value, Violation> {
+    stage.insist(endpoint, arguments, |answer| answer.status == 200)
+}
+
+/// How long it takes until the status is as wanted.
+fn await_status(stage: &mut Stage, wanted: impl Fn(&Value) -> bool) -> Result<Duration, Violation> {
+    let began = stage.cluster.time();
+    stage.insist("status", json!({}), |answer| wanted(&answer.body))?;
+    Ok(stage.cluster.time() - began)
+}
+
+fn await_place(stage: &mut Stage, room: u32, node: usize) -> Verdict {
+    stage
+        .insist("where", json!({"context": room_path(room)}), |answer| answer.body["node"] == node_name(node))
+        .map(drop)
+}
+
+fn lists(list: &Value, wanted: &Value) -> bool {
+    let fields = wanted.as_object().unwrap();
+    list.as_array().unwrap().iter().any(|entry| fields.iter().all(|(name, value)| entry[name] == *value))
+}
+
+#[test]
+fn two_lost_machines_are_made_up_for_and_newcomers_adopt_their_shards() -> Verdict {
+    let mut stage = roomy_stage(8)?;
+    stage.destroy(FIRST);
+    stage.destroy(SECOND);
+    await_status(&mut stage, |status| status["tolerates"] != 2)?;
+    assert!(await_status(&mut stage, |status| status["tolerates"] == 2)? < ms(15_000));
+    let failovers = get(&mut stage, "failovers", json!({}))?;
+    assert!(lists(&failovers["failovers"], &json!({"from": node_name(FIRST), "why": "failure"})), "{failovers}");
+
+    stage.run_for(ms(12_000))?;
+    for _ in 0..2 {
+        let newcomer = stage.cluster.add_node(1);
+        stage.cluster.start(newcomer);
+    }
+    await_status(&mut stage, |status| {
+        let shards = status["shards"].as_array().unwrap();
+        shards.len() == 8 && shards.iter().all(|shard| shard["leader"] == shard["home"] && shard["state"] == "serving")
+    })?;
+    stage.finish()
+}
+
+#[test]
+fn after_a_power_loss_status_names_the_missing_machine_and_one_call_ends_the_wait() -> Verdict {
+    let mut stage = roomy_stage(6)?;
+    (0..6).for_each(|node| stage.cluster.power_off(node));
+    stage.destroy(FIRST);
+    (0..6).filter(|&node| node != FIRST).for_each(|node| stage.cluster.start(node));
+    stage.run_for(ms(30_000))?;
+    let status = get(&mut stage, "status", json!({}))?;
+    assert_eq!((&status["ready"], &status["tolerates"]), (&json!(false), &json!(0)));
+    assert_eq!(status["awaited"].as_array().unwrap().len(), 1);
+    assert!(status["advice"][0].as_str().unwrap().ends_with("loom lost n1"), "{status}");
+
+    stage.insist("lost", json!({"node": node_name(SECOND)}), |answer| answer.status == 409)?;
+    get(&mut stage, "lost", json!({"node": node_name(FIRST)}))?;
+    assert!(await_status(&mut stage, |status| status["ready"] == true)? < ms(3000));
+    await_status(&mut stage, |status| status["tolerates"] == 2)?;
+    stage.finish()
+}
+
+#[test]
+fn a_node_that_is_asked_to_stop_hands_over_and_gets_its_shard_back() -> Verdict {
+    let mut stage = roomy_stage(6)?;
+    let shard = stage.shard_of(look(0))?;
+    stage.cluster.ask_to_stop(FIRST);
+    stage.run_for(ms(100))?;
+    assert!(stage.cluster.leader(shard).is_some_and(|leader| leader != FIRST));
+    let failovers = get(&mut stage, "failovers", json!({}))?;
+    assert!(lists(&failovers["failovers"], &json!({"from": node_name(FIRST), "why": "handover"})), "{failovers}");
+    stage.cluster.kill(FIRST);
+    stage.cluster.start(FIRST);
+    await_place(&mut stage, 0, FIRST)?;
+    stage.finish()
+}
+
+#[test]
+fn a_pin_moves_its_context_and_outlasts_a_restart_of_all() -> Verdict {
+    let mut stage = roomy_stage(6)?;
+    let rule = json!({"target": room_path(2), "place": "pin", "node": node_name(SPARE)});
+    get(&mut stage, "rules", rule.clone())?;
+    await_place(&mut stage, 2, SPARE)?;
+    stage.run_for(ms(1000))?;
+    let moves = get(&mut stage, "moves", json!({"all": "true"}))?;
+    assert!(lists(&moves["moves"], &json!({"context": room_path(2), "why": "pinned"})), "{moves}");
+
+    (0..6).for_each(|node| stage.cluster.kill(node));
+    (0..6).for_each(|node| stage.cluster.start(node));
+    stage.run_for(ms(30_000))?;
+    assert_eq!(get(&mut stage, "rules", json!({}))?, json!({"rules": [rule]}));
+    await_place(&mut stage, 2, SPARE)?;
+    stage.finish()
+}
+
+#[test]
+fn the_tree_and_the_top_show_where_the_load_is() -> Verdict {
+    let mut stage = roomy_stage(6)?;
+    stage.run_for(ms(4000))?;
+    for _ in 0..200 {
+        stage.call(trade(0, 6, 0))?;
+    }
+    stage.run_for(ms(300))?;
+    let room = json!({"context": room_path(0), "node": node_name(FIRST)});
+    let top = get(&mut stage, "top", json!({"limit": "1"}))?;
+    assert!(lists(&top["top"], &room), "{top}");
+    let tree = get(&mut stage, "tree", json!({"depth": "2"}))?;
+    let region =
+        json!({"context": "/region:0", "node": node_name(REGION), "events_per_s": top["top"][0]["events_per_s"]});
+    assert!(lists(&tree["entries"], &room) && lists(&tree["entries"], &region), "{tree}");
+
+    stage.cluster.set_paused(SPARE, true);
+    let request = stage.ask(GATEWAY, "waits", json!({}));
+    stage.run_for(ms(1100))?;
+    assert_eq!(stage.answer(request).unwrap().body["missing"], json!([node_name(SPARE)]));
+    stage.finish()
+}
