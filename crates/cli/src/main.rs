@@ -1,6 +1,7 @@
 //! The `loom` command: the person's way to a cluster. It uses only the public protocol and the operator's API.
 
 mod advice;
+mod backup;
 mod change;
 mod connection;
 mod events;
@@ -98,6 +99,10 @@ enum Command {
     Keys(loom_keys::KeysArgs),
     /// Make a token for a player, a server or an operator
     Token(loom_keys::TokenArgs),
+    /// Copy the world, or a subtree, into a file while play goes on
+    Backup(backup::BackupArgs),
+    /// Load a backup into a new cluster
+    Restore(backup::RestoreArgs),
     /// Print a completion script, as in: source <(loom completions bash)
     Completions {
         /// Which shell it is for
@@ -138,6 +143,8 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Rules(args) => change::rules(args, cluster, screen).await,
         Command::Keys(args) => args.run(),
         Command::Token(args) => args.run(),
+        Command::Backup(args) => backup::backup(args, cluster, screen).await,
+        Command::Restore(args) => backup::restore(args, cluster, screen).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "loom", &mut script);

@@ -11,9 +11,11 @@
 //! | `events` | the life of a job: fair intake, retry records, running, waiting, committing |
 //! | `spanning` | events across shards: coordinator, participant, and the cut of a wide read |
 //! | `moves` | both ends of a live move |
+//! | `backup` | a snapshot that stays open, and is read in chunks |
 //! | `upkeep` | what outlasts an event: outputs, timers, follow-ups, forgetting |
 
 mod application;
+mod backup;
 mod engine;
 mod events;
 pub mod limits;
@@ -29,6 +31,7 @@ mod state;
 mod upkeep;
 
 pub use application::*;
+pub use backup::admit_backup_event;
 pub use engine::{Counts, Engine, Settings};
 pub use events::{Sample, Wait};
 pub use message::*;

@@ -152,6 +152,8 @@ pub enum Errand {
         /// For the record of moves.
         why: String,
     },
+    /// One of the events that read a backup, which the call names. Its result is MessagePack.
+    Backup,
 }
 
 /// What became of a [`Request`].

@@ -21,16 +21,18 @@ impl Lane {
     pub fn handle_call(&mut self, now: Now, connection: ConnectionId, caller: &Caller, call: Call) {
         let admitted = if caller.subject.len() > limits::PATH_BYTES {
             Err(CallError::new(ErrorCode::Unauthorized, "the token's subject is too long"))
+        } else if let Some(purpose) = loom_engine::admit_backup_event(caller, &call.event) {
+            purpose.map(|purpose| (purpose, None))
         } else {
             // Access rules and the decoding of arguments are the author's code, and any client can reach them.
             catch_unwind(AssertUnwindSafe(|| self.application.admit(caller, &call.to, &call.event, &call.args)))
                 .unwrap_or_else(|_| Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")))
+                .map(|home| (Purpose::Event, home))
         };
         let (calls, _, mut desk) = self.gateway(now.moment);
         match admitted {
-            Ok(home) => {
-                let request =
-                    Request { ticket: 0, purpose: Purpose::Event, caller: caller.clone(), call, home, after: None };
+            Ok((purpose, home)) => {
+                let request = Request { ticket: 0, purpose, caller: caller.clone(), call, home, after: None };
                 calls.take(&mut desk, connection, request);
             }
             Err(error) => calls.refuse(&mut desk, (connection, call.client), call.seq, error),

@@ -64,12 +64,15 @@ impl Cells {
 
     /// The cells whose keys start with `prefix`, by key.
     pub fn scan<'a, 'p>(&'a self, prefix: &'p [u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a, 'p> {
-        let leaves = self.leaves.iter().skip(self.leaf_for(prefix)).enumerate();
-        let cells = leaves.flat_map(move |(nth, leaf)| {
-            let first = if nth == 0 { leaf.find(prefix).unwrap_or_else(|at| at) } else { 0 };
+        self.scan_from(prefix).take_while(move |(key, _)| key.starts_with(prefix))
+    }
+
+    /// The cells whose keys are `start` or later, by key.
+    pub fn scan_from<'a, 's>(&'a self, start: &'s [u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a, 's> {
+        self.leaves.iter().skip(self.leaf_for(start)).enumerate().flat_map(move |(nth, leaf)| {
+            let first = if nth == 0 { leaf.find(start).unwrap_or_else(|at| at) } else { 0 };
             (first..leaf.slots.len()).map(|at| (leaf.key(at), leaf.value(at)))
-        });
-        cells.take_while(move |(key, _)| key.starts_with(prefix))
+        })
     }
 
     /// Appends a run that puts the cells whose keys start with `prefix`.

@@ -1,5 +1,6 @@
 //! Loom's public interface (`docs/protocol.md`): names, messages and their encodings. Nodes and clients share it.
 
+pub mod backup;
 mod binary;
 mod frame;
 mod http;

@@ -1,11 +1,15 @@
 //! The `loom` command against real nodes. This program is also those nodes, which is why it has a `main` of its own.
 
+mod backups;
 mod everyday;
 mod shell;
 
 use std::process::ExitCode;
 
 use libtest_mimic::{Arguments, Trial};
+
+/// The variable that tells a node which application to run.
+const APPLICATION: &str = "LOOM_TEST_APPLICATION";
 
 macro_rules! trials {
     ($($test:path),* $(,)?) => {
@@ -18,9 +22,16 @@ macro_rules! trials {
 
 fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
-        return loom::main::<emberfall::World>();
+        return match std::env::var(APPLICATION).as_deref() {
+            Ok("harbor") => loom::main::<loom_trials::harbor::Harbor>(),
+            _ => loom::main::<emberfall::World>(),
+        };
     }
     let trials = trials![
+        backups::gold_and_players_are_conserved,
+        backups::a_subtree_comes_back_as_it_was_with_later_stamps,
+        backups::a_damaged_partial_or_foreign_file_changes_nothing,
+        backups::follow_ups_and_timers_in_flight_happen_once,
         everyday::a_cluster_is_founded_played_and_looked_into,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,

@@ -5,7 +5,7 @@ use loom_protocol::{Encoding, Outcome, Payload, Rejection, Stamp};
 
 use super::{Job, Origin, records};
 use crate::run::Lent;
-use crate::state::layout::{EXISTS, STATE, TIMER};
+use crate::state::layout::{DORMANT, EXISTS, STATE, TIMER};
 use crate::state::{Effect, Kind, Slot};
 use crate::{Engine, Errand, Failure, Mode, Response};
 
@@ -104,6 +104,9 @@ impl Engine {
     /// Keeps up what is derived from cells that are not fields.
     #[inline]
     fn notice(&mut self, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        if key == DORMANT && new.is_none() {
+            return self.agenda.wake(&mut self.state, slot);
+        }
         if !key.starts_with(STATE) || key.get(1).is_none_or(|&byte| byte >= 0x80) {
             return;
         }

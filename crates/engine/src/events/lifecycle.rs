@@ -3,7 +3,7 @@
 //! Every check is made again before every run. Whatever happened while the job waited, be it a move away and back or
 //! another copy of the same call, the run that finishes has just seen that it may.
 
-use loom_protocol::{CallError, ErrorCode, Outcome};
+use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
 use super::records::{self, Known};
 use super::{Job, Origin};
@@ -42,6 +42,9 @@ impl Engine {
         };
         if job.cut.is_some() && !matches!(job.mode, Mode::Snapshot(_)) {
             return self.gather_holds(job);
+        }
+        if job.is_backup() {
+            return self.serve_backup(job, slot);
         }
         let fingerprint = fingerprint(&job);
         let verdict =
@@ -94,6 +97,8 @@ impl Engine {
         }
         if matches!(job.mode, Mode::Snapshot(_)) {
             self.check_snapshot(job)?;
+        } else if job.attempt.is_some() {
+            self.check_home_is_free(job)?;
         }
         Ok(slot)
     }
@@ -123,6 +128,10 @@ impl Engine {
             #[cfg(feature = "planted")]
             Ok(Known::Outcome(outcome)) if self.has_lost(&outcome) => return Ok(()),
             Ok(Known::Outcome(outcome)) => outcome,
+            // Only a restored sender awaits the answer: it was backed up just before it learnt the outcome.
+            Ok(Known::GivenUp) if records::is_follow_up(&call.client) => {
+                Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
+            }
             Ok(Known::GivenUp) => expired("the client has acknowledged this event"),
             Ok(Known::Nothing)
                 if call.at < self.state.totals.expired_before.max(self.now.unix_ms.saturating_sub(window)) =>

@@ -49,6 +49,12 @@ pub(crate) fn is_follow_up(client: &[u8]) -> bool {
     client.starts_with(SENDER)
 }
 
+/// The context whose follow-ups this cell has records of, if it is such a cell.
+pub(crate) fn sender_of(key: &[u8]) -> Option<&str> {
+    let sender = key.strip_prefix(SPILLED).unwrap_or(key).strip_prefix(SENDER)?;
+    str::from_utf8(sender.split(|byte| END.contains(byte)).next()?).ok()
+}
+
 fn spill_key(client: &[u8], seq: u64) -> Key {
     join(&[SPILLED, client, END, &seq.to_be_bytes()])
 }

@@ -137,6 +137,7 @@ impl Engine {
     /// The `limit` events that have waited longest.
     pub fn waits(&self, now: Moment, limit: usize) -> Vec<Wait> {
         let mut jobs: Vec<&Job> = self.jobs.parked.values().map(|job| &**job).collect();
+        jobs.retain(|job| !(job.is_backup() && matches!(job.mode, Mode::Snapshot(_))));
         jobs.sort_unstable_by_key(|job| (job.arrived, job.age));
         let describe = |job: &&Job| {
             let (behind, shard) = match job.blocked {

@@ -5,6 +5,7 @@
 //! counts, and it happens in one instant, so what it reads on this shard needs no lock.
 
 mod calls;
+mod restore;
 mod scope;
 mod tree;
 
@@ -15,7 +16,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
 use loom_pages::Cells;
-use loom_protocol::{Path, Payload, Rejection};
+use loom_protocol::backup::RESTORE;
+use loom_protocol::{Path, Payload, Rejection, Role};
 use loom_units::Random;
 
 pub(crate) use calls::{Calls, Used};
@@ -174,11 +176,14 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, with: &Handlers<'_>) -> 
     enum Task {
         Invoke,
         BuiltIn,
+        Restore,
         Timer(String),
         Report(Box<crate::Undelivered>),
         Errand { inspect: bool },
     }
+    let restores = method.starts_with(RESTORE) && scope.caller().role == Role::Operator;
     let task = match &scope.run().job.origin {
+        Origin::Call(_) if restores => Task::Restore,
         Origin::Branch(_) if method.starts_with(tree::BUILT_IN) => Task::BuiltIn,
         Origin::Call(_) | Origin::Branch(_) => Task::Invoke,
         Origin::Timer(hint) => Task::Timer(hint.name.clone()),
@@ -194,6 +199,7 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, with: &Handlers<'_>) -> 
     match task {
         _ if with.guilty => Err(handler_failed("the handler did not return when this call was last run")),
         Task::Invoke | Task::Timer(_) => with.application.invoke(scope, method, args),
+        Task::Restore => scope.restore(method, args).map_err(Failure::Rejected),
         Task::BuiltIn => Ok(scope.built_in(method, &args.bytes)),
         Task::Report(undelivered) => with.application.report(scope, &undelivered).map(|()| Vec::new()),
         Task::Errand { inspect } => {
@@ -337,12 +343,10 @@ impl Run {
     #[inline]
     fn read(&mut self, slot: Slot, key: &[u8], usage: Usage) -> &Cells {
         self.access(slot, key, usage);
-        let page = &self.state.pages[slot];
-        if matches!(self.job.mode, Mode::Snapshot(_)) {
-            let snapshot = self.state.snapshots.iter().find(|snapshot| Some(snapshot.attempt) == self.job.attempt);
-            return snapshot.and_then(|snapshot| snapshot.before.get(&page.path)).unwrap_or(&page.cells);
+        match (self.job.mode, self.job.attempt) {
+            (Mode::Snapshot(_), Some(attempt)) => self.state.cells_at_cut(attempt, slot),
+            _ => &self.state.pages[slot].cells,
         }
-        &page.cells
     }
 
     #[inline]

@@ -38,7 +38,7 @@ pub(super) fn as_rejection(failure: Failure) -> Failure {
     }
 }
 
-fn listing(kind: &str, name: &str) -> Key {
+pub(super) fn listing(kind: &str, name: &str) -> Key {
     join(&[CHILD, kind.as_bytes(), b":", name.as_bytes()])
 }
 

@@ -1,8 +1,8 @@
 //! Wide reads, which read a snapshot instead of locking all that they read.
 //!
 //! The coordinator has every shard of the subtree *hold*: finish the intents that write there, then stop writes.
-//! When all hold at the same time it draws the stamp, and each shard *cuts*: raises its clock to the stamp, starts
-//! copying pages before they change, and lets writes go on. The handler then runs at leisure.
+//! When all hold at the same time it draws the stamp, and each shard *cuts*: raises its clock to the stamp, and lets
+//! writes go on, copying pages before they change. The handler then runs at leisure.
 //!
 //! Finding the shards is only a guess. What makes the read right is that a branch is refused by any shard that did
 //! not cut, whose hold lapsed first, or whose share of the subtree has changed since; and that its answer waits for a
@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_protocol::{Path, Stamp};
-use loom_units::{HashMap, Moment, ShardId};
+use loom_units::{Moment, ShardId};
 
 use super::caller::IDLE_PATIENCE;
 use crate::events::{Job, Stop};
 use crate::run::Lent;
-use crate::state::{Barrier, Blocker, Piece, Snapshot, Stops};
+use crate::state::{Barrier, Blocker, Piece, Stops};
 use crate::{Address, Age, AttemptId, Engine, Hold, Holding, Message, Mode};
 
 /// The longest that a hold stops anybody, whatever happens to its coordinator.
@@ -74,6 +74,10 @@ enum Phase {
 impl Holds {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(crate) fn is_cut(&self, attempt: AttemptId) -> bool {
+        self.0.get(&attempt).is_some_and(|held| matches!(held.phase, Phase::Cut { .. }))
     }
 
     pub(super) fn is_younger(&self, attempt: AttemptId, age: Age) -> bool {
@@ -200,6 +204,9 @@ impl Engine {
                 self.holds.0.remove(&attempt);
                 self.mail.send_after_commit(Address::Shard(attempt.shard), holding);
             } else {
+                // Copying starts now and not at the cut, because upkeep goes on meanwhile. It might strike off a
+                // follow-up that a shard which was cut sooner has applied only after its cut.
+                self.state.start_snapshot(attempt, held.piece.prefix.clone());
                 self.holds.0.entry(attempt).and_modify(|held| held.phase = Phase::Holding(number));
                 let barriers = self.state.barriers.iter_mut();
                 barriers.filter(|barrier| barrier.owner == attempt).for_each(|barrier| barrier.stops = Stops::Writes);
@@ -213,10 +220,17 @@ impl Engine {
             return;
         };
         held.phase = Phase::Cut { ask_at: self.now.moment + ASK_AFTER };
-        let prefix = held.piece.prefix.clone();
-        self.state.snapshots.push(Snapshot { attempt, prefix, before: HashMap::default(), bytes: 0 });
         self.state.witness(stamp.clock);
         self.lift_barrier(attempt);
+    }
+
+    /// Keeps an event across shards from committing while its home is held. Even if it writes only elsewhere, its
+    /// retry record goes here, and a snapshot must have both or neither.
+    pub(crate) fn check_home_is_free(&self, job: &Job) -> Result<(), Stop> {
+        let may_commit = job.mode == Mode::Real && !job.is_branch() && job.cut.is_none();
+        let mut barriers = self.state.barriers.iter().filter(|_| may_commit);
+        let hold = barriers.find(|it| it.stops == Stops::Writes && it.piece.covers(job.home().as_str()));
+        hold.map_or(Ok(()), |hold| Err(Stop::Wait(Blocker::Barrier(hold.owner))))
     }
 
     /// Stops a job that is to read a snapshot which this shard does not have, or not yet.

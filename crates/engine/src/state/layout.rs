@@ -40,6 +40,10 @@ pub(crate) const OUTBOX_COUNT: &[u8] = &[0x16];
 pub(crate) const FORWARDING: &[u8] = &[0x17];
 /// Never stored, only locked: one client's turn to emit here.
 pub(crate) const VOICE: &[u8] = &[0x18];
+/// While a restore is under way: timers and follow-ups here must wait.
+pub(crate) const DORMANT: &[u8] = &[0x19];
+/// While a restore is under way: the start of a long value.
+pub(crate) const STAGED: &[u8] = &[0x1a];
 
 /// Names a field within its context. The top bit of the first byte is set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

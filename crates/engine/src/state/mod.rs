@@ -26,6 +26,7 @@ pub(crate) use map::{Map, Piece, descendants};
 pub(crate) use scan::Scan;
 
 use crate::AttemptId;
+use crate::backup::Listing;
 
 /// What a resident page costs beyond its cells.
 const PAGE_OVERHEAD: usize = 320;
@@ -92,6 +93,9 @@ pub(crate) struct Snapshot {
     pub(crate) prefix: Path,
     pub(crate) before: HashMap<Path, Cells>,
     pub(crate) bytes: usize,
+    /// Every write that it holds is in this batch or an earlier one.
+    pub(crate) batch: u64,
+    pub(crate) listing: Listing,
 }
 
 pub(crate) fn read_table(committed: &dyn Committed, page: &[u8]) -> Result<Cells, Damaged> {
@@ -252,6 +256,17 @@ impl State {
         let page = self.pages.remove(slot);
         self.slots.remove(&page.path);
         self.resident_bytes -= page.counted_bytes;
+    }
+
+    pub(crate) fn start_snapshot(&mut self, attempt: AttemptId, prefix: Path) {
+        let (before, batch, listing) = (HashMap::default(), self.log.open(), Listing::default());
+        self.snapshots.push(Snapshot { attempt, prefix, before, bytes: 0, batch, listing });
+    }
+
+    /// A page as the attempt's snapshot has it.
+    pub(crate) fn cells_at_cut(&self, attempt: AttemptId, slot: Slot) -> &Cells {
+        let (page, snapshot) = (&self.pages[slot], self.snapshots.iter().find(|snapshot| snapshot.attempt == attempt));
+        snapshot.and_then(|snapshot| snapshot.before.get(&page.path)).unwrap_or(&page.cells)
     }
 
     #[inline]

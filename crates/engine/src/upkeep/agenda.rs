@@ -13,7 +13,7 @@ use loom_units::{Moment, Now};
 use serde::{Deserialize, Serialize};
 
 use crate::events::{Job, Origin, Stop};
-use crate::state::layout::{AGENDA_PAGES, Key, OUTBOX, TIMER, decode, join};
+use crate::state::layout::{AGENDA_PAGES, DORMANT, Key, OUTBOX, TIMER, decode, join};
 use crate::state::{Log, Slot, State, read_table};
 use crate::{Damaged, Engine};
 
@@ -123,6 +123,14 @@ impl Agenda {
         }
     }
 
+    /// Looks at a page whose restore has ended.
+    pub(crate) fn wake(&mut self, state: &mut State, slot: Slot) {
+        let page = &state.pages[slot];
+        for (cell, value) in page.cells.scan(TIMER).chain(page.cells.scan(OUTBOX).take(1)) {
+            self.note_arrival(&page.path, cell, value, &mut state.log);
+        }
+    }
+
     fn add(&mut self, hint: Hint, log: &mut Log) {
         hint.store(log);
         if hint.due / BUCKET_MS <= self.horizon {
@@ -168,7 +176,8 @@ impl Engine {
     /// Gives a timer's job the method to run, if the timer is still set for that time.
     pub(crate) fn check_timer(&mut self, job: &mut Job, slot: Slot) -> Result<(), Stop> {
         let Origin::Timer(hint) = &job.origin else { return Ok(()) };
-        let cell = self.state.pages[slot].cells.get(&join(&[TIMER, hint.name.as_bytes()]));
+        let cells = &self.state.pages[slot].cells;
+        let cell = cells.get(&join(&[TIMER, hint.name.as_bytes()])).filter(|_| cells.get(DORMANT).is_none());
         let Some(timer) =
             cell.and_then(|timer| decode::<Timer>(timer).ok()).filter(|timer| timer.due.max(1) == hint.due)
         else {

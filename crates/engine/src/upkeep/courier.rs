@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Hint;
 use crate::events::{Origin, records};
 use crate::state::Slot;
-use crate::state::layout::{Key, OUTBOX, OUTBOX_COUNT, decode, join, read_counter, write_counter};
+use crate::state::layout::{DORMANT, Key, OUTBOX, OUTBOX_COUNT, decode, join, read_counter, write_counter};
 use crate::{Address, Engine, Message, Predecessor, Purpose, Release, Request, Response, Undelivered};
 
 /// Follow-ups in flight on one line.
@@ -161,7 +161,8 @@ impl Engine {
         if self.state.frozen_by(sender.as_str()).is_some() || self.moves.arriving(&sender).is_some() {
             return self.couriers.unexamined.push(sender);
         }
-        let cells = self.state.open(&sender).map(|slot| self.state.pages[slot].cells.scan(OUTBOX));
+        let cells = self.state.open(&sender).map(|slot| &self.state.pages[slot].cells);
+        let cells = cells.filter(|cells| cells.get(DORMANT).is_none()).map(|cells| cells.scan(OUTBOX));
         let mut lines: Vec<Key> = cells.into_iter().flatten().map(|(key, _)| split_key(key).0.into()).collect();
         lines.dedup();
         if lines.is_empty() {

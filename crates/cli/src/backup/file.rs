@@ -1,0 +1,206 @@
+//! The backup file.
+//!
+//! ```text
+//! file   = "LOOMBACK", version (u32), a header, any number of chunks, a trailer
+//! record = length (u32), MessagePack, checksum (u32)
+//! ```
+//!
+//! Numbers are little-endian. Each checksum is the CRC-32 of all the file before it but the checksums, so records that
+//! are missing or swapped are caught as well as flipped bits; and a file without its trailer is partial.
+
+use std::io::{self, Read, Write};
+
+use anyhow::{Context, Result, bail, ensure};
+use crc32fast::Hasher;
+use loom_protocol::backup::Part;
+use loom_protocol::{Encoding, Path, Payload, Stamp};
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8; 8] = b"LOOMBACK";
+const VERSION: u32 = 1;
+/// A chunk fits a call, so a longer record has a damaged length.
+const MAX_RECORD_BYTES: usize = loom_protocol::MAX_CALL_BYTES;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Header {
+    pub(super) root: Path,
+    pub(super) stamp: Stamp,
+    /// When it was taken, in Unix ms.
+    pub(super) at: u64,
+    pub(super) layout: u32,
+    /// The title of the application's schema.
+    pub(super) application: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Totals {
+    /// Not counting `/`, which always exists.
+    pub(super) contexts: u64,
+    /// Of cells.
+    pub(super) bytes: u64,
+}
+
+impl Totals {
+    fn add(&mut self, parts: &[Part]) {
+        self.contexts += parts.iter().filter(|part| part.exists).count() as u64;
+        self.bytes += parts.iter().map(|part| part.cells.len() as u64).sum::<u64>();
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Record {
+    Header(Header),
+    Chunk(Vec<Part>),
+    Trailer(Totals),
+}
+
+pub(super) struct Writer<W> {
+    out: W,
+    checksum: Hasher,
+    pub(super) totals: Totals,
+}
+
+impl<W: Write> Writer<W> {
+    pub(super) fn new(out: W, header: Header) -> Result<Self> {
+        let mut writer = Self { out, checksum: Hasher::new(), totals: Totals::default() };
+        writer.write(MAGIC)?;
+        writer.write(&VERSION.to_le_bytes())?;
+        writer.record(&Record::Header(header))?;
+        Ok(writer)
+    }
+
+    pub(super) fn chunk(&mut self, parts: Vec<Part>) -> Result<()> {
+        self.totals.add(&parts);
+        if parts.is_empty() { Ok(()) } else { self.record(&Record::Chunk(parts)) }
+    }
+
+    pub(super) fn finish(mut self) -> Result<Totals> {
+        self.record(&Record::Trailer(self.totals))?;
+        self.out.flush()?;
+        Ok(self.totals)
+    }
+
+    fn record(&mut self, record: &Record) -> Result<()> {
+        let bytes = Payload::from_value(Encoding::Binary, record)?.bytes;
+        ensure!(bytes.len() <= MAX_RECORD_BYTES, "a node sent a chunk that could not be restored");
+        self.write(&(bytes.len() as u32).to_le_bytes())?;
+        self.write(&bytes)?;
+        Ok(self.out.write_all(&self.checksum.clone().finalize().to_le_bytes())?)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.checksum.update(bytes);
+        self.out.write_all(bytes)
+    }
+}
+
+pub(super) struct Reader<R> {
+    input: R,
+    checksum: Hasher,
+    /// Of the chunks read so far.
+    pub(super) totals: Totals,
+}
+
+impl<R: Read> Reader<R> {
+    pub(super) fn new(input: R) -> Result<(Self, Header)> {
+        let mut reader = Self { input, checksum: Hasher::new(), totals: Totals::default() };
+        ensure!(reader.array()? == *MAGIC, "it is not a backup");
+        let version = u32::from_le_bytes(reader.array()?);
+        ensure!(version == VERSION, "its format is version {version}, and this command knows version {VERSION}");
+        let Record::Header(header) = reader.record()? else { bail!("it is damaged: there is no header") };
+        Ok((reader, header))
+    }
+
+    /// `None` only at the end of a file that is whole.
+    pub(super) fn chunk(&mut self) -> Result<Option<Vec<Part>>> {
+        match self.record()? {
+            Record::Chunk(parts) => {
+                self.totals.add(&parts);
+                Ok(Some(parts))
+            }
+            Record::Trailer(totals) if totals == self.totals && self.input.read(&mut [0])? == 0 => Ok(None),
+            _ => bail!("it is damaged: it does not end as it should"),
+        }
+    }
+
+    fn record(&mut self) -> Result<Record> {
+        let length = u32::from_le_bytes(self.array()?) as usize;
+        ensure!(length <= MAX_RECORD_BYTES, "it is damaged: a record is too long");
+        let mut bytes = vec![0; length];
+        read_exact(&mut self.input, &mut bytes)?;
+        self.checksum.update(&bytes);
+        let mut stored = [0; 4];
+        read_exact(&mut self.input, &mut stored)?;
+        ensure!(u32::from_le_bytes(stored) == self.checksum.clone().finalize(), "it is damaged: a checksum is wrong");
+        Payload { encoding: Encoding::Binary, bytes }.to_value().context("it is damaged")
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        let mut bytes = [0; N];
+        read_exact(&mut self.input, &mut bytes)?;
+        self.checksum.update(&bytes);
+        Ok(bytes)
+    }
+}
+
+fn read_exact(input: &mut impl Read, bytes: &mut [u8]) -> Result<()> {
+    match input.read_exact(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => bail!("it is partial: the end is missing"),
+        other => Ok(other?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn part(name: &str) -> Part {
+        Part { context: format!("/a:{name}").parse().unwrap(), exists: true, sleeps: false, cells: vec![7; 3].into() }
+    }
+
+    fn file(chunks: &[&str]) -> Vec<u8> {
+        let header = Header { root: Path::root(), stamp: Stamp::default(), at: 1, layout: 1, application: "a".into() };
+        let mut bytes = Vec::new();
+        let mut writer = Writer::new(&mut bytes, header).unwrap();
+        chunks.iter().for_each(|name| writer.chunk(vec![part(name)]).unwrap());
+        writer.finish().unwrap();
+        bytes
+    }
+
+    fn read(file: &[u8]) -> Result<Vec<Part>> {
+        let (mut reader, _) = Reader::new(file)?;
+        Ok(std::iter::from_fn(|| reader.chunk().transpose()).collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    #[test]
+    fn the_format_is_pinned() {
+        let bytes = file(&["x", "y"]);
+        assert_eq!(read(&bytes).unwrap(), [part("x"), part("y")]);
+        assert_eq!((bytes.len(), bytes.last_chunk().copied()), (232, Some([145, 239, 146, 144])));
+    }
+
+    #[test]
+    fn every_cut_flip_and_addition_is_refused() {
+        let whole = file(&["x", "y"]);
+        for at in 0..whole.len() {
+            assert!(read(&whole[..at]).is_err(), "cut at {at}");
+            for bit in 0..8 {
+                let mut flipped = whole.clone();
+                flipped[at] ^= 1 << bit;
+                assert!(read(&flipped).is_err(), "bit {bit} of byte {at}");
+            }
+        }
+        assert!(read(&[&whole[..], &[0]].concat()).is_err());
+    }
+
+    #[test]
+    fn swapped_records_are_refused() {
+        let mut bytes = file(&["x", "y"]);
+        let length = |at: usize| 8 + u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize;
+        let first = 12 + length(12);
+        let size = length(first);
+        bytes[first..first + 2 * size].rotate_left(size);
+        assert!(read(&bytes).is_err());
+    }
+}

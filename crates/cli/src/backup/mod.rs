@@ -1,0 +1,42 @@
+//! `backup` and `restore`, by way of the events in [`loom_protocol::backup`].
+
+mod file;
+mod restore;
+mod take;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use loom_client::{Path, Session};
+pub(crate) use restore::{RestoreArgs, restore};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+pub(crate) use take::{BackupArgs, backup};
+
+use self::file::{Header, Totals};
+
+/// Far longer than any failover.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+async fn call<R: DeserializeOwned + 'static>(
+    session: &Session,
+    to: &Path,
+    event: &str,
+    args: &impl Serialize,
+) -> Result<R> {
+    let answer = tokio::time::timeout(PATIENCE, session.call(to, event, args)).await;
+    Ok(answer.with_context(|| format!("{to} is not being served; `loom status` says why"))??.value)
+}
+
+/// What scripts are told about a backup.
+fn summary(header: &Header, totals: &Totals) -> Value {
+    json!({
+        "context": header.root,
+        "stamp": header.stamp.to_string(),
+        "at": header.at,
+        "application": header.application,
+        "contexts": totals.contexts,
+        "bytes": totals.bytes,
+    })
+}

@@ -1,0 +1,183 @@
+//! Reads this shard's share of a snapshot, a chunk at a time.
+//!
+//! The pieces tile the subtree, because a shard loses its snapshot when its share changes.
+
+use loom_pages::Cells;
+use loom_protocol::backup::{Chunk, Part};
+use loom_protocol::{Path, Rejection};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{Fragment, lost, malformed};
+use crate::events::records;
+use crate::state::layout::{
+    self, DORMANT, EXISTS, HELD_OUTPUT, OUTBOX, OUTPUTS, STAGED, TIMER, page_key, parse_page_key,
+};
+use crate::state::{Piece, Snapshot};
+use crate::{AttemptId, Engine};
+
+/// No event runs while a chunk is read, so it is small, and takes few pages from the disk.
+const CHUNK_BYTES: usize = 128 << 10;
+const PAGES_PER_CHUNK: usize = 128;
+/// Listing keys costs about the same for few or many.
+const KEYS_AT_ONCE: usize = 8192;
+
+/// The first byte that has not been read. A read can be repeated, since the reader keeps this.
+#[derive(Default, Serialize, Deserialize)]
+struct Cursor {
+    /// The last page that was begun.
+    page: Vec<u8>,
+    unfinished: Option<Place>,
+}
+
+/// A cell's key, and an offset into its value.
+type Place = (Vec<u8>, usize);
+
+/// The keys of all the snapshot's pages in one stretch, and perhaps of others.
+#[derive(Default)]
+pub(crate) struct Listing {
+    prefix: Vec<u8>,
+    after: Vec<u8>,
+    keys: Vec<Vec<u8>>,
+    reaches_end: bool,
+}
+
+impl Listing {
+    /// `None` if this listing can't tell which page follows.
+    fn following(&self, prefix: &[u8], after: &[u8]) -> Option<Option<&Vec<u8>>> {
+        let next = self.keys.get(self.keys.partition_point(|key| key.as_slice() <= after));
+        (self.prefix == prefix && self.after.as_slice() <= after && (next.is_some() || self.reaches_end))
+            .then_some(next)
+    }
+}
+
+impl Engine {
+    pub(super) fn read_chunk(
+        &mut self,
+        attempt: AttemptId,
+        root: &Path,
+        from: Option<ByteBuf>,
+    ) -> Result<Chunk, Rejection> {
+        let mut cursor: Cursor =
+            from.map(|from| postcard::from_bytes(&from)).transpose().map_err(malformed)?.unwrap_or_default();
+        let index = self.state.snapshots.iter().position(|it| it.attempt == attempt && it.prefix.contains(root));
+        let index = index.ok_or_else(lost)?;
+        let (piece, mut chunk, mut room) = (self.state.map.piece(root), Chunk::default(), CHUNK_BYTES);
+        // Pages can be listed only once they are committed. The reader comes again after this answer's commit.
+        let is_ready = self.holds.is_cut(attempt) && self.state.log.committed >= self.state.snapshots[index].batch;
+        for _ in (0..PAGES_PER_CHUNK).filter(|_| is_ready) {
+            if cursor.unfinished.is_none() {
+                let Some(page) = self.page_after(index, root, &cursor.page) else {
+                    chunk.beyond = piece.holes.into_iter().map(|hole| hole.prefix).collect();
+                    return Ok(chunk);
+                };
+                cursor.page = page;
+            }
+            chunk.parts.extend(self.read_page(index, &piece, &mut cursor, &mut room));
+            if cursor.unfinished.is_some() {
+                break;
+            }
+        }
+        Ok(Chunk { next: Some(layout::encode(&cursor).into_vec().into()), ..chunk })
+    }
+
+    fn page_after(&mut self, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {
+        let prefix = page_key(root).into_vec();
+        if let Some(next) = self.state.snapshots[snapshot].listing.following(&prefix, after) {
+            return next.cloned();
+        }
+        let keys = self.state.committed.keys(&prefix, Some(after).filter(|after| !after.is_empty()), KEYS_AT_ONCE);
+        let mut keys = self.state.checked(keys);
+        let last = keys.get(KEYS_AT_ONCE - 1).cloned();
+        // A page that has been erased since the cut is no longer listed, but it was copied first.
+        let Snapshot { before, listing, .. } = &mut self.state.snapshots[snapshot];
+        let copied = before.keys().filter(|path| root.contains(path)).map(|path| page_key(path).into_vec());
+        keys.extend(copied.filter(|key| after < key.as_slice() && last.as_ref().is_none_or(|last| key <= last)));
+        keys.sort();
+        keys.dedup();
+        *listing = Listing { prefix, after: after.into(), keys, reaches_end: last.is_none() };
+        listing.keys.first().cloned()
+    }
+
+    fn read_page(&mut self, snapshot: usize, piece: &Piece, cursor: &mut Cursor, room: &mut usize) -> Option<Part> {
+        let from = cursor.unfinished.take().unwrap_or_default();
+        let (path, _) =
+            parse_page_key(&cursor.page).filter(|(path, outputs)| outputs.is_none() && piece.covers(path.as_str()))?;
+        let was_used = self.state.was_used(&path);
+        let slot = self.state.open(&path)?;
+        let Snapshot { attempt, prefix, .. } = &self.state.snapshots[snapshot];
+        *room = room.saturating_sub(cursor.page.len());
+        let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
+        cursor.unfinished = copy_cells(self.state.cells_at_cut(*attempt, slot), prefix, from, room, &mut part);
+        // A backup must not push the pages that are in use out of memory.
+        self.state.set_aside(slot, was_used, !was_used && cursor.unfinished.is_none());
+        Some(part).filter(|part| !part.cells.is_empty())
+    }
+}
+
+/// Fills `part` from a place in the page on. If the room runs out, returns the place where it did.
+fn copy_cells(
+    cells: &Cells,
+    subtree: &Path,
+    (first, mut offset): Place,
+    room: &mut usize,
+    part: &mut Part,
+) -> Option<Place> {
+    for (key, value) in cells.scan_from(&first).filter(|(key, _)| is_backed_up(key, subtree)) {
+        let rest = value.get(offset..).unwrap_or_default();
+        let taken = &rest[..rest.len().min(*room)];
+        let is_last = taken.len() == rest.len();
+        // A cell is split only if no chunk could hold it whole.
+        if *room > 0 && (is_last || value.len() > CHUNK_BYTES / 2) {
+            let fragment = layout::encode(&Fragment { key, value: taken, is_last });
+            part.cells.extend_from_slice(&fragment);
+            part.exists |= key == EXISTS;
+            part.sleeps |= key.starts_with(TIMER) || key.starts_with(OUTBOX);
+            (*room, offset) = (room.saturating_sub(fragment.len()), offset + taken.len());
+            if is_last {
+                offset = 0;
+                continue;
+            }
+        }
+        return Some((key.into(), offset));
+    }
+    None
+}
+
+/// A sender outside the subtree is not restored with it, and would number its follow-ups from a lower clock.
+fn is_backed_up(key: &[u8], subtree: &Path) -> bool {
+    ![OUTPUTS, HELD_OUTPUT, DORMANT, STAGED].iter().any(|prefix| key.starts_with(prefix))
+        && records::sender_of(key).is_none_or(|sender| subtree.contains(sender))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_of_any_size_add_up_to_the_page() {
+        let mut cells = Cells::default();
+        let sizes = [0, 1, 3 * CHUNK_BYTES, 1000, CHUNK_BYTES / 2, 0, CHUNK_BYTES, 7];
+        let whole: Vec<_> = (0..).zip(sizes).map(|(n, size)| (vec![0, 0x80, n], vec![n; size])).collect();
+        whole.iter().for_each(|(key, value)| cells.put(key, value, |_| {}));
+        cells.put(OUTPUTS, b"left out", |_| {});
+
+        for first_room in [0, 1, 999, CHUNK_BYTES] {
+            let (mut next, mut room) = (Some(Place::default()), first_room);
+            let (mut read, mut staged) = (Vec::new(), Vec::new());
+            while let Some(from) = next {
+                let mut part = Part { context: Path::root(), exists: false, sleeps: false, cells: ByteBuf::new() };
+                next = copy_cells(&cells, &Path::root(), from, &mut room, &mut part);
+                assert!(part.cells.len() < CHUNK_BYTES + 100);
+                let mut rest = &part.cells[..];
+                while let Ok((Fragment { key, value, is_last }, later)) = postcard::take_from_bytes(rest) {
+                    staged.extend_from_slice(value);
+                    read.extend(is_last.then(|| (key.to_vec(), std::mem::take(&mut staged))));
+                    rest = later;
+                }
+                room = CHUNK_BYTES;
+            }
+            assert!(read == whole);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The events that load a backup. Each writes only on its own shard, and tells the sender what belongs elsewhere.
+//!
+//! A page with timers or follow-ups is marked [`DORMANT`] until all is loaded. The mark is a cell, so it lasts through
+//! moves and failovers; and whatever wakes first finds every other context's timers and follow-ups in place.
+
+use loom_pages::Cells;
+use loom_protocol::backup::{self, Import, Part};
+use loom_protocol::{Path, Payload, Rejection};
+
+use super::tree::listing;
+use super::{Run, Scope};
+use crate::backup::{Fragment, LAYOUT, malformed, result};
+use crate::state::layout::{DORMANT, EXISTS, STAGED, STATE};
+use crate::state::{Kind, Slot, Usage};
+
+impl Scope {
+    pub(super) fn restore(&self, method: &str, args: &Payload) -> Result<Vec<u8>, Rejection> {
+        let (mut run, slot) = self.own_page();
+        let elsewhere = match method {
+            backup::CHECK => run.check_target(slot, args.to_value().map_err(malformed)?).map(|()| Vec::new()),
+            backup::ADOPT => run.adopt(slot, &args.to_value().map_err(malformed)?).map(|()| Vec::new()),
+            backup::IMPORT => {
+                let Import { stamp, parts } = args.to_value().map_err(malformed)?;
+                // Half the range would last a running clock three centuries.
+                if stamp.clock > u64::MAX / 2 {
+                    return Err(malformed("no clock has come so far"));
+                }
+                // Follow-ups are numbered by the clock, and new ones must come after those that are loaded.
+                run.state.witness(stamp.clock);
+                run.at_each(&parts, |part| &part.context, Run::import)
+            }
+            backup::WAKE => {
+                let paths: Vec<Path> = args.to_value().map_err(malformed)?;
+                run.at_each(
+                    &paths,
+                    |path| path,
+                    |run, slot, _| {
+                        run.write(slot, Kind::Remove, DORMANT, &[]);
+                        Ok(())
+                    },
+                )
+            }
+            _ => Err(Rejection::new("handler_failed", "there is no such event")),
+        }?;
+        Ok(result(&elsewhere).bytes)
+    }
+}
+
+impl Run {
+    /// Visits the items whose paths this shard owns, and returns the positions of the others.
+    fn at_each<T>(
+        &mut self,
+        items: &[T],
+        path_of: impl Fn(&T) -> &Path,
+        visit: impl Fn(&mut Self, Slot, &T) -> Result<(), Rejection>,
+    ) -> Result<Vec<usize>, Rejection> {
+        let mut elsewhere = Vec::new();
+        for (position, item) in items.iter().enumerate() {
+            let path = path_of(item);
+            self.check_limit(path.as_str().len() <= crate::limits::PATH_BYTES, "PATH_BYTES");
+            match self.enter(path.as_str(), || path.clone()) {
+                Ok(slot) => visit(self, slot, item)?,
+                Err(_) => elsewhere.push(position),
+            }
+        }
+        Ok(elsewhere)
+    }
+
+    fn check_target(&mut self, slot: Slot, layout: u32) -> Result<(), Rejection> {
+        if layout != LAYOUT {
+            let why = format!("the backup's layout is version {layout}, and this node knows version {LAYOUT}");
+            return Err(Rejection::new("unknown_layout", why));
+        }
+        if self.read(slot, STATE, Usage::ReadAll).scan(STATE).next().is_some() {
+            return Err(Rejection::new("not_empty", format!("{} already has state", self.job.to)));
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, slot: Slot, child: &Path) -> Result<(), Rejection> {
+        let segment = child.last().filter(|_| child.parent().as_ref() == Some(&self.job.to));
+        let (kind, name) = segment.ok_or_else(|| malformed("that is not a child of the target"))?;
+        self.write(slot, Kind::Put, &listing(kind, name), &[]);
+        if !self.job.to.is_root() {
+            self.write(slot, Kind::Put, EXISTS, &[]);
+        }
+        Ok(())
+    }
+
+    fn import(&mut self, slot: Slot, part: &Part) -> Result<(), Rejection> {
+        if part.sleeps {
+            self.write(slot, Kind::Put, DORMANT, &[]);
+        }
+        let mut rest = &part.cells[..];
+        while !rest.is_empty() {
+            let (Fragment { key, value, is_last }, later) = postcard::take_from_bytes(rest).map_err(malformed)?;
+            if key.len() > Cells::MAX_KEY {
+                return Err(malformed("a cell's key is too long"));
+            }
+            rest = later;
+            // A long value is gathered aside, so that nobody ever reads half of it.
+            let gathered = self.state.pages[slot].cells.get(STAGED).map(|earlier| [earlier, value].concat());
+            if is_last && gathered.is_some() {
+                self.write(slot, Kind::Remove, STAGED, &[]);
+            }
+            self.write(slot, Kind::Put, if is_last { key } else { STAGED }, gathered.as_deref().unwrap_or(value));
+        }
+        Ok(())
+    }
+}
