@@ -67,26 +67,29 @@ export class Session<A> {
    * The present path of the context `kind:name`, whose type must be `findable`. If several have that name, any one.
    *
    * The context was at the returned path at some moment during this call. One that was created a moment ago may not be
-   * found yet, since no event waits for the directory of names.
+   * found yet, since no event waits for the directory of names. For one that changes owner faster than it can be
+   * followed, it throws the last `Rejected`, with its `movedTo`.
    */
   async find(kind: string, name: string): Promise<string | undefined> {
     // Loom's own events are in no application's schema.
     const untyped = new Session<AnyApplication>(this.push);
     let lastHints = "";
+    let outrun: Rejected | undefined;
     for (let searches = 0; searches < MAX_SEARCHES; searches++) {
       const { paths } = (await untyped.call("/", "loom.find", { kind, name })).value as { paths: string[] };
-      let moving = false;
+      outrun = undefined;
       for (const hint of paths) {
         try {
           return (await untyped.callFollowing(hint, "loom.here", {})).path;
         } catch (error) {
           if (!(error instanceof Rejected)) throw error;
-          moving ||= error.movedTo !== undefined;
+          if (error.movedTo) outrun = error;
         }
       }
-      if (paths.join() === lastHints && !moving) break;
+      if (paths.join() === lastHints && !outrun) break;
       lastHints = paths.join();
     }
+    if (outrun) throw outrun;
     return undefined;
   }
 }

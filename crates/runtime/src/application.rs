@@ -134,7 +134,7 @@ impl Application for Kinds {
                 permit(caller.is_trusted() || (kind.may_find)(caller), event).map(|()| None)
             }
             Some(kind) => (kind.admit)(caller, event, args),
-            None if to.last().is_some_and(|(kind, _)| kind == finding::KIND) => Err(no_events(to)),
+            None if finding::is_bucket(to) => Err(no_events(to)),
             // No context of an unknown kind exists, and saying so takes a place in the order.
             None => permit(caller.is_trusted(), event).map(|()| None),
         }
@@ -149,14 +149,16 @@ impl Application for Kinds {
         let path = scope.path();
         flatten(match self.at(&path) {
             Some(_) if method == finding::FIND && path.is_root() => finding::find(&scope, args),
+            Some(_) if method == finding::RELIST && path.is_root() => finding::relist_at_root(&scope, args),
             Some(_) if method == RETURNED => {
                 decode_arguments(args).and_then(|undelivered| self.return_to_sender(&scope, Undelivered(undelivered)))
             }
             Some(kind) => (kind.invoke)(&scope, method, args),
-            None => finding::invoke(&scope, &path, method, args).unwrap_or_else(|| {
+            None if method == finding::RELIST && finding::is_bucket(&path) => finding::relist_at_bucket(&scope, args),
+            None => {
                 scope.begin(true);
                 Err(no_events(&path))
-            }),
+            }
         })
     }
 

@@ -1,7 +1,7 @@
 //! Finding a context by its name alone, whoever owns it now.
 //!
-//! The directory is [`BUCKETS`] system contexts under `/`, chosen by a hash of the kind and name, which move between
-//! shards like any others. No event waits for it: owners keep it up to date with follow-ups. Follow-ups of different
+//! The directory is up to [`BUCKETS`] contexts under `/`, chosen by a hash of the kind and name, which are moved and
+//! backed up like any others. No event waits for it: owners keep it up to date with follow-ups. Those of different
 //! senders arrive in any order, so an entry is not a path but a *count for each path*: a change of owner takes one from
 //! the old path and adds one to the new. Sums don't depend on order, and need neither clocks nor generations.
 //!
@@ -20,17 +20,18 @@ use crate::link::Link;
 use crate::{Context, Name};
 
 /// The kind of the directory's contexts.
-pub(crate) const KIND: &str = "loom.names";
+const KIND: &str = "loom.names";
 /// The root's event that asks the directory.
 pub(crate) const FIND: &str = "loom.find";
 /// Every findable context's event that does nothing, and so tells whether it is there.
 pub(crate) const HERE: &str = "loom.here";
 /// Asks a context on another shard for [`findable_within`].
 pub(crate) const WITHIN: &str = "loom.within";
-const RELIST: &str = "loom.relist";
+/// The follow-up that changes an entry.
+pub(crate) const RELIST: &str = "loom.relist";
 
-/// Part of the stored format. A bucket takes some 500 names for each million findable contexts.
-const BUCKETS: u64 = 2_048;
+/// Part of the stored format. A bucket takes some 4,000 names for each million findable contexts.
+const BUCKETS: u64 = 256;
 const ENTRIES: FieldId = FieldId::of("entries");
 
 /// A kind and a name: the arguments of [`FIND`].
@@ -77,31 +78,29 @@ fn bucket(key: &str) -> Path {
     Path::root().child(KIND, &number).expect("a number is a name")
 }
 
+pub(crate) fn is_bucket(path: &Path) -> bool {
+    path.last().is_some_and(|(kind, _)| kind == KIND)
+}
+
 /// Tells the directory that the contexts at these `suffixes` of one path are now at those of another.
 pub(crate) fn relist(scope: &Scope, suffixes: &[String], from: Option<&Path>, to: Option<&Path>) {
     for suffix in suffixes.iter().filter(|_| from != to) {
         let extend = |path: &Path| Path::try_from([path.as_str(), suffix].concat()).ok();
         let relisting = Relisting { from: from.and_then(extend), to: to.and_then(extend) };
-        if let Some(key) = relisting.key() {
-            scope.send(&bucket(&key), RELIST, encode(&relisting));
-        }
+        scope.send(&bucket(&relisting.key()), RELIST, encode(&relisting));
     }
 }
 
 impl Relisting {
-    fn key(&self) -> Option<String> {
-        self.from.as_ref().or(self.to.as_ref())?.last().map(key)
+    fn key(&self) -> String {
+        self.from.as_ref().or(self.to.as_ref()).and_then(Path::last).map(key).unwrap_or_default()
     }
-}
 
-/// Runs a method of one of the directory's contexts. They are never created, so none is asked whether it exists.
-pub(crate) fn invoke(scope: &Scope, path: &Path, method: &str, args: &Payload) -> Option<Invocation> {
-    (method == RELIST && path.last().is_some_and(|(kind, _)| kind == KIND)).then(|| {
-        let relisting: Relisting = decode_arguments(args)?;
-        let key = relisting.key().unwrap_or_default();
-        let cell = Cell::new(scope, ENTRIES, key.as_bytes());
+    fn apply(self, bucket: &Scope) {
+        let key = self.key();
+        let cell = Cell::new(bucket, ENTRIES, key.as_bytes());
         let mut entry: Entry = cell.take().unwrap_or_default();
-        for (path, change) in [(relisting.from, -1), (relisting.to, 1)] {
+        for (path, change) in [(self.from, -1), (self.to, 1)] {
             if let Some(path) = path {
                 *entry.entry(path).or_default() += change;
             }
@@ -110,8 +109,29 @@ pub(crate) fn invoke(scope: &Scope, path: &Path, method: &str, args: &Payload) -
         if !entry.is_empty() {
             cell.write(&entry);
         }
-        Ok(Ok(vec![EMPTY_MAP]))
-    })
+    }
+}
+
+/// Runs [`RELIST`] at a bucket. Only the root can create one, so a bucket that is missing passes the change up.
+pub(crate) fn relist_at_bucket(bucket: &Scope, args: &Payload) -> Invocation {
+    let relisting: Relisting = decode_arguments(args)?;
+    if bucket.exists(&bucket.path()) {
+        relisting.apply(bucket);
+    } else {
+        bucket.send(&Path::root(), RELIST, encode(&relisting));
+    }
+    Ok(Ok(vec![EMPTY_MAP]))
+}
+
+/// Runs [`RELIST`] at the root, which creates the bucket and sends the change back to it.
+pub(crate) fn relist_at_root(root: &Scope, args: &Payload) -> Invocation {
+    let relisting: Relisting = decode_arguments(args)?;
+    let bucket = bucket(&relisting.key());
+    if let Some((kind, name)) = bucket.last() {
+        root.create_child(kind, name);
+    }
+    root.send(&bucket, RELIST, encode(&relisting));
+    Ok(Ok(vec![EMPTY_MAP]))
 }
 
 /// Runs [`FIND`] for the root, at the bucket's shard.

@@ -17,6 +17,12 @@ macro_rules! guild {
                 self.heroes.create(&hero);
             }
 
+            /// Deletes a hero.
+            #[event]
+            pub fn dismiss(&self, hero: Name) {
+                self.heroes.delete(&hero);
+            }
+
             /// Sums every hero's money, in copper.
             #[event(read_only)]
             pub fn worth(&self) -> i64 {

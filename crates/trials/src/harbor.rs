@@ -85,6 +85,12 @@ impl Harbor {
         self.docks.create(&dock);
     }
 
+    /// Deletes a dock, with its ships.
+    #[event]
+    pub fn demolish(&self, dock: Name) {
+        self.docks.delete(&dock);
+    }
+
     /// Takes a ship to another dock.
     #[event(home = from)]
     pub fn sail(cx: &Cx<Self>, ship: Name, from: Address<Dock>, to: Address<Dock>) -> Result<(), Refusal> {

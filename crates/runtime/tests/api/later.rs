@@ -71,6 +71,16 @@ impl House {
     }
 
     #[event]
+    fn flood(&self, cx: &Cx<Self>, timers: bool) {
+        for number in 0..=100_000 {
+            match timers {
+                true => cx.timer(&number.to_string()).after(SECOND).ring(""),
+                false => cx.send(&cx.address()).ring(""),
+            }
+        }
+    }
+
+    #[event]
     fn stop(&self, cx: &Cx<Self>, timer: &str) -> bool {
         cx.timer(timer).cancel()
     }
@@ -126,4 +136,12 @@ fn timers_die_with_their_context() {
     town.root().build(name("a"));
     town.advance(5 * SECOND);
     assert!(town.outputs(A).is_empty());
+}
+
+#[test]
+fn too_many_timers_or_follow_ups_reject_the_event_and_name_the_limit() {
+    for (timers, limit) in [(true, "TIMERS"), (false, "PENDING_FOLLOW_UPS")] {
+        let declined = town().call(A, "flood", json!({ "timers": timers })).unwrap_err();
+        assert!(declined.code == "handler_failed" && declined.message.contains(limit), "{declined}");
+    }
 }

@@ -1,4 +1,5 @@
 use anyhow::ensure;
+use loom_units::stable_hash;
 use serde_json::{Value, json};
 
 use crate::trial::{DOCKS, dock, during, eventually, harbor, path, upheaval};
@@ -7,7 +8,7 @@ const SHIPS: u64 = 12;
 
 #[test]
 fn a_name_leads_to_the_present_path_and_the_directory_ends_up_exact() {
-    let (mut cluster, caller, docks) = harbor();
+    let (mut cluster, caller, docks) = harbor(&[]);
     let hints =
         |ship: u64| -> Value { caller.call("/", "loom.find", json!({"kind": "ship", "name": ship.to_string()})) };
     let find = |ship: u64| caller.wait(caller.session.find("ship", &ship.to_string())).unwrap();
@@ -25,8 +26,10 @@ fn a_name_leads_to_the_present_path_and_the_directory_ends_up_exact() {
         await_listing(ship, vec![berth(ship, 0)]);
     }
 
+    let bucket = |ship| format!("/loom.names:{}", stable_hash(format!("ship:{ship}").as_bytes()) % 256);
+    let moved = Vec::from_iter(docks.into_iter().chain((0..4).map(bucket)));
     during(
-        || upheaval(&mut cluster, &docks),
+        || upheaval(&mut cluster, &moved),
         |random| {
             let ship = random.below(SHIPS);
             let at = &mut berths[ship as usize];
@@ -42,7 +45,11 @@ fn a_name_leads_to_the_present_path_and_the_directory_ends_up_exact() {
 
     for (ship, &at) in (0..).zip(&berths) {
         await_listing(ship, vec![berth(ship, at)]);
-        caller.send(&dock(at), "scrap", json!({"ship": ship.to_string()}));
+    }
+    caller.send(&dock(berths[0]), "scrap", json!({"ship": "0"}));
+    assert_eq!(find(0), None);
+    (0..DOCKS).for_each(|dock| caller.send("/", "demolish", json!({"dock": dock.to_string()})));
+    for ship in 0..SHIPS {
         assert_eq!(find(ship), None);
         await_listing(ship, Vec::new());
     }

@@ -9,7 +9,7 @@ use crate::trial::{DOCKS, dock, during, eventually, harbor, upheaval};
 
 #[test]
 fn each_is_applied_or_reported_once_and_in_order() {
-    let (mut cluster, caller, docks) = harbor();
+    let (mut cluster, caller, docks) = harbor(&[]);
     let mut sent = BTreeMap::<(u64, u64), u64>::new();
     during(
         || upheaval(&mut cluster, &docks),

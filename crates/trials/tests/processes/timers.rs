@@ -22,7 +22,16 @@ impl Ship {
 
 #[test]
 fn each_fires_once_and_never_early_though_its_context_also_changes_owner() {
-    let (mut cluster, caller, docks) = harbor();
+    check(&[]);
+}
+
+#[test]
+fn so_does_one_whose_context_has_left_memory() {
+    check(&["--resident-mib", "0"]);
+}
+
+fn check(node_flags: &[&str]) {
+    let (mut cluster, caller, docks) = harbor(node_flags);
     let mut ships =
         Vec::from_iter((0..SHIPS).map(|n| Ship { name: n.to_string(), dock: n % DOCKS, must_ring: vec![] }));
     for ship in &ships {

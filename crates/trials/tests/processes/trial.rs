@@ -63,8 +63,9 @@ impl Caller {
     }
 }
 
-pub(crate) fn start(application: &str) -> (LocalCluster, Caller) {
-    let options = Options { environment: build(application), ..Options::new(env!("CARGO_BIN_EXE_loom-trials")) };
+pub(crate) fn start(application: &str, node_flags: &[&str]) -> (LocalCluster, Caller) {
+    let flags = node_flags.iter().map(ToString::to_string).collect();
+    let options = Options { environment: build(application), flags, ..Options::new(env!("CARGO_BIN_EXE_loom-trials")) };
     let cluster = LocalCluster::start(options).unwrap();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let client = runtime.block_on(Client::connect(Settings::new(cluster.addresses()))).unwrap();
@@ -72,8 +73,8 @@ pub(crate) fn start(application: &str) -> (LocalCluster, Caller) {
 }
 
 /// A harbor with [`DOCKS`] docks, whose paths are also returned.
-pub(crate) fn harbor() -> (LocalCluster, Caller, Vec<String>) {
-    let (cluster, caller) = start("harbor");
+pub(crate) fn harbor(node_flags: &[&str]) -> (LocalCluster, Caller, Vec<String>) {
+    let (cluster, caller) = start("harbor", node_flags);
     (0..DOCKS).for_each(|dock| caller.send("/", "open", json!({"dock": dock.to_string()})));
     (cluster, caller, (0..DOCKS).map(dock).collect())
 }

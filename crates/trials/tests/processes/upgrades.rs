@@ -6,7 +6,7 @@ use crate::trial::{Caller, build, during, restart_every_node, start, upheaval};
 const HEROES: u64 = 6;
 
 fn guild() -> (LocalCluster, Caller, Vec<String>) {
-    let (cluster, caller) = start("guild-first");
+    let (cluster, caller) = start("guild-first", &[]);
     (0..HEROES).for_each(|hero| caller.send("/", "enlist", json!({"hero": hero.to_string()})));
     (cluster, caller, (0..HEROES).map(|hero| format!("/hero:{hero}")).collect())
 }
@@ -56,4 +56,11 @@ fn an_upgrade_runs_once_for_each_context_whether_a_write_a_read_or_a_wide_read_c
             copper += 100;
         },
     );
+
+    // Their paths stay with other shards than the guild's, so each is told across shards that it is new.
+    for hero in (0..HEROES).map(|hero| json!({"hero": hero.to_string()})) {
+        caller.send("/", "dismiss", hero.clone());
+        caller.send("/", "enlist", hero);
+    }
+    assert_eq!(caller.call::<i64>("/", "worth", json!({})), 0);
 }
