@@ -1,7 +1,8 @@
 //! Moves that return contexts to their owner's shard, so that borrowed machines are free again.
 //!
 //! A cool owner is not enough: it may be cool only because it lent them out, and noise would then send them to and fro.
-//! So the borrowed contexts must have cooled themselves, or else the owner must have room to spare.
+//! So the borrowed contexts must have cooled themselves, or else the owner must have room to spare. And an
+//! owner that has had to lend them out again waits longer each time before it takes them back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +23,13 @@ const COOLED: f32 = 0.5;
 /// An owner that would stay below this share of a core takes back even contexts that have not cooled.
 const SPARE: f32 = 0.3;
 /// The time constant of the average of their calls, in seconds.
-const AVERAGED_OVER: f32 = 2.0;
+const AVERAGED_OVER: f32 = 4.0;
+/// An owner that sheds again this soon after taking contexts back took them too early.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
+/// Each relapse triples its wait, up to this many.
+const MAX_RELAPSES: u32 = 4;
+/// It need not wait once its events are below this share of what made it shed.
+const ALL_CLEAR: f32 = 0.25;
 /// The budget for one review.
 const FOLDS_PER_REVIEW: usize = 16;
 
@@ -46,6 +53,33 @@ impl Borrowed {
         if matches!(why, Why::Hot | Why::Memory) {
             (self.calm_from, self.peak) = (now + CALM, self.calls_per_s);
         }
+    }
+}
+
+/// What a shard remembers of giving contexts away for load's sake.
+#[derive(Debug, Default)]
+pub(super) struct Lent {
+    /// When it last did, and its events a second then.
+    shed: Option<(Moment, f32)>,
+    took_back: Option<Moment>,
+    relapses: u32,
+}
+
+impl Lent {
+    pub(super) fn handle_shedding(&mut self, now: Moment, events_per_s: f32) {
+        if let Some(took_back) = self.took_back.take() {
+            self.relapses = if now - took_back < RELAPSE_WITHIN { (self.relapses + 1).min(MAX_RELAPSES) } else { 0 };
+        }
+        self.shed = Some((now, events_per_s));
+    }
+
+    /// Decides whether to take a context back now.
+    pub(super) fn takes_back(&mut self, now: Moment, events_per_s: f32) -> bool {
+        let Some((then, hot_at)) = self.shed else { return true };
+        let is_clear = now - then > CALM && events_per_s < hot_at * ALL_CLEAR;
+        let takes = is_clear || now - then > CALM * 3u32.pow(self.relapses);
+        self.took_back = takes.then_some(now).or(self.took_back);
+        takes
     }
 }
 

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use heat::Heat;
 
 use crate::{Directory, Load, NodeRecord, Place};
-use fold::Borrowed;
+use fold::{Borrowed, Lent};
 use heat::{HeatLog, overlap, owner_of};
 use neighbourhood::Neighbourhood;
 use pressure::{COOL, FULL, HOT, Pressure, ROOMY};
@@ -163,6 +163,7 @@ pub struct Balancer {
     /// Until when each recent arrival stays.
     holds: BTreeMap<Path, Moment>,
     borrowed: Borrowed,
+    lent: Lent,
     planned: VecDeque<Move>,
     running: Vec<Move>,
     /// Contexts whose rule is to be looked into at the next sample.
@@ -196,13 +197,14 @@ impl Balancer {
             shard,
             node,
             random: Random(seed),
-            pressure: Pressure::default(),
+            pressure: Pressure::new(now),
             heat: HeatLog::default(),
             neighbourhood: Neighbourhood::default(),
             roots: BTreeMap::new(),
             kept: BTreeSet::new(),
             holds: BTreeMap::new(),
             borrowed: Borrowed::new(now),
+            lent: Lent::default(),
             planned: VecDeque::new(),
             running: Vec::new(),
             unplaced: Vec::new(),
@@ -274,6 +276,9 @@ impl Balancer {
         }
         match ended {
             Some(ended) if moved => {
+                if ended.offer.why == Why::Hot {
+                    self.lent.handle_shedding(now, ended.offer.source.events_per_s);
+                }
                 self.pressure.relieve(ended.events_per_s / self.load().events_per_s.max(1.0));
                 self.borrowed.handle_move(now, ended.offer.why);
             }
@@ -303,7 +308,7 @@ impl Balancer {
             Why::Operator | Why::Pinned | Why::WithOwner => true,
             Why::Hot => cpu_after < offer.source.cpu.max(HOT),
             Why::Memory | Why::Spread => cpu_after < HOT,
-            Why::Fold => cpu_after < COOL,
+            Why::Fold => cpu_after < COOL && self.lent.takes_back(now, load.events_per_s),
             // A source that names no count is placing a new context, which must go somewhere.
             Why::Apart => offer.source.apart == 0 || (load.apart < offer.source.apart && cpu_after < HOT),
         };

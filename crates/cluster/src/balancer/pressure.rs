@@ -21,10 +21,14 @@ pub(super) const ROOMY: f32 = 0.6;
 /// The time constants of the two averages whose difference is the trend.
 const QUICK: f32 = 0.4;
 const SLOW: f32 = 2.0;
+/// The slow average of events falls more slowly still, so that getting over a stall is not taken for a rise.
+const SLOW_FALL: f32 = 20.0;
+/// How long the averages take to catch up with a step, in seconds.
+const CATCHING_UP: f32 = 2.0 * SLOW;
 /// Events must be this far above their slow average to be rising, rather than noisy.
 const RISING: f32 = 1.15;
 /// The most that a trend may add to the measured share of the core, as a factor.
-const MAX_PROJECTION: f32 = 1.5;
+const MAX_PROJECTION: f32 = 1.3;
 /// How long admitted load takes to show in the measurements.
 const ADMISSION_SHOWS: f32 = 1.0;
 
@@ -35,11 +39,15 @@ pub(super) struct Pressure {
     slow_events_per_s: f32,
     /// The share of a core that moves admitted lately will take, and that is not measured yet.
     pub(super) admitted: f32,
-    /// Until then, a rise in events is the doing of an arrival and no trend.
+    /// Until then, a rise in events is the doing of an arrival or a failover, and no trend.
     level_until: Moment,
 }
 
 impl Pressure {
+    pub(super) fn new(now: Moment) -> Self {
+        Self { level_until: now + Duration::from_secs_f32(CATCHING_UP), ..Self::default() }
+    }
+
     pub(super) fn observe(&mut self, sample: &Sample) {
         let seconds = sample.elapsed.as_secs_f32().max(1e-3);
         let blend = |old: f32, new: f32, span: f32| old + (new - old) * seconds / (seconds + span);
@@ -54,13 +62,17 @@ impl Pressure {
             apart: self.load.apart,
         };
         self.slow_cpu = blend(self.slow_cpu, sample.cpu, SLOW);
-        self.slow_events_per_s = blend(self.slow_events_per_s, rate, SLOW);
+        self.slow_events_per_s = blend(
+            self.slow_events_per_s,
+            events_per_s,
+            if events_per_s < self.slow_events_per_s { SLOW_FALL } else { SLOW },
+        );
         self.admitted = blend(self.admitted, 0.0, ADMISSION_SHOWS);
     }
 
     pub(super) fn admit(&mut self, now: Moment, cpu: f32) {
         self.admitted += cpu;
-        self.level_until = now + Duration::from_secs_f32(SLOW * 2.0);
+        self.level_until = now + Duration::from_secs_f32(CATCHING_UP);
     }
 
     /// Takes a share of the load out of the averages, which would otherwise go on calling for moves.
@@ -78,7 +90,7 @@ impl Pressure {
         let rise = self.load.events_per_s / self.slow_events_per_s.max(1.0);
         match (rise > RISING, now >= self.level_until) {
             (true, true) => self.load.cpu * rise.min(MAX_PROJECTION),
-            (true, false) => self.load.cpu,
+            (true, false) => self.load.cpu.min(self.slow_cpu * MAX_PROJECTION),
             (false, _) => self.load.cpu.min(self.slow_cpu),
         }
     }

@@ -255,3 +255,17 @@ fn a_node_that_joins_a_busy_cluster_gets_work_and_keeps_it() {
     world.run(60);
     assert!(world.shards_of_region(0).contains(&2));
 }
+
+#[test]
+fn a_load_that_keeps_coming_back_is_not_chased_for_ever() {
+    let mut world = World::new(6, 1);
+    let mut moves_per_wave = Vec::new();
+    for _ in 0..8 {
+        for (rate, seconds) in [(60_000.0, 10), (22_000.0, 25)] {
+            world.load_region(0, rate);
+            world.run(seconds);
+        }
+        moves_per_wave.push(std::mem::take(&mut world.moves).len());
+    }
+    assert!(moves_per_wave[0] > 0 && moves_per_wave[4..] == [0; 4], "{moves_per_wave:?}");
+}
