@@ -34,3 +34,11 @@ term serves:
 | leader can't hear | 907 ms |
 | all five killed, three restarted | 108 ms |
 | leader's disk hangs | 3.06 s |
+
+On ten real processes (`emberfall play scenarios/failures.toml --rate-scale 0.3`, with a load average near 100 on 32
+cores, so only a rough guide) every check passed. Events of a killed leader waited 304 ms at most, and 502 ms when two
+nodes were wiped. The logs show no election without a fault or a handover behind it.
+
+**What applying costs.** In `trade.toml` at a tenth of its rate, on the same busy machine, `perf` put 15.5% of all the
+nodes' time in applying entries to page buffers (5.7% in squashing them), 2% in compressing and about 2% in
+decompressing. All the rest of `Replica::poll`, Raft included, was about 1%.

@@ -53,3 +53,6 @@ Then I added a mode that repeats a few kinds of fault quickly, and 5 of its 40,0
 one. Accepting loss was at first the same command as declaring a node lost, and that word is passed around. It reached a
 replaced copy, which revived its old state. Now `lost` can never lose anything, and `salvage` is a command of its own
 that goes only to a shard's current voters.
+
+After these fixes, seeds 200,000 to 219,999 pass in both modes. Losses turned up about once in 10,000 seeds, so the 120
+that `cargo test` runs prove little: run tens of thousands after changing a rule.
