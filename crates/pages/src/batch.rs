@@ -1,5 +1,6 @@
 //! Writes to many pages: the content of a log entry.
 
+use crate::key;
 use crate::write::{Malformed, Write, put_length, take_slice};
 
 /// Collects writes to many pages, in order. Neighbouring writes to one page share its key.
@@ -41,9 +42,16 @@ impl Batch {
         std::mem::replace(&mut self.closed, Vec::with_capacity(room))
     }
 
+    /// Like [`Self::take`], but appends to another encoded batch.
+    pub fn take_into(&mut self, batch: &mut Vec<u8>) {
+        self.close_run();
+        batch.append(&mut self.closed);
+        self.closed.shrink_to(1 << 20);
+    }
+
     #[inline]
     fn turn_to(&mut self, page: &[u8]) {
-        if self.page != page {
+        if !key::same(&self.page, page) {
             self.close_run();
             self.page.clear();
             self.page.extend_from_slice(page);

@@ -5,11 +5,14 @@
 
 use smallvec::SmallVec;
 
+use crate::key;
 use crate::write::{Malformed, Write, writes};
 
 /// A leaf is split when it passes this size, which bounds the bytes that one write shifts.
 const LEAF_BYTES: usize = 2048;
 const KEY_BITS: u32 = 10;
+/// The low bits of a slot: some of its key's hash, then the key's length.
+const TAG_BITS: u32 = 20;
 
 /// A sorted map from cell keys to values.
 #[derive(Clone, Debug, Default)]
@@ -23,7 +26,8 @@ pub struct Cells {
 struct Leaf {
     /// Each cell's key, then its value.
     bytes: Vec<u8>,
-    /// Each cell's start in `bytes`, shifted left to make room for its key's length.
+    /// Each cell's start in `bytes`, then its tag. Looking through the tags finds a key with one visit to `bytes`, where
+    /// a binary search of a page that is not in the cache would wait for memory at every step.
     slots: Vec<u32>,
 }
 
@@ -34,15 +38,29 @@ impl Cells {
     /// The page that a run builds from nothing.
     pub fn from_run(run: &[u8]) -> Result<Self, Malformed> {
         let mut cells = Self::default();
-        for write in writes(run) {
-            let write = write?;
-            if write.key().len() > Self::MAX_KEY {
-                return Err(Malformed);
-            }
-            cells.apply(write);
-        }
-        cells.shrink();
+        cells.apply_run(run)?;
         Ok(cells)
+    }
+
+    /// Makes a run's changes, fastest if it is of sorted puts.
+    pub fn apply_run(&mut self, run: &[u8]) -> Result<(), Malformed> {
+        // Cells that belong before all that are there are built on their own, and the others added after them.
+        let is_before =
+            |first: &Leaf| writes(run).all(|write| matches!(write, Ok(Write::Put(key, _)) if key < first.key(0)));
+        let later = if self.bytes < run.len() && self.leaves.first().is_some_and(is_before) {
+            std::mem::take(self)
+        } else {
+            Self::default()
+        };
+        for write in writes(run).chain(later.scan(&[]).map(|(key, value)| Ok(Write::Put(key, value)))) {
+            match write? {
+                write if write.key().len() > Self::MAX_KEY => return Err(Malformed),
+                Write::Put(key, value) if self.append(key, value, run.len()) => {}
+                write => self.apply(write),
+            }
+        }
+        self.leaves.last_mut().into_iter().for_each(Leaf::shrink);
+        Ok(())
     }
 
     /// Whether there are no cells.
@@ -59,7 +77,7 @@ impl Cells {
     #[inline]
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
         let leaf = self.leaves.get(self.leaf_for(key))?;
-        leaf.find(key).ok().map(|at| leaf.value(at))
+        leaf.position(key).map(|at| leaf.value(at))
     }
 
     /// The cells whose keys start with `prefix`, by key.
@@ -70,7 +88,7 @@ impl Cells {
     /// The cells whose keys are `start` or later, by key.
     pub fn scan_from<'a, 's>(&'a self, start: &'s [u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a, 's> {
         self.leaves.iter().skip(self.leaf_for(start)).enumerate().flat_map(move |(nth, leaf)| {
-            let first = if nth == 0 { leaf.find(start).unwrap_or_else(|at| at) } else { 0 };
+            let first = if nth == 0 { leaf.count_below(start) } else { 0 };
             (first..leaf.slots.len()).map(|at| (leaf.key(at), leaf.value(at)))
         })
     }
@@ -99,8 +117,8 @@ impl Cells {
         }
         let nth = self.leaf_for(key);
         let leaf = &mut self.leaves[nth];
-        let at = match leaf.find(key) {
-            Ok(at) => {
+        let at = match leaf.position(key) {
+            Some(at) => {
                 let old = leaf.start(at) + key.len()..leaf.start(at + 1);
                 replaced(&leaf.bytes[old.clone()]);
                 if old.len() == value.len() {
@@ -116,17 +134,30 @@ impl Cells {
                 self.bytes -= leaf.cut(at, at + 1);
                 at
             }
-            Err(at) => at,
+            None => leaf.count_below(key),
         };
         self.insert(nth, at, key, value);
     }
 
-    /// Gives back spare capacity.
-    pub fn shrink(&mut self) {
-        for leaf in &mut self.leaves {
-            leaf.bytes.shrink_to(leaf.bytes.len() + 32);
-            leaf.slots.shrink_to(leaf.slots.len() + 2);
+    /// Puts a cell that sorts after all the others, with about `more` bytes to come. False if it does not sort so.
+    #[inline]
+    fn append(&mut self, key: &[u8], value: &[u8], more: usize) -> bool {
+        let last = self.leaves.last_mut();
+        if last.as_ref().is_some_and(|leaf| key::compare(leaf.key(leaf.slots.len() - 1), key).is_ge()) {
+            return false;
         }
+        if last.as_ref().is_none_or(|leaf| leaf.bytes.len() + key.len() + value.len() > LEAF_BYTES) {
+            last.into_iter().for_each(Leaf::shrink);
+            let room = more.min(LEAF_BYTES);
+            self.leaves.push(Leaf { bytes: Vec::with_capacity(room), slots: Vec::with_capacity(room / 12 + 4) });
+        }
+        let nth = self.leaves.len() - 1;
+        let leaf = &mut self.leaves[nth];
+        leaf.slots.push((leaf.bytes.len() as u32) << TAG_BITS | tag(key));
+        leaf.bytes.extend_from_slice(key);
+        leaf.bytes.extend_from_slice(value);
+        self.bytes += key.len() + value.len() + size_of::<u32>();
+        true
     }
 
     fn insert(&mut self, mut nth: usize, mut at: usize, key: &[u8], value: &[u8]) {
@@ -147,14 +178,14 @@ impl Cells {
         leaf.bytes[start..start + key.len()].copy_from_slice(key);
         leaf.bytes[start + key.len()..start + size].copy_from_slice(value);
         reserve_modestly(&mut leaf.slots, 1);
-        leaf.slots.insert(at, (start as u32) << KEY_BITS | key.len() as u32);
+        leaf.slots.insert(at, (start as u32) << TAG_BITS | tag(key));
         self.bytes += size + size_of::<u32>();
     }
 
     fn remove(&mut self, key: &[u8]) {
         let nth = self.leaf_for(key);
         if let Some(leaf) = self.leaves.get_mut(nth)
-            && let Ok(at) = leaf.find(key)
+            && let Some(at) = leaf.position(key)
         {
             self.bytes -= leaf.cut(at, at + 1);
             if leaf.slots.is_empty() {
@@ -166,7 +197,7 @@ impl Cells {
     fn clear(&mut self, prefix: &[u8]) {
         let first = self.leaf_for(prefix);
         for leaf in self.leaves.iter_mut().skip(first) {
-            let from = leaf.find(prefix).unwrap_or_else(|at| at);
+            let from = leaf.count_below(prefix);
             let to = (from..leaf.slots.len()).find(|&at| !leaf.key(at).starts_with(prefix));
             self.bytes -= leaf.cut(from, to.unwrap_or(leaf.slots.len()));
             if to.is_some() {
@@ -180,7 +211,7 @@ impl Cells {
     fn leaf_for(&self, key: &[u8]) -> usize {
         match self.leaves.as_slice() {
             [] | [_] => 0,
-            [_, later @ ..] => later.partition_point(|leaf| leaf.key(0) <= key),
+            [_, later @ ..] => later.partition_point(|leaf| key::compare(leaf.key(0), key).is_le()),
         }
     }
 }
@@ -188,12 +219,12 @@ impl Cells {
 impl Leaf {
     #[inline]
     fn start(&self, at: usize) -> usize {
-        self.slots.get(at).map_or(self.bytes.len(), |slot| (slot >> KEY_BITS) as usize)
+        self.slots.get(at).map_or(self.bytes.len(), |slot| (slot >> TAG_BITS) as usize)
     }
 
     #[inline]
     fn key_in(&self, slot: u32) -> &[u8] {
-        &self.bytes[(slot >> KEY_BITS) as usize..][..slot as usize & Cells::MAX_KEY]
+        &self.bytes[(slot >> TAG_BITS) as usize..][..slot as usize & Cells::MAX_KEY]
     }
 
     #[inline]
@@ -207,8 +238,29 @@ impl Leaf {
     }
 
     #[inline]
-    fn find(&self, key: &[u8]) -> Result<usize, usize> {
-        self.slots.binary_search_by(|&slot| self.key_in(slot).cmp(key))
+    fn position(&self, key: &[u8]) -> Option<usize> {
+        let tag = tag(key);
+        let has_tag = |slot: &u32| slot & ((1 << TAG_BITS) - 1) == tag;
+        let among = |slots: &[u32]| slots.iter().position(|slot| has_tag(slot) && key::same(self.key_in(*slot), key));
+        // A group is tested without branches, which the compiler turns into a few vector instructions.
+        let (groups, last) = self.slots.as_chunks::<8>();
+        for (nth, group) in groups.iter().enumerate() {
+            if group.iter().fold(false, |any, slot| any | has_tag(slot))
+                && let Some(at) = among(group)
+            {
+                return Some(nth * 8 + at);
+            }
+        }
+        among(last).map(|at| groups.len() * 8 + at)
+    }
+
+    #[inline]
+    fn count_below(&self, key: &[u8]) -> usize {
+        // Pages are mostly built in order.
+        if self.slots.last().is_none_or(|&last| key::compare(self.key_in(last), key).is_lt()) {
+            return self.slots.len();
+        }
+        self.slots.partition_point(|&slot| key::compare(self.key_in(slot), key).is_lt())
     }
 
     /// Turns the `old` bytes just before cell `at` into `new` bytes of no particular content.
@@ -220,7 +272,7 @@ impl Leaf {
         }
         self.bytes.copy_within(tail..end, tail + new - old);
         self.bytes.truncate(end + new - old);
-        let shift = (new.wrapping_sub(old) as u32) << KEY_BITS;
+        let shift = (new.wrapping_sub(old) as u32) << TAG_BITS;
         self.slots[at..].iter_mut().for_each(|slot| *slot = slot.wrapping_add(shift));
     }
 
@@ -232,11 +284,22 @@ impl Leaf {
         size + (to - from) * size_of::<u32>()
     }
 
+    /// Gives back spare capacity, but for about one retry record.
+    fn shrink(&mut self) {
+        self.bytes.shrink_to(self.bytes.len() + 96);
+        self.slots.shrink_to(self.slots.len() + 4);
+    }
+
     fn split_off(&mut self, at: usize) -> Self {
         let start = self.start(at);
-        let slots = self.slots.drain(at..).map(|slot| slot - ((start as u32) << KEY_BITS)).collect();
+        let slots = self.slots.drain(at..).map(|slot| slot - ((start as u32) << TAG_BITS)).collect();
         Self { bytes: self.bytes.split_off(start), slots }
     }
+}
+
+#[inline]
+fn tag(key: &[u8]) -> u32 {
+    ((key::hash(key) >> (u64::BITS - TAG_BITS + KEY_BITS)) as u32) << KEY_BITS | (key.len() & Cells::MAX_KEY) as u32
 }
 
 /// Doubling would waste a third of all the memory that contexts take.

@@ -9,8 +9,11 @@
 
 mod batch;
 mod cells;
+mod fold;
+mod key;
 mod write;
 
 pub use batch::{Batch, runs};
 pub use cells::Cells;
-pub use write::{Malformed, Write, fold, squash, writes};
+pub use fold::{fold, squash};
+pub use write::{Malformed, Write, writes};

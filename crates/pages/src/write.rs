@@ -60,51 +60,6 @@ pub fn writes(mut run: &[u8]) -> impl Iterator<Item = Result<Write<'_>, Malforme
     std::iter::from_fn(move || (!run.is_empty()).then(|| Write::decode(&mut run).inspect_err(|_| run = &[])))
 }
 
-/// The page that these runs build from nothing, one after another, as a run of sorted puts. Empty if no cell is left.
-pub fn fold(runs: &[&[u8]]) -> Result<Vec<u8>, Malformed> {
-    let (_, cells) = last_writes(runs)?;
-    let mut page = Vec::with_capacity(runs.iter().map(|run| run.len()).max().unwrap_or(0));
-    cells.iter().filter(|write| matches!(write, Write::Put(..))).for_each(|write| write.encode(&mut page));
-    Ok(page)
-}
-
-/// Appends to `shorter` a run with the same effect as `run` on any page, without the writes that later ones undo.
-pub fn squash(run: &[u8], shorter: &mut Vec<u8>) -> Result<(), Malformed> {
-    let (clears, cells) = last_writes(&[run])?;
-    clears.iter().for_each(|prefix| Write::Clear(prefix).encode(shorter));
-    for write in cells {
-        if matches!(write, Write::Put(..)) || !clears.iter().any(|prefix| write.key().starts_with(prefix)) {
-            write.encode(shorter);
-        }
-    }
-    Ok(())
-}
-
-/// The prefixes that were cleared, and each cell's last write since then, by key.
-fn last_writes<'a>(runs: &[&'a [u8]]) -> Result<(Vec<&'a [u8]>, Vec<Write<'a>>), Malformed> {
-    let mut clears: Vec<&[u8]> = Vec::new();
-    let mut cells: Vec<Write<'_>> = Vec::with_capacity(runs.iter().map(|run| run.len()).sum::<usize>() / 12);
-    for write in runs.iter().flat_map(|run| writes(run)) {
-        match write? {
-            Write::Clear(prefix) => {
-                cells.retain(|write| !write.key().starts_with(prefix));
-                clears.retain(|narrower| !narrower.starts_with(prefix));
-                clears.push(prefix);
-            }
-            write => cells.push(write),
-        }
-    }
-    cells.sort_by(|a, b| a.key().cmp(b.key()));
-    cells.dedup_by(|later, kept| {
-        let same = later.key() == kept.key();
-        if same {
-            *kept = *later;
-        }
-        same
-    });
-    Ok((clears, cells))
-}
-
 #[inline]
 pub(crate) fn put_length(bytes: &mut Vec<u8>, mut length: usize) {
     while length >= 0x80 {

@@ -82,12 +82,8 @@ impl Engine {
                     puts(old.unwrap_or_default()).for_each(|(key, old)| self.notice(slot, key, Some(old), None));
                 }
                 Kind::Send => self.post(slot, key, value),
-                Kind::Emit => {}
+                Kind::Emit => self.emit(slot, stamp, value, may_be_early),
             }
-        }
-        // Outputs go to pages of their own. Keeping them to the end lets each context's writes share one key.
-        for effect in draft.since(0).filter(|effect| effect.kind == Kind::Emit) {
-            self.emit(effect.slot, stamp, effect.value, may_be_early);
         }
         draft.truncate(0);
         self.state.draft = draft;

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use loom_pages::{Write, writes};
+use loom_pages::Write;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{read_counter, write_counter};
@@ -118,7 +118,8 @@ impl State {
                 step.old = Some(start..draft.bytes.len());
                 cells.apply(Write::Clear(key));
             }
-            Kind::Fill => writes(value).flatten().for_each(|write| cells.apply(write)),
+            // A malformed run is filled in, and logged, as far as it can be read.
+            Kind::Fill => drop(cells.apply_run(value)),
             Kind::Emit | Kind::Send => {}
         }
         draft.steps.push(step);
@@ -131,7 +132,7 @@ impl State {
             match (effect.kind, effect.old) {
                 (Kind::Emit | Kind::Send, _) => {}
                 (Kind::Fill, _) => cells.apply(Write::Clear(effect.key)),
-                (Kind::Clear, old) => writes(old.unwrap_or_default()).flatten().for_each(|write| cells.apply(write)),
+                (Kind::Clear, old) => cells.apply_run(old.unwrap_or_default()).expect("the cells encoded it"),
                 (_, Some(old)) => cells.apply(Write::Put(effect.key, old)),
                 (_, None) => cells.apply(Write::Remove(effect.key)),
             }

@@ -11,6 +11,8 @@ use crate::AttemptId;
 #[derive(Default)]
 pub(crate) struct Log {
     batch: Batch,
+    /// Writes to pages of outputs, kept apart so that they don't break up a context's own run of writes.
+    outputs: Batch,
     sealed: u64,
     pub(crate) committed: u64,
     pub(crate) taps: Vec<Tap>,
@@ -44,13 +46,25 @@ impl Log {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.batch.len()
+        self.batch.len() + self.outputs.len()
     }
 
-    /// Writes to one of the pages of the context at `path`.
+    /// Writes to the page of the context at `path`.
     #[inline]
     pub(crate) fn write(&mut self, path: &str, page: &[u8], write: Write<'_>) {
         self.batch.write(page, write);
+        self.tap(path, page, write);
+    }
+
+    /// Writes to a chunk of the outputs of the context at `path`.
+    #[inline]
+    pub(crate) fn write_output(&mut self, path: &str, page: &[u8], write: Write<'_>) {
+        self.outputs.write(page, write);
+        self.tap(path, page, write);
+    }
+
+    #[inline]
+    fn tap(&mut self, path: &str, page: &[u8], write: Write<'_>) {
         for tap in self.taps.iter_mut().filter(|tap| tap.piece.covers(path)) {
             tap.write(page, write);
         }
@@ -67,6 +81,9 @@ impl Log {
 
     pub(super) fn seal(&mut self) -> Vec<u8> {
         self.sealed += 1;
-        self.batch.take()
+        // Outputs come first: the same batch may erase their pages, after a move.
+        let mut batch = self.outputs.take();
+        self.batch.take_into(&mut batch);
+        batch
     }
 }

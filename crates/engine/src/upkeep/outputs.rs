@@ -148,7 +148,11 @@ impl Engine {
         outputs.scratch.clear();
         outputs.scratch.extend_from_slice(&stamp_bytes(stamp));
         outputs.scratch.extend_from_slice(data);
-        state.log.write(page.path.as_str(), &chunk_key(&page.key, n / CHUNK), Write::Put(&[n as u8], &outputs.scratch));
+        state.log.write_output(
+            page.path.as_str(),
+            &chunk_key(&page.key, n / CHUNK),
+            Write::Put(&[n as u8], &outputs.scratch),
+        );
 
         let watched = if outputs.watched.is_empty() { None } else { outputs.watched.get_mut(&page.path) };
         if let Some(watched) = watched.filter(|watched| !watched.gateways.is_empty()) {
@@ -179,7 +183,7 @@ impl Engine {
             if full == 0 || (full <= chunks && now - filled < time) {
                 break;
             }
-            state.log.write(page.path.as_str(), &chunk_key(&page.key, counter.oldest_chunk), Write::ERASE);
+            state.log.write_output(page.path.as_str(), &chunk_key(&page.key, counter.oldest_chunk), Write::ERASE);
             counter.oldest_chunk += 1;
             closed.times.drain(..usize::from(is_timed));
         }
@@ -194,7 +198,11 @@ impl Engine {
         let oldest = counter.oldest_chunk;
         if let Some(chunk) = chunk.filter(|&chunk| chunk < oldest) {
             let state = &mut *self.state;
-            state.log.write(state.pages[slot].path.as_str(), &chunk_key(&state.pages[slot].key, chunk), Write::ERASE);
+            state.log.write_output(
+                state.pages[slot].path.as_str(),
+                &chunk_key(&state.pages[slot].key, chunk),
+                Write::ERASE,
+            );
         } else if chunk.is_none() && oldest < counter.emitted / CHUNK {
             self.trim(slot, &mut counter, false);
             if counter.oldest_chunk > oldest {
