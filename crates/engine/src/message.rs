@@ -54,7 +54,7 @@ pub enum Message {
 
     /// Asks a shard to stop writes beneath a path, for a wide read.
     Hold(Box<Hold>),
-    /// Writes are stopped.
+    /// Answers a [`Hold`].
     Holding(Box<Holding>),
     /// Every shard is held: turn the hold with this clock into a snapshot at this stamp, and let writes go on.
     Cut(AttemptId, u64, Stamp),
@@ -236,7 +236,7 @@ pub struct Branch {
     pub(crate) call: CallRef,
     pub(crate) mode: Mode,
     pub(crate) age: Age,
-    pub(crate) patience_ms: u32,
+    pub(crate) timeouts: u32,
     pub(crate) read_only: bool,
     pub(crate) event: EventFacts,
     pub(crate) to: Path,
@@ -305,13 +305,26 @@ pub struct Hold {
     pub(crate) attempt: AttemptId,
     pub(crate) age: Age,
     pub(crate) prefix: Path,
-    pub(crate) trial: bool,
+    pub(crate) step: Step,
+}
+
+/// How far a [`Hold`] goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// Stop nobody, and answer when the intents that write there now are gone.
+    Trial,
+    /// Keep new intents out, and answer when none writes there.
+    #[default]
+    Drain,
+    /// Then stop all writes, and answer.
+    Stop,
 }
 
 /// See [`Message::Holding`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub(crate) attempt: AttemptId,
+    pub(crate) step: Step,
     pub(crate) clock: u64,
     /// The shard's map of the subtree, sorted, and whether its ownership ends at each entry.
     pub(crate) routes: Vec<(Route, bool)>,

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::run::{Calls, Lent};
 use crate::spanning::Cut;
 use crate::state::layout::Key;
-use crate::state::{Blocker, Slot};
+use crate::state::{Access, Blocker, Holder, Slot};
 use crate::upkeep::Hint;
 use crate::{Address, Age, AttemptId, CallRef, Engine, Errand, EventFacts, IntentRef, Mode, Predecessor, Undelivered};
 
@@ -38,17 +38,17 @@ pub(crate) struct Job {
     /// Subtrees that it reaches only by calls, even where this shard owns them.
     pub(crate) detours: Vec<Path>,
     pub(crate) cut: Option<Box<Cut>>,
-    /// When a real attempt gives up, or a trial repeats its calls.
+    /// When a real attempt gives up, if it holds anything; or a trial repeats its calls.
     pub(crate) deadline: Moment,
-    /// How many of its attempts ran out of time.
+    /// How many of the event's attempts ran out of time.
     pub(crate) timeouts: u32,
+    pub(crate) attempt_began: Moment,
     pub(crate) is_wide: bool,
     pub(crate) has_intent_here: bool,
 
     pub(crate) has_waited: bool,
     pub(crate) blocked: Option<(Blocker, Moment)>,
-    /// The pages on which it has claims.
-    pub(crate) claims: Vec<Slot>,
+    pub(crate) claims: Vec<(Slot, Access, Holder)>,
     /// What it read here changed while it waited for another shard, so from now on it protects its reads.
     pub(crate) firm: bool,
     /// Whether it counts against its home's limit of attempts.
@@ -136,6 +136,7 @@ impl Engine {
             cut: None,
             deadline: Moment::NEVER,
             timeouts: 0,
+            attempt_began: self.now.moment,
             is_wide: false,
             has_intent_here: false,
             has_waited: false,

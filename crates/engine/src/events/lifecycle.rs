@@ -8,7 +8,7 @@ use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 use super::records::{self, Known};
 use super::{Job, Origin};
 use crate::run::{Ending, Handlers, Lent, fingerprint};
-use crate::state::{Blocker, Slot};
+use crate::state::{Blocker, Slot, Stops};
 use crate::{Engine, Failure, Message, Mode, Response, Verdict};
 
 /// Woken jobs that are run in one turn.
@@ -88,6 +88,14 @@ impl Engine {
         if let Some(mover) = self.state.frozen_by(job.home().as_str()) {
             return Err(Stop::Wait(Blocker::Barrier(mover)));
         }
+        // Even an event that writes nothing here leaves a retry record, and a backup must have both or neither.
+        if let Some(reader) = self.state.stopped_by(job.home().as_str(), Stops::Writes)
+            && job.mode == Mode::Real
+            && !job.is_branch()
+            && job.cut.is_none()
+        {
+            return Err(Stop::Wait(Blocker::Barrier(reader)));
+        }
         let Some(slot) = self.state.open(job.home()) else { return Err(self.turn_away(job)) };
         match &job.origin {
             Origin::Call(_) => self.check_call(job, slot)?,
@@ -97,8 +105,6 @@ impl Engine {
         }
         if matches!(job.mode, Mode::Snapshot(_)) {
             self.check_snapshot(job)?;
-        } else if job.attempt.is_some() {
-            self.check_home_is_free(job)?;
         }
         Ok(slot)
     }

@@ -1,7 +1,7 @@
 //! Retry records: what each client's calls to an address came to.
 //!
 //! One cell holds a client's floor and its latest record, so the usual call, which acknowledges the one before it,
-//! costs one write. Earlier records that are not yet acknowledged spill into cells of their own.
+//! costs one write. While that record is not acknowledged, later ones spill into cells of their own.
 
 use loom_pages::{Cells, Write};
 use loom_protocol::{Encoding, Outcome, Payload, Stamp};
@@ -13,18 +13,18 @@ use crate::state::{Damaged, Slot, State};
 /// Never part of UTF-8, so it can end a name.
 const END: &[u8] = &[0xff];
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Head<'a> {
     /// The client has given up its results up to this `seq`.
     floor: u64,
-    /// The latest `at` of all the calls that this stands for.
+    /// The latest `at` of its record, and of all that were given up.
     at: u64,
     spilled: bool,
     #[serde(borrow)]
     last: Option<Record<'a>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Record<'a> {
     seq: u64,
     at: u64,
@@ -98,21 +98,28 @@ pub(crate) fn remember(state: &mut State, slot: Slot, client: &[u8], at: u64, ac
         state.damaged = true;
         return;
     };
-    let floor = old.floor.max(ack);
-    let (mut spilled, mut given_up) = (old.spilled, Vec::new());
-    if spilled && floor > old.floor {
+    let (mut head, floor) = (Head { last: None, ..old }, old.floor.max(ack));
+    if let (Some(last), Some(new)) = (&old.last, &new)
+        && last.seq > floor
+    {
+        // The head's record is still wanted, so the head stays as it is, as far as it can.
+        let marked = (!old.spilled).then(|| layout::encode(&Head { spilled: true, ..old }));
+        state.write(slot, Write::Put(&spill_key(client, new.seq), &layout::encode(new)));
+        return marked.into_iter().for_each(|head| state.write(slot, Write::Put(client, &head)));
+    }
+    let mut given_up = Vec::new();
+    if old.spilled {
         let (prefix, highest) = (join(&[SPILLED, client, END]), spill_key(client, floor));
-        let mut keys = cells.scan(&prefix).map(|(key, _)| key).peekable();
-        given_up.extend(std::iter::from_fn(|| keys.next_if(|&key| key <= &highest[..])).map(Key::from));
-        spilled = keys.peek().is_some();
+        let mut spills = cells.scan(&prefix).peekable();
+        while let Some((key, record)) = spills.next_if(|&(key, _)| key <= &highest[..]) {
+            head.at = head.at.max(parse::<Record<'_>>(record).map_or(0, |record| record.at));
+            given_up.push(Key::from(key));
+        }
+        head.spilled = spills.peek().is_some();
     }
-    let spill = old.last.filter(|last| last.seq > floor).map(|last| (last.seq, layout::encode(&last)));
-    let head = layout::encode(&Head { floor, at: old.at.max(at), spilled: spilled || spill.is_some(), last: new });
-
+    let last = new.or(old.last.filter(|last| last.seq > floor));
+    let head = layout::encode(&Head { floor, at: head.at.max(at), last, ..head });
     given_up.iter().for_each(|key| state.write(slot, Write::Remove(key)));
-    if let Some((seq, record)) = spill {
-        state.write(slot, Write::Put(&spill_key(client, seq), &record));
-    }
     state.write(slot, Write::Put(client, &head));
 }
 
@@ -123,7 +130,9 @@ pub(crate) fn forget(state: &mut State, slot: Slot, cutoff: u64) {
     let cells = &state.pages[slot].cells;
     let heads = cells.scan(CLIENT).chain(cells.scan(SENDER)).filter_map(|(key, head)| {
         let head = parse::<Head<'_>>(head).ok()?;
-        (!is_follow_up(key) || (head.last.is_none() && !head.spilled)).then_some((key, head.at))
+        // Spilled records are found only through their head, so it goes in a later pass than they.
+        let leads_on = head.spilled && cells.scan(&join(&[SPILLED, key, END])).next().is_some();
+        (!leads_on && (!is_follow_up(key) || head.last.is_none())).then_some((key, head.at))
     });
     let prefix = join(&[SPILLED, CLIENT]);
     let spills = cells.scan(&prefix).filter_map(|(key, record)| Some((key, parse::<Record<'_>>(record).ok()?.at)));

@@ -7,15 +7,15 @@ use loom_units::{Moment, ShardId};
 
 use super::{Job, Origin};
 use crate::run::Lent;
-use crate::state::{Blocker, Holder, Lock};
+use crate::state::{Blocker, Holder};
 use crate::{Engine, Mode};
 
 /// A job that holds nothing can't be part of a deadlock by itself, so it first gives the holder time to finish.
 const WOUND_AFTER: Duration = Duration::from_millis(20);
 /// A holder that has taken this long probably needs a silent shard, and that wait must not spread through queues.
 const CLAIMS_LAST: Duration = Duration::from_millis(100);
-/// Every access to a page looks at all its locks. A crowd that waits for one thing needs only its oldest claims.
-const MAX_CLAIMS_ON_PAGE: usize = 48;
+/// On one page. A crowd of local events that waits for one thing gets through when the first of them does.
+const MAX_LOCAL_CLAIMS: usize = 32;
 
 /// An event that is stuck, for an operator.
 #[derive(Clone, Debug)]
@@ -72,20 +72,20 @@ impl Engine {
         if !queues || job.mode != Mode::Real {
             return self.drop_claims(job);
         }
+        let had_claims = !job.claims.is_empty();
         self.remove_claims(job);
         let accesses = &mut self.runner.trace.accesses;
         accesses.sort_unstable();
         accesses.dedup();
-        let holder = Holder::Claim { job: job.id, age: job.age, firm: job.firm };
-        for (slot, access) in accesses.drain(..) {
-            let locks = &mut self.state.pages[slot].locks;
-            let others = locks.iter().filter(|lock| matches!(lock.holder, Holder::Claim { age, .. } if age < job.age));
-            if others.count() < MAX_CLAIMS_ON_PAGE {
-                locks.push(Lock { access, holder });
-                job.claims.push(slot);
+        let local = job.attempt.is_none();
+        let holder = Holder::Claim { job: job.id, age: job.age, firm: job.firm, local };
+        for on_page in accesses.chunk_by(|a, b| a.0 == b.0) {
+            let locks = &mut self.state.pages[on_page[0].0].locks;
+            if had_claims || !local || locks.local_claims() < MAX_LOCAL_CLAIMS {
+                on_page.iter().for_each(|(_, access)| locks.add(access, holder));
+                job.claims.extend(on_page.iter().map(|(slot, access)| (*slot, access.clone(), holder)));
             }
         }
-        job.claims.dedup();
     }
 
     pub(crate) fn drop_claims(&mut self, job: &mut Job) {
@@ -94,11 +94,10 @@ impl Engine {
     }
 
     fn remove_claims(&mut self, job: &mut Job) {
-        let id = job.id;
-        for slot in job.claims.drain(..) {
+        for (slot, access, holder) in job.claims.drain(..) {
             // A page that moved away may have been unloaded, claims and all.
             if let Some(page) = self.state.pages.get_mut(slot) {
-                page.locks.retain(|lock| !matches!(lock.holder, Holder::Claim { job, .. } if job == id));
+                page.locks.remove(&access, holder);
             }
         }
     }

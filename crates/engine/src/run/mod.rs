@@ -324,14 +324,14 @@ impl Run {
         });
         barrier.map(|barrier| Blocker::Barrier(barrier.owner)).or_else(|| {
             // The newest lock is likely to be the last to go, so waiting for it saves runs.
-            page.locks.iter().rev().filter(|lock| lock.access.conflicts(key, usage)).find_map(|lock| {
-                match lock.holder {
+            page.locks.conflicting(key, usage).find_map(|holder| {
+                match holder {
                     Holder::Intent { attempt, number } => {
                         // A trial has no place in the queue, so it would starve if it waited for later intents too.
                         let counts = Some(attempt) != job.attempt && (real || number < job.began);
                         counts.then_some(Blocker::Intent(attempt))
                     }
-                    Holder::Claim { job: other, age, firm } => {
+                    Holder::Claim { job: other, age, firm, .. } => {
                         (age < job.age && (makes_intent || (firm && real))).then_some(Blocker::Claim(other))
                     }
                 }

@@ -12,14 +12,20 @@ use crate::{Address, Answer, Branch, CallRef, Engine, EventFacts, Message, Mode,
 /// How long a first attempt may hold locks. It doubles with each one that runs out of time.
 const PATIENCE: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 5;
+/// How long an attempt that holds nothing waits for its first answer, in case a message was lost.
+const MAX_SILENCE: Duration = Duration::from_secs(1);
 /// How often a trial repeats its unanswered calls.
 pub(super) const TRIAL_PERIOD: Duration = Duration::from_millis(150);
-/// How long a branch of a trial, or of a snapshot read, waits. Neither holds anybody up.
+/// How long a branch waits at least, if its caller is not heard from again.
 pub(super) const IDLE_PATIENCE: Duration = Duration::from_secs(2);
 /// A wide event counts as this much older, since it has more to lose than the narrow ones that it meets.
 const WIDE_HEAD_START_NS: u64 = 100_000_000;
 /// Redirects that a call follows at once. More mean that the map is changing, and a timeout will try again.
 const MAX_REDIRECTS: u32 = 16;
+
+pub(super) fn patience(timeouts: u32) -> Duration {
+    PATIENCE * (1 << timeouts.min(MAX_DOUBLINGS))
+}
 
 impl Engine {
     /// Sends the calls that the job's last run added.
@@ -29,6 +35,8 @@ impl Engine {
         }
         if job.attempt.is_none() {
             self.begin_attempt(job, self.runner.trace.wide);
+        } else if job.mode == Mode::Real && job.deadline == Moment::NEVER {
+            job.deadline = self.now.moment + patience(job.timeouts);
         }
         job.firm |= self.runner.trace.used.len() < job.calls.list.len();
         for index in std::mem::replace(&mut job.calls.sent, job.calls.list.len())..job.calls.list.len() {
@@ -39,13 +47,14 @@ impl Engine {
     pub(super) fn begin_attempt(&mut self, job: &mut Job, wide: bool) {
         let attempt = self.new_attempt();
         self.jobs.join_attempt(job, attempt);
+        job.attempt_began = self.now.moment;
         if wide && !std::mem::replace(&mut job.is_wide, true) {
             job.age.clock = job.age.clock.saturating_sub(WIDE_HEAD_START_NS);
         }
         if job.mode == Mode::Trial {
             job.deadline = self.now.moment + TRIAL_PERIOD;
         } else {
-            job.deadline = self.now.moment + PATIENCE * (1 << job.timeouts.min(MAX_DOUBLINGS));
+            job.deadline = self.now.moment + patience(job.timeouts);
             job.counted_attempt = true;
             self.intake.update(job.home(), |home| home.attempts += 1);
         }
@@ -54,16 +63,12 @@ impl Engine {
     fn send_call(&mut self, job: &mut Job, index: usize) {
         let Some(attempt) = job.attempt else { return };
         let call = &job.calls.list[index];
-        let patience = match job.mode {
-            Mode::Real => job.deadline.min(job.expires) - self.now.moment,
-            Mode::Trial | Mode::Snapshot(_) => IDLE_PATIENCE,
-        };
         let seed = job.facts.seed ^ stable_hash(call.to.as_str().as_bytes()).wrapping_add(index as u64);
         let branch = Branch {
             call: CallRef { attempt, job: job.id, index },
             mode: job.mode,
             age: job.age,
-            patience_ms: patience.as_millis().min(60_000) as u32,
+            timeouts: job.timeouts,
             read_only: call.read_only,
             event: EventFacts { seed, ..job.facts.clone() },
             to: call.to.clone(),
@@ -89,6 +94,9 @@ impl Engine {
             Said::Returned(returned) => {
                 self.state.witness(returned.clock);
                 call.answer = Some(returned);
+                if job.mode == Mode::Real && job.calls.unanswered == job.calls.list.len() && !job.firm {
+                    job.deadline = self.now.moment + patience(job.timeouts);
+                }
                 job.calls.unanswered -= 1;
             }
             Said::Elsewhere(hint) => {
@@ -130,14 +138,20 @@ impl Engine {
 
     /// The job's deadline has passed. A real attempt lets go of everything, and is not made again until a trial has
     /// got through, so that waiting for a silent shard holds nobody else up.
+    ///
+    /// One that has had no answer holds nothing, and waits on: under overload, starting over would only add to it.
     pub(crate) fn lose_patience(&mut self, mut job: Lent<Job>) {
+        let holds_nothing = job.calls.unanswered == job.calls.list.len() && job.claims.is_empty() && job.cut.is_none();
         if job.mode == Mode::Trial {
             job.deadline = self.now.moment + TRIAL_PERIOD;
             self.resend(&mut job, None);
             self.jobs.put_back(job);
+        } else if job.mode == Mode::Real && holds_nothing && self.now.moment - job.attempt_began < MAX_SILENCE {
+            job.deadline = self.now.moment + PATIENCE;
+            self.uncount_attempt(&mut job);
+            self.jobs.put_back(job);
         } else {
-            job.timeouts += 1;
-            self.restart(job, Mode::Trial);
+            self.lose(job);
         }
     }
 
@@ -159,21 +173,27 @@ impl Engine {
         }
     }
 
-    pub(super) fn end_attempt(&mut self, job: &mut Job) -> Option<crate::AttemptId> {
+    /// Calls that wait for a dead shard must not use up the attempts that their home may have under way.
+    fn uncount_attempt(&mut self, job: &mut Job) {
         if std::mem::take(&mut job.counted_attempt) {
             self.intake.update(job.home(), |home| home.attempts -= 1);
         }
+    }
+
+    pub(super) fn end_attempt(&mut self, job: &mut Job) -> Option<crate::AttemptId> {
+        self.uncount_attempt(job);
         (job.calls, job.deadline) = (Calls::default(), Moment::NEVER);
         self.drop_claims(job);
         self.jobs.leave_attempt(job)
     }
 
-    /// The job relies on a snapshot or on intents that are gone, so its attempt is over.
-    pub(crate) fn lose(&mut self, job: Lent<Job>) {
+    /// The job has run out of time, or relies on a snapshot or on intents that are gone. Its attempt is over.
+    pub(crate) fn lose(&mut self, mut job: Lent<Job>) {
         if job.is_branch() {
             self.answer_now(&job, Said::Lost);
             self.retire(job);
         } else {
+            job.timeouts += 1;
             self.restart(job, Mode::Trial);
         }
     }

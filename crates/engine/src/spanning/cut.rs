@@ -1,8 +1,9 @@
 //! Wide reads, which read a snapshot instead of locking all that they read.
 //!
-//! The coordinator has every shard of the subtree *hold*: finish the intents that write there, then stop writes.
-//! When all hold at the same time it draws the stamp, and each shard *cuts*: raises its clock to the stamp, and lets
-//! writes go on, copying pages before they change. The handler then runs at leisure.
+//! The coordinator has every shard of the subtree *hold*. First each finishes the intents that write there, which takes
+//! a commit or two and stops no local event. Only when all have does each stop writes. When all do so at the same time
+//! it draws the stamp, and each shard *cuts*: raises its clock to the stamp, and lets writes go on, copying pages
+//! before they change. The handler then runs at leisure.
 //!
 //! Finding the shards is only a guess. What makes the read right is that a branch is refused by any shard that did
 //! not cut, whose hold lapsed first, or whose share of the subtree has changed since; and that its answer waits for a
@@ -18,7 +19,7 @@ use super::caller::IDLE_PATIENCE;
 use crate::events::{Job, Stop};
 use crate::run::Lent;
 use crate::state::{Barrier, Blocker, Piece, Stops};
-use crate::{Address, Age, AttemptId, Engine, Hold, Holding, Message, Mode};
+use crate::{Address, Age, AttemptId, Engine, Hold, Holding, Message, Mode, Step};
 
 /// The longest that a hold stops anybody, whatever happens to its coordinator.
 const MAX_HOLD: Duration = Duration::from_millis(200);
@@ -28,7 +29,10 @@ const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
 
 /// The coordinator's side: each shard that was asked to hold.
 #[derive(Default)]
-pub(crate) struct Cut(BTreeMap<ShardId, Part>);
+pub(crate) struct Cut {
+    parts: BTreeMap<ShardId, Part>,
+    step: Step,
+}
 
 #[derive(Default)]
 struct Part {
@@ -39,12 +43,12 @@ struct Part {
 
 impl Cut {
     pub(crate) fn awaited(&self) -> impl Iterator<Item = ShardId> {
-        self.0.iter().filter(|(_, part)| part.answer.is_none()).map(|(&shard, _)| shard)
+        self.parts.iter().filter(|(_, part)| part.answer.is_none()).map(|(&shard, _)| shard)
     }
 
     /// Starts afresh, and returns the shards that were asked.
     pub(super) fn reset(&mut self) -> impl Iterator<Item = ShardId> + use<> {
-        std::mem::take(&mut self.0).into_keys()
+        std::mem::take(&mut self.parts).into_keys()
     }
 }
 
@@ -61,9 +65,9 @@ struct Held {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// Stops nobody, and only waits until the intents that it found are gone.
-    Trial,
-    Draining,
+    /// Has yet to answer this step.
+    Waiting(Step),
+    Drained,
     /// With the clock at which it began, which tells it from one that a repeated message makes after it has lapsed.
     Holding(u64),
     Cut {
@@ -103,6 +107,8 @@ impl Engine {
         if job.attempt.is_none() {
             self.begin_attempt(&mut job, true);
             job.deadline = job.deadline.min(self.now.moment + MAX_HOLD);
+            let step = if job.mode == Mode::Trial { Step::Trial } else { Step::Drain };
+            job.cut = Some(Box::new(Cut { parts: BTreeMap::new(), step }));
             // The target may be above the home, and so on another shard.
             let (home, to) = (job.home().clone(), job.to.clone());
             let leads = vec![(self.likely_owner(&to), to), (self.settings.shard, home)];
@@ -116,7 +122,7 @@ impl Engine {
     fn seek(&mut self, job: &mut Job, mut leads: Vec<(ShardId, Path)>) {
         while let Some((shard, prefix)) = leads.pop() {
             let Some(cut) = &mut job.cut else { return };
-            let part = cut.0.entry(shard).or_default();
+            let part = cut.parts.entry(shard).or_default();
             if part.sought.contains(&prefix) {
                 continue;
             }
@@ -129,8 +135,8 @@ impl Engine {
     }
 
     fn send_hold(&mut self, job: &Job, shard: ShardId) {
-        let Some(attempt) = job.attempt else { return };
-        let hold = Hold { attempt, age: job.age, prefix: job.to.clone(), trial: job.mode == Mode::Trial };
+        let (Some(attempt), Some(cut)) = (job.attempt, &job.cut) else { return };
+        let hold = Hold { attempt, age: job.age, prefix: job.to.clone(), step: cut.step };
         self.mail.send(Address::Shard(shard), Message::Hold(Box::new(hold)));
     }
 
@@ -144,7 +150,12 @@ impl Engine {
         let Some(mut job) = self.jobs.coordinator_of(attempt).and_then(|id| self.jobs.parked.remove(&id)) else {
             return;
         };
-        let Some(part) = job.cut.as_mut().and_then(|cut| cut.0.get_mut(&from)).filter(|part| part.answer.is_none())
+        let Some(part) = job
+            .cut
+            .as_mut()
+            .filter(|cut| cut.step == holding.step)
+            .and_then(|cut| cut.parts.get_mut(&from))
+            .filter(|part| part.answer.is_none())
         else {
             return self.jobs.put_back(job);
         };
@@ -154,14 +165,21 @@ impl Engine {
         leads.extend(part.sought.iter().filter_map(|prefix| holding.onward(from, prefix)));
         part.answer = Some(holding);
         self.seek(&mut job, leads);
-        let Some(cut) = job.cut.as_ref().filter(|cut| cut.awaited().next().is_none()) else {
+        let Some(cut) = job.cut.as_mut().filter(|cut| cut.awaited().next().is_none()) else {
             return self.jobs.put_back(job);
         };
-        if job.mode == Mode::Trial {
-            return self.restart(job, Mode::Real);
+        match cut.step {
+            Step::Trial => return self.restart(job, Mode::Real),
+            Step::Drain => {
+                cut.step = Step::Stop;
+                cut.parts.values_mut().for_each(|part| part.answer = None);
+                self.resend_holds(&job, None);
+                return self.jobs.put_back(job);
+            }
+            Step::Stop => {}
         }
         let stamp = self.state.tick();
-        for (shard, holding) in cut.0.iter().filter_map(|(&shard, part)| Some((shard, part.answer.as_ref()?))) {
+        for (shard, holding) in cut.parts.iter().filter_map(|(&shard, part)| Some((shard, part.answer.as_ref()?))) {
             self.mail.send(Address::Shard(shard), Message::Cut(attempt, holding.clock, stamp));
         }
         job.mode = Mode::Snapshot(stamp);
@@ -169,23 +187,28 @@ impl Engine {
         self.advance(job);
     }
 
-    pub(crate) fn take_hold(&mut self, Hold { attempt, age, prefix, trial }: Hold) {
-        if self.holds.0.contains_key(&attempt) {
+    pub(crate) fn take_hold(&mut self, Hold { attempt, age, prefix, step }: Hold) {
+        if let Some(held) = self.holds.0.get_mut(&attempt) {
+            if step == Step::Stop && matches!(held.phase, Phase::Waiting(Step::Drain) | Phase::Drained) {
+                held.phase = Phase::Waiting(step);
+            }
             return;
         }
         let piece = Piece::whole(prefix);
-        if !trial {
+        if step != Step::Trial {
             self.state.barriers.push(Barrier { owner: attempt, piece: piece.clone(), age, stops: Stops::NewIntents });
         }
-        let phase = if trial { Phase::Trial } else { Phase::Draining };
-        self.holds.0.insert(attempt, Held { piece, age, since: self.now.moment, phase });
+        self.holds.0.insert(attempt, Held { piece, age, since: self.now.moment, phase: Phase::Waiting(step) });
     }
 
     pub(crate) fn grant_holds(&mut self) {
-        let waiting = self.holds.0.iter().filter(|(_, held)| matches!(held.phase, Phase::Trial | Phase::Draining));
-        for attempt in waiting.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+        let waiting = self.holds.0.iter().filter_map(|(&attempt, held)| match held.phase {
+            Phase::Waiting(step) => Some((attempt, step)),
+            _ => None,
+        });
+        for (attempt, step) in waiting.collect::<Vec<_>>() {
             let held = &self.holds.0[&attempt];
-            let (age, trial) = (held.age, held.phase == Phase::Trial);
+            let (age, trial) = (held.age, step == Step::Trial);
             let writers = self.intents.within(&held.piece, true);
             let writers: Vec<_> =
                 writers.filter(|&writer| !trial || self.intents.since(writer) <= held.since).collect();
@@ -199,19 +222,23 @@ impl Engine {
             let above = map.route(prefix).map(|route| (route.clone(), false));
             let beneath = map.beneath(prefix).map(|route| (route.clone(), map.is_boundary(route)));
             let (routes, number) = (above.into_iter().chain(beneath).collect(), self.state.tick().clock);
-            let holding = Message::Holding(Box::new(Holding { attempt, clock: number, routes }));
+            let holding = Message::Holding(Box::new(Holding { attempt, step, clock: number, routes }));
             if trial {
                 self.holds.0.remove(&attempt);
                 self.mail.send_after_commit(Address::Shard(attempt.shard), holding);
-            } else {
+                continue;
+            }
+            let mut phase = Phase::Drained;
+            if step == Step::Stop {
                 // Copying starts now and not at the cut, because upkeep goes on meanwhile. It might strike off a
                 // follow-up that a shard which was cut sooner has applied only after its cut.
                 self.state.start_snapshot(attempt, held.piece.prefix.clone());
-                self.holds.0.entry(attempt).and_modify(|held| held.phase = Phase::Holding(number));
                 let barriers = self.state.barriers.iter_mut();
                 barriers.filter(|barrier| barrier.owner == attempt).for_each(|barrier| barrier.stops = Stops::Writes);
-                self.mail.send(Address::Shard(attempt.shard), holding);
+                phase = Phase::Holding(number);
             }
+            self.holds.0.entry(attempt).and_modify(|held| held.phase = phase);
+            self.mail.send(Address::Shard(attempt.shard), holding);
         }
     }
 
@@ -222,15 +249,6 @@ impl Engine {
         held.phase = Phase::Cut { ask_at: self.now.moment + ASK_AFTER };
         self.state.witness(stamp.clock);
         self.lift_barrier(attempt);
-    }
-
-    /// Keeps an event across shards from committing while its home is held. Even if it writes only elsewhere, its
-    /// retry record goes here, and a snapshot must have both or neither.
-    pub(crate) fn check_home_is_free(&self, job: &Job) -> Result<(), Stop> {
-        let may_commit = job.mode == Mode::Real && !job.is_branch() && job.cut.is_none();
-        let mut barriers = self.state.barriers.iter().filter(|_| may_commit);
-        let hold = barriers.find(|it| it.stops == Stops::Writes && it.piece.covers(job.home().as_str()));
-        hold.map_or(Ok(()), |hold| Err(Stop::Wait(Blocker::Barrier(hold.owner))))
     }
 
     /// Stops a job that is to read a snapshot which this shard does not have, or not yet.
@@ -269,8 +287,12 @@ impl Engine {
         let mut lapsed: Vec<_> = too_big.map(|snapshot| snapshot.attempt).collect();
         for (&attempt, held) in &mut self.holds.0 {
             match &mut held.phase {
-                Phase::Trial if now - held.since > IDLE_PATIENCE => lapsed.push(attempt),
-                Phase::Draining | Phase::Holding(_) if now - held.since > MAX_HOLD => lapsed.push(attempt),
+                Phase::Waiting(Step::Trial) if now - held.since > IDLE_PATIENCE => lapsed.push(attempt),
+                Phase::Waiting(Step::Drain | Step::Stop) | Phase::Drained | Phase::Holding(_)
+                    if now - held.since > MAX_HOLD =>
+                {
+                    lapsed.push(attempt)
+                }
                 Phase::Cut { ask_at } if now >= *ask_at => {
                     *ask_at = now + ASK_AFTER;
                     self.mail.send(Address::Shard(attempt.shard), Message::Ask { attempt, wound: false });

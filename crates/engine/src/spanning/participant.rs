@@ -11,11 +11,11 @@ use loom_units::{HashMap, Moment, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::caller::TRIAL_PERIOD;
+use super::caller::{IDLE_PATIENCE, TRIAL_PERIOD, patience};
 use crate::events::{BranchOrigin, Job, Origin};
 use crate::run::Lent;
 use crate::state::layout::{INTENTS_PAGE, Key, VOICE, decode, encode};
-use crate::state::{Access, Blocker, Holder, Kind, Lock, Piece, Slot, State, read_table};
+use crate::state::{Access, Blocker, Holder, Kind, Piece, Slot, State, read_table};
 use crate::{
     Address, Age, Answer, AttemptId, Branch, Damaged, Engine, Failure, IntentRef, Message, Mode, Resolution, Returned,
     Route, Said,
@@ -91,11 +91,9 @@ impl Intents {
         self.0.iter().filter(move |(_, prepared)| prepared.intents.iter().any(touches)).map(|(&attempt, _)| attempt)
     }
 
-    fn add(&mut self, mut intent: Intent, state: &mut State, now: Moment) -> &mut Prepared {
+    fn add(&mut self, intent: Intent, state: &mut State, now: Moment) -> &mut Prepared {
         let holder = Holder::Intent { number: intent.number, attempt: intent.attempt };
-        for (page, access) in std::mem::take(&mut intent.locks) {
-            state.pages[intent.slots[page]].locks.push(Lock { access, holder });
-        }
+        intent.locks.iter().for_each(|(page, access)| state.pages[intent.slots[*page]].locks.add(access, holder));
         let fresh =
             Prepared { age: intent.age, intents: Vec::new(), since: now, ask_at: now + ASK_AFTER, wound_at: now };
         let prepared = self.0.entry(intent.attempt).or_insert(fresh);
@@ -110,8 +108,8 @@ impl Intents {
 
 impl Engine {
     pub(crate) fn take_branch(&mut self, from: ShardId, branch: Branch) {
-        let Branch { call, mode, age, patience_ms, read_only, event, to, method, args, earlier } = branch;
-        let expires = self.now.moment + Duration::from_millis(u64::from(patience_ms) + 20);
+        let Branch { call, mode, age, timeouts, read_only, event, to, method, args, earlier } = branch;
+        let expires = self.now.moment + IDLE_PATIENCE.max(2 * patience(timeouts));
         let is_same = |job: &&Job| matches!(&job.origin, Origin::Branch(other) if other.call == call);
         let repeated = self.jobs.of_attempt(call.attempt).find(is_same).map(|job| job.id);
         if let Some(job) = repeated.and_then(|id| self.jobs.parked.get_mut(&id)) {
@@ -121,7 +119,7 @@ impl Engine {
         self.heat.note(&to, event.seed);
         let mut job = self.new_job(Origin::Branch(BranchOrigin { from, call, earlier }), event, to, method, args);
         self.jobs.join_attempt(&mut job, call.attempt);
-        (job.mode, job.age, job.read_only, job.expires) = (mode, age, read_only, expires);
+        (job.mode, job.age, job.read_only, job.timeouts, job.expires) = (mode, age, read_only, timeouts, expires);
         if mode == Mode::Trial {
             job.deadline = self.now.moment + TRIAL_PERIOD;
         }
@@ -234,12 +232,10 @@ impl Engine {
         let mut emitting = Vec::new();
         for intent in intents {
             self.state.log.write_table(INTENTS_PAGE, Write::Remove(&intent.number.to_be_bytes()));
-            for &slot in &intent.slots {
-                self.state.pages[slot].locks.retain(|lock| {
-                    let is_its = matches!(lock.holder, Holder::Intent { attempt: holder, .. } if holder == attempt);
-                    emitting.extend((is_its && lock.access.key.starts_with(VOICE)).then_some(slot));
-                    !is_its
-                });
+            for (page, access) in &intent.locks {
+                let slot = intent.slots[*page];
+                self.state.pages[slot].locks.remove(access, Holder::Intent { number: intent.number, attempt });
+                emitting.extend(access.key.starts_with(VOICE).then_some(slot));
             }
         }
         emitting

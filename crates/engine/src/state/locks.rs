@@ -2,6 +2,9 @@
 //!
 //! Only an intent's locks are needed for correctness, since a run is atomic. Claims exist so that nobody starves.
 
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
 use serde::{Deserialize, Serialize};
 
 use super::Piece;
@@ -32,21 +35,84 @@ impl Usage {
     fn is_range(self) -> bool {
         matches!(self, Self::ReadAll | Self::WriteAll)
     }
-}
 
-impl Access {
-    pub(crate) fn conflicts(&self, key: &[u8], usage: Usage) -> bool {
-        let commute = (self.usage.is_read() && usage.is_read()) || (self.usage == Usage::Add && usage == Usage::Add);
-        !commute
-            && (*self.key == *key
-                || (self.usage.is_range() && key.starts_with(&self.key))
-                || (usage.is_range() && self.key.starts_with(key)))
+    fn commutes(self, other: Self) -> bool {
+        (self.is_read() && other.is_read()) || (self == Self::Add && other == Self::Add)
+    }
+
+    /// Whether this use of `key` reaches `cell`.
+    fn covers(self, key: &[u8], cell: &[u8]) -> bool {
+        if self.is_range() { cell.starts_with(key) } else { cell == key }
     }
 }
 
-pub(crate) struct Lock {
-    pub(crate) access: Access,
-    pub(crate) holder: Holder,
+/// The locks on one page. A crowded room can have hundreds of intents open, and every one of its events looks here,
+/// so an access meets only the locks that conflict with it.
+#[derive(Default)]
+pub(crate) struct Locks(Option<Box<Table>>);
+
+#[derive(Default)]
+struct Table {
+    /// Holders in the order that they came, for `Read`, `Add` and `Write`.
+    cells: BTreeMap<Key, [Vec<Holder>; 3]>,
+    ranges: Vec<(Access, Holder)>,
+    local_claims: usize,
+}
+
+impl Locks {
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub(crate) fn local_claims(&self) -> usize {
+        self.0.as_ref().map_or(0, |table| table.local_claims)
+    }
+
+    pub(crate) fn add(&mut self, access: &Access, holder: Holder) {
+        let table = self.0.get_or_insert_default();
+        table.local_claims += usize::from(matches!(holder, Holder::Claim { local: true, .. }));
+        if access.usage.is_range() {
+            table.ranges.push((access.clone(), holder));
+        } else {
+            table.cells.entry(access.key.clone()).or_default()[access.usage as usize].push(holder);
+        }
+    }
+
+    /// Does nothing if there is no such lock.
+    pub(crate) fn remove(&mut self, access: &Access, holder: Holder) {
+        let Some(table) = &mut self.0 else { return };
+        let removed = if access.usage.is_range() {
+            table.ranges.extract_if(.., |lock| lock.1 == holder && lock.0 == *access).count()
+        } else if let Some(by_usage) = table.cells.get_mut(&access.key) {
+            let holders = &mut by_usage[access.usage as usize];
+            let removed = holders.iter().position(|other| *other == holder).map(|at| holders.remove(at));
+            if by_usage.iter().all(Vec::is_empty) {
+                table.cells.remove(&access.key);
+            }
+            usize::from(removed.is_some())
+        } else {
+            0
+        };
+        table.local_claims -= if matches!(holder, Holder::Claim { local: true, .. }) { removed } else { 0 };
+        self.0.take_if(|table| table.cells.is_empty() && table.ranges.is_empty());
+    }
+
+    /// The holders of the locks that conflict with an access. Of those on one cell, the newest come first.
+    pub(crate) fn conflicting<'a>(&'a self, key: &'a [u8], usage: Usage) -> impl Iterator<Item = Holder> + 'a {
+        self.0.iter().flat_map(move |table| {
+            let from_key = table.cells.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
+            let cells = from_key.take_while(move |(cell, _)| usage.covers(key, cell)).flat_map(move |(_, by_usage)| {
+                let held =
+                    [Usage::Read, Usage::Add, Usage::Write].into_iter().filter(move |held| !held.commutes(usage));
+                held.flat_map(|held| by_usage[held as usize].iter().rev())
+            });
+            let ranges = table.ranges.iter().filter(move |(held, _)| {
+                !held.usage.commutes(usage) && (held.usage.covers(&held.key, key) || usage.covers(key, &held.key))
+            });
+            cells.chain(ranges.map(|(_, holder)| holder)).copied()
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +121,7 @@ pub(crate) enum Holder {
     Intent { number: u64, attempt: AttemptId },
     /// A waiting job's place in the queue. It stops younger jobs from making intents. If `firm`, it also stops younger
     /// local events, which otherwise pass: they hold nothing, so they can't keep anybody waiting.
-    Claim { job: u64, age: Age, firm: bool },
+    Claim { job: u64, age: Age, firm: bool, local: bool },
 }
 
 /// Keeps runs out of a piece of the tree, for a move or a wide read.

@@ -19,7 +19,7 @@ use slab::Slab;
 pub(crate) use draft::{Draft, Effect, Kind};
 pub use layout::FieldId;
 use layout::{Key, SHARD_PAGE, decode, encode, page_key};
-pub(crate) use locks::{Access, Barrier, Blocker, Holder, Lock, Stops, Usage};
+pub(crate) use locks::{Access, Barrier, Blocker, Holder, Locks, Stops, Usage};
 pub(crate) use log::{Log, Tap};
 pub use map::read_map;
 pub(crate) use map::{Map, Piece, descendants};
@@ -77,7 +77,7 @@ pub(crate) struct Totals {
 
 pub(crate) struct Page {
     pub(crate) cells: Cells,
-    pub(crate) locks: Vec<Lock>,
+    pub(crate) locks: Locks,
     pub(crate) path: Path,
     pub(crate) key: Key,
     /// The last batch that wrote to it.
@@ -163,7 +163,7 @@ impl State {
         let cells = self.checked(cells);
         let (counted_bytes, map_version) = (cells.bytes() + PAGE_OVERHEAD, self.map.version);
         self.resident_bytes += counted_bytes;
-        let (locks, recently_used) = (Vec::new(), true);
+        let (locks, recently_used) = (Locks::default(), true);
         let page =
             Page { cells, locks, path: path.clone(), key, written: 0, counted_bytes, map_version, recently_used };
         let slot = self.pages.insert(page);
@@ -180,8 +180,13 @@ impl State {
     /// The move that has `path` frozen, if any.
     #[inline]
     pub(crate) fn frozen_by(&self, path: &str) -> Option<AttemptId> {
-        let mut frozen = self.barriers.iter().filter(|barrier| barrier.stops == Stops::Everything);
-        frozen.find(|barrier| barrier.piece.covers(path)).map(|barrier| barrier.owner)
+        self.stopped_by(path, Stops::Everything)
+    }
+
+    #[inline]
+    pub(crate) fn stopped_by(&self, path: &str, stops: Stops) -> Option<AttemptId> {
+        let barrier = self.barriers.iter().find(|barrier| barrier.stops == stops && barrier.piece.covers(path));
+        barrier.map(|barrier| barrier.owner)
     }
 
     /// The page of `path`, if it may be written outside any run: it is owned, and not frozen.

@@ -13,7 +13,7 @@ use serde_bytes::ByteBuf;
 
 use crate::engine::Mail;
 use crate::state::layout::{EXISTS, HELD_OUTPUT, Key, OUTPUTS, VOICE, chunk_key, decode, encode, join};
-use crate::state::{Holder, Piece, Slot, read_table};
+use crate::state::{Holder, Piece, Slot, Usage, read_table};
 use crate::{Address, Engine, Feed, Message, Route, Watch};
 
 const CHUNK: u64 = 256;
@@ -130,9 +130,9 @@ impl Engine {
 
     /// A clock that the stamp of every open intent that would emit here will be above.
     fn earliest_emitter(&self, slot: Slot) -> u64 {
-        let voices = self.state.pages[slot].locks.iter().filter(|lock| lock.access.key.starts_with(VOICE));
+        let voices = self.state.pages[slot].locks.conflicting(VOICE, Usage::ReadAll);
         let numbers =
-            voices.filter_map(|lock| if let Holder::Intent { number, .. } = lock.holder { Some(number) } else { None });
+            voices.filter_map(|holder| if let Holder::Intent { number, .. } = holder { Some(number) } else { None });
         numbers.min().unwrap_or(u64::MAX)
     }
 
@@ -241,7 +241,7 @@ impl Engine {
         let (counter, page) = (self.output_counter(slot), &self.state.pages[slot]);
         // A creation across shards is answered before it is resolved here, so while one is open nothing can be said.
         let exists = context.is_root() || page.cells.get(EXISTS).is_some();
-        if !exists && page.locks.iter().any(|lock| lock.access.conflicts(EXISTS, crate::state::Usage::Read)) {
+        if !exists && page.locks.conflicting(EXISTS, Usage::Read).next().is_some() {
             return self.mail.send(from, Message::Astray(context, None));
         }
         let (oldest, next) = (counter.oldest(), counter.emitted + 1);
