@@ -64,14 +64,18 @@ impl Standalone {
 
     /// Admits and runs one event, then every follow-up that it leads to.
     pub fn call(&mut self, caller: &Caller, to: &Path, event: &str, args: Payload) -> Outcome {
-        let home = match self.engine.settings.application.admit(caller, to, event, &args) {
-            Ok(home) => home,
+        let admitted = match crate::admit_backup_event(caller, event) {
+            Some(purpose) => purpose.map(|purpose| (purpose, None)),
+            None => self.engine.settings.application.admit(caller, to, event, &args).map(|home| (Purpose::Event, home)),
+        };
+        let (purpose, home) = match admitted {
+            Ok(admitted) => admitted,
             Err(error) => return error.into(),
         };
         self.seq += 1;
         let (seq, at) = (self.seq, self.now.unix_ms);
         let call = Call { client: "test".into(), seq, at, ack: seq - 1, to: to.clone(), event: event.into(), args };
-        let request = Request { ticket: seq, purpose: Purpose::Event, caller: caller.clone(), call, home, after: None };
+        let request = Request { ticket: seq, purpose, caller: caller.clone(), call, home, after: None };
         self.engine.handle(self.now, GATEWAY, Message::Request(request));
         let outcome = self.settle().into_iter().find_map(|message| match message {
             Message::Response(_, Response::Done(outcome)) => Some(outcome),

@@ -10,6 +10,7 @@ mod outside;
 mod plan;
 #[cfg(feature = "planted")]
 pub mod planted;
+mod restoration;
 mod seeds;
 mod simulation;
 mod storm;
@@ -19,7 +20,7 @@ pub mod workloads;
 
 pub use cluster::{Cluster, Harm, Packet, Weather, node_name};
 pub use plan::Shape;
-pub use seeds::{Failure, Summary, for_each_seed, run_seed};
+pub use seeds::{Failure, Summary, for_each_seed, run_seed, run_seed_with_backups};
 pub use simulation::{Simulation, Ticket};
 pub use trace::print_trace;
 pub use verdict::Violation;

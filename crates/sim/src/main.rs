@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use loom_sim::{Summary, for_each_seed, print_trace, run_seed};
+use loom_sim::{Summary, for_each_seed, print_trace, run_seed, run_seed_with_backups};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,6 +23,9 @@ struct Arguments {
     /// Stop after so many failures.
     #[arg(long, default_value_t = 5)]
     failures: u64,
+    /// Take backups all through each storm, and restore and judge them.
+    #[arg(long)]
+    backups: bool,
     /// Print the run: `sim` (faults), `calls`, `packets`, or any filter of RUST_LOG.
     #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "debug")]
     trace: Option<String>,
@@ -48,15 +51,15 @@ fn main() -> ExitCode {
     if arguments.planted {
         return hunt_planted_bugs(arguments.seeds, threads);
     }
-    run_seeds(arguments.seeds, threads, arguments.failures)
+    run_seeds(arguments.seeds, threads, arguments.failures, arguments.backups)
 }
 
-fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64) -> ExitCode {
+fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64, backups: bool) -> ExitCode {
     let (mut total, mut passed, mut weakened) = (Summary::default(), 0, 0);
     let (mut failed, mut busy) = (BTreeMap::<String, u64>::new(), 0.0);
     let timed = |seed| {
         let started = Instant::now();
-        (run_seed(seed), started.elapsed())
+        (if backups { run_seed_with_backups(seed) } else { run_seed(seed) }, started.elapsed())
     };
     for_each_seed(seeds, threads, timed, |(result, took)| {
         match result {
@@ -65,6 +68,7 @@ fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64) -> ExitCode 
                     (passed + 1, weakened + u64::from(run.expired > 0), busy + took.as_secs_f64());
                 total.simulated += run.simulated;
                 total.commits += run.commits;
+                total.backups += run.backups;
                 total.moves += run.moves;
                 total.packets += run.packets;
             }
@@ -78,6 +82,9 @@ fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64) -> ExitCode 
     let Summary { simulated, commits, moves, packets, .. } = total;
     println!("{passed} seeds passed, {weakened} of them with events whose outcome had expired");
     println!("{commits} commits, {moves} moves and {packets} packets in {simulated:.0?} of simulated time");
+    if backups {
+        println!("{} backups were restored and judged", total.backups);
+    }
     println!("each thread ran {:.0} times faster than real time", simulated.as_secs_f64() / busy.max(f64::EPSILON));
     if failed.is_empty() {
         return ExitCode::SUCCESS;
@@ -97,7 +104,7 @@ fn hunt_planted_bugs(seeds: Range<u64>, threads: usize) -> ExitCode {
         let mut checks = BTreeMap::<&str, u64>::new();
         failures.iter().for_each(|failure| *checks.entry(&failure.violation.check).or_default() += 1);
         let checks: Vec<_> = checks.iter().map(|(check, count)| format!("`{check}` {count}")).collect();
-        let Some(loom_sim::Failure { seed, violation }) = failures.first() else {
+        let Some(loom_sim::Failure { seed, violation, .. }) = failures.first() else {
             println!("| {} | none | | | 0 |", bug.name);
             code = ExitCode::FAILURE;
             continue;

@@ -9,6 +9,8 @@ use std::time::Duration;
 use loom_protocol::Outcome;
 use loom_units::{Moment, Random};
 
+use crate::dice::Dice;
+use crate::outside::Archivist;
 use crate::plan::Plan;
 use crate::simulation::Simulation;
 use crate::storm::Storm;
@@ -27,6 +29,8 @@ pub struct Summary {
     pub expired: u64,
     /// Moves that the operator asked for and got.
     pub moves: u64,
+    /// Backups that were restored and judged.
+    pub backups: u64,
     /// Packets between lanes.
     pub packets: u64,
     /// A hash of the packets and their times.
@@ -38,25 +42,37 @@ pub struct Summary {
 pub struct Failure {
     /// The seed.
     pub seed: u64,
+    /// Whether backups were taken.
+    pub backups: bool,
     /// What broke.
     pub violation: Violation,
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, violation } = self;
-        write!(f, "seed {seed}: {violation}\n  repeat it with: cargo run --release -p loom-sim -- {seed} --trace")
+        let Self { seed, backups, violation } = self;
+        let flags = if *backups { "--backups --trace" } else { "--trace" };
+        write!(f, "seed {seed}: {violation}\n  repeat it with: cargo run --release -p loom-sim -- {seed} {flags}")
     }
 }
 
 /// One run. Even seeds play Emberfall, and odd ones the grove.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
-    let run = || if seed.is_multiple_of(2) { run::<Emberfall>(seed) } else { run::<Grove>(seed) };
+    run_guarded(seed, false)
+}
+
+/// The same storm, while an operator takes one backup after another. Each is restored and judged at the end.
+pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
+    run_guarded(seed, true)
+}
+
+fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
+    let run = || if seed.is_multiple_of(2) { run::<Emberfall>(seed, backups) } else { run::<Grove>(seed, backups) };
     let verdict = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(Violation::new("panic", text.unwrap_or("with no message").to_owned()))
     });
-    verdict.map_err(|violation| Failure { seed, violation })
+    verdict.map_err(|violation| Failure { seed, backups, violation })
 }
 
 /// Calls `run` for each seed, on so many threads, and shows `report` each result, until it breaks.
@@ -86,11 +102,12 @@ pub fn for_each_seed<T>(
     });
 }
 
-fn run<W: Workload>(seed: u64) -> Result<Summary, Violation> {
+fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
     let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
     let plan = Plan::draw(&mut random);
     trace!("{plan:?}");
     let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;
+    simulation.archivist = backups.then(|| Archivist::new(random.fork()));
     Storm::new(&mut simulation, &plan).blow()?;
     simulation.finish()?;
     let outcomes = || simulation.exchanges.iter().flat_map(|exchange| &exchange.ending).map(|(_, outcome)| outcome);
@@ -99,6 +116,7 @@ fn run<W: Workload>(seed: u64) -> Result<Summary, Violation> {
         commits: outcomes().filter(|outcome| matches!(outcome, Outcome::Ok(..))).count() as u64,
         expired: outcomes().filter(|outcome| matches!(outcome, Outcome::Error(_))).count() as u64,
         moves: simulation.operator.moves,
+        backups: simulation.check_backups()?,
         packets: simulation.cluster.packets,
         fingerprint: simulation.cluster.fingerprint,
     })

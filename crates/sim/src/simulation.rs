@@ -9,8 +9,9 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Arrival, Cluster, node_name};
 use crate::dice::{Dice, ms};
-use crate::outside::{Client, Exchange, Operator, Subscriber};
+use crate::outside::{Archivist, Client, Exchange, Operator, Subscriber};
 use crate::plan::Shape;
+use crate::restoration;
 use crate::verdict::{Violation, demand};
 use crate::workloads::Workload;
 
@@ -33,6 +34,8 @@ pub struct Simulation<W: Workload> {
     pub(crate) workload: W,
     pub(crate) clients: Vec<Client>,
     pub(crate) operator: Operator,
+    /// Takes backups during the storm, if the run has any.
+    pub(crate) archivist: Option<Archivist>,
     /// What was asked for, in step with `exchanges`.
     events: Vec<W::Event>,
     pub(crate) exchanges: Vec<Exchange>,
@@ -58,6 +61,7 @@ impl<W: Workload> Simulation<W> {
             workload: W::new(random.fork()),
             clients: Vec::new(),
             operator: Operator::default(),
+            archivist: None,
             events: Vec::new(),
             exchanges: Vec::new(),
             subscribers: Vec::new(),
@@ -219,6 +223,17 @@ impl<W: Workload> Simulation<W> {
         self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("copies", evidence)))
     }
 
+    /// After [`Self::finish`], restores and judges each backup, and returns how many. None can be judged if an event
+    /// expired, since nobody knows whether that came before it.
+    pub(crate) fn check_backups(&self) -> Result<u64, Violation> {
+        let is_known = self.exchanges.iter().all(|exchange| !matches!(exchange.ending, Some((_, Outcome::Error(_)))));
+        let mut backups = self.archivist.iter().flat_map(|archivist| &archivist.finished).filter(|_| is_known);
+        backups.try_fold(0, |count, backup| {
+            restoration::check(&self.workload, backup, &self.events, &self.exchanges, self.cluster.time())
+                .map(|()| count + 1)
+        })
+    }
+
     fn heal(&mut self) -> Result<(), Violation> {
         self.is_stormy = false;
         self.cluster.heal();
@@ -256,12 +271,19 @@ impl<W: Workload> Simulation<W> {
             client.poll(&mut self.cluster, &mut self.exchanges)?;
         }
         self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.is_stormy));
+        if let Some(archivist) = self.archivist.as_mut().filter(|_| self.is_stormy) {
+            archivist.poll(&mut self.cluster);
+        }
         while let Some(arrival) = self.cluster.next_arrival(limit) {
             match arrival {
                 Arrival::Broken(check, evidence) => return Err(Violation::new(check, evidence)),
                 Arrival::Answer(id, response) => self.operator.handle_answer(id, response)?,
                 Arrival::Held => break,
                 Arrival::Message(connection, NodeMessage::Reply(reply)) => {
+                    if let Some(archivist) = self.archivist.as_mut().filter(|archivist| archivist.uses(connection)) {
+                        archivist.handle_reply(&mut self.cluster, reply);
+                        continue;
+                    }
                     let Some(client) = self.clients.iter_mut().find(|client| client.uses(connection)) else { continue };
                     let aged = Moment(self.cluster.time().0.saturating_sub(self.retry_window.as_nanos() as u64));
                     let may_expire_before = aged.max(self.clocks_right_since);

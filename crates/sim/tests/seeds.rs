@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use loom_sim::{for_each_seed, run_seed};
+use loom_sim::{for_each_seed, run_seed, run_seed_with_backups};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,6 +23,20 @@ fn a_thousand_seeds_keep_every_promise() {
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(commits > 100_000 && moves > 10_000, "with {commits} commits and {moves} moves, the runs prove little");
+}
+
+#[test]
+fn every_backup_taken_in_a_storm_restores_to_the_world_at_its_stamp() {
+    let (mut failures, mut backups) = (Vec::new(), 0);
+    for_each_seed(0..200, cores(), run_seed_with_backups, |result| {
+        match result {
+            Ok(run) => backups += run.backups,
+            Err(failure) => failures.push(failure.to_string()),
+        }
+        if failures.len() < 3 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(backups > 500, "with {backups} backups, the runs prove little");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Those who use the cluster, each as the protocol tells them to: clients, subscribers and an operator.
 
+mod archivist;
 mod client;
 mod operator;
 mod subscriber;
@@ -10,6 +11,7 @@ use loom_lane::ConnectionId;
 use loom_protocol::{Outcome, Output, Path, Payload};
 use loom_units::{Moment, Random};
 
+pub(crate) use self::archivist::{Archivist, Backup};
 pub(crate) use self::client::Client;
 pub(crate) use self::operator::Operator;
 pub(crate) use self::subscriber::Subscriber;

@@ -17,7 +17,7 @@ use crate::verdict::Violation;
 /// An application, what to ask of it, and how to judge its answers.
 pub trait Workload {
     /// What a client may ask for.
-    type Event;
+    type Event: Clone;
 
     /// A workload that draws from `random`.
     fn new(random: Random) -> Self;

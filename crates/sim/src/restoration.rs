@@ -1,0 +1,62 @@
+//! Judges a backup. It is restored into a lone engine, whose timers and follow-ups then run their course. That world
+//! must be just the one that the events before the backup's stamp lead to.
+
+use std::time::Duration;
+
+use loom_engine::Standalone;
+use loom_protocol::backup::{self, Import};
+use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role};
+use loom_units::Moment;
+use serde::Serialize;
+
+use crate::cluster::EPOCH_MS;
+use crate::outside::{Backup, Exchange};
+use crate::verdict::{Violation, demand};
+use crate::workloads::Workload;
+
+/// Longer than any workload's timers.
+const SETTLING: Duration = Duration::from_secs(2);
+
+/// All of `exchanges` must have a stamp, and have ended before `now`.
+pub(crate) fn check<W: Workload>(
+    workload: &W,
+    backup: &Backup,
+    events: &[W::Event],
+    exchanges: &[Exchange],
+    now: Moment,
+) -> Result<(), Violation> {
+    let stamp = backup.opened.stamp;
+    let is_earlier = |exchange: &Exchange| matches!(&exchange.ending, Some((_, Outcome::Ok(own, _) | Outcome::Rejected(own, _))) if *own < stamp);
+    let earlier = events.iter().zip(exchanges).filter(|(_, exchange)| is_earlier(exchange));
+    let (mut events, mut exchanges): (Vec<_>, Vec<_>) = earlier.map(|(a, b)| (a.clone(), b.clone())).unzip();
+
+    let mut world = Standalone::new(W::application(), EPOCH_MS + now.0 / 1_000_000);
+    let parts = backup.chunks.iter().flatten();
+    for parts in &backup.chunks {
+        send(&mut world, backup::IMPORT, &Import { stamp, parts: parts.clone() })?;
+    }
+    for sleeper in parts.filter(|part| part.sleeps) {
+        send(&mut world, backup::WAKE, &[&sleeper.context])?;
+    }
+    world.advance(SETTLING);
+
+    let client = exchanges.iter().map(|exchange| exchange.client + 1).max().unwrap_or(0);
+    for (seq, event) in (1..).zip(workload.closing_reads(&events, &exchanges)) {
+        let (request, sent) = (W::request(&event), now + Duration::from_millis(seq));
+        let outcome = world.call(&operator(), &request.to, request.event, request.args.clone());
+        exchanges.push(Exchange { client, seq, request, at: 0, sent, ending: Some((sent, outcome)) });
+        events.push(event);
+    }
+    let verdict = workload.check(&events, &exchanges, &[], true);
+    verdict.map_err(|violation| Violation::new("backups", format!("restored as of {stamp}: {violation}")))
+}
+
+fn send(world: &mut Standalone, event: &str, args: &impl Serialize) -> Result<(), Violation> {
+    let args = Payload::from_value(Encoding::Binary, args).expect("the types of backups always encode");
+    let outcome = world.call(&operator(), &Path::root(), event, args);
+    demand("backups", matches!(outcome, Outcome::Ok(..)), || format!("{event} gave {outcome:?}"))
+}
+
+fn operator() -> Caller {
+    Caller { subject: "restorer".into(), role: Role::Operator }
+}
