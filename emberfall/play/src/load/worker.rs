@@ -136,7 +136,7 @@ impl Worker {
 
     fn do_chores(&mut self, events: Vec<Event>) -> Result<()> {
         self.servers.chores.extend(events);
-        self.settle()
+        self.settle(Time(u64::MAX))
     }
 
     fn populate(&mut self) -> Result<()> {
@@ -199,7 +199,7 @@ impl Worker {
             }
             self.played = elapsed.min(reach);
         }
-        self.settle()
+        self.settle(clock::after(clock::now(), PATIENCE))
     }
 
     fn send_burst(&mut self, source: usize, due: Time, now: Time, deeds: &mut Vec<Deed>) {
@@ -222,9 +222,11 @@ impl Worker {
         }
     }
 
-    /// Waits for every chore and open call, and gives up on those that stay unanswered.
-    fn settle(&mut self) -> Result<()> {
-        if !self.tick_until(|worker, _| worker.calls.total_open() == 0 && worker.servers.chores.is_empty())? {
+    /// Waits for every chore and open call, and gives up on those that stay unanswered or pass `deadline`.
+    fn settle(&mut self, deadline: Time) -> Result<()> {
+        let is_settled = |worker: &Self| worker.calls.total_open() == 0 && worker.servers.chores.is_empty();
+        self.tick_until(|worker, now| is_settled(worker) || now > deadline)?;
+        if !is_settled(self) {
             self.servers.chores.clear();
             let unanswered = self.calls.abandon();
             if let Some(call) = unanswered.first() {
