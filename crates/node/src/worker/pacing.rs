@@ -54,7 +54,9 @@ impl Pacing {
         let (then, earlier_cpu) = std::mem::replace(&mut self.measured, (now, cpu));
         let share_of = |time: Duration| time.as_secs_f64() / (now - then).as_secs_f64().max(0.1);
         let (own, busy) = (share_of(cpu.saturating_sub(earlier_cpu)), share_of(std::mem::take(&mut self.busy)));
-        self.share = self.share.midpoint((own + beside).max(busy).min(1.0));
+        // A lane that rests half of the time keeps up, however long its turns take.
+        let starved = 2.0 * busy - 1.0;
+        self.share = self.share.midpoint((own + beside).max(starved).min(1.0));
         self.gap = self.longest_gap.mul_f64(((self.share - RELAXED) / (STRAINED - RELAXED)).clamp(0.0, 1.0));
         self.share
     }
