@@ -10,7 +10,6 @@ use loom_protocol::Outcome;
 use loom_units::{Moment, Random};
 
 use crate::dice::Dice;
-use crate::outside::Archivist;
 use crate::plan::Plan;
 use crate::simulation::Simulation;
 use crate::storm::Storm;
@@ -107,7 +106,9 @@ fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
     let plan = Plan::draw(&mut random);
     trace!("{plan:?}");
     let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;
-    simulation.archivist = backups.then(|| Archivist::new(random.fork()));
+    if backups {
+        simulation.start_backups(random.fork().0);
+    }
     Storm::new(&mut simulation, &plan).blow()?;
     simulation.finish()?;
     let outcomes = || simulation.exchanges.iter().flat_map(|exchange| &exchange.ending).map(|(_, outcome)| outcome);

@@ -34,8 +34,7 @@ pub struct Simulation<W: Workload> {
     pub(crate) workload: W,
     pub(crate) clients: Vec<Client>,
     pub(crate) operator: Operator,
-    /// Takes backups during the storm, if the run has any.
-    pub(crate) archivist: Option<Archivist>,
+    archivist: Option<Archivist>,
     /// What was asked for, in step with `exchanges`.
     events: Vec<W::Event>,
     pub(crate) exchanges: Vec<Exchange>,
@@ -169,6 +168,11 @@ impl<W: Workload> Simulation<W> {
         }
     }
 
+    /// Has an operator take one backup after another, until the run is finished.
+    pub fn start_backups(&mut self, seed: u64) {
+        self.archivist = Some(Archivist::new(Random(seed)));
+    }
+
     /// Takes a machine away for good, with its disk.
     pub fn destroy(&mut self, node: usize) {
         self.cluster.power_off(node);
@@ -225,7 +229,7 @@ impl<W: Workload> Simulation<W> {
 
     /// After [`Self::finish`], restores and judges each backup, and returns how many. None can be judged if an event
     /// expired, since nobody knows whether that came before it.
-    pub(crate) fn check_backups(&self) -> Result<u64, Violation> {
+    pub fn check_backups(&self) -> Result<u64, Violation> {
         let is_known = self.exchanges.iter().all(|exchange| !matches!(exchange.ending, Some((_, Outcome::Error(_)))));
         let mut backups = self.archivist.iter().flat_map(|archivist| &archivist.finished).filter(|_| is_known);
         backups.try_fold(0, |count, backup| {
@@ -236,6 +240,7 @@ impl<W: Workload> Simulation<W> {
 
     fn heal(&mut self) -> Result<(), Violation> {
         self.is_stormy = false;
+        self.archivist.iter_mut().for_each(|archivist| archivist.is_retired = true);
         self.cluster.heal();
         self.clocks_right_since = self.clocks_right_since.min(self.cluster.time());
         for node in (0..self.cluster.size()).filter(|node| !self.destroyed.contains(node)) {
@@ -271,7 +276,7 @@ impl<W: Workload> Simulation<W> {
             client.poll(&mut self.cluster, &mut self.exchanges)?;
         }
         self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.is_stormy));
-        if let Some(archivist) = self.archivist.as_mut().filter(|_| self.is_stormy) {
+        if let Some(archivist) = self.archivist.as_mut() {
             archivist.poll(&mut self.cluster);
         }
         while let Some(arrival) = self.cluster.next_arrival(limit) {

@@ -21,6 +21,8 @@ pub(crate) struct Backup {
 
 pub(crate) struct Archivist {
     pub(crate) finished: Vec<Backup>,
+    /// It begins no further backup.
+    pub(crate) is_retired: bool,
     /// The backup under way, and its pieces that are not read to their end. The last is being read.
     current: Option<(Backup, Vec<Path>)>,
     line: Line,
@@ -33,7 +35,15 @@ pub(crate) struct Archivist {
 impl Archivist {
     pub(crate) fn new(random: Random) -> Self {
         let line = Line::default();
-        Self { finished: Vec::new(), current: None, line, requests: 0, start_over_at: Moment(0), random }
+        Self {
+            finished: Vec::new(),
+            is_retired: false,
+            current: None,
+            line,
+            requests: 0,
+            start_over_at: Moment(0),
+            random,
+        }
     }
 
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
@@ -41,7 +51,7 @@ impl Archivist {
     }
 
     pub(crate) fn poll(&mut self, cluster: &mut Cluster) {
-        if cluster.time() >= self.start_over_at {
+        if cluster.time() >= self.start_over_at && !self.is_retired {
             self.line.maintain(cluster, &mut self.random);
             self.close(cluster);
             self.ask(cluster, Path::root(), backup::OPEN, &());

@@ -2,6 +2,7 @@
 //!
 //! Every script ends with `finish`, so all of the simulator's checks apply on top of its own assertions.
 
+mod backups;
 mod every_step;
 mod found;
 mod moves;
