@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use loom_engine::Standalone;
-use loom_protocol::backup::{self, Import};
+use loom_protocol::backup::{self, Chunk, Import, Opened, Read};
 use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role};
 use loom_units::Moment;
 use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::cluster::EPOCH_MS;
 use crate::outside::{Backup, Exchange};
@@ -33,12 +34,13 @@ pub(crate) fn check<W: Workload>(
     let mut world = Standalone::new(W::application(), EPOCH_MS + now.0 / 1_000_000);
     let parts = backup.chunks.iter().flatten();
     for parts in &backup.chunks {
-        send(&mut world, backup::IMPORT, &Import { stamp, parts: parts.clone() })?;
+        send::<IgnoredAny>(&mut world, backup::IMPORT, &Import { stamp, parts: parts.clone() })?;
     }
     for sleeper in parts.filter(|part| part.sleeps) {
-        send(&mut world, backup::WAKE, &[&sleeper.context])?;
+        send::<IgnoredAny>(&mut world, backup::WAKE, &[&sleeper.context])?;
     }
     world.advance(SETTLING);
+    check_nothing_is_pending(&mut world)?;
 
     let client = exchanges.iter().map(|exchange| exchange.client + 1).max().unwrap_or(0);
     for (seq, event) in (1..).zip(workload.closing_reads(&events, &exchanges)) {
@@ -51,10 +53,27 @@ pub(crate) fn check<W: Workload>(
     verdict.map_err(|violation| Violation::new("backups", format!("restored as of {stamp}: {violation}")))
 }
 
-fn send(world: &mut Standalone, event: &str, args: &impl Serialize) -> Result<(), Violation> {
+/// A backup of the restored world shows whether any timer or follow-up is stuck.
+fn check_nothing_is_pending(world: &mut Standalone) -> Result<(), Violation> {
+    let Opened { snapshot, .. } = send(world, backup::OPEN, &())?;
+    let mut read = Read { snapshot, from: None };
+    loop {
+        let chunk: Chunk = send(world, backup::READ, &read)?;
+        let stuck = chunk.parts.iter().find(|part| part.sleeps).map(|part| &part.context);
+        demand("backups", stuck.is_none(), || format!("after a restore, {stuck:?} never gets done"))?;
+        read.from = chunk.next;
+        if read.from.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+fn send<R: DeserializeOwned>(world: &mut Standalone, event: &str, args: &impl Serialize) -> Result<R, Violation> {
     let args = Payload::from_value(Encoding::Binary, args).expect("the types of backups always encode");
-    let outcome = world.call(&operator(), &Path::root(), event, args);
-    demand("backups", matches!(outcome, Outcome::Ok(..)), || format!("{event} gave {outcome:?}"))
+    match world.call(&operator(), &Path::root(), event, args) {
+        Outcome::Ok(_, result) => Ok(result.to_value().expect("a node's answer can be read")),
+        outcome => Err(Violation::new("backups", format!("{event} gave {outcome:?}"))),
+    }
 }
 
 fn operator() -> Caller {
