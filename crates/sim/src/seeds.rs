@@ -15,7 +15,7 @@ use crate::simulation::Simulation;
 use crate::storm::Storm;
 use crate::trace::trace;
 use crate::verdict::Violation;
-use crate::workloads::{Emberfall, Grove, Workload};
+use crate::workloads::{Emberfall, Grove, Guild, Harbor, Workload};
 
 /// What a run did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,7 +55,10 @@ impl fmt::Display for Failure {
     }
 }
 
-/// One run. Even seeds play Emberfall, and odd ones the grove.
+/// From here on, even seeds play the harbor (finding by name), and odd ones the guild (upgrades).
+pub const FIRST_AUTHORING_SEED: u64 = 1_000_000_000;
+
+/// One run. Below [`FIRST_AUTHORING_SEED`], even seeds play Emberfall, and odd ones the grove.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, false)
 }
@@ -66,7 +69,12 @@ pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
 }
 
 fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
-    let run = || if seed.is_multiple_of(2) { run::<Emberfall>(seed, backups) } else { run::<Grove>(seed, backups) };
+    let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
+        (true, true) => run::<Emberfall>(seed, backups),
+        (true, false) => run::<Grove>(seed, backups),
+        (false, true) => run::<Harbor>(seed, backups),
+        (false, false) => run::<Guild>(seed, backups),
+    };
     let verdict = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(Violation::new("panic", text.unwrap_or("with no message").to_owned()))

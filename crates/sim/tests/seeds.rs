@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use loom_sim::{for_each_seed, run_seed, run_seed_with_backups};
+use loom_sim::{FIRST_AUTHORING_SEED, for_each_seed, run_seed, run_seed_with_backups};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -52,4 +52,14 @@ fn a_seed_reproduces_its_run_exactly() {
         assert_eq!(first, second, "seed {seed}");
     }
     assert_ne!(runs[0].1, runs[1].1);
+}
+
+#[test]
+fn names_are_found_and_state_is_upgraded_through_any_storm() {
+    let mut failures = Vec::new();
+    for_each_seed(FIRST_AUTHORING_SEED..FIRST_AUTHORING_SEED + 100, cores(), run_seed, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

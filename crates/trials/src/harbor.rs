@@ -8,6 +8,11 @@ use loom::prelude::*;
 /// A dock rejects the letters whose numbers this divides.
 pub const UNLUCKY: u64 = 7;
 
+/// The path of the context that lists the ship with this number. Stored directories rely on this never changing.
+pub fn bucket_of(ship: u64) -> String {
+    format!("/loom.names:{}", loom_units::stable_hash(format!("ship:{ship}").as_bytes()) % 256)
+}
+
 /// Why the harbor says no.
 #[loom::refusal]
 pub enum Refusal {

@@ -35,7 +35,7 @@ fn main() -> Result<()> {
     try_new_event(&cluster)?;
 
     let figures: Value = serde_json::from_slice(&std::fs::read(figures)?)?;
-    let total = &figures["total"];
+    let total = &figures["summary"]["total"];
     println!(
         "Rolling upgrade: {} events, {} failed; p99 {} ms, longest wait {} ms",
         total["count"], total["failed"], total["p99_ms"], total["max_ms"]

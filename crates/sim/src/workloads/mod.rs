@@ -2,6 +2,8 @@
 
 mod emberfall;
 mod grove;
+mod guild;
+mod harbor;
 
 use std::sync::Arc;
 
@@ -11,6 +13,8 @@ use loom_units::Random;
 
 pub use self::emberfall::Emberfall;
 pub use self::grove::{Grove, GroveEvent, Step};
+pub use self::guild::{Guild, GuildEvent};
+pub use self::harbor::{Harbor, HarborEvent};
 pub use crate::outside::{Exchange, Feed, Request};
 use crate::verdict::Violation;
 

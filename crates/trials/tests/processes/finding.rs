@@ -1,5 +1,5 @@
 use anyhow::ensure;
-use loom_units::stable_hash;
+use loom_trials::harbor::bucket_of;
 use serde_json::{Value, json};
 
 use crate::trial::{DOCKS, dock, during, eventually, harbor, path, upheaval};
@@ -26,8 +26,7 @@ fn a_name_leads_to_the_present_path_and_the_directory_ends_up_exact() {
         await_listing(ship, vec![berth(ship, 0)]);
     }
 
-    let bucket = |ship| format!("/loom.names:{}", stable_hash(format!("ship:{ship}").as_bytes()) % 256);
-    let moved = Vec::from_iter(docks.into_iter().chain((0..4).map(bucket)));
+    let moved = Vec::from_iter(docks.into_iter().chain((0..4).map(bucket_of)));
     during(
         || upheaval(&mut cluster, &moved),
         |random| {
