@@ -50,7 +50,7 @@ pub(super) fn direct<'a>(run: Run<'a>, load: &'a Shared) {
     let end = f64::from(run.plan.scenario.seconds);
     for (index, happening) in run.plan.scenario.happenings.iter().enumerate() {
         let action = *happening.action.get_ref();
-        if action != Action::Move && !run.stage.controls_machines() {
+        if happening.at.0 < end && action != Action::Move && !run.stage.controls_machines() {
             run.stage.notice(format!(
                 "skipped the {action} at {} s: a running cluster needs `--fault-command` for it",
                 happening.at.0
