@@ -8,7 +8,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use loom_protocol::Role;
+use serde_json::json;
 use support::Trial;
+use tungstenite::Message;
 
 const SETTLING: Duration = Duration::from_secs(3);
 const IDLING: Duration = Duration::from_secs(20);
@@ -42,14 +44,22 @@ fn sockets(name: &str, trial: &Trial) {
     let open = |number| {
         let token = trial.keys.as_ref().map(|keys| keys.token(&format!("p{number}"), Role::Player));
         let mut socket = trial.try_socket(0, token.as_deref()).expect("the node has room");
-        assert_eq!(socket.subscribe("/")["op"], "subscribed");
+        socket.send(&json!({"op": "subscribe", "context": "/"}));
         socket
     };
     let mut sockets: Vec<_> = (0..count).map(open).collect();
+    sockets.iter_mut().for_each(|socket| assert_eq!(socket.next().expect("it stays open")["op"], "subscribed"));
     let opening = start.elapsed();
 
-    let start = Instant::now();
-    trial.socket(0, "shouter").call("shout", serde_json::json!({"bytes": 100}));
+    let (mut shouter, mut bystander) = (trial.socket(0, "shouter"), trial.socket(0, "bystander"));
+    let (shout, start) = (shouter.prepare("/", "shout", json!({"bytes": 100})), Instant::now());
+    shouter.send(&shout);
+    let ping = |_| {
+        let sent = Instant::now();
+        bystander.raw.send(Message::Ping(Default::default())).and_then(|()| bystander.raw.read()).expect("a pong");
+        sent.elapsed()
+    };
+    let slowest_ping = (0..200).map(ping).max().unwrap_or_default();
     sockets.iter_mut().for_each(|socket| assert_eq!(socket.next().expect("it stays open")["op"], "output"));
     let fan_out = start.elapsed();
     sleep(SETTLING);
@@ -59,6 +69,7 @@ fn sockets(name: &str, trial: &Trial) {
     let each = settled.memory_bytes.saturating_sub(before.memory_bytes) as usize / count;
     println!(
         "{name}, {count} subscribed sockets: {each} bytes each, {percent:.2}% of a core when idle, \
-         opened one by one in {opening:.1?}, one output read from all in {fan_out:.0?}"
+         opened one by one in {opening:.1?}, one output read from all in {fan_out:.0?}, \
+         during which the slowest ping took {slowest_ping:.0?}"
     );
 }

@@ -31,8 +31,10 @@ use crate::worker::{Source, TICKS_PER_SECOND};
 /// How much one connection, and all together, may have read in one turn.
 const CONNECTION_BYTES_PER_TURN: usize = 64 << 10;
 const BYTES_PER_TURN: usize = 256 << 10;
-/// What a read counts for at least, since the system call costs as much as decoding this.
-const BYTES_PER_READ: usize = 512;
+/// What a read counts for at least, for its system call. It also keeps a turn's reads well below its writes.
+const BYTES_PER_READ: usize = 1 << 10;
+/// How many connections are written to in one turn. An output to a crowd must not hold up Raft's heartbeats.
+const WRITES_PER_TURN: usize = 512;
 /// When a lane's connections hold more than this in buffers, those with more than their share are dropped.
 const MAX_HELD_BYTES: usize = 512 << 20;
 /// A connection's id is a serial number, with its place in the slab in the low bits.
@@ -56,7 +58,7 @@ pub(crate) struct Arrival {
 pub(crate) struct Clients {
     connections: Slab<Connection>,
     to_read: VecDeque<usize>,
-    to_flush: Vec<usize>,
+    to_flush: VecDeque<usize>,
     http_calls: HashMap<ConnectionId, (Moment, oneshot::Sender<Reply>)>,
     answered_http_calls: Vec<ConnectionId>,
     serial: u64,
@@ -119,12 +121,13 @@ impl Clients {
         }
         // Even if the socket is blocked, since the flush is also what notices congestion.
         if !connection.wire.is_flushed() && !std::mem::replace(&mut connection.awaits_flush, true) {
-            self.to_flush.push(place);
+            self.to_flush.push_back(place);
         }
     }
 
-    pub(crate) fn has_input(&self) -> bool {
-        !self.to_read.is_empty() && !self.is_draining
+    /// Whether the last turn's budgets left something to read or write.
+    pub(crate) fn has_backlog(&self) -> bool {
+        (!self.to_read.is_empty() && !self.is_draining) || !self.to_flush.is_empty()
     }
 
     pub(crate) fn read(&mut self, desk: &mut Desk, scratch: &mut Scratch) {
@@ -136,6 +139,10 @@ impl Clients {
             match connection.read(desk, scratch, CONNECTION_BYTES_PER_TURN, &mut self.figures) {
                 Ok(length) => {
                     budget = budget.saturating_sub(length.max(BYTES_PER_READ));
+                    // A pong goes ahead of any crowd that waits for an output.
+                    if !connection.wire.is_flushed() && !std::mem::replace(&mut connection.awaits_flush, true) {
+                        self.to_flush.push_front(place);
+                    }
                     self.schedule(place);
                 }
                 Err(_) => self.remove(place, desk.lane),
@@ -148,7 +155,7 @@ impl Clients {
         if let Some(connection) = self.connections.get_mut(place).filter(|connection| connection.session.id == id) {
             connection.send(message, now, &mut self.figures);
             if !std::mem::replace(&mut connection.awaits_flush, true) {
-                self.to_flush.push(place);
+                self.to_flush.push_back(place);
             }
         } else if let NodeMessage::Reply(reply) = message
             && let Some((arrived, answer)) = self.http_calls.remove(&id)
@@ -159,14 +166,14 @@ impl Clients {
         }
     }
 
-    /// Writes to every connection that has something to send. True if the lane now has outputs to catch up on.
+    /// Writes to the connections that have something to send. True if the lane now has outputs to catch up on.
     pub(crate) fn flush(&mut self, lane: &mut Lane) -> bool {
         for id in self.answered_http_calls.drain(..) {
             lane.handle_close(id);
         }
         let mut relieved = false;
-        for at in 0..self.to_flush.len() {
-            let place = self.to_flush[at];
+        for _ in 0..WRITES_PER_TURN {
+            let Some(place) = self.to_flush.pop_front() else { break };
             let Some(connection) = self.connections.get_mut(place) else { continue };
             if self.is_draining && !connection.session.has_open_calls() {
                 connection.close(CloseCode::Away);
@@ -184,7 +191,6 @@ impl Clients {
                 self.to_read.push_back(place);
             }
         }
-        self.to_flush.clear();
         relieved
     }
 
@@ -223,8 +229,9 @@ impl Clients {
         self.to_flush.extend(self.connections.iter().map(|(place, _)| place));
     }
 
-    pub(crate) fn has_open_calls(&self) -> bool {
-        !self.http_calls.is_empty()
-            || self.connections.iter().any(|(_, connection)| connection.session.has_open_calls())
+    pub(crate) fn is_drained(&self) -> bool {
+        self.to_flush.is_empty()
+            && self.http_calls.is_empty()
+            && !self.connections.iter().any(|(_, connection)| connection.session.has_open_calls())
     }
 }

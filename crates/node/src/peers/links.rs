@@ -159,7 +159,7 @@ impl Links {
         }
     }
 
-    pub(crate) fn has_input(&self) -> bool {
+    pub(crate) fn has_backlog(&self) -> bool {
         !self.readable.is_empty()
     }
 

@@ -127,7 +127,6 @@ impl Worker {
             self.pacing.end_turn(clock::moment());
             if !matches!(self.phase, Phase::Running) {
                 if self.advance_shutdown(now) {
-                    self.outlet.clients.flush(&mut self.lane);
                     return Ok(());
                 }
                 deadline = deadline.min(now.moment + STOPPING_PACE);
@@ -136,11 +135,11 @@ impl Worker {
     }
 
     fn wait(&mut self, deadline: Moment) -> io::Result<()> {
-        let has_input = self.outlet.clients.has_input() || self.outlet.links.has_input();
-        if !has_input {
+        let has_backlog = self.outlet.clients.has_backlog() || self.outlet.links.has_backlog();
+        if !has_backlog {
             self.pacing.gather(deadline);
         }
-        let mut timeout = if has_input { Duration::ZERO } else { deadline - clock::moment() };
+        let mut timeout = if has_backlog { Duration::ZERO } else { deadline - clock::moment() };
         if !timeout.is_zero() && !self.node.lanes[self.index].mailbox.fall_asleep() {
             timeout = Duration::ZERO;
         }
@@ -253,7 +252,7 @@ impl Worker {
                 false
             }
             Phase::Draining(limit) => {
-                if !self.outlet.clients.has_open_calls() {
+                if self.outlet.clients.is_drained() {
                     progress.reach(Milestone::Drained);
                 }
                 now.moment >= limit || self.node.all_reached(Milestone::Drained)
