@@ -16,6 +16,7 @@ pub(crate) const TARGETS: &[Target] = &[
     Target { name: "http_call", run: http_call, seeds: || vec![TRADE.into(), TRAVEL.into()], test_cases: 5000 },
     Target { name: "token", run: token, seeds: || vec![TOKENS.1.clone().into()], test_cases: 5000 },
     Target { name: "peer_link", run: peer_link, seeds: peer_link_seeds, test_cases: 5000 },
+    Target { name: "packet", run: packet, seeds: packet_seeds, test_cases: 5000 },
 ];
 
 const TRADE: &str = r#"{"op":"call","client":"c","seq":2,"at":1798761600123,"ack":1,"to":"/region:7/room:12",
@@ -144,4 +145,16 @@ fn peer_link_seeds() -> Vec<Vec<u8>> {
     let hello = b"\x02n1\x09\x03a:1\x02\x07\x01".to_vec();
     let pulse = vec![0, 0, 0, 0, 0x3c, 0x41, 0xf4, 0x6a, 3, 0];
     vec![hello, pulse.repeat(2)]
+}
+
+/// Every kind of message between lanes: Raft's, the engines' and the cluster's.
+fn packet(input: &[u8]) {
+    loom_lane::describe_packet(input);
+}
+
+/// A header, and the tags of each kind of letter with small numbers for its fields.
+fn packet_seeds() -> Vec<Vec<u8>> {
+    let seed = |tags: [u8; 3], filler| [&[1, 9, 0, 9][..], &tags, &[filler; 40]].concat();
+    let tags = (0..8).flat_map(|letter| (0..16).flat_map(move |kind| [[letter, 1, kind], [letter, kind, 0]]));
+    tags.flat_map(|tags| [seed(tags, 0), seed(tags, 1)]).collect()
 }

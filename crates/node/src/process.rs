@@ -58,10 +58,7 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
         let disk = storage.disk(index);
         spawn(&node, format!("lane-{index}"), move |node| Ok(Worker::new(node, index, poll, disk)?.run()?))?;
     }
-    spawn(&node, "watchdog".into(), |node| {
-        watchdog::run(&node);
-        Ok(())
-    })?;
+    spawn(&node, "watchdog".into(), |node| watchdog::run(&node))?;
     open_front(&node, ports)?;
     let settings = &node.config.settings;
     let (clients, peers, secure) = (&settings.client_address, &settings.peer_address, node.config.keys.is_some());

@@ -5,7 +5,7 @@
 //! leader: first as a suspect, which they put off, and then as guilty, which they reject. A thread can't be killed,
 //! so the process then starts itself again.
 //!
-//! It counts its own ticks, not the time, so that a process that was paused is not blamed.
+//! It counts its own wakeups, not the time, so that a process that was paused is not blamed.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -14,44 +14,52 @@ use std::time::Duration;
 
 use loom_engine::{Sighting, Verdict};
 
-use crate::mailbox::Mail;
 use crate::node::{Node, Notice};
-use crate::{convictions, peers};
+use crate::{clock, convictions, peers};
 
-const TICKS_PER_SECOND: u64 = 8;
-const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND);
-const SUSPECT_AFTER_TICKS: u64 = 2;
+/// How often the lanes are looked at: usually, and while one is in a handler.
+const GLANCE: Duration = Duration::from_millis(125);
+const STARE: Duration = Duration::from_millis(50);
+/// With a glance and a dial, this must stay well short of an election, which can come 400 ms after the handler began.
+const SUSPECT_AFTER_STARES: u32 = 3;
+/// A suspicion wears off, so it is renewed this often.
+const RENEW_AFTER_STARES: u32 = 20;
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the restart waits for the other nodes to hear of the verdict.
 const TELLING_LIMIT: Duration = Duration::from_secs(1);
 
-/// Runs for as long as the process. Having a steady beat, it also samples the node's history.
-pub(crate) fn run(node: &Arc<Node>) {
-    let guilty_after = (node.config.handler_limit.div_duration_f64(TICK).ceil() as u64).max(SUSPECT_AFTER_TICKS + 1);
-    let mut watched: Vec<(Option<Sighting>, u64)> = vec![(None, 0); node.lanes.len()];
-    for tick in 0.. {
-        if tick % TICKS_PER_SECOND == 0 {
+/// Runs for as long as the process. Since it wakes often anyway, it also samples the node's history.
+pub(crate) fn run(node: &Arc<Node>) -> ! {
+    let guilty_after = (node.config.handler_limit.div_duration_f64(STARE).ceil() as u32).max(SUSPECT_AFTER_STARES + 1);
+    let mut watched: Vec<(Option<Sighting>, u32)> = vec![(None, 0); node.lanes.len()];
+    let mut next_sample = clock::moment();
+    loop {
+        let now = clock::moment();
+        if now >= next_sample {
+            next_sample = (next_sample + SAMPLE_INTERVAL).max(now + SAMPLE_INTERVAL / 2);
             let figures = node.figures();
             node.history.lock().sample(node.cluster_time(), figures);
         }
-        std::thread::sleep(TICK);
-        for (lane, (last, ticks)) in node.lanes.iter().zip(&mut watched) {
+        std::thread::sleep(if watched.iter().any(|(last, _)| last.is_some()) { STARE } else { GLANCE });
+        for (lane, (last, stares)) in node.lanes.iter().zip(&mut watched) {
             let sighting = lane.beacon.look();
-            *ticks = if sighting.is_some() && sighting == *last { *ticks + 1 } else { 0 };
+            *stares = if sighting.is_some() && sighting == *last { *stares + 1 } else { 0 };
             *last = sighting;
             match last {
-                Some(sighting) if *ticks == guilty_after => convict(node, sighting),
-                // A suspicion wears off, so it is renewed.
-                Some(sighting) if *ticks % TICKS_PER_SECOND == SUSPECT_AFTER_TICKS => suspect(node, sighting, *ticks),
+                Some(sighting) if *stares == guilty_after => convict(node, sighting),
+                Some(sighting) if *stares % RENEW_AFTER_STARES == SUSPECT_AFTER_STARES => {
+                    suspect(node, sighting, *stares)
+                }
                 _ => {}
             }
         }
     }
 }
 
-fn suspect(node: &Arc<Node>, sighting: &Sighting, ticks: u64) {
+/// This node's own lanes are not told. A handler that is only slow may have to be run again to finish its event.
+fn suspect(node: &Arc<Node>, sighting: &Sighting, stares: u32) {
     node.front.spawn(peers::spread_verdict(node.clone(), sighting.fingerprint, Verdict::Suspect));
-    node.tell_lanes(|| Mail::Verdict(sighting.fingerprint, Verdict::Suspect));
-    let ms = ticks * 1000 / TICKS_PER_SECOND;
+    let ms = (STARE * stares).as_millis();
     tracing::warn!(handler = sighting.label, ms, "a handler is still running, and holds up all else on its core");
 }
 

@@ -43,7 +43,7 @@ pub(super) struct Link {
     pub(super) heard_goodbye: bool,
 }
 
-#[derive(PartialEq)]
+#[derive(Debug, PartialEq)]
 pub(super) enum Health {
     Well,
     Idle,
@@ -192,7 +192,47 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
+    use std::net::{TcpListener, TcpStream};
+
     use super::*;
+
+    /// Blocking sockets, so that a read waits for what was written.
+    fn pair() -> [Link; 2] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let sockets = [TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0];
+        sockets.map(|socket| {
+            Link::new(Established { peer: NodeId(1), nonce: 1, dialled: true, wire: Wire::new(socket, None) })
+        })
+    }
+
+    fn send_one(link: &mut Link) {
+        let mut queue = Queue::default();
+        queue.push(Packet { peer: NodeId(1), lane: LaneKey::FIRST, class: PacketClass::Vital, bytes: vec![7] });
+        link.write(Some(&mut queue), &mut Traffic::default()).unwrap();
+    }
+
+    fn ticks_until_unwell(link: &mut Link) -> (u32, Health) {
+        (1..).map(|ticks| (ticks, link.tick())).find(|(_, health)| *health != Health::Well).unwrap()
+    }
+
+    #[test]
+    fn a_link_that_swallows_packets_is_found_dead() {
+        let [mut sender, _deaf] = pair();
+        send_one(&mut sender);
+        assert_eq!(ticks_until_unwell(&mut sender), (DEAD_AFTER_TICKS, Health::Dead));
+    }
+
+    #[test]
+    fn a_pulse_keeps_a_one_way_link_alive_until_it_is_idle() {
+        let ([mut sender, mut receiver], mut scratch, mut traffic) = (pair(), Scratch::new(), Traffic::default());
+        send_one(&mut sender);
+        receiver.read(&mut scratch, &mut traffic, |_, _, packet| assert_eq!(packet, [7])).unwrap();
+        (0..PULSE_AFTER_TICKS).for_each(|_| assert_eq!(receiver.tick(), Health::Well));
+        receiver.write(None, &mut traffic).unwrap();
+        sender.read(&mut scratch, &mut traffic, |_, _, _| unreachable!()).unwrap();
+        assert_eq!(ticks_until_unwell(&mut sender), (IDLE_AFTER_TICKS, Health::Idle));
+        assert!(sender.wire.is_flushed(), "a pulse is not answered");
+    }
 
     #[test]
     fn a_flood_of_ordinary_packets_neither_delays_nor_drops_a_vital_one() {
