@@ -76,6 +76,8 @@ pub(crate) enum Fault {
     Weather,
     SlowDisk,
     ClockJump,
+    /// Rounds of faults at the copies of one shard.
+    Ambush,
 }
 
 /// The faults of one machine, after which no event may wait long.
@@ -83,7 +85,15 @@ const GENTLE: [Fault; 11] = {
     use Fault::*;
     [Kill, PowerLoss, Restart, Harm, Destroy, Pause, Isolate, Join, Drain, Heat, FullDisk]
 };
-const WILD: [Fault; 5] = [Fault::Blackout, Fault::Partition, Fault::Weather, Fault::SlowDisk, Fault::ClockJump];
+const WILD: [Fault; 7] = [
+    Fault::Ambush,
+    Fault::Ambush,
+    Fault::Blackout,
+    Fault::Partition,
+    Fault::Weather,
+    Fault::SlowDisk,
+    Fault::ClockJump,
+];
 
 #[derive(Debug)]
 pub(crate) struct Plan {
@@ -103,7 +113,7 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub(crate) fn draw(random: &mut Random) -> Self {
-        let is_gentle = random.one_in(5);
+        let is_gentle = random.one_in(8);
         let mut faults = Vec::new();
         for &fault in GENTLE.iter().chain(if is_gentle { &[][..] } else { &WILD }) {
             let is_rare = matches!(fault, Fault::Destroy | Fault::Join | Fault::Drain | Fault::Blackout);
@@ -111,13 +121,13 @@ impl Plan {
         }
         Self {
             shape: Shape::draw(random),
-            duration: ms(if is_gentle { 18_000 } else { random.pick(&[4000, 8000, 14_000]) }),
+            duration: ms(if is_gentle { 18_000 } else { random.pick(&[2500, 2500, 5000, 5000, 12_000]) }),
             clients: 2 + random.index(7),
             pipeline: random.pick(&[1, 3, 6]),
             event_interval: ms(if is_gentle { 200 } else { random.pick(&[30, 100, 200]) }),
             move_interval: random.between(ms(30), ms(1000)),
             faults,
-            fault_interval: random.between(ms(150), ms(1500)),
+            fault_interval: random.between(ms(100), ms(1000)),
             longest_fault: ms(if is_gentle { 14_000 } else { random.pick(&[600, 2000, 5000]) }),
             is_gentle,
         }

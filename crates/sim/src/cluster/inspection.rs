@@ -29,11 +29,13 @@ impl Cluster {
         leader(self.groups().get(&shard)?).map(|(node, ..)| *node)
     }
 
-    /// The nodes that hold the shard's votes, according to its leader.
+    /// The nodes that hold the shard's votes, its leader first. None if it has no leader.
     pub fn voters(&self, shard: ShardId) -> Vec<usize> {
         let groups = self.groups();
-        let view = groups.get(&shard).and_then(leader).map(|(.., view)| view);
-        view.into_iter().flat_map(|view| &view.members.voters).filter_map(|&id| self.index_of(id)).collect()
+        let Some(&(first, _, ref view)) = groups.get(&shard).and_then(leader) else { return Vec::new() };
+        let mut voters: Vec<_> = view.members.voters.iter().filter_map(|&id| self.index_of(id)).collect();
+        voters.sort_by_key(|&node| node != first);
+        voters
     }
 
     /// Whether the node has stopped counting as lost: every shard is served, and has a sound copy there or needs none.

@@ -1,31 +1,25 @@
-//! The random part of a run: traffic, moves and faults, within what the promises tolerate.
-//!
-//! The promises allow any number of machines to stop, but only two to be *lost*: gone for good, or back with an old,
-//! empty or damaged disk and not yet caught up. In a gentle storm every fault counts towards those two, and then no
-//! event may wait 10 s.
+//! Each kind of fault, how it ends, and the count of lost machines that bounds them.
 
 use std::time::Duration;
 
 use loom_lane::RequestId;
-use loom_units::{Moment, Random};
+use loom_units::Moment;
 use serde_json::json;
 
+use super::Storm;
 use crate::cluster::{Harm, MAX_NODES, Weather, node_name};
 use crate::dice::{Dice, ms};
-use crate::plan::{Fault, Plan};
-use crate::simulation::{Simulation, TICK};
+use crate::plan::Fault;
 use crate::trace::trace;
-use crate::verdict::{Violation, demand};
 use crate::workloads::Workload;
 
 const TOLERATED: usize = 2;
-const LONGEST_WAIT: Duration = ms(10_000);
 const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
 const HARMS: [Harm; 8] =
     [Harm::Wipe, Harm::Wipe, Harm::Rewind, Harm::Rewind, Harm::TornLog, Harm::OldPages, Harm::BrokenStore, Harm::Rot];
 
 /// The second half of a fault.
-enum Sequel {
+pub(super) enum Sequel {
     Start(usize),
     Kill(usize),
     Wake(usize),
@@ -35,92 +29,14 @@ enum Sequel {
     MendClock(usize),
     Cool(usize),
     DeclareLost(usize),
+    /// The next round of an ambush on these copies, and how many more follow.
+    Ambush(Vec<usize>, u64),
     /// If the drain of this node, in this life, has succeeded.
     StopDrained(usize, u32, RequestId),
 }
 
-pub(crate) struct Storm<'a, W: Workload> {
-    simulation: &'a mut Simulation<W>,
-    plan: &'a Plan,
-    sequels: Vec<(Moment, Sequel)>,
-    /// The nodes that count as lost, each until at least this time.
-    lost: Vec<(usize, Moment)>,
-    wrong_clocks: Vec<usize>,
-    random: Random,
-}
-
-impl<'a, W: Workload> Storm<'a, W> {
-    pub(crate) fn new(simulation: &'a mut Simulation<W>, plan: &'a Plan) -> Self {
-        let random = simulation.random.fork();
-        Self { simulation, plan, sequels: Vec::new(), lost: Vec::new(), wrong_clocks: Vec::new(), random }
-    }
-
-    pub(crate) fn blow(mut self) -> Result<(), Violation> {
-        self.simulation.is_stormy = true;
-        let clients: Vec<_> = (0..self.plan.clients).map(|_| self.simulation.add_client(None)).collect();
-        let end = self.now() + self.plan.duration;
-        while self.now() < end {
-            clients.iter().for_each(|&client| self.play(client));
-            if self.every(self.plan.move_interval) {
-                self.move_something();
-            }
-            if self.every(ms(2000)) {
-                self.look_around();
-            }
-            if self.every(ms(500)) {
-                let node = self.any_node();
-                self.simulation.cluster.back_up(node);
-            }
-            if !self.plan.faults.is_empty() && self.every(self.plan.fault_interval) {
-                let fault = self.random.pick(&self.plan.faults);
-                self.strike(fault);
-            }
-            let now = self.now();
-            let due: Vec<_> = self.sequels.extract_if(.., |(at, _)| *at <= now).collect();
-            due.into_iter().for_each(|(_, sequel)| self.follow(sequel));
-            self.simulation.run_for(TICK)?;
-            if self.plan.is_gentle && self.every(ms(100)) {
-                self.check_waits()?;
-            }
-        }
-        // A process that was asked to stop does so, storm or not.
-        let stopping =
-            std::mem::take(&mut self.sequels).into_iter().filter(|(_, sequel)| matches!(sequel, Sequel::Kill(_)));
-        stopping.for_each(|(_, sequel)| self.follow(sequel));
-        Ok(())
-    }
-
-    fn play(&mut self, client: usize) {
-        if self.every(self.plan.event_interval) {
-            for _ in 0..=self.random.index(self.plan.pipeline) {
-                if self.simulation.clients[client].open_calls() < self.plan.pipeline {
-                    let event = self.simulation.workload.draw();
-                    self.simulation.submit(client, event);
-                }
-            }
-        }
-        if self.every(ms(500)) {
-            self.simulation.repeat(client);
-        }
-        if self.every(ms(2000)) {
-            self.simulation.wander(client);
-        }
-    }
-
-    fn move_something(&mut self) {
-        let (context, asked, to) = (self.simulation.workload.draw_context(), self.any_node(), self.any_node());
-        self.simulation.ask(asked, "move", json!({"context": context, "node": node_name(to)}));
-    }
-
-    fn look_around(&mut self) {
-        let endpoint = self.random.pick(&["status", "where", "tree", "top", "waits", "moves", "failovers", "inspect"]);
-        let (context, asked) = (self.simulation.workload.draw_context(), self.any_node());
-        self.simulation.ask(asked, endpoint, json!({"context": context}));
-    }
-
-    fn strike(&mut self, fault: Fault) {
-        let node = self.any_node();
-        let lasts = self.random.between(ms(40), self.plan.longest_fault);
+impl<W: Workload> Storm<'_, W> {
+    pub(super) fn strike(&mut self, fault: Fault, node: usize, lasts: Duration) {
         let loses_data = matches!(fault, Fault::Harm | Fault::Destroy);
         let is_an_outage = !matches!(fault, Fault::Join | Fault::Heat);
         let counts = loses_data || (self.plan.is_gentle && is_an_outage);
@@ -138,6 +54,7 @@ impl<'a, W: Workload> Storm<'a, W> {
                 Sequel::Start(node)
             }
             Fault::Blackout => return self.black_out(),
+            Fault::Ambush => return self.lay_ambush(),
             Fault::Restart => {
                 cluster.ask_to_stop(node);
                 return self.later(lasts.min(ms(500)), Sequel::Kill(node));
@@ -157,7 +74,8 @@ impl<'a, W: Workload> Storm<'a, W> {
                 cluster.set_paused(node, true);
                 Sequel::Wake(node)
             }
-            Fault::Isolate | Fault::Partition => self.partition(node, fault == Fault::Isolate),
+            Fault::Isolate => self.part(&[node]),
+            Fault::Partition => self.partition(node),
             Fault::Weather => {
                 let [loss, duplication, delay] = [(); 3].map(|()| self.random.pick(&[0, 10, 50, 200]));
                 cluster.set_weather(Weather {
@@ -202,7 +120,7 @@ impl<'a, W: Workload> Storm<'a, W> {
         self.later(lasts, sequel);
     }
 
-    fn follow(&mut self, sequel: Sequel) {
+    pub(super) fn follow(&mut self, sequel: Sequel) {
         let (now, asked, wait) = (self.now(), self.any_node(), self.random.between(ms(40), ms(2000)));
         let cluster = &mut self.simulation.cluster;
         match sequel {
@@ -212,6 +130,7 @@ impl<'a, W: Workload> Storm<'a, W> {
                 cluster.kill(node);
                 self.later(wait, Sequel::Start(node));
             }
+            Sequel::Ambush(voters, rounds) => self.spring_ambush(voters, rounds),
             Sequel::Wake(node) => cluster.set_paused(node, false),
             Sequel::Reconnect(routes) => {
                 trace!("mended: {routes:?}");
@@ -260,19 +179,27 @@ impl<'a, W: Workload> Storm<'a, W> {
         }
     }
 
-    /// Parts a node from all others; or else a random side from the rest, or just random pairs, perhaps one way only.
-    fn partition(&mut self, node: usize, alone: bool) -> Sequel {
-        let sides: Vec<_> = (0..MAX_NODES).map(|other| other == node || (!alone && self.random.one_in(3))).collect();
-        let style = if alone { 0 } else { self.random.below(4) };
-        let pairs = (0..MAX_NODES).flat_map(|from| (0..MAX_NODES).map(move |to| (from, to)));
-        let mut is_cut = |&(from, to): &(usize, usize)| match style {
+    /// Parts these nodes from all others, also from any that join meanwhile.
+    pub(super) fn part(&mut self, side: &[usize]) -> Sequel {
+        self.cut(pairs(MAX_NODES).filter(|(from, to)| side.contains(from) != side.contains(to)).collect())
+    }
+
+    /// Parts a random side from the rest, perhaps one way only; or else just random pairs.
+    fn partition(&mut self, node: usize) -> Sequel {
+        let size = self.simulation.cluster.size();
+        let sides: Vec<_> = (0..size).map(|other| other == node || self.random.one_in(3)).collect();
+        let style = self.random.below(4);
+        let routes = pairs(size).filter(|&(from, to)| match style {
             0 => sides[from] != sides[to],
             1 => sides[from] && !sides[to],
             2 => !sides[from] && sides[to],
             _ => self.random.one_in(5),
-        };
-        let size = self.simulation.cluster.size();
-        let routes: Vec<_> = pairs.filter(|pair| (alone || pair.0.max(pair.1) < size) && is_cut(pair)).collect();
+        });
+        let routes = routes.collect();
+        self.cut(routes)
+    }
+
+    fn cut(&mut self, routes: Vec<(usize, usize)>) -> Sequel {
         trace!("cut: {routes:?}");
         routes.iter().for_each(|&(from, to)| self.simulation.cluster.set_cut(from, to, true));
         Sequel::Reconnect(routes)
@@ -289,27 +216,8 @@ impl<'a, W: Workload> Storm<'a, W> {
         self.lost.extend(may.then(|| (node, (now + lasts + ms(500)).max(until.unwrap_or(now)))));
         may
     }
+}
 
-    fn check_waits(&self) -> Result<(), Violation> {
-        let oldest = self.simulation.exchanges.iter().find(|exchange| exchange.ending.is_none());
-        oldest
-            .map_or(Ok(()), |oldest| demand("waits", self.now() - oldest.sent <= LONGEST_WAIT, || format!("{oldest}")))
-    }
-
-    fn later(&mut self, wait: Duration, sequel: Sequel) {
-        self.sequels.push((self.now() + wait, sequel));
-    }
-
-    /// True about once in each `interval`, if asked at every tick.
-    fn every(&mut self, interval: Duration) -> bool {
-        self.random.below(interval.as_micros() as u64) < TICK.as_micros() as u64
-    }
-
-    fn any_node(&mut self) -> usize {
-        self.random.index(self.simulation.cluster.size())
-    }
-
-    fn now(&self) -> Moment {
-        self.simulation.cluster.time()
-    }
+fn pairs(size: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..size).flat_map(move |from| (0..size).map(move |to| (from, to)))
 }
