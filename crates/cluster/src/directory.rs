@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use loom_units::{Moment, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Health, NodeRecord, Record, RuleRecord, ShardRecord};
+use crate::{Charter, NodeRecord, Record, RuleRecord, ShardRecord};
 
 /// The newest known record of each node and shard. Merging is commutative and idempotent, so records may arrive in
 /// any order, any number of times.
@@ -151,16 +151,11 @@ impl Directory {
         true
     }
 
-    fn merge_node(&mut self, now: Moment, mut record: NodeRecord) -> bool {
+    fn merge_node(&mut self, now: Moment, record: NodeRecord) -> bool {
         let id = record.id();
         let old = self.nodes.get(&id);
         if old.is_some_and(|old| old.record.rank() >= record.rank()) {
             return false;
-        }
-        // A record from a note yields to any live one. An operator's word about that same dead process must not.
-        let was_declared = old.is_some_and(|old| old.record.rank() == (0, record.nonce, Health::Lost));
-        if was_declared && record.health == Health::Down {
-            record.health = Health::Lost;
         }
         let steady = old.filter(|old| (old.record.nonce, old.record.health) == (record.nonce, record.health));
         let same_shape =

@@ -34,6 +34,9 @@ use state::State;
 const LANE_HEARTBEAT: Duration = Duration::from_secs(1);
 /// A node that has heard nothing newer for this long after its start goes by its own note.
 const NOTE_SUFFICES_AFTER: Duration = Duration::from_millis(300);
+/// An operator's word goes on the record that this node has, which may be of an earlier life of the lost one. For this
+/// long, it is put on newer records too, as gossip brings them and finds their processes down.
+const WORD_LASTS: Duration = Duration::from_secs(30);
 
 /// Who a node is, from its command line.
 #[derive(Clone, Debug, Default)]
@@ -90,6 +93,8 @@ pub struct Membership {
     /// The first lane has a link to each other lane, and those have one to the first.
     lanes: BTreeMap<LaneKey, Link>,
     speaker: Option<Speaker>,
+    /// The nodes that an operator has lately declared lost here, and until when that is upheld.
+    declared_lost: BTreeMap<NodeId, Moment>,
 }
 
 /// The parts that only the first lane runs.
@@ -119,7 +124,7 @@ impl Membership {
             let seeds = Seeds::new(&identity.seeds, &mut state);
             Some(Speaker { neighbours, seeds, founding, homes, scribe, has_note: note.is_some() })
         });
-        Self { state, lanes, speaker: speaker.flatten() }
+        Self { state, lanes, speaker: speaker.flatten(), declared_lost: BTreeMap::new() }
     }
 
     /// What this lane knows of the cluster.
@@ -155,6 +160,7 @@ impl Membership {
     /// Tells the cluster that a node will not come back with its disk.
     pub fn declare_lost(&mut self, now: Moment, node: NodeId) {
         self.state.accuse(now, node, Health::Lost);
+        self.declared_lost.insert(node, now + WORD_LASTS);
     }
 
     /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more.
@@ -198,6 +204,7 @@ impl Membership {
             }
             return;
         }
+        self.declared_lost.remove(&from);
         let Some(speaker) = &mut self.speaker else { return };
         let is_foreign = cluster.zip(state.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
         if cluster.is_some() {
@@ -230,6 +237,12 @@ impl Membership {
     /// Does what is due, and returns when to call again at the latest.
     pub fn turn(&mut self, now: Moment) -> Moment {
         let state = &mut self.state;
+        self.declared_lost.retain(|_, until| now < *until);
+        for &node in self.declared_lost.keys() {
+            if !state.directory.is_up(node) {
+                state.accuse(now, node, Health::Lost);
+            }
+        }
         let mut deadline = Moment::NEVER;
         if let Some(speaker) = &mut self.speaker {
             if speaker.has_note && !state.settled {

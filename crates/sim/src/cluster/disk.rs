@@ -63,6 +63,8 @@ pub(crate) struct Platter {
     image: Image,
     backup: Image,
     witness: BTreeMap<ShardId, Mark>,
+    /// For the checks: the highest entry of each shard that was ever flushed here, whatever became of it.
+    pub(crate) ever_flushed: BTreeMap<ShardId, u64>,
     waiting: Vec<Job>,
     flushing: Vec<Job>,
     /// Each shard's open jobs, and how many pages of the first are done.
@@ -196,6 +198,8 @@ impl Platter {
         let log = self.image.logs.entry(shard).or_default();
         match job {
             LogJob::Append { entries, state, mark } => {
+                let highest = self.ever_flushed.entry(shard).or_default();
+                *highest = entries.last().map_or(0, |entry| entry.index).max(*highest);
                 log.append(entries);
                 log.state = Some(state);
                 self.witness.insert(shard, mark);

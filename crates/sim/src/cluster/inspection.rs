@@ -5,10 +5,21 @@ use std::collections::BTreeMap;
 use loom_replica::{DiskError, Replica, Standing, View};
 use loom_units::ShardId;
 
-use super::Cluster;
+use super::machine::Machine;
+use super::{Arrival, Cluster};
 
 /// The engine's tables of unfinished business across shards.
 const UNFINISHED: [&[u8]; 3] = [b"!intents", b"!decisions", b"!arrivals"];
+/// "Committed means flushed to disk on three machines."
+const COMMIT_DISKS: usize = 3;
+
+/// How far a shard's latest leader has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Reign {
+    node: usize,
+    term: u64,
+    committed: u64,
+}
 
 /// Each running copy of one shard, with its node.
 type Group<'a> = Vec<(usize, &'a Replica, View)>;
@@ -41,17 +52,40 @@ impl Cluster {
     /// Whether the node has stopped counting as lost: every shard is served, and has a sound copy there or needs none.
     pub fn has_caught_up(&self, node: usize) -> bool {
         let machine = &self.machines[node];
-        // A shard all of whose copies are down would be overlooked.
-        let few_are_down = (0..self.size()).filter(|&other| !self.is_up(other)).count() <= 2;
-        let is_sound = |group: &Group<'_>| {
-            let Some((.., led)) = leader(group) else {
-                return group.iter().all(|(.., view)| view.members.version == 0);
+        let groups = self.groups();
+        self.reigns.keys().all(|shard| {
+            let Some((group, (.., led))) = groups.get(shard).and_then(|group| Some((group, leader(group)?))) else {
+                return false;
             };
             let own = group.iter().find(|(holder, ..)| *holder == node);
             let votes = own.is_some_and(|(.., view)| view.standing == Standing::Voter && view.term == led.term);
             !led.members.contains(machine.id) || (votes && !machine.disk.borrow().is_damaged())
-        };
-        few_are_down && self.groups().values().all(is_sound)
+        })
+    }
+
+    /// Looks at the shards that a lane serves, after its turn. A lost commit shows here at once, while clients would
+    /// see it only if the right machines then failed.
+    pub(super) fn watch_commits(&mut self, node: usize, lane: usize) {
+        let copies = self.machines[node].process.iter().flat_map(|process| process.lanes[lane].lane.copies());
+        for (replica, term) in copies.filter_map(|replica| Some((replica, replica.serving_term()?))) {
+            let (shard, reign) = (replica.shard(), Reign { node, term, committed: replica.applied() });
+            let last = self.reigns.entry(shard).or_default();
+            if reign == *last || term < last.term {
+                continue;
+            }
+            let is_heir = if term == last.term { node == last.node } else { reign.committed > last.committed };
+            if !is_heir {
+                self.arrivals
+                    .push_back(Arrival::Broken("succession", format!("at {shard:?}, {reign:?} follows {last:?}")));
+            }
+            *last = reign;
+            let has_it = |machine: &&Machine| machine.disk.borrow().ever_flushed.get(&shard) >= Some(&reign.committed);
+            let disks = self.machines.iter().filter(has_it).count();
+            if disks < replica.members().quorum().min(COMMIT_DISKS) {
+                self.arrivals
+                    .push_back(Arrival::Broken("flushes", format!("at {shard:?}, {reign:?} rests on {disks} disks")));
+            }
+        }
     }
 
     /// Something that a healed and idle cluster should be rid of, if there is any.

@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use loom_engine::Application;
 use loom_lane::{ConnectionId, LinkNews, NodeSettings, Tuning};
-use loom_units::{HashMap, Moment, NodeId, Random, stable_hash};
+use loom_units::{HashMap, Moment, NodeId, Random, ShardId, stable_hash};
 
 use self::agenda::Agenda;
 pub use self::disk::Harm;
 use self::disk::Report;
 pub(crate) use self::front::Arrival;
 use self::front::Connection;
+use self::inspection::Reign;
 pub(crate) use self::machine::EPOCH_MS;
 use self::machine::{Effect, Input, Machine};
 use self::network::Network;
@@ -38,6 +39,8 @@ pub struct Cluster {
     agenda: Agenda<Happening>,
     machines: Vec<Machine>,
     network: Network,
+    /// Every shard that was ever served.
+    reigns: HashMap<ShardId, Reign>,
     connections: HashMap<ConnectionId, Connection>,
     /// Numbers connections and operators' requests.
     last_number: u64,
@@ -67,6 +70,7 @@ impl Cluster {
             agenda: Agenda::new(),
             machines: Vec::new(),
             network: Network { latency, ..Network::default() },
+            reigns: HashMap::default(),
             connections: HashMap::default(),
             last_number: 0,
             arrivals: VecDeque::new(),
@@ -195,6 +199,7 @@ impl Cluster {
             }
         }
         crate::trace::set_lane(None);
+        self.watch_commits(node, lane);
         self.drive_disk(node);
         self.wake(node, lane, sleep.clamp(micros(50), Duration::from_secs(3600)));
     }

@@ -41,3 +41,22 @@ fn a_machine_declared_lost_at_a_node_that_knew_it_only_from_its_note_stays_lost(
     assert_eq!(status["nodes"][SPARE]["lost"], true);
     stage.finish()
 }
+
+#[test]
+fn a_machine_declared_lost_at_a_node_that_missed_its_last_restart_stays_lost() -> Verdict {
+    let mut stage = stage()?;
+    stage.cluster.kill(SPARE);
+    stage.run_for(ms(1000))?;
+    stage.cluster.set_isolated(GATEWAY, true);
+    stage.cluster.start(SPARE);
+    stage.run_for(ms(1000))?;
+    stage.destroy(SPARE);
+    let request = stage.ask(GATEWAY, "lost", json!({"node": node_name(SPARE)}));
+    stage.run_for(ms(100))?;
+    assert_eq!(stage.answer(request).map(|answer| answer.status), Some(200));
+    stage.cluster.set_isolated(GATEWAY, false);
+    stage.run_for(ms(5000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    assert_eq!(status["nodes"][SPARE]["lost"], true);
+    stage.finish()
+}

@@ -291,9 +291,6 @@ fn set_rule(now: Moment, target: String, place: Option<Place>, membership: &mut 
 }
 
 fn declare_lost(now: Moment, name: &str, membership: &mut Membership) -> Progress {
-    if !membership.is_settled() {
-        return Err(Refusal::unavailable("this node has just started, and does not know yet who is up. Try again"));
-    }
     if known_node(membership.directory(), name)?.is_up() {
         return Err(Refusal::new(409, "node_up", format!("{name} is up. To retire it, run: loom drain {name}")));
     }
