@@ -18,7 +18,7 @@ pub struct Overview<'a> {
     pub ready: bool,
     /// How many more machines may be lost with every context still served.
     pub tolerates: usize,
-    /// Every shard that has not been abandoned.
+    /// Every shard that is founded, or may yet be.
     pub shards: Vec<ShardSummary<'a>>,
     /// The work of every node.
     pub nodes: BTreeMap<NodeId, NodeSummary>,
@@ -99,7 +99,10 @@ impl<'a> Overview<'a> {
     /// Sums up a directory.
     pub fn of(directory: &'a Directory) -> Self {
         let wanted = directory.charter().map_or(0, |charter| charter.copies());
-        let shards = directory.shards().filter(|shard| !shard.is_abandoned());
+        let may_be_founded =
+            |shard: &ShardRecord| directory.is_up(shard.home) || Some(shard.id) == directory.root_shard();
+        let shards =
+            directory.shards().filter(|shard| shard.is_founded() || (!shard.is_abandoned() && may_be_founded(shard)));
         let shards: Vec<_> = shards.map(|shard| ShardSummary::of(directory, shard, wanted)).collect();
         // Only the root owns anything before it has had a leader.
         let owners = shards

@@ -14,6 +14,11 @@ pub trait Driver {
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage);
     /// Answers an operator's request.
     fn answer_operator(&mut self, id: RequestId, response: OperatorResponse);
+    /// The same for an answer that takes long to write, such as a tree of 60,000 rooms. A driver that has other threads
+    /// should write it there.
+    fn answer_operator_at_length(&mut self, id: RequestId, write: ResponseWriter) {
+        self.answer_operator(id, write());
+    }
     /// Tells where a node's peer port is, for all lanes of this node.
     fn learn_address(&mut self, node: NodeId, address: &str);
     /// Dials a peer port whose node is not known. [`LinkNews::Greeted`] tells the result.
@@ -69,6 +74,9 @@ pub struct OperatorResponse {
     /// The body.
     pub body: serde_json::Value,
 }
+
+/// Makes an [`OperatorResponse`], on any thread.
+pub type ResponseWriter = Box<dyn FnOnce() -> OperatorResponse + Send>;
 
 /// Who a node is and how it behaves.
 #[derive(Clone, Debug)]

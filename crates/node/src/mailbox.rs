@@ -1,7 +1,7 @@
 //! How other threads reach a lane. Posting costs a system call only if the lane is asleep.
 
 use loom_engine::Verdict;
-use loom_lane::{LinkNews, OperatorRequest, OperatorResponse};
+use loom_lane::{LinkNews, OperatorRequest, ResponseWriter};
 use loom_protocol::{Call, Caller, Reply};
 use loom_replica::Completion;
 use loom_units::NodeId;
@@ -28,7 +28,7 @@ pub(crate) enum Mail {
     Disk(Completion),
     WebSocket(Box<Arrival>),
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),
-    Operator(Box<OperatorRequest>, oneshot::Sender<OperatorResponse>),
+    Operator(Box<OperatorRequest>, oneshot::Sender<ResponseWriter>),
     Verdict(u64, Verdict),
     Shutdown,
 }

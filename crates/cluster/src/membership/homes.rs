@@ -49,7 +49,8 @@ fn house(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, ado
     let Some(charter) = directory.charter() else { return false };
     let is_on_lane = |shard: &&ShardRecord| shard.id.lane().index(own.lanes) == lane && !shard.is_abandoned();
     let on_lane = || directory.shards().filter(is_on_lane);
-    let housed = on_lane().filter(|shard| shard.home == state.id).max_by_key(|shard| shard.term);
+    // After a wipe a lane may be home to two. The one that is not founded yet needs watching.
+    let housed = on_lane().filter(|shard| shard.home == state.id).min_by_key(|shard| shard.term);
     if let Some(shard) = housed {
         // A first election needs every member. A shard that never had one owns nothing, unless it is the root.
         let is_stuck = !shard.is_founded() && !shard.members.iter().all(|&member| directory.is_up(member));

@@ -21,9 +21,9 @@ const SHORT_GRACE: Duration = Duration::from_secs(6);
 /// How long a node must have been well before it is given a copy or the lead.
 const PROBATION: Duration = Duration::from_secs(3);
 /// A home's probation doubles with each strike after the first, up to this many.
-const MAX_STRIKES: u8 = 6;
+const MAX_STRIKES: u8 = 4;
 /// A home that has led this long is forgiven its strikes.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
+const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 /// The least time between two handovers that are merely tidy.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
 /// Each shard adds this to the interval between reports of load, so that a node hears at most 100 of them a second.

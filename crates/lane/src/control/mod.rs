@@ -24,7 +24,7 @@ use crate::{Driver, Lane, NodeSettings, OperatorRequest, OperatorResponse, Reque
 use care::Care;
 use census::Census;
 use desk::Desk;
-use survey::{Finding, Question};
+use survey::{Finding, Question, Survey};
 
 /// The name of the note in which the membership keeps what it knows.
 const NOTE: &str = "cluster";
@@ -65,6 +65,7 @@ impl Message {
 #[derive(Debug)]
 enum Effect {
     Answer(RequestId, OperatorResponse),
+    Report(RequestId, Survey),
     Send(NodeId, LaneKey, Message),
     Errand { ticket: u64, context: Path, errand: Errand },
 }
@@ -199,6 +200,10 @@ impl Lane {
         for effect in std::mem::take(&mut control.effects) {
             match effect {
                 Effect::Answer(id, response) => driver.answer_operator(id, response),
+                Effect::Report(id, survey) => driver.answer_operator_at_length(
+                    id,
+                    Box::new(move || OperatorResponse { status: 200, body: survey.report() }),
+                ),
                 Effect::Send(node, lane, message) => {
                     self.router.post.send(Peer(node, lane), Letter::Control(Box::new(message)))
                 }

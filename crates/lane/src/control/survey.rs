@@ -9,7 +9,7 @@ use loom_units::{LaneKey, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{Effect, Message, name_of, rounded};
+use super::{Effect, Message, rounded};
 
 /// Bounds a cluster-wide list of moves or failovers. The newest are kept.
 const LONGEST_HISTORY: usize = 10_000;
@@ -64,7 +64,11 @@ pub(super) struct Survey {
     question: Question,
     awaited: BTreeSet<(NodeId, LaneKey)>,
     findings: Vec<(NodeId, Finding)>,
+    names: Names,
 }
+
+/// The report is written on another thread, which has no directory.
+type Names = BTreeMap<NodeId, String>;
 
 #[derive(Default)]
 struct TreeEntry {
@@ -78,13 +82,15 @@ impl Survey {
         ticket: u64,
         question: Question,
         nodes: impl Iterator<Item = (NodeId, &'a NodeRecord)>,
+        directory: &Directory,
         effects: &mut Vec<Effect>,
     ) -> Self {
         let lanes = nodes.flat_map(|(id, node)| (0..node.lanes).map(move |lane| (id, LaneKey(lane as u8))));
         let awaited: BTreeSet<_> = lanes.collect();
         let ask = |&(node, lane): &_| Effect::Send(node, lane, Message::Ask { ticket, question: question.clone() });
         effects.extend(awaited.iter().map(ask));
-        Self { question, awaited, findings: Vec::new() }
+        let names = directory.nodes().map(|(id, node)| (id, node.name.clone())).collect();
+        Self { question, awaited, findings: Vec::new(), names }
     }
 
     pub(super) fn receive(&mut self, from: (NodeId, LaneKey), findings: Vec<Finding>) {
@@ -97,28 +103,29 @@ impl Survey {
         self.awaited.is_empty()
     }
 
-    pub(super) fn report(&self, directory: &Directory) -> Value {
+    pub(super) fn report(&self) -> Value {
+        let names = &self.names;
         let mut report = match &self.question {
-            Question::Tree { context, limit, .. } => self.tree(context, *limit, directory),
-            Question::Top { limit } => json!({ "top": self.ranked(*limit, directory).rev().collect::<Vec<_>>() }),
-            Question::Waits { limit } => json!({ "waits": self.ranked(*limit, directory).rev().collect::<Vec<_>>() }),
-            Question::Moves => json!({ "moves": self.ranked(LONGEST_HISTORY, directory).collect::<Vec<_>>() }),
-            Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, directory).collect::<Vec<_>>() }),
+            Question::Tree { context, limit, .. } => self.tree(context, *limit, names),
+            Question::Top { limit } => json!({ "top": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
+            Question::Waits { limit } => json!({ "waits": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
+            Question::Moves => json!({ "moves": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
+            Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
         };
-        let missing: BTreeSet<_> = self.awaited.iter().map(|&(node, _)| name_of(directory, node)).collect();
+        let missing: BTreeSet<_> = self.awaited.iter().map(|&(node, _)| names.get(&node)).collect();
         report["missing"] = json!(missing);
         report
     }
 
     /// The `limit` findings of highest rank, lowest first.
-    fn ranked(&self, limit: usize, directory: &Directory) -> impl DoubleEndedIterator<Item = Value> {
+    fn ranked(&self, limit: usize, names: &Names) -> impl DoubleEndedIterator<Item = Value> {
         let mut findings: Vec<_> = self.findings.iter().collect();
         findings.sort_by(|(_, a), (_, b)| a.rank().total_cmp(&b.rank()));
         let dropped = findings.len().saturating_sub(limit);
-        findings.into_iter().skip(dropped).map(|(node, finding)| finding.to_json(*node, directory))
+        findings.into_iter().skip(dropped).map(|(node, finding)| finding.to_json(*node, names))
     }
 
-    fn tree(&self, top: &Path, limit: usize, directory: &Directory) -> Value {
+    fn tree(&self, top: &Path, limit: usize, names: &Names) -> Value {
         let mut tree: BTreeMap<&str, TreeEntry> = BTreeMap::new();
         for (node, finding) in &self.findings {
             let (Finding::Here { context, events_per_s, .. } | Finding::Beneath { context, events_per_s }) = finding
@@ -138,7 +145,7 @@ impl Survey {
             entries.sort_by_key(|&(path, _)| path);
         }
         let entries = entries.into_iter().map(|(path, entry)| {
-            let node = lineage(path).find_map(|owner| tree.get(owner)?.node).map(|node| name_of(directory, node));
+            let node = lineage(path).find_map(|owner| tree.get(owner)?.node).and_then(|node| names.get(&node));
             json!({ "context": path, "node": node, "events_per_s": rounded(entry.events_per_s, 1), "placed": entry.placed })
         });
         json!({ "context": top, "truncated": truncated, "entries": entries.collect::<Vec<_>>() })
@@ -155,8 +162,8 @@ impl Finding {
         }
     }
 
-    fn to_json(&self, node: NodeId, directory: &Directory) -> Value {
-        let node = name_of(directory, node);
+    fn to_json(&self, node: NodeId, names: &Names) -> Value {
+        let node = names.get(&node);
         match self {
             Self::Here { context, events_per_s, .. } | Self::Beneath { context, events_per_s } => {
                 json!({ "context": context, "node": node, "events_per_s": rounded(*events_per_s, 1) })
@@ -165,12 +172,12 @@ impl Finding {
                 json!({ "context": context, "event": event, "node": node, "waited_ms": rounded(*waited_ms, 1), "on": on })
             }
             Self::Move { context, to, at, pause_ms, why } => {
-                let (to, pause_ms) = (name_of(directory, *to), rounded(*pause_ms, 2));
+                let (to, pause_ms) = (names.get(to), rounded(*pause_ms, 2));
                 json!({ "context": context, "from": node, "to": to, "at": at, "pause_ms": pause_ms, "why": why })
             }
             Self::Failover { shard, from, at, term, was_handed_over } => json!({
                 "shard": format!("{:016x}", shard.0),
-                "from": name_of(directory, *from),
+                "from": names.get(from),
                 "to": node,
                 "at": at,
                 "term": term,
@@ -231,11 +238,12 @@ mod tests {
             question: Question::Moves,
             awaited: BTreeSet::new(),
             findings: findings.into_iter().flatten().collect(),
+            names: (1..4).map(|node| (NodeId(node), format!("n{node}"))).collect(),
         };
         let expected = json!([
-            { "context": "/", "node": "node-1", "events_per_s": 131.0, "placed": true },
-            { "context": "/region:0", "node": "node-2", "events_per_s": 131.0, "placed": true },
+            { "context": "/", "node": "n1", "events_per_s": 131.0, "placed": true },
+            { "context": "/region:0", "node": "n2", "events_per_s": 131.0, "placed": true },
         ]);
-        assert_eq!(survey.tree(&Path::root(), 10, &Directory::default())["entries"], expected);
+        assert_eq!(survey.tree(&Path::root(), 10, &survey.names)["entries"], expected);
     }
 }

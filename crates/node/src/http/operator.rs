@@ -43,9 +43,13 @@ pub(super) async fn answer(node: &Node, endpoint: &str, request: Request) -> Res
             let (answer, answered) = oneshot::channel();
             let request = OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments };
             node.lanes[0].mailbox.post(Mail::Operator(Box::new(request), answer));
-            let response =
-                answered.await.map_err(|_| CallError::new(ErrorCode::Unavailable, "this node has stopped"))?;
-            (response.status, response.body)
+            let stopped = || CallError::new(ErrorCode::Unavailable, "this node has stopped");
+            let write = answered.await.map_err(|_| stopped())?;
+            let written = tokio::task::spawn_blocking(|| {
+                let response = write();
+                respond(response.status, JSON, response.body.to_string())
+            });
+            return written.await.map_err(|_| stopped());
         }
     };
     Ok(respond(status, JSON, body.to_string()))

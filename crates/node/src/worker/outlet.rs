@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use loom_lane::{ConnectionId, Driver, OperatorResponse, PacketClass, RequestId};
+use loom_lane::{ConnectionId, Driver, OperatorResponse, PacketClass, RequestId, ResponseWriter};
 use loom_protocol::NodeMessage;
 use loom_units::{LaneKey, Moment, NodeId};
 use tokio::sync::oneshot;
@@ -21,7 +21,7 @@ pub(super) struct Outlet {
     pub(super) links: Links,
     /// Mail for each lane, gathered so that it takes one lock and one wakeup.
     pub(super) post: Vec<Vec<Mail>>,
-    operators: HashMap<RequestId, oneshot::Sender<OperatorResponse>>,
+    operators: HashMap<RequestId, oneshot::Sender<ResponseWriter>>,
     requests: u64,
 }
 
@@ -39,7 +39,7 @@ impl Outlet {
         }
     }
 
-    pub(super) fn expect_answer(&mut self, answer: oneshot::Sender<OperatorResponse>) -> RequestId {
+    pub(super) fn expect_answer(&mut self, answer: oneshot::Sender<ResponseWriter>) -> RequestId {
         self.requests += 1;
         self.operators.insert(RequestId(self.requests), answer);
         RequestId(self.requests)
@@ -75,8 +75,12 @@ impl Driver for Outlet {
     }
 
     fn answer_operator(&mut self, id: RequestId, response: OperatorResponse) {
+        self.answer_operator_at_length(id, Box::new(|| response));
+    }
+
+    fn answer_operator_at_length(&mut self, id: RequestId, write: ResponseWriter) {
         if let Some(answer) = self.operators.remove(&id) {
-            let _operator_left = answer.send(response);
+            let _operator_left = answer.send(write);
         }
     }
 

@@ -127,6 +127,13 @@ impl Desk {
     pub(super) fn turn(&mut self, now: Moment, directory: &Directory, effects: &mut Vec<Effect>) -> Moment {
         if now >= self.next_review && !self.tasks.is_empty() {
             self.next_review = now + REVIEW_INTERVAL;
+            let is_surveyed =
+                |task: &Task| matches!(&task.job, Job::Survey(survey) if survey.is_complete() || now >= task.deadline);
+            for (_, task) in self.tasks.extract_if(.., |_, task| is_surveyed(task)) {
+                if let Job::Survey(survey) = task.job {
+                    effects.push(Effect::Report(task.request, survey));
+                }
+            }
             self.tasks.retain(|&ticket, task| {
                 let response = respond(task.advance(now, ticket, directory, effects));
                 response.map(|response| effects.push(Effect::Answer(task.request, response))).is_none()
@@ -157,7 +164,7 @@ impl Desk {
             }
             Request::Survey { question, whole_cluster } => {
                 let asked = directory.nodes().filter(|&(id, node)| id == self.me || (whole_cluster && node.is_up()));
-                (Job::Survey(Survey::begin(ticket, question, asked, effects)), SURVEY_LIMIT)
+                (Job::Survey(Survey::begin(ticket, question, asked, directory, effects)), SURVEY_LIMIT)
             }
             Request::Rules => return Ok(Some(status::rules(directory))),
             _ if directory.charter().is_none() => {
@@ -226,7 +233,7 @@ impl Task {
                 }
                 (node.draining && drain.is_done(now, directory)).then(|| json!({ "node": node.name }))
             }
-            Job::Survey(survey) => (is_late || survey.is_complete()).then(|| survey.report(directory)),
+            Job::Survey(_) => None,
         };
         if body.is_none() && is_late {
             return Err(Refusal::unavailable("it did not finish in time. See `loom status`, and try again"));
