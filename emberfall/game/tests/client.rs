@@ -103,6 +103,10 @@ async fn a_player_plays_over_tls_for_longer_than_a_token_lasts() {
     let despawn = session.call::<Value>(&room, "despawn", &json!({"player": "p"}));
     assert_eq!(despawn.await.unwrap_err().code(), Some("forbidden"));
 
+    for event in ["loom.backup.open", "loom.restore.check"] {
+        assert_eq!(session.call::<Value>(&room, event, &1).await.unwrap_err().code(), Some("forbidden"));
+    }
+
     let travel = json!({"player": "p", "from": room, "to": "/region:r/room:1"});
     server.call::<Value>(&path("/region:r"), "travel", &travel).await.unwrap();
     for steps in 1..=8 {

@@ -150,6 +150,16 @@ pub(crate) fn a_damaged_partial_or_foreign_file_changes_nothing() {
     World::start("harbor", 1).loom.ends_with(1, &format!("restore {good}"), "the backup is of `emberfall`");
 }
 
+pub(crate) fn long_values_and_long_listings_survive() {
+    let world = World::start("vault", 1);
+    world.call("/", "fill", json!({"numbers": 500_000, "drawers": 20_000}));
+    let file = world.file("vault");
+    world.loom.says(&format!("backup {file}"), "20,000 contexts");
+    let restored = World::start("vault", 1);
+    restored.loom.says(&format!("restore {file}"), "20,000 contexts");
+    assert_eq!(restored.call("/", "count", json!({})), json!([500_000, 20_000]));
+}
+
 pub(crate) fn follow_ups_and_timers_in_flight_happen_once() {
     const BELLS: u64 = 3000;
     let world = World::start("harbor", 5);
@@ -157,14 +167,17 @@ pub(crate) fn follow_ups_and_timers_in_flight_happen_once() {
     world.call_all((0..DOCKS).map(|n| ("/".into(), "open", json!({"dock": n.to_string()}))));
     (0..DOCKS).for_each(|n| world.loom.soon_says(&format!("move {} n{n}", dock(n)), " is on "));
     world.call("/dock:1", "launch", json!({"ship": "s"}));
+    // The sixth context, after the docks and the ship, is the one in the directory that lists the ship.
+    world.loom.soon_says(r#"call / loom.find {"kind":"ship","name":"s"}"#, "/dock:1/ship:s");
     let bells = json!({"first": 0, "count": BELLS, "from_ms": world.client.time(), "apart_ms": 1});
     world.call("/dock:1/ship:s", "wind", bells);
     let write = |turn: u64| {
         let to = (turn + 1 + turn / DOCKS % (DOCKS - 1)) % DOCKS;
         world.call(&dock(turn), "write", json!({"to": to.to_string(), "letters": 3}));
     };
-    world
-        .under_load(write, || (0..6).for_each(|n| world.loom.says(&format!("backup {}", world.file(n)), "5 contexts")));
+    world.under_load(write, || {
+        (0..6).for_each(|n| world.loom.says(&format!("backup {}", world.file(n)), ": 6 contexts"))
+    });
 
     for n in 0..6 {
         // Docks are placed apart, so with three nodes they move while they are being restored.

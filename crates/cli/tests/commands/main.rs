@@ -3,6 +3,7 @@
 mod backups;
 mod everyday;
 mod shell;
+mod vault;
 
 use std::process::ExitCode;
 
@@ -24,6 +25,7 @@ fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
         return match std::env::var(APPLICATION).as_deref() {
             Ok("harbor") => loom::main::<loom_trials::harbor::Harbor>(),
+            Ok("vault") => loom::main::<vault::Vault>(),
             _ => loom::main::<emberfall::World>(),
         };
     }
@@ -32,6 +34,7 @@ fn main() -> ExitCode {
         backups::a_subtree_comes_back_as_it_was_with_later_stamps,
         backups::a_damaged_partial_or_foreign_file_changes_nothing,
         backups::follow_ups_and_timers_in_flight_happen_once,
+        backups::long_values_and_long_listings_survive,
         everyday::a_cluster_is_founded_played_and_looked_into,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,
