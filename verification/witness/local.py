@@ -1,0 +1,132 @@
+"""Nodes on this machine, started by the documented command line, and the faults that the witness does to them."""
+
+import asyncio
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import time
+
+from .wire import BROKEN, http
+
+CALM = 12  # Seconds before the first fault, and the least between the starts of two.
+HEALING = 60
+
+
+def free_address():
+    """A port below those that the system hands to clients, so that it is still free at a restart."""
+    while True:
+        with socket.socket() as trial:
+            try:
+                trial.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 30_000)))
+                return "%s:%d" % trial.getsockname()
+            except OSError:
+                pass
+
+
+class Node:
+    def __init__(self, name, folder):
+        self.name, self.address, self.peer_address, self.process = name, free_address(), free_address(), None
+        self.data, self.old_data, self.witness = (folder / f"{name}.{part}" for part in ("data", "old", "witness"))
+
+    def stop(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+
+
+class Cluster:
+    def __init__(self, options, folder):
+        self.options, self.random = options, random.Random(options.seed)
+        self.nodes = [Node(f"n{index}", folder) for index in range(options.nodes + 1)]  # The last joins later.
+        self.addresses = {node.name: node.address for node in self.nodes}
+
+    def start(self, node):
+        node.witness.mkdir(exist_ok=True)
+        command = [self.options.binary, "node", "--name", node.name, "--data", node.data, "--machine", node.name]
+        command += ["--listen", node.address, "--peer-listen", node.peer_address, "--cores", str(self.options.cores)]
+        command += ["--seeds", ",".join(seed.peer_address for seed in self.nodes[:3]), "--insecure"]
+        with open(self.options.record / f"{node.name}.log", "a") as log:
+            node.process = subprocess.Popen(command, stderr=log, env={**os.environ, "LOOM_WITNESS_DIR": str(node.witness)})
+
+    def running(self):
+        return [node for node in self.nodes if node.process]
+
+    async def found(self):
+        for node in self.nodes[:-1]:
+            self.start(node)
+        await self._await_status(lambda status: len(status["nodes"]) == self.options.nodes)
+        await http(self.nodes[0].address, "/v1/init", {}, 10)
+        await self._await_status(lambda status: status["tolerates"] == 2)
+
+    async def _await_status(self, condition):
+        deadline = time.time() + HEALING
+        while time.time() < deadline:
+            try:
+                if all([condition((await http(node.address, "/v1/status"))[1]) for node in self.running()]):
+                    return True
+            except BROKEN:
+                pass
+            await asyncio.sleep(0.2)
+        return False
+
+    async def disturb(self, recorder, end):
+        """Each kind in turn, and then at random. The next comes when the cluster says that it can bear two."""
+        self.recorder = recorder
+        kinds = [("kill", 2), ("pause", 1), ("wipe", 2), ("rewind", 2), ("drain", 1), ("reboot", 2), ("join", 0)]
+        kinds += [("rewind and reboot", 2), ("pause", 2), ("restart", 1), ("kill", 99), ("reboot", 99)]
+        script = list(kinds)
+        await asyncio.sleep(CALM)
+        while time.time() < end - CALM:
+            what, count = script.pop(0) if script else self.random.choice([kind for kind in kinds if kind[1]])
+            victims = self.random.sample(self.running(), min(count, len(self.running()))) or self.nodes[-1:]
+            calm = asyncio.create_task(asyncio.sleep(CALM + 10 * (count > 2)))
+            await self._inflict(what, victims)
+            healed = await self._await_status(lambda status: status["tolerates"] == 2)
+            crashed = [node.name for node in self.running() if node.process.poll() is not None]
+            recorder.note("probe", what=f"[whole again, crashed] after {what}", expected=[True, []], got=[healed, crashed])
+            await calm
+
+    async def _inflict(self, what, victims):
+        if "rewind" in what:
+            await self._fault("pause", victims, self._copy_disks(victims))
+            await asyncio.sleep(5)
+        await self._fault(what, victims, self._do(what, victims))
+
+    async def _fault(self, what, victims, action):
+        since = time.time()
+        await action
+        names = [node.name for node in victims]
+        self.recorder.note("fault", what=what, nodes=names, since=since, until=time.time(), slack=0)
+
+    async def _copy_disks(self, victims):
+        for node in victims:
+            node.process.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(0.05)
+            await asyncio.to_thread(shutil.copytree, node.data, node.old_data)
+            node.process.send_signal(signal.SIGCONT)
+
+    async def _do(self, what, victims):
+        if what == "drain":
+            status, _, _ = await http(self.nodes[0].address, "/v1/drain", {"node": victims[0].name}, HEALING)
+            self.recorder.note("probe", what="/v1/drain", expected=200, got=status)
+        for node in victims:
+            if node.process:
+                node.process.send_signal({"pause": signal.SIGSTOP, "restart": signal.SIGTERM}.get(what, signal.SIGKILL))
+        await asyncio.sleep(0 if what in ("join", "restart") else self.random.uniform(3, 6))
+        for node in victims:
+            if what == "pause":
+                node.process.send_signal(signal.SIGCONT)
+                continue
+            if node.process:
+                await asyncio.to_thread(node.process.wait)
+            if what == "wipe" or "rewind" in what:
+                shutil.rmtree(node.data)
+            if "rewind" in what:
+                node.old_data.rename(node.data)
+            if "reboot" in what:
+                shutil.rmtree(node.witness)
+            self.start(node)

@@ -1,0 +1,127 @@
+"""A small WebSocket and HTTP client, so that the witness shares no code with what it watches."""
+
+import asyncio
+import base64
+import email.utils
+import json
+import os
+import struct
+import time
+
+SILENCE = 1.0  # A client leaves a node that has been silent this long.
+PING_EVERY = 0.25
+TEXT, CLOSE, PING, PONG = 1, 8, 9, 10
+BROKEN = (OSError, EOFError, asyncio.TimeoutError)
+
+encode = json.JSONEncoder(separators=(",", ":")).encode
+
+
+async def dial(address):
+    host, port = address.rsplit(":", 1)
+    return await asyncio.open_connection(host, int(port), limit=1 << 22)
+
+
+class Socket:
+    """One `loom.json` connection, which hangs up by itself when the node falls silent."""
+
+    @classmethod
+    async def open(cls, address):
+        socket = cls()
+        socket.address, socket.writer = address, None
+        try:
+            await asyncio.wait_for(socket._shake_hands(), SILENCE)
+        except BaseException:
+            if socket.writer:
+                socket.writer.transport.abort()
+            raise
+        socket.pinger = asyncio.create_task(socket._ping())
+        return socket
+
+    async def _shake_hands(self):
+        self.reader, self.writer = await dial(self.address)
+        key = base64.b64encode(os.urandom(16)).decode()
+        self.writer.write(
+            f"GET /v1/ws HTTP/1.1\r\nHost: {self.address}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            f"Sec-WebSocket-Key: {key}\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: loom.json\r\n\r\n".encode()
+        )
+        if not (await self.reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 101"):
+            raise ConnectionError("the upgrade was refused")
+        hello = (await self.receive())[0]
+        self.node, self.skew_ms = hello["node"], hello["time"] - time.time() * 1000
+
+    async def _ping(self):
+        unanswered = 0
+        while unanswered * PING_EVERY < SILENCE and not self.writer.is_closing():
+            heard = self.heard
+            self.write(PING, b"")
+            await asyncio.sleep(PING_EVERY)
+            unanswered = unanswered + 1 if heard == self.heard else 0
+        self.writer.transport.abort()
+
+    def write(self, opcode, payload):
+        size = len(payload)
+        if size < 126:
+            head = struct.pack("!BB", 128 | opcode, 128 | size)
+        elif size < 65536:
+            head = struct.pack("!BBH", 128 | opcode, 254, size)
+        else:
+            head = struct.pack("!BBQ", 128 | opcode, 255, size)
+        mask = os.urandom(4)
+        masked = int.from_bytes(payload, "big") ^ int.from_bytes((mask * (size // 4 + 1))[:size], "big")
+        if not self.writer.is_closing():
+            self.writer.write(head + mask + masked.to_bytes(size, "big"))
+
+    def send(self, message):
+        self.write(TEXT, encode(message).encode())
+
+    async def receive(self):
+        """The messages of the next text frame."""
+        text = b""
+        while True:
+            first, size = await self.reader.readexactly(2)
+            if size >= 126:
+                size = int.from_bytes(await self.reader.readexactly(2 if size == 126 else 8), "big")
+            payload = await self.reader.readexactly(size)
+            self.heard = time.time()
+            opcode = first & 15
+            if opcode == CLOSE:
+                raise EOFError("the node closed the connection")
+            if opcode == PING:
+                self.write(PONG, payload)
+            elif opcode != PONG:
+                text += payload
+                if first & 128:
+                    messages = json.loads(text)
+                    return messages if isinstance(messages, list) else [messages]
+
+    def close(self):
+        self.pinger.cancel()
+        self.writer.transport.abort()
+
+
+async def http(address, path, body=None, timeout=SILENCE):
+    """Returns the status, the body (decoded if it is JSON), and how far `Date` is ahead of us in ms."""
+    return await asyncio.wait_for(_exchange(address, path, body), timeout)
+
+
+async def _exchange(address, path, body):
+    reader, writer = await dial(address)
+    try:
+        payload = b"" if body is None else encode(body).encode()
+        writer.write(
+            f"{'GET' if body is None else 'POST'} {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n"
+            f"Content-Type: application/json\r\nContent-Length: {len(payload)}\r\n\r\n".encode() + payload
+        )
+        first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+        headers = {name.lower(): value.strip() for name, value in (line.split(":", 1) for line in lines)}
+        if "content-length" in headers:
+            content = await reader.readexactly(int(headers["content-length"]))
+        else:
+            content = b""
+            while size := int(await reader.readuntil(b"\r\n"), 16):
+                content += (await reader.readexactly(size + 2))[:-2]
+        skew_ms = (email.utils.parsedate_to_datetime(headers["date"]).timestamp() - time.time()) * 1000
+        is_json = "json" in headers.get("content-type", "")
+        return int(first.split()[1]), json.loads(content) if is_json else content.decode(), skew_ms
+    finally:
+        writer.transport.abort()
