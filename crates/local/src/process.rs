@@ -28,11 +28,12 @@ impl Usage {
     }
 }
 
-/// Raises the limit on open files as far as it goes, for this process and those it starts.
-pub fn allow_many_sockets() {
+/// Raises the limit on open files as far as it goes, for this process and those it starts. Returns the limit.
+pub fn allow_many_sockets() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // Where this is refused the old limit stays, and whatever reaches it says so.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// The successive processes of one node.

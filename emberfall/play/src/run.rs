@@ -14,11 +14,13 @@ use crate::clock::{self, SECOND};
 use crate::load::{Crew, Dialer, Settings, Shared};
 use crate::plan::{Part, Plan};
 use crate::report::{self, About, Measurements};
-use crate::scenario::Scenario;
+use crate::scenario::{Place, Scenario};
 use crate::stage::{self, Stage};
 
 /// Between the end of the set-up and the start of play, so that the one's work is not charged to the other.
 const BREATHER: Duration = Duration::from_secs(1);
+/// For shared links, questions to the cluster, and files.
+const SPARE_FILES: u64 = 500;
 
 /// Runs `emberfall play`.
 pub fn play(args: &PlayArgs) -> ExitCode {
@@ -28,7 +30,15 @@ pub fn play(args: &PlayArgs) -> ExitCode {
 fn run(args: &PlayArgs) -> Result<bool> {
     let part = args.running.part.unwrap_or(Part::WHOLE);
     let plan = Arc::new(Plan::new(read_scenario(args)?, part, args.clients.threads.map(usize::from)));
-    loom_local::allow_many_sockets();
+    let (allowed, own_players) =
+        (loom_local::allow_many_sockets(), plan.own_rooms(Place::World).flat_map(|room| plan.starters(room)));
+    if args.clients.socket_per_player {
+        let needed = own_players.count() as u64 + SPARE_FILES;
+        ensure!(
+            needed <= allowed,
+            "a socket for each player needs {needed} open files, and `ulimit -Hn` allows {allowed}"
+        );
+    }
     let stage = Stage::open(args, &plan.scenario)?;
     args.clients.load_cpus.iter().try_for_each(pin_this_thread)?;
 

@@ -163,7 +163,8 @@ impl Worker {
     fn await_subscriptions(&mut self) -> Result<()> {
         if !self.tick_until(|worker, _| worker.watchers.unconfirmed() == 0)? {
             self.expect_no_complaint()?;
-            bail!("{} subscriptions were never confirmed", self.watchers.unconfirmed());
+            let why = self.network.last_failure.take().unwrap_or_else(|| "no connection failed".to_owned());
+            bail!("{} subscriptions were never confirmed ({why})", self.watchers.unconfirmed());
         }
         Ok(())
     }

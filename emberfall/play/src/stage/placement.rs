@@ -8,6 +8,9 @@ use super::Stage;
 use crate::plan::Plan;
 use crate::scenario::Place;
 
+/// The most that a node will list.
+const MAX_ENTRIES: usize = 100_000;
+
 #[derive(Deserialize)]
 struct Tree {
     entries: Vec<Entry>,
@@ -23,8 +26,7 @@ struct Entry {
 /// The host of `top`, and of every region and room beneath it.
 pub(super) fn hosts(stage: &Stage, plan: &Plan, top: Place) -> Result<Vec<(Place, String)>> {
     let depth = if top == Place::World { 2 } else { 1 };
-    let tree: Tree =
-        stage.ask(&format!("/v1/tree?context={top}&depth={depth}&limit={}", 2 * plan.rooms_in(top).len() + 1))?;
+    let tree: Tree = stage.ask(&format!("/v1/tree?context={top}&depth={depth}&limit={MAX_ENTRIES}"))?;
     ensure!(!tree.truncated, "the tree was cut short");
     let mut listed: HashMap<Place, String> =
         tree.entries.into_iter().filter_map(|entry| Some((entry.context.parse().ok()?, entry.node))).collect();
