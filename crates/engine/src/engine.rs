@@ -147,11 +147,14 @@ impl Engine {
         })
     }
 
-    /// Takes in one message. A call is run at once, if it is its turn.
+    /// Takes in one message. Calls are run in small groups, and the last of them in [`Self::work`].
     pub fn handle(&mut self, now: Now, from: Address, message: Message) {
         self.set_time(now);
+        if !matches!(message, Message::Request(_)) {
+            self.take_gathered_requests();
+        }
         match (message, from) {
-            (Message::Request(request), _) => self.take_request(from, request),
+            (Message::Request(request), _) => self.gather_request(from, request),
             (Message::Watch(watch), _) => self.take_watch(from, *watch),
             (message, Address::Shard(shard)) => self.handle_from_shard(shard, message),
             (_, Address::Gateway(..)) => {}
@@ -201,6 +204,7 @@ impl Engine {
     /// Does a bounded amount of work, and returns when to call again. While the log has no room, no event starts.
     pub fn work(&mut self, now: Now, log_has_room: bool) -> Moment {
         self.set_time(now);
+        self.take_gathered_requests();
         if now.moment >= self.next_tick {
             self.tick();
         }

@@ -5,8 +5,8 @@
 
 use smallvec::SmallVec;
 
-use crate::key;
 use crate::write::{Malformed, Write, writes};
+use crate::{key, prefetch};
 
 /// A leaf is split when it passes this size, which bounds the bytes that one write shifts.
 const LEAF_BYTES: usize = 2048;
@@ -24,6 +24,8 @@ pub struct Cells {
 
 #[derive(Clone, Debug, Default)]
 struct Leaf {
+    /// The [`key::head`] of its first key, which usually saves the visit to that key when a leaf is sought.
+    head: [u64; 2],
     /// Each cell's key, then its value.
     bytes: Vec<u8>,
     /// Each cell's start in `bytes`, then its tag. Looking through the tags finds a key with one visit to `bytes`, where
@@ -71,6 +73,15 @@ impl Cells {
     /// About how much memory the cells take.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Starts to fetch a small page into the cache, so that an event waits for memory once and not for each cell.
+    #[inline]
+    pub fn prefetch(&self) {
+        for leaf in self.leaves.iter().take_while(|_| self.bytes <= 4 * LEAF_BYTES) {
+            prefetch(&leaf.slots[..]);
+            prefetch(&leaf.bytes[..]);
+        }
     }
 
     /// The value of the cell with this key.
@@ -149,7 +160,11 @@ impl Cells {
         if last.as_ref().is_none_or(|leaf| leaf.bytes.len() + key.len() + value.len() > LEAF_BYTES) {
             last.into_iter().for_each(Leaf::shrink);
             let room = more.min(LEAF_BYTES);
-            self.leaves.push(Leaf { bytes: Vec::with_capacity(room), slots: Vec::with_capacity(room / 12 + 4) });
+            self.leaves.push(Leaf {
+                head: head(key),
+                bytes: Vec::with_capacity(room),
+                slots: Vec::with_capacity(room / 12 + 4),
+            });
         }
         let nth = self.leaves.len() - 1;
         let leaf = &mut self.leaves[nth];
@@ -179,6 +194,9 @@ impl Cells {
         leaf.bytes[start + key.len()..start + size].copy_from_slice(value);
         reserve_modestly(&mut leaf.slots, 1);
         leaf.slots.insert(at, (start as u32) << TAG_BITS | tag(key));
+        if at == 0 {
+            leaf.head = head(key);
+        }
         self.bytes += size + size_of::<u32>();
     }
 
@@ -211,7 +229,12 @@ impl Cells {
     fn leaf_for(&self, key: &[u8]) -> usize {
         match self.leaves.as_slice() {
             [] | [_] => 0,
-            [_, later @ ..] => later.partition_point(|leaf| key::compare(leaf.key(0), key).is_le()),
+            [_, later @ ..] => {
+                let head = head(key);
+                later.partition_point(|leaf| {
+                    leaf.head < head || (leaf.head == head && key::compare(leaf.key(0), key).is_le())
+                })
+            }
         }
     }
 }
@@ -281,6 +304,7 @@ impl Leaf {
         let size = self.start(to) - self.start(from);
         self.resize(to, size, 0);
         self.slots.drain(from..to);
+        self.note_head();
         size + (to - from) * size_of::<u32>()
     }
 
@@ -293,8 +317,21 @@ impl Leaf {
     fn split_off(&mut self, at: usize) -> Self {
         let start = self.start(at);
         let slots = self.slots.drain(at..).map(|slot| slot - ((start as u32) << TAG_BITS)).collect();
-        Self { bytes: self.bytes.split_off(start), slots }
+        let mut upper = Self { head: [0; 2], bytes: self.bytes.split_off(start), slots };
+        upper.note_head();
+        upper
     }
+
+    fn note_head(&mut self) {
+        self.head = self.slots.first().map_or([0; 2], |&first| head(self.key_in(first)));
+    }
+}
+
+/// In two halves, since a `u128` would have every page padded to its alignment.
+#[inline]
+fn head(key: &[u8]) -> [u64; 2] {
+    let head = key::head(key);
+    [(head >> 64) as u64, head as u64]
 }
 
 #[inline]

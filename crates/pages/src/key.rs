@@ -14,15 +14,34 @@ pub(crate) fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
     a.iter().zip(b).find(|(x, y)| x != y).map_or(a.len().cmp(&b.len()), |(x, y)| x.cmp(y))
 }
 
+/// Whether two keys are equal.
 #[inline]
-pub(crate) fn same(a: &[u8], b: &[u8]) -> bool {
+pub fn same(a: &[u8], b: &[u8]) -> bool {
     match a.len() {
         length if length != b.len() => false,
+        0..4 => a.iter().zip(b).all(|(x, y)| x == y),
         4..=8 => a.first_chunk::<4>() == b.first_chunk() && a.last_chunk::<4>() == b.last_chunk(),
         9..=16 => a.first_chunk::<8>() == b.first_chunk() && a.last_chunk::<8>() == b.last_chunk(),
         17..=32 => a.first_chunk::<16>() == b.first_chunk() && a.last_chunk::<16>() == b.last_chunk(),
-        33..=64 => a.first_chunk::<32>() == b.first_chunk() && a.last_chunk::<32>() == b.last_chunk(),
+        33..=48 => {
+            a.first_chunk::<16>() == b.first_chunk() && a[16..32] == b[16..32] && a.last_chunk::<16>() == b.last_chunk()
+        }
         _ => a == b,
+    }
+}
+
+/// A key's first bytes as a number. Where two of them differ, they order their keys.
+#[inline]
+pub(crate) fn head(key: &[u8]) -> u128 {
+    // Overlapping loads, since copying a slice of unknown length would be a call.
+    let word =
+        |at: usize| key[at..].first_chunk().map_or(0, |bytes| u128::from(u32::from_be_bytes(*bytes))) << 96 >> (8 * at);
+    match key.len() {
+        0..4 => key.iter().zip([120, 112, 104]).fold(0, |head, (&byte, shift)| head | u128::from(byte) << shift),
+        length => {
+            let last = length.min(16) - 4;
+            word(0) | word(last.min(4)) | word(last.min(8)) | word(last)
+        }
     }
 }
 

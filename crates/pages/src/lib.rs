@@ -10,10 +10,13 @@
 mod batch;
 mod cells;
 mod fold;
+mod index;
 mod key;
 mod write;
 
 pub use batch::{Batch, runs};
 pub use cells::Cells;
 pub use fold::{fold, squash};
+pub use index::{Index, KeyHash, prefetch};
+pub use key::same as same_key;
 pub use write::{Malformed, Write, writes};

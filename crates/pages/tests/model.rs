@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_pages::{Batch, Cells, Write, fold, runs, squash, writes};
+use loom_pages::{Batch, Cells, Index, KeyHash, Write, fold, runs, squash, writes};
 use loom_units::Random;
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -14,7 +14,8 @@ fn model_of(cells: &Cells) -> Model {
 fn random_run(random: &mut Random, model: &mut Model) -> Vec<u8> {
     let mut run = Vec::new();
     for _ in 0..random.below(600) {
-        let key: Vec<u8> = (0..1 + random.below(4)).map(|_| random.below(5) as u8).collect();
+        let mut key = vec![2; [0, 0, 5, 14, 30][random.below(5) as usize]];
+        key.extend((0..1 + random.below(4)).map(|_| random.below(5) as u8));
         let length = if random.below(60) == 0 { random.below(5000) } else { random.below(90) };
         let value = vec![random.next_u64() as u8; length as usize];
         match random.below(100) {
@@ -72,4 +73,21 @@ fn a_batch_keeps_its_bytes() {
     assert_eq!(bytes, b"\x01p\x06\x04k\x01v\x05j\x01q\x01\x02");
     let (page, run) = runs(&bytes).last().unwrap().unwrap();
     assert_eq!((page, writes(run).next()), (&b"q"[..], Some(Ok(Write::ERASE))));
+}
+
+#[test]
+fn the_index_finds_what_it_holds_and_nothing_else() {
+    let (mut random, mut index, mut held) = (Random(1), Index::default(), BTreeMap::new());
+    for place in 0..20_000 {
+        let key = random.below(300).to_be_bytes();
+        let hash = KeyHash::of(&key);
+        assert_eq!(index.places(hash).collect::<Vec<_>>(), Vec::from_iter(held.get(&key).copied()));
+        match held.remove(&key) {
+            Some(place) => index.remove(hash, place),
+            None => {
+                index.insert(hash, place);
+                held.insert(key, place);
+            }
+        }
+    }
 }

@@ -4,12 +4,14 @@ use std::borrow::Borrow;
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallstr::SmallString;
 
 /// A context's name: `/`, or `kind:name` segments such as `/region:7/room:12`. Always well formed.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Path(Box<str>);
+///
+/// One of the usual length takes no allocation, since every event copies and looks up several.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Path(SmallString<[u8; 48]>);
 
 /// Text that is not a [`Path`].
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -56,6 +58,7 @@ impl Path {
     }
 
     /// The path as text.
+    #[inline]
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -70,8 +73,9 @@ impl Path {
         if !is_name(kind) || !is_name(name) {
             return Err(BadPath);
         }
-        let owner = if self.is_root() { "" } else { self.as_str() };
-        Ok(Self([owner, "/", kind, ":", name].concat().into()))
+        let mut child = SmallString::from_str(if self.is_root() { "" } else { self.as_str() });
+        ["/", kind, ":", name].into_iter().for_each(|part| child.push_str(part));
+        Ok(Self(child))
     }
 
     /// The direct owner, which the root lacks.
@@ -146,5 +150,39 @@ impl fmt::Debug for Path {
 impl From<&Path> for Path {
     fn from(path: &Path) -> Self {
         path.clone()
+    }
+}
+
+impl Clone for Path {
+    /// The derived one copies byte by byte.
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallString::from_str(self.as_str()))
+    }
+}
+
+impl Serialize for Path {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Path {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Text;
+
+        impl serde::de::Visitor<'_> for Text {
+            type Value = Path;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("a context's path")
+            }
+
+            fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<Path, E> {
+                text.parse().map_err(E::custom)
+            }
+        }
+
+        deserializer.deserialize_str(Text)
     }
 }

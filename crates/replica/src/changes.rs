@@ -1,63 +1,114 @@
 //! Committed writes that the page store does not hold yet. Adding to them is nearly all of a follower's work.
 
-use std::sync::Arc;
+use loom_pages::{Index, KeyHash, Malformed, prefetch, same_key};
+use smallvec::SmallVec;
 
-use loom_pages::Malformed;
-use loom_units::HashMap;
-
-/// A buffer is not squashed before it is this long: sorting a few writes costs more than keeping them.
-const LEAST_SQUASHED_BYTES: usize = 2048;
-/// About what a page's slot, key header and allocations take beyond their content.
-const PAGE_OVERHEAD_BYTES: usize = 96;
+/// The room that a page's buffer starts with. Most pages are a player's, whose latest writes take about half of it.
+const LEAST_ROOM: usize = 256;
+/// A buffer of at most this size gets room for three times what a squash leaves of it, and a larger one for twice.
+const SMALL_BUFFER: usize = 16 << 10;
+/// Runs whose lookups go forward together. A core can wait for about this many cache lines at once.
+const GROUP: usize = 16;
 /// `Write::ERASE`, encoded.
 const ERASE: u8 = 2;
 
 /// A run of writes for each of some pages.
 #[derive(Debug, Default)]
 pub struct Changes {
-    pages: HashMap<Arc<[u8]>, Buffer>,
+    /// In the order in which they were first written.
+    pages: Vec<Buffer>,
+    index: Index,
     bytes: usize,
+    scratch: Vec<u8>,
 }
 
 #[derive(Debug)]
 struct Buffer {
+    key: SmallVec<[u8; 48]>,
+    /// Squashed whenever it is full.
     run: Vec<u8>,
-    squash_at: usize,
+    /// How many more times it grows without a squash, because the last gained nothing. Some pages are only added to.
+    reprieves: u8,
 }
 
 impl Changes {
-    /// Appends a run to a page's. Returns the key if the page had none.
-    #[inline]
-    pub fn add(&mut self, key: &[u8], run: &[u8]) -> Result<Option<Arc<[u8]>>, Malformed> {
-        let Some(buffer) = self.pages.get_mut(key) else {
-            let key: Arc<[u8]> = key.into();
-            self.bytes += PAGE_OVERHEAD_BYTES + key.len() + run.len();
-            self.pages.insert(key.clone(), Buffer { run: run.to_vec(), squash_at: next_squash(run.len()) });
-            return Ok(Some(key));
-        };
-        let before = buffer.run.len();
-        if erases(run) {
-            *buffer = Buffer { run: run.to_vec(), squash_at: next_squash(run.len()) };
-        } else {
-            buffer.run.extend_from_slice(run);
-            if buffer.run.len() >= buffer.squash_at {
-                buffer.squash()?;
-            }
+    /// Empty, with room for as many pages as `like` has, so that no write waits for a large table to grow.
+    pub(crate) fn sized_like(like: &Self) -> Self {
+        Self {
+            pages: Vec::with_capacity(like.pages.len()),
+            index: Index::with_capacity(like.pages.len()),
+            ..Self::default()
         }
-        self.bytes = self.bytes + buffer.run.len() - before;
-        Ok(None)
+    }
+
+    /// Appends a run to a page's.
+    pub fn add(&mut self, key: &[u8], run: &[u8]) -> Result<(), Malformed> {
+        self.add_hashed(KeyHash::of(key), key, run)
+    }
+
+    /// Appends all the runs of a `loom_pages::Batch`.
+    pub(crate) fn add_batch(&mut self, batch: &[u8]) -> Result<(), Malformed> {
+        let mut runs = loom_pages::runs(batch);
+        loop {
+            let mut group = SmallVec::<[(KeyHash, &[u8], &[u8]); GROUP]>::new();
+            for run in runs.by_ref().take(GROUP) {
+                let (key, run) = run?;
+                let hash = KeyHash::of(key);
+                self.index.prefetch(hash);
+                group.push((hash, key, run));
+            }
+            if group.is_empty() {
+                return Ok(());
+            }
+            let mut likely = [None; GROUP];
+            for (&(hash, ..), likely) in group.iter().zip(&mut likely) {
+                *likely = self.index.places(hash).next().inspect(|&place| prefetch(&self.pages[place]));
+            }
+            for (place, &(_, _, run)) in likely.into_iter().zip(&group) {
+                place.into_iter().for_each(|place| self.pages[place].prefetch_for(run));
+            }
+            group.iter().try_for_each(|&(hash, key, run)| self.add_hashed(hash, key, run))?;
+        }
+    }
+
+    #[inline]
+    fn add_hashed(&mut self, hash: KeyHash, key: &[u8], run: &[u8]) -> Result<(), Malformed> {
+        let place = self.find(hash, key).unwrap_or_else(|| {
+            self.index.insert(hash, self.pages.len());
+            self.pages.push(Buffer { key: key.into(), run: Vec::new(), reprieves: 0 });
+            self.bytes += size_of::<Buffer>() + 16;
+            self.pages.len() - 1
+        });
+        let buffer = &mut self.pages[place];
+        if erases(run) || buffer.run.capacity() - buffer.run.len() < run.len() {
+            let before = buffer.run.capacity();
+            buffer.make_room(run, &mut self.scratch)?;
+            self.bytes = self.bytes + buffer.run.capacity() - before;
+        }
+        buffer.run.extend_from_slice(run);
+        Ok(())
+    }
+
+    #[inline]
+    fn find(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
+        self.index.places(hash).find(|&place| same_key(&self.pages[place].key, key))
     }
 
     /// Each page's key and run, by key.
     pub fn sorted(&self) -> Vec<(&[u8], &[u8])> {
-        let mut pages: Vec<_> = self.pages.iter().map(|(key, buffer)| (&key[..], &buffer.run[..])).collect();
+        let mut pages: Vec<_> = self.pages.iter().map(|buffer| (&buffer.key[..], &buffer.run[..])).collect();
         pages.sort_unstable_by_key(|(key, _)| *key);
         pages
     }
 
+    /// The keys of the pages, in the order in which they were first written.
+    pub(crate) fn keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.pages.iter().map(|buffer| &buffer.key[..])
+    }
+
     /// A page's run, which is empty if the page has not changed.
     pub fn run(&self, key: &[u8]) -> &[u8] {
-        self.pages.get(key).map_or(&[], |buffer| &buffer.run)
+        self.find(KeyHash::of(key), key).map_or(&[], |place| &self.pages[place].run)
     }
 
     /// About how much memory this takes.
@@ -67,18 +118,42 @@ impl Changes {
 }
 
 impl Buffer {
-    #[cold]
-    fn squash(&mut self) -> Result<(), Malformed> {
-        let mut shorter = Vec::with_capacity(self.run.len());
-        loom_pages::squash(&self.run, &mut shorter)?;
-        self.squash_at = next_squash(shorter.len());
-        self.run = shorter;
+    /// Fetches where `run` will go; or all of a small buffer that it will not fit, which is then squashed.
+    #[inline]
+    fn prefetch_for(&mut self, run: &[u8]) {
+        match self.run.spare_capacity_mut().get(..run.len()) {
+            Some(room) => prefetch(room),
+            None => prefetch(&self.run[..self.run.len().min(1024)]),
+        }
+    }
+
+    fn make_room(&mut self, run: &[u8], scratch: &mut Vec<u8>) -> Result<(), Malformed> {
+        if erases(run) {
+            (self.run, self.reprieves) = (Vec::with_capacity(run.len()), 0);
+            return Ok(());
+        }
+        let mut growth = 2;
+        if self.reprieves > 0 {
+            self.reprieves -= 1;
+        } else if !self.run.is_empty() {
+            scratch.clear();
+            loom_pages::squash(&self.run, scratch)?;
+            if scratch.len() == self.run.len() && scratch.len() > 2 * LEAST_ROOM {
+                self.reprieves = 4;
+            } else if scratch.len() <= SMALL_BUFFER {
+                growth = 3;
+            }
+            self.run.clear();
+            self.run.extend_from_slice(scratch);
+            scratch.clear();
+            scratch.shrink_to(1 << 20);
+        }
+        let (least, ample) = (self.run.len() * 3 / 2 + run.len(), self.run.len() * growth);
+        if self.run.capacity() < least {
+            self.run.reserve_exact(ample.max(least).max(LEAST_ROOM) - self.run.len());
+        }
         Ok(())
     }
-}
-
-fn next_squash(length: usize) -> usize {
-    (length * 2).max(LEAST_SQUASHED_BYTES)
 }
 
 /// Whether a run starts by removing the whole page, so that nothing before it matters.

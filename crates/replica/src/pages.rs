@@ -30,10 +30,7 @@ struct Layers {
 
 /// The keys of some [`Changes`]. They are sorted only when someone asks, which on a follower is hardly ever.
 #[derive(Default)]
-struct Order {
-    sorted: BTreeSet<Arc<[u8]>>,
-    unsorted: Vec<Arc<[u8]>>,
-}
+struct Order(BTreeSet<Box<[u8]>>);
 
 /// A page's stored, frozen and pending runs.
 type Runs<'a> = [&'a [u8]; 3];
@@ -93,14 +90,7 @@ impl Pages {
     }
 
     pub(crate) fn apply(&self, batch: &[u8]) -> Result<(), Malformed> {
-        let layers = &mut *self.0.borrow_mut();
-        for run in loom_pages::runs(batch) {
-            let (key, run) = run?;
-            if let Some(key) = layers.pending.add(key, run)? {
-                layers.pending_order.unsorted.push(key);
-            }
-        }
-        Ok(())
+        self.0.borrow_mut().pending.add_batch(batch)
     }
 
     pub(crate) fn pending_bytes(&self) -> usize {
@@ -110,7 +100,8 @@ impl Pages {
     /// Sets the pending changes aside for a checkpoint. The previous one must have ended.
     pub(crate) fn freeze(&self) -> Arc<Changes> {
         let layers = &mut *self.0.borrow_mut();
-        layers.frozen = Arc::new(std::mem::take(&mut layers.pending));
+        let fresh = Changes::sized_like(&layers.pending);
+        layers.frozen = Arc::new(std::mem::replace(&mut layers.pending, fresh));
         layers.frozen_order = std::mem::take(&mut layers.pending_order);
         layers.frozen.clone()
     }
@@ -162,8 +153,8 @@ impl Layers {
         from: &[u8],
         mut visit: impl FnMut(&[u8], Runs<'_>) -> Result<bool, Malformed>,
     ) -> Result<(), DiskError> {
-        let mut frozen = self.frozen_order.keys_from(from).peekable();
-        let mut pending = self.pending_order.keys_from(from).peekable();
+        let mut frozen = self.frozen_order.keys_from(&self.frozen, from).peekable();
+        let mut pending = self.pending_order.keys_from(&self.pending, from).peekable();
         // Visits the changed pages before a stored one and then that one, or all that are left.
         let mut advance = |stored: Option<(&[u8], &[u8])>| loop {
             let heads = [frozen.peek().copied(), pending.peek().copied(), stored.map(|(key, _)| key)];
@@ -189,12 +180,14 @@ impl Layers {
 }
 
 impl Order {
-    fn keys_from<'a>(&'a mut self, from: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        if self.unsorted.len() > self.sorted.len() {
-            self.sorted.append(&mut self.unsorted.drain(..).collect());
+    fn keys_from<'a>(&'a mut self, changes: &Changes, from: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let unsorted = changes.keys().skip(self.0.len()).map(Box::from);
+        if unsorted.len() > self.0.len() {
+            self.0.append(&mut unsorted.collect());
+        } else {
+            self.0.extend(unsorted);
         }
-        self.sorted.extend(self.unsorted.drain(..));
-        self.sorted.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).map(|key| &key[..])
+        self.0.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).map(|key| &key[..])
     }
 }
 

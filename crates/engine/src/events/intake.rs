@@ -19,6 +19,7 @@ use crate::{Address, Engine, Message, Purpose, Request, Response};
 const TURN_BUDGET: u32 = 1024;
 /// Calls taken from one queue before the next has its turn.
 const QUANTUM: usize = 16;
+const GROUP: usize = 16;
 /// A queue refuses calls while its oldest has waited this long.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// Long queues refuse calls once all queues together take half of this, and short ones at all of it.
@@ -36,6 +37,8 @@ pub(crate) struct Intake {
     homes: HashMap<Path, Home>,
     rotation: VecDeque<Path>,
     queued_bytes: usize,
+    /// Calls that have just come, whose pages are to be fetched into the cache together.
+    gathered: Vec<(Address, Request)>,
     budget: u32,
 }
 
@@ -71,7 +74,25 @@ fn size(request: &Request) -> usize {
 }
 
 impl Engine {
-    pub(crate) fn take_request(&mut self, from: Address, request: Request) {
+    #[inline]
+    pub(crate) fn gather_request(&mut self, from: Address, request: Request) {
+        self.intake.gathered.push((from, request));
+        if self.intake.gathered.len() == GROUP {
+            self.take_gathered_requests();
+        }
+    }
+
+    #[inline]
+    pub(crate) fn take_gathered_requests(&mut self) {
+        if !self.intake.gathered.is_empty() {
+            let mut gathered = std::mem::take(&mut self.intake.gathered);
+            self.state.prefetch_all(gathered.iter().map(|(_, request)| request.home()));
+            gathered.drain(..).for_each(|(from, request)| self.take_request(from, request));
+            self.intake.gathered = gathered;
+        }
+    }
+
+    fn take_request(&mut self, from: Address, request: Request) {
         let intake = &mut self.intake;
         let home = if intake.homes.is_empty() { None } else { intake.homes.get(request.home()) };
         let has_room = home.is_none_or(|home| home.queue.is_empty() && home.has_room());

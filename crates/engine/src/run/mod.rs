@@ -274,17 +274,13 @@ impl Run {
 
     /// The page of a context beneath the job's target, unless it must be reached by a call.
     #[inline]
-    fn enter(&mut self, path: &str, parse: impl FnOnce() -> Path) -> Result<Slot, Path> {
-        if let Some(barrier) = self.state.frozen_by(path) {
+    fn enter(&mut self, path: &Path) -> Result<Slot, Path> {
+        if let Some(barrier) = self.state.frozen_by(path.as_str()) {
             self.interrupt(Interrupt::Blocked(Blocker::Barrier(barrier)));
         }
-        if self.job.detours.iter().any(|detour| detour.contains(path)) {
-            return Err(parse());
-        }
-        self.state.resident(path).map(Ok).unwrap_or_else(|| {
-            let path = parse();
-            self.state.open(&path).ok_or(path)
-        })
+        let slot =
+            if self.job.detours.iter().any(|detour| detour.contains(path)) { None } else { self.state.open(path) };
+        slot.inspect(|&slot| self.state.prefetch(slot)).ok_or_else(|| path.clone())
     }
 
     /// Notes an access, or suspends the run if it must wait.

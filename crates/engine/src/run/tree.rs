@@ -129,11 +129,8 @@ impl Scope {
     #[inline]
     pub fn reach_child(&self, kind: &str, name: &str) -> Reach {
         let (mut run, slot) = self.own_page();
-        let page = &run.state.pages[slot];
-        let mut bytes = smallvec::SmallVec::<[u8; 128]>::from_slice(&page.key);
-        [kind, ":", name].iter().for_each(|part| bytes.extend_from_slice(part.as_bytes()));
-        let path = std::str::from_utf8(&bytes).expect("its parts are text");
-        self.reached(run.enter(path, || path.parse().expect("a child's name is checked when it is made")))
+        let child = run.state.pages[slot].path.child(kind, name).expect("a child's name is checked when it is made");
+        self.reached(run.enter(&child))
     }
 
     /// Finds a context at any depth beneath this one, that is known to exist.
@@ -142,7 +139,7 @@ impl Scope {
         if !self.page.map_or(&run.job.to, |slot| &run.state.pages[slot].path).contains(descendant) {
             run.fail(format!("the event reached for {descendant}, which it does not own"));
         }
-        self.reached(run.enter(descendant.as_str(), || descendant.clone()))
+        self.reached(run.enter(descendant))
     }
 
     pub(super) fn built_in(&self, method: &str, args: &[u8]) -> Vec<u8> {

@@ -67,11 +67,14 @@ impl FieldId {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn join(parts: &[&[u8]]) -> Key {
-    let mut key = Key::new();
-    parts.iter().for_each(|part| key.extend_from_slice(part));
-    key
+    let (mut bytes, length) = ([0; 48], parts.iter().map(|part| part.len()).sum());
+    let Some(mut rest) = bytes.get_mut(..length) else { return parts.concat().into() };
+    for part in parts {
+        rest.split_off_mut(..part.len()).expect("the lengths add up").copy_from_slice(part);
+    }
+    Key::from_buf_and_len(bytes, length)
 }
 
 /// The key of a context's page, which is also the prefix of every page of its subtree.
@@ -79,8 +82,8 @@ pub(crate) fn page_key(path: &Path) -> Key {
     join(&[path.as_str().as_bytes(), if path.is_root() { b"" } else { b"/" }])
 }
 
-pub(crate) fn chunk_key(page_key: &[u8], chunk: u64) -> Key {
-    join(&[page_key, b"#", &chunk.to_be_bytes()])
+pub(crate) fn chunk_key(path: &Path, chunk: u64) -> Key {
+    join(&[path.as_str().as_bytes(), if path.is_root() { b"#" } else { b"/#" }, &chunk.to_be_bytes()])
 }
 
 /// The context that a page belongs to, and the chunk's number if it is one of outputs.
@@ -95,7 +98,11 @@ pub(crate) fn parse_page_key(key: &[u8]) -> Option<(Path, Option<u64>)> {
 
 /// The engine's own values are postcard. A change to one of their types is a new disk format.
 pub(crate) fn encode(value: &impl Serialize) -> SmallVec<[u8; 192]> {
-    postcard::to_io(value, SmallVec::new()).expect("the engine's own types always encode")
+    let mut bytes = [0; 192];
+    match postcard::to_slice(value, &mut bytes).map(|encoded| encoded.len()) {
+        Ok(length) => SmallVec::from_buf_and_len(bytes, length),
+        Err(_) => postcard::to_stdvec(value).expect("the engine's own types always encode").into(),
+    }
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {

@@ -1,10 +1,11 @@
 //! The writes that have not been proposed yet.
 
-use loom_pages::{Batch, Write};
+use loom_pages::{Batch, Write, same_key};
+use loom_protocol::Path;
 use loom_units::HashMap;
 
 use super::Piece;
-use super::layout::{EXISTS, Key};
+use super::layout::{EXISTS, Key, page_key};
 use crate::AttemptId;
 
 /// Gathers the next log entry. Batches are numbered from 1 within an engine's life.
@@ -13,6 +14,8 @@ pub(crate) struct Log {
     batch: Batch,
     /// Writes to pages of outputs, kept apart so that they don't break up a context's own run of writes.
     outputs: Batch,
+    /// The key of the context's page that was last written.
+    page: Key,
     sealed: u64,
     pub(crate) committed: u64,
     pub(crate) taps: Vec<Tap>,
@@ -51,9 +54,15 @@ impl Log {
 
     /// Writes to the page of the context at `path`.
     #[inline]
-    pub(crate) fn write(&mut self, path: &str, page: &[u8], write: Write<'_>) {
-        self.batch.write(page, write);
-        self.tap(path, page, write);
+    pub(crate) fn write(&mut self, path: &Path, write: Write<'_>) {
+        let text = path.as_str().as_bytes();
+        if !same_key(self.page.split_last().map_or(&[], |(_, path)| path), text) {
+            self.page = page_key(path);
+        }
+        self.batch.write(&self.page, write);
+        if !self.taps.is_empty() {
+            self.tap(path.as_str(), &page_key(path), write);
+        }
     }
 
     /// Writes to a chunk of the outputs of the context at `path`.

@@ -10,15 +10,16 @@ mod log;
 mod map;
 mod scan;
 
-use loom_pages::{Cells, Write};
+use loom_pages::{Cells, Index, KeyHash, Write, prefetch, same_key};
 use loom_protocol::{Path, Stamp};
 use loom_units::{HashMap, ShardId};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
+use smallvec::SmallVec;
 
 pub(crate) use draft::{Draft, Effect, Kind};
 pub use layout::FieldId;
-use layout::{Key, SHARD_PAGE, decode, encode, page_key};
+use layout::{SHARD_PAGE, decode, encode, page_key};
 pub(crate) use locks::{Access, Barrier, Blocker, Holder, Locks, Stops, Usage};
 pub(crate) use log::{Log, Tap};
 pub use map::read_map;
@@ -29,7 +30,7 @@ use crate::AttemptId;
 use crate::backup::Listing;
 
 /// What a resident page costs beyond its cells.
-const PAGE_OVERHEAD: usize = 320;
+const PAGE_OVERHEAD: usize = 300;
 
 /// A shard's committed pages.
 pub trait Committed {
@@ -60,7 +61,7 @@ pub(crate) struct State {
     /// Once set, nothing more is sealed, so nothing that rests on a misread page is ever shown.
     pub(crate) damaged: bool,
     pub(crate) resident_bytes: usize,
-    slots: HashMap<Path, Slot>,
+    index: Index,
     eviction_hand: Slot,
 }
 
@@ -79,7 +80,6 @@ pub(crate) struct Page {
     pub(crate) cells: Cells,
     pub(crate) locks: Locks,
     pub(crate) path: Path,
-    pub(crate) key: Key,
     /// The last batch that wrote to it.
     written: u64,
     counted_bytes: usize,
@@ -96,6 +96,11 @@ pub(crate) struct Snapshot {
     /// Every write that it holds is in this batch or an earlier one.
     pub(crate) batch: u64,
     pub(crate) listing: Listing,
+}
+
+#[inline]
+fn hash(path: &str) -> KeyHash {
+    KeyHash::of(path.as_bytes())
 }
 
 pub(crate) fn read_table(committed: &dyn Committed, page: &[u8]) -> Result<Cells, Damaged> {
@@ -116,7 +121,7 @@ impl State {
             committed,
             damaged: false,
             resident_bytes: 0,
-            slots: HashMap::default(),
+            index: Index::default(),
             eviction_hand: 0,
         })
     }
@@ -141,7 +146,7 @@ impl State {
     /// The page of `path`, if this shard owns it and it is in memory.
     #[inline]
     pub(crate) fn resident(&mut self, path: &str) -> Option<Slot> {
-        let slot = *self.slots.get(path)?;
+        let slot = self.find(path)?;
         let page = &mut self.pages[slot];
         if page.map_version != self.map.version {
             if !self.map.owns(&page.path) {
@@ -153,21 +158,42 @@ impl State {
         Some(slot)
     }
 
+    #[inline]
+    fn find(&self, path: &str) -> Option<Slot> {
+        self.index.places(hash(path)).find(|&slot| same_key(self.pages[slot].path.as_str().as_bytes(), path.as_bytes()))
+    }
+
+    /// Starts to fetch a page's cells into the cache, unless they have just been used.
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        if self.pages[slot].written < self.log.open() {
+            self.pages[slot].cells.prefetch();
+        }
+    }
+
+    /// Fetches many pages into the cache in about the time that one would take.
+    pub(crate) fn prefetch_all<'a>(&self, paths: impl Iterator<Item = &'a Path>) {
+        let hashes: SmallVec<[_; 16]> =
+            paths.map(|path| hash(path.as_str())).inspect(|&hash| self.index.prefetch(hash)).collect();
+        let slots = hashes.iter().filter_map(|&hash| self.index.places(hash).next());
+        let slots: SmallVec<[_; 16]> =
+            slots.inspect(|&slot| self.pages.get(slot).into_iter().for_each(prefetch)).collect();
+        slots.into_iter().for_each(|slot| self.prefetch(slot));
+    }
+
     #[cold]
     fn load_page(&mut self, path: &Path) -> Option<Slot> {
         if !self.map.owns(path) {
             return None;
         }
-        let key = page_key(path);
-        let cells = read_table(&*self.committed, &key);
+        let cells = read_table(&*self.committed, &page_key(path));
         let cells = self.checked(cells);
         let (counted_bytes, map_version) = (cells.bytes() + PAGE_OVERHEAD, self.map.version);
         self.resident_bytes += counted_bytes;
         let (locks, recently_used) = (Locks::default(), true);
-        let page =
-            Page { cells, locks, path: path.clone(), key, written: 0, counted_bytes, map_version, recently_used };
+        let page = Page { cells, locks, path: path.clone(), written: 0, counted_bytes, map_version, recently_used };
         let slot = self.pages.insert(page);
-        self.slots.insert(path.clone(), slot);
+        self.index.insert(hash(path.as_str()), slot);
         Some(slot)
     }
 
@@ -206,7 +232,7 @@ impl State {
     #[inline]
     pub(crate) fn log_write(&mut self, slot: Slot, write: Write<'_>) {
         let page = &mut self.pages[slot];
-        self.log.write(page.path.as_str(), &page.key, write);
+        self.log.write(&page.path, write);
         page.written = self.log.open();
         let bytes = page.cells.bytes() + PAGE_OVERHEAD;
         self.resident_bytes = self.resident_bytes + bytes - std::mem::replace(&mut page.counted_bytes, bytes);
@@ -214,7 +240,7 @@ impl State {
 
     /// Logs a run of writes to a page of `path`, which this shard does not own.
     pub(crate) fn write_unowned(&mut self, path: &Path, page: &[u8], run: &[u8]) {
-        if let Some(&slot) = self.slots.get(path) {
+        if let Some(slot) = self.find(path.as_str()) {
             self.unload(slot);
         }
         self.log.extend(page, run);
@@ -240,7 +266,7 @@ impl State {
     }
 
     pub(crate) fn was_used(&self, path: &Path) -> bool {
-        self.slots.get(path).is_some_and(|&slot| self.pages[slot].recently_used)
+        self.find(path.as_str()).is_some_and(|slot| self.pages[slot].recently_used)
     }
 
     /// Ends a look at a page that is not to count as a use of it. With `age`, an earlier use is forgotten too.
@@ -259,7 +285,7 @@ impl State {
 
     fn unload(&mut self, slot: Slot) {
         let page = self.pages.remove(slot);
-        self.slots.remove(&page.path);
+        self.index.remove(hash(page.path.as_str()), slot);
         self.resident_bytes -= page.counted_bytes;
     }
 

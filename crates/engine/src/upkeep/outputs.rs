@@ -150,7 +150,7 @@ impl Engine {
         outputs.scratch.extend_from_slice(data);
         state.log.write_output(
             page.path.as_str(),
-            &chunk_key(&page.key, n / CHUNK),
+            &chunk_key(&page.path, n / CHUNK),
             Write::Put(&[n as u8], &outputs.scratch),
         );
 
@@ -183,7 +183,7 @@ impl Engine {
             if full == 0 || (full <= chunks && now - filled < time) {
                 break;
             }
-            state.log.write_output(page.path.as_str(), &chunk_key(&page.key, counter.oldest_chunk), Write::ERASE);
+            state.log.write_output(page.path.as_str(), &chunk_key(&page.path, counter.oldest_chunk), Write::ERASE);
             counter.oldest_chunk += 1;
             closed.times.drain(..usize::from(is_timed));
         }
@@ -200,7 +200,7 @@ impl Engine {
             let state = &mut *self.state;
             state.log.write_output(
                 state.pages[slot].path.as_str(),
-                &chunk_key(&state.pages[slot].key, chunk),
+                &chunk_key(&state.pages[slot].path, chunk),
                 Write::ERASE,
             );
         } else if chunk.is_none() && oldest < counter.emitted / CHUNK {
@@ -258,7 +258,7 @@ impl Engine {
         let (mut outputs, mut bytes, mut cells) = (Vec::new(), 0, loom_pages::Cells::default());
         for n in first..next {
             if n == first || n.is_multiple_of(CHUNK) {
-                let chunk = read_table(&*self.state.committed, &chunk_key(&self.state.pages[slot].key, n / CHUNK));
+                let chunk = read_table(&*self.state.committed, &chunk_key(&self.state.pages[slot].path, n / CHUNK));
                 cells = self.state.checked(chunk);
             }
             let Some((stamp, data)) = cells.get(&[n as u8]).and_then(split_stamp).filter(|_| bytes < MAX_FEED_BYTES)

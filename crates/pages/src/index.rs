@@ -1,0 +1,112 @@
+//! Finds pages by key, in a way that lets the waits for memory overlap.
+//!
+//! With millions of pages, nearly every step of a lookup misses the cache, and a miss takes as long as hundreds of
+//! instructions. A general hash map takes its steps one after another. This one shows them, so that a caller with many
+//! keys can take each step for all of them at once.
+
+use crate::key;
+
+/// A hash table of places in a list of pages that its owner keeps.
+#[derive(Debug, Default)]
+pub struct Index {
+    /// Open addressing. Each holds a key's hash above its place plus one, or zero.
+    entries: Vec<u64>,
+    len: usize,
+}
+
+/// The hash of a page's key.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KeyHash(u32);
+
+impl KeyHash {
+    /// Hashes a key.
+    #[inline]
+    pub fn of(key: &[u8]) -> Self {
+        Self((key::hash(key) >> 32) as u32)
+    }
+}
+
+impl Index {
+    /// An index with room for this many pages.
+    pub fn with_capacity(pages: usize) -> Self {
+        Self { entries: vec![0; (2 * pages).next_power_of_two().max(16)], len: 0 }
+    }
+
+    /// Starts to fetch what [`Self::places`] will read.
+    #[inline]
+    pub fn prefetch(&self, hash: KeyHash) {
+        self.entries.get(self.start(hash.0)).into_iter().for_each(prefetch);
+    }
+
+    /// The places of the pages with this hash: nearly always just the one sought, if it is there.
+    #[inline]
+    pub fn places(&self, hash: KeyHash) -> impl Iterator<Item = usize> {
+        let entries = self.probe(hash.0).map_while(|at| self.entries.get(at).filter(|&&entry| entry != 0));
+        entries.filter(move |&&entry| (entry >> 32) as u32 == hash.0).map(|&entry| entry as u32 as usize - 1)
+    }
+
+    /// Adds a page that is not there.
+    pub fn insert(&mut self, hash: KeyHash, place: usize) {
+        self.len += 1;
+        if 2 * self.len > self.entries.len() {
+            let larger = vec![0; (2 * self.entries.len()).max(16)];
+            let old = std::mem::replace(&mut self.entries, larger);
+            old.into_iter().filter(|&entry| entry != 0).for_each(|entry| self.put(entry));
+        }
+        self.put(entry(hash, place));
+    }
+
+    /// Removes a page that is there.
+    pub fn remove(&mut self, hash: KeyHash, place: usize) {
+        let found = self.probe(hash.0).take(self.entries.len()).find(|&at| self.entries[at] == entry(hash, place));
+        let (mut hole, mask) = (found.expect("the page is in the index"), self.entries.len() - 1);
+        let mut at = (hole + 1) & mask;
+        // Later entries move up into the hole, unless that would put them before the start of their own probe.
+        while self.entries[at] != 0 {
+            let start = self.start((self.entries[at] >> 32) as u32);
+            if at.wrapping_sub(start) & mask >= at.wrapping_sub(hole) & mask {
+                (self.entries[hole], hole) = (self.entries[at], at);
+            }
+            at = (at + 1) & mask;
+        }
+        (self.entries[hole], self.len) = (0, self.len - 1);
+    }
+
+    fn put(&mut self, entry: u64) {
+        let free = self.probe((entry >> 32) as u32).find(|&at| self.entries[at] == 0);
+        self.entries[free.expect("the table is at most half full")] = entry;
+    }
+
+    #[inline]
+    fn start(&self, hash: u32) -> usize {
+        hash as usize & self.entries.len().wrapping_sub(1)
+    }
+
+    #[inline]
+    fn probe(&self, hash: u32) -> impl Iterator<Item = usize> + use<> {
+        let mask = self.entries.len().wrapping_sub(1);
+        (self.start(hash)..).map(move |at| at & mask)
+    }
+}
+
+fn entry(hash: KeyHash, place: usize) -> u64 {
+    u64::from(hash.0) << 32 | u64::from(u32::try_from(place + 1).expect("fewer than four billion pages"))
+}
+
+/// Starts to bring a value into the cache, without waiting for it.
+#[inline]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    const LINE: usize = 64;
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    for offset in (0..size_of_val(value) + start.addr() % LINE).step_by(LINE) {
+        let line = start.wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
+        // SAFETY: a prefetch reads nothing and never faults, and every x86-64 processor has it.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(line);
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        let _ = line;
+    }
+}
