@@ -6,12 +6,14 @@
 use loom_pages::{Cells, Write};
 use loom_protocol::{Encoding, Outcome, Payload, Stamp};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::state::layout::{self, CLIENT, Key, SENDER, SPILLED, join};
 use crate::state::{Damaged, Slot, State};
 
 /// Never part of UTF-8, so it can end a name.
 const END: &[u8] = &[0xff];
+const REUSED_KEYS: u64 = 32;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Head<'a> {
@@ -55,8 +57,16 @@ pub(crate) fn sender_of(key: &[u8]) -> Option<&str> {
     str::from_utf8(sender.split(|byte| END.contains(byte)).next()?).ok()
 }
 
-fn spill_key(client: &[u8], seq: u64) -> Key {
-    join(&[SPILLED, client, END, &seq.to_be_bytes()])
+/// Where a record may be spilled, by preference. A few keys are used again and again: every copy has to remember the
+/// removal of each key until its next checkpoint.
+fn spill_keys(client: &[u8], seq: u64) -> impl Iterator<Item = Key> {
+    let (reused, own) = ([(seq % REUSED_KEYS) as u8], seq.to_be_bytes());
+    [true, false].into_iter().map(move |reuse| join(&[SPILLED, client, END, if reuse { &reused } else { &own }]))
+}
+
+fn spilled<'a>(cells: &'a Cells, client: &[u8], seq: u64) -> Result<Option<Record<'a>>, Damaged> {
+    let mut records = spill_keys(client, seq).filter_map(|key| cells.get(&key)).map(parse::<Record<'_>>);
+    records.find(|record| !matches!(record, Ok(other) if other.seq != seq)).transpose()
 }
 
 fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Damaged> {
@@ -67,7 +77,7 @@ pub(crate) fn look_up(cells: &Cells, client: &[u8], seq: u64) -> Result<Known, D
     let Some(head) = cells.get(client).map(parse::<Head<'_>>).transpose()? else { return Ok(Known::Nothing) };
     let record = match head.last {
         Some(last) if last.seq == seq => Some(last),
-        _ if head.spilled => cells.get(&spill_key(client, seq)).map(parse).transpose()?,
+        _ if head.spilled => spilled(cells, client, seq)?,
         _ => None,
     };
     Ok(match record {
@@ -104,18 +114,21 @@ pub(crate) fn remember(state: &mut State, slot: Slot, client: &[u8], at: u64, ac
     {
         // The head's record is still wanted, so the head stays as it is, as far as it can.
         let marked = (!old.spilled).then(|| layout::encode(&Head { spilled: true, ..old }));
-        state.write(slot, Write::Put(&spill_key(client, new.seq), &layout::encode(new)));
+        let key = spill_keys(client, new.seq).reduce(|reused, own| if cells.get(&reused).is_none() { reused } else { own });
+        state.write(slot, Write::Put(&key.unwrap_or_default(), &layout::encode(new)));
         return marked.into_iter().for_each(|head| state.write(slot, Write::Put(client, &head)));
     }
-    let mut given_up = Vec::new();
-    if old.spilled {
-        let (prefix, highest) = (join(&[SPILLED, client, END]), spill_key(client, floor));
-        let mut spills = cells.scan(&prefix).peekable();
-        while let Some((key, record)) = spills.next_if(|&(key, _)| key <= &highest[..]) {
-            head.at = head.at.max(parse::<Record<'_>>(record).map_or(0, |record| record.at));
-            given_up.push(Key::from(key));
+    let mut given_up = SmallVec::<[Key; 4]>::new();
+    if std::mem::take(&mut head.spilled) {
+        for (key, record) in cells.scan(&join(&[SPILLED, client, END])) {
+            match parse::<Record<'_>>(record) {
+                Ok(record) if record.seq <= floor => {
+                    head.at = head.at.max(record.at);
+                    given_up.push(Key::from_slice(key));
+                }
+                _ => head.spilled = true,
+            }
         }
-        head.spilled = spills.peek().is_some();
     }
     let last = new.or(old.last.filter(|last| last.seq > floor));
     let head = layout::encode(&Head { floor, at: head.at.max(at), last, ..head });
