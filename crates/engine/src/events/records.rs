@@ -114,7 +114,8 @@ pub(crate) fn remember(state: &mut State, slot: Slot, client: &[u8], at: u64, ac
     {
         // The head's record is still wanted, so the head stays as it is, as far as it can.
         let marked = (!old.spilled).then(|| layout::encode(&Head { spilled: true, ..old }));
-        let key = spill_keys(client, new.seq).reduce(|reused, own| if cells.get(&reused).is_none() { reused } else { own });
+        let key =
+            spill_keys(client, new.seq).reduce(|reused, own| if cells.get(&reused).is_none() { reused } else { own });
         state.write(slot, Write::Put(&key.unwrap_or_default(), &layout::encode(new)));
         return marked.into_iter().for_each(|head| state.write(slot, Write::Put(client, &head)));
     }
