@@ -55,7 +55,7 @@ pub(crate) struct ClientArgs {
     /// `binary` or `json`.
     #[arg(long, default_value = "binary", value_parser = parse_encoding)]
     pub encoding: Encoding,
-    /// Load threads [default: one for every 125,000 events/s of the peak]
+    /// Load threads [default: one for every 125,000 events/s of the peak, or for every 2,500 sockets]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub threads: Option<u16>,
     /// Hold the runner to these processors, such as 8-31.

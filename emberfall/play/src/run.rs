@@ -21,6 +21,8 @@ use crate::stage::{self, Stage};
 const BREATHER: Duration = Duration::from_secs(1);
 /// For shared links, questions to the cluster, and files.
 const SPARE_FILES: u64 = 500;
+/// With a socket for each player, every output costs a read, and those are most of the work.
+const SOCKETS_PER_THREAD: u32 = 2_500;
 
 /// Runs `emberfall play`.
 pub fn play(args: &PlayArgs) -> ExitCode {
@@ -29,7 +31,10 @@ pub fn play(args: &PlayArgs) -> ExitCode {
 
 fn run(args: &PlayArgs) -> Result<bool> {
     let part = args.running.part.unwrap_or(Part::WHOLE);
-    let plan = Arc::new(Plan::new(read_scenario(args)?, part, args.clients.threads.map(usize::from)));
+    let scenario = read_scenario(args)?;
+    let for_sockets = || (scenario.world.players.get_ref() / part.count).div_ceil(SOCKETS_PER_THREAD) as usize;
+    let threads = args.clients.threads.map(usize::from).or_else(|| args.clients.socket_per_player.then(for_sockets));
+    let plan = Arc::new(Plan::new(scenario, part, threads));
     let (allowed, own_players) =
         (loom_local::allow_many_sockets(), plan.own_rooms(Place::World).flat_map(|room| plan.starters(room)));
     if args.clients.socket_per_player {

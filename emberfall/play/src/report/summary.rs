@@ -39,6 +39,8 @@ pub(super) struct Summary {
     pub moves: Vec<MoveFigures>,
     pub output_lag: Latency,
     pub runner: Runner,
+    /// How many things did not go as the scenario said, such as a happening that was skipped.
+    pub notices: usize,
 }
 
 #[derive(Clone, Copy, Default, Serialize)]
@@ -197,6 +199,7 @@ impl Summary {
                     .collect(),
                 cpu_us_per_event: ratio(raw.about.runner_cpu_s * 1e6, total.latency.count as f64),
             },
+            notices: raw.observations.notices.len(),
             total,
         }
     }

@@ -37,6 +37,7 @@ pub(super) fn headline(summary: &Summary) -> String {
     );
     for (count, what) in [
         (summary.total.failed, "events failed"),
+        (summary.notices as u64, "notices"),
         (summary.total.unsent, "events unsent"),
         (summary.runner.lagged_seconds.len() as u64, "s of runner lag"),
     ] {

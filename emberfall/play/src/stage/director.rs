@@ -147,10 +147,17 @@ impl<'a> Director<'a> {
         };
         let hosts = self.hosts();
         let mark = self.begin_fault(&action.to_string(), &nodes, hosts.as_deref());
-        if let Some(seconds) = happening.seconds {
-            self.schedule(self.run.second() + seconds.0, index, Cue::Restore(undo, nodes.clone(), mark));
+        let back = happening.seconds.map(|seconds| self.run.second() + seconds.0);
+        if let Err(error) = self.run.stage.order(order, &nodes) {
+            // A fault left open would excuse every later wait. Some of the nodes may have been hit all the same.
+            if undo != Order::Start {
+                let _ = self.run.stage.order(undo, &nodes);
+            }
+            self.end_fault(&nodes, mark, index, 0.0);
+            return Err(error);
         }
-        self.run.stage.order(order, &nodes)
+        back.into_iter().for_each(|back| self.schedule(back, index, Cue::Restore(undo, nodes.clone(), mark)));
+        Ok(())
     }
 
     /// Distinct nodes for a happening's targets. Hosts are found first, since they leave no choice.

@@ -10,7 +10,7 @@ use loom_local::{Access, DiskCopy, LocalCluster, Options};
 use tempfile::TempDir;
 
 use crate::args::OwnClusterArgs;
-use crate::scenario::Scenario;
+use crate::scenario::{Action, Scenario};
 
 /// One thing to do to some machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,14 @@ pub(super) struct OwnMachines {
 
 impl OwnMachines {
     pub(super) fn start(args: &OwnClusterArgs, scenario: &Scenario) -> Result<(Self, Option<Access>)> {
+        let cuts = scenario
+            .happenings
+            .iter()
+            .any(|it| *it.action.get_ref() == Action::Cut && it.at.0 < scenario.seconds.into());
+        ensure!(
+            !(cuts && args.secure),
+            "secure nodes take no orders to cut their links: drop `--secure`, or the `cut`"
+        );
         let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let keys = args.secure.then(tempfile::tempdir).transpose()?;
         let access = keys.as_ref().map(|keys| make_keys(&binary, keys.path())).transpose()?;
