@@ -6,19 +6,19 @@ import gc
 import pathlib
 import signal
 import sys
-import tempfile
 
-from . import check, local, play, record
+from . import check, drills, local, play, record
 
 COMMANDS = """run: start nodes here, play and disturb them, and check the record; record: play against --cluster;
-check: check a record; doctor: show that the checks fail on doctored copies of a (short) record"""
+check: check a record; doctor: show that the checks fail on doctored copies of a (short) record;
+drill: scripted losses beyond the tolerance, founding and zones"""
 
 
 def parse():
     parser = argparse.ArgumentParser(prog="python3 -m verification.witness", description=__doc__)
     add = parser.add_argument
-    add("command", choices=["run", "record", "check", "doctor"], help=COMMANDS)
-    add("record", type=pathlib.Path, help="the record's folder, which `run` and `record` make")
+    add("command", choices=["run", "record", "check", "doctor", "drill"], help=COMMANDS)
+    add("record", type=pathlib.Path, help="the record's folder, which `run`, `record` and `drill` make")
     add("--seconds", type=float, default=200)
     add("--rate", type=float, default=1500, help="events a second")
     add("--processes", type=int, default=4, help="that share the rate")
@@ -38,27 +38,32 @@ def parse():
 
 
 def run_here(options):
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    with tempfile.TemporaryDirectory(dir=options.record) as folder:
-        cluster = local.Cluster(options, pathlib.Path(folder).resolve())
-        try:
-            asyncio.run(cluster.found())
-            play.play(options, cluster.addresses, cluster.disturb)
-        finally:
-            for node in cluster.nodes:
-                node.stop()
+    with local.Cluster(options, options.nodes + 1) as cluster:  # The last joins later.
+        asyncio.run(cluster.found(options.nodes))
+        play.play(options, cluster.addresses, cluster.disturb)
+
+
+def run_drill(options, script):
+    with local.Cluster(options, 8) as cluster:
+        drill = drills.Drill(cluster, script.__name__.replace("_", " "))
+        asyncio.run(script(drill))
+    return drill.verdict
 
 
 def main():
     options = parse()
-    if options.command in ("run", "record"):
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # So that the nodes are stopped.
+    if options.command not in ("check", "doctor"):
         options.record.mkdir(parents=True)
     if options.command == "record":
         return play.play(options, asyncio.run(play.name_nodes(options.cluster.split(","))))
     if options.command == "run":
         run_here(options)
-    gc.disable()  # Millions of objects and no cycles: collecting would double the time.
-    verdicts = (check.doctor if options.command == "doctor" else check.check)(record.load(options.record))
+    if options.command == "drill":
+        verdicts = [run_drill(options, script) for script in drills.DRILLS]
+    else:
+        gc.disable()  # Millions of objects and no cycles: collecting would double the time.
+        verdicts = (check.doctor if options.command == "doctor" else check.check)(record.load(options.record))
     print(*verdicts, sep="\n")
     sys.exit(any(verdict.breaches for verdict in verdicts))
 

@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+import pathlib
 import random
 import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 
 from .wire import BROKEN, http
@@ -30,6 +32,7 @@ class Node:
     def __init__(self, name, folder):
         self.name, self.address, self.peer_address, self.process = name, free_address(), free_address(), None
         self.data, self.old_data, self.witness = (folder / f"{name}.{part}" for part in ("data", "old", "witness"))
+        self.labels = ["--machine", name]
 
     def stop(self):
         if self.process:
@@ -39,14 +42,23 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, options, folder):
+    def __init__(self, options, size):
         self.options, self.random = options, random.Random(options.seed)
-        self.nodes = [Node(f"n{index}", folder) for index in range(options.nodes + 1)]  # The last joins later.
+        self.folder = pathlib.Path(tempfile.mkdtemp(dir=options.record)).resolve()
+        self.nodes = [Node(f"n{index}", self.folder) for index in range(size)]
         self.addresses = {node.name: node.address for node in self.nodes}
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for node in self.nodes:
+            node.stop()
+        shutil.rmtree(self.folder)
 
     def start(self, node):
         node.witness.mkdir(exist_ok=True)
-        command = [self.options.binary, "node", "--name", node.name, "--data", node.data, "--machine", node.name]
+        command = [self.options.binary, "node", "--name", node.name, "--data", node.data, *node.labels]
         command += ["--listen", node.address, "--peer-listen", node.peer_address, "--cores", str(self.options.cores)]
         command += ["--seeds", ",".join(seed.peer_address for seed in self.nodes[:3]), "--insecure"]
         with open(self.options.record / f"{node.name}.log", "a") as log:
@@ -55,14 +67,14 @@ class Cluster:
     def running(self):
         return [node for node in self.nodes if node.process]
 
-    async def found(self):
-        for node in self.nodes[:-1]:
+    async def found(self, count):
+        for node in self.nodes[:count]:
             self.start(node)
-        await self._await_status(lambda status: len(status["nodes"]) == self.options.nodes)
+        await self.await_status(lambda status: len(status["nodes"]) == count)
         await http(self.nodes[0].address, "/v1/init", {}, 10)
-        await self._await_status(lambda status: status["tolerates"] == 2)
+        await self.await_status(lambda status: status["tolerates"] == 2)
 
-    async def _await_status(self, condition):
+    async def await_status(self, condition):
         deadline = time.time() + HEALING
         while time.time() < deadline:
             try:
@@ -85,7 +97,7 @@ class Cluster:
             victims = self.random.sample(self.running(), min(count, len(self.running()))) or self.nodes[-1:]
             calm = asyncio.create_task(asyncio.sleep(CALM + 10 * (count > 2)))
             await self._inflict(what, victims)
-            healed = await self._await_status(lambda status: status["tolerates"] == 2)
+            healed = await self.await_status(lambda status: status["tolerates"] == 2)
             crashed = [node.name for node in self.running() if node.process.poll() is not None]
             recorder.note("probe", what=f"[whole again, crashed] after {what}", expected=[True, []], got=[healed, crashed])
             await calm

@@ -1,0 +1,104 @@
+"""Scripted drills for the promises that random faults never reach: founding, placement, and losses beyond the tolerance."""
+
+import asyncio
+import collections
+import shutil
+import time
+
+from .verdict import Verdict, outcome
+from .wire import BROKEN, http
+
+ANSWER_LIMIT = 5
+TREASURY = {"players": 0, "gold": 77}
+
+
+class Drill:
+    def __init__(self, cluster, name):
+        self.cluster, self.nodes, self.verdict = cluster, cluster.nodes, Verdict(name)
+
+    def expect(self, what, expected, got):
+        self.verdict.expect(got == expected, lambda: f"{what}: expected {expected}, got {got}")
+
+    async def ask(self, path, body=None, node=0):
+        """The status and the answer of a node that may still be starting."""
+        for _ in range(100):
+            try:
+                return (await http(self.nodes[node].address, path, body, ANSWER_LIMIT))[:2]
+            except ConnectionRefusedError:
+                await asyncio.sleep(0.1)
+            except BROKEN:
+                break
+        return None, {"error": {"code": "no answer"}}
+
+    async def open_a_region(self):
+        call = {"to": "/", "event": "open_region", "args": {"region": "0", "treasury": TREASURY["gold"]}}
+        self.expect("opening a region", 200, (await self.ask("/v1/call", call))[0])
+
+    async def expect_audit(self, what, served, seconds=12):
+        """Served with all its gold within this time, or else refused for all of it."""
+        deadline, refusal = time.time() + seconds, ("error", "unavailable")
+        got = refusal
+        while got == refusal and time.time() < deadline:
+            got = outcome((await self.ask("/v1/call", {"to": "/", "event": "audit"}))[1])
+            await asyncio.sleep(0.1)
+        self.expect(what, ("ok", TREASURY) if served else refusal, got)
+
+    def restart(self, nodes, *lose):
+        for node in nodes:
+            node.stop()
+        for node in nodes:
+            for folder in lose:
+                shutil.rmtree(getattr(node, folder))
+            self.cluster.start(node)
+
+
+async def founding(drill):
+    for node in drill.nodes[:4]:
+        drill.cluster.start(node)
+    await drill.cluster.await_status(lambda status: len(status["nodes"]) == 4)
+    drill.expect("ready before init", False, (await drill.ask("/v1/status"))[1]["ready"])
+    drill.expect("init with four machines", 412, (await drill.ask("/v1/init", {}))[0])
+    drill.expect("init that settles for one", 200, (await drill.ask("/v1/init", {"tolerate": 1}))[0])
+    await drill.open_a_region()
+    drill.restart(drill.nodes[:1], "data", "witness")
+    drill.expect("init at a wiped node", 409, (await drill.ask("/v1/init", {}))[0])
+    await drill.expect_audit("after a wipe", True)
+
+
+async def three_disks_lost(drill):
+    await drill.cluster.found(5)
+    await drill.open_a_region()
+    drill.restart(drill.nodes[:3], "data")
+    await drill.expect_audit("with three empty disks", False)
+    drill.expect("tolerates", 0, (await drill.ask("/v1/status"))[1]["tolerates"])
+
+
+async def all_reboot_and_one_stays_away(drill):
+    await drill.cluster.found(5)
+    await drill.open_a_region()
+    drill.nodes[4].stop()
+    drill.restart(drill.nodes[:4], "witness")
+    await drill.expect_audit("while one is missing", False)
+    drill.expect("awaited", ["n4"], [entry["node"] for entry in (await drill.ask("/v1/status"))[1]["awaited"]])
+    drill.expect("declaring a live node lost", 409, (await drill.ask("/v1/lost", {"node": "n1"}))[0])
+    drill.expect("declaring it lost", 200, (await drill.ask("/v1/lost", {"node": "n4"}))[0])
+    await drill.expect_audit("once it is declared lost", True)
+
+
+async def a_zone_is_lost(drill):
+    for node, machine, zone in zip(drill.nodes, "abbcddef", "xyyzxxyx"):
+        node.labels = ["--machine", machine, "--zone", zone]
+    await drill.cluster.found(8)
+    await drill.open_a_region()
+    labels = {node.name: node.labels for node in drill.nodes}
+    for shard in (await drill.ask("/v1/status"))[1]["shards"]:
+        machines, zones = (collections.Counter(labels[name][at] for name in shard["copies"]) for at in (1, 3))
+        drill.expect(f"the most on a machine and in a zone, of {shard}", (1, 2), (max(machines.values()), max(zones.values())))
+    for node in drill.nodes:
+        if "x" in node.labels:
+            node.stop()
+    drill.nodes = drill.cluster.running()
+    await drill.expect_audit("without the largest zone", True)
+
+
+DRILLS = [founding, three_disks_lost, all_reboot_and_one_stays_away, a_zone_is_lost]
