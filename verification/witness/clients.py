@@ -22,13 +22,17 @@ class Client:
         self.seq += 1
         at = int(time.time() * 1000 + skew_ms)
         call = {"client": self.name, "seq": self.seq, "at": at, "to": to, "event": event, "args": args}
-        self.open[self.seq] = {"call": call, "acks": self.acks, "copies": [], "errors": []}
+        self.open[self.seq] = {"call": call, "acks": self.acks, "copies": [], "errors": [], "dials": []}
         return self.open[self.seq]
 
     def copy(self, event, node):
         event["copies"].append([round(time.time() - 5e-7, 6), node])
         ack = next(iter(self.open)) - 1
         return {"op": "call", **event["call"], **({"ack": ack} if self.acks and ack else {})}
+
+    def failed_to_dial(self, node, began):
+        for event in self.open.values():
+            event["dials"].append([began, node, time.time()])
 
     def hear(self, reply, node):
         """Takes a reply, and says whether it asks for a retry."""
@@ -60,16 +64,19 @@ class Client:
 class Link:
     """One WebSocket at a time for several clients. A restless link changes node with calls in flight."""
 
-    def __init__(self, addresses, recorder, clients, restless):
-        self.addresses, self.recorder, self.restless = addresses, recorder, restless
+    def __init__(self, nodes, recorder, clients, restless):
+        self.nodes, self.recorder, self.restless = nodes, recorder, restless
         self.clients = {client.name: client for client in clients}
         self.socket, self.unanswered = None, {}
 
     async def run(self):
         while True:
+            node, began = random.choice(list(self.nodes)), time.time()
             try:
-                self.socket = await Socket.open(random.choice(self.addresses))
+                self.socket = await Socket.open(self.nodes[node])
             except BROKEN:
+                for client in self.clients.values():
+                    client.failed_to_dial(node, began)
                 await asyncio.sleep(0.02)
                 continue
             self.opened = time.time()
@@ -131,7 +138,7 @@ class Caller:
     async def call(self, to, event, args):
         opened = None
         while True:
-            node = random.choice(list(self.nodes))
+            node, began = random.choice(list(self.nodes)), time.time()
             try:
                 # HTTP has no pings, so this is how it leaves a silent node. It also reads the node's clock.
                 _, _, skew_ms = await http(self.nodes[node], "/healthz")
@@ -140,7 +147,7 @@ class Caller:
                 if not self.client.hear({"seq": self.client.seq, **reply, "status": status}, node):
                     return reply
             except BROKEN:
-                pass
+                self.client.failed_to_dial(node, began)
             await asyncio.sleep(0.05)
 
 

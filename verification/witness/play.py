@@ -118,7 +118,7 @@ async def _play_share(options, nodes, index, end):
     casts = [(PARTS, rate)] * LINKS + [([traffic.steward], STEWARD_RATE)]
     for number, (parts, each) in enumerate(casts):
         cast = [new_client() for _ in parts]
-        links.append(Link(addresses, recorder, cast, restless=number % 3 == 2))
+        links.append(Link(nodes, recorder, cast, restless=number % 3 == 2))
         senders += [pipeline(links[-1], client, part(layout, client.name), each) for client, part in zip(cast, parts)]
     caller = Caller(nodes, new_client())
     senders.append(one_by_one(caller, traffic.traveller(layout, caller.client.name)))

@@ -3,7 +3,7 @@
 | kind | is |
 | --- | --- |
 | `run` | the run's settings |
-| `event` | a `call`, each of its `copies` and `errors` as [time, node, ...], and its final `reply` if one came |
+| `event` | a `call`, each of its `copies`, `errors` and failed `dials` as [time, node, ...], and its final `reply` if one came |
 | `again` | the answer to a call that was repeated after its final reply |
 | `silence` | a call that a node left unanswered for a long time while it answered pings |
 | `stream` | a subscription, or what it brought |

@@ -95,15 +95,16 @@ def bystanders(record, events):
             if failed & (world.hosts(needs, event.sent, event.done) | {node for _, node in event.copies}):
                 excused.append((event, needs))
             else:
-                suspects.append((event, needs, faults[-1]))
+                dialling = sum(until - since for since, node, until in event.dials if node in failed)
+                suspects.append((event, needs, faults[-1], dialling))
     excused.sort(key=lambda pair: pair[0].sent)
     unfinished = []
-    for event, needs, fault in suspects:
+    for event, needs, fault, dialling in suspects:
         unfinished = [pair for pair in unfinished if pair[0].done > event.sent]
         while excused and excused[0][0].sent < event.done:
             unfinished.append(excused.pop(0))
-        # What it waited beyond the end of every event that may have held it up.
-        since = event.sent
+        # What it waited beyond its client's dialling of failed nodes, and beyond every event that may have held it up.
+        since = event.sent + dialling
         for other, its_needs in unfinished:
             follows = other.client == event.client and other.seq < event.seq
             if follows or len(its_needs) > 1 and its_needs & needs and other.sent < event.done:

@@ -20,10 +20,11 @@ class Verdict:
 
 
 class Event:
-    __slots__ = "call client seq sent done stamp reply copies errors acks uses outputs".split()
+    __slots__ = "call client seq sent done stamp reply copies errors dials acks uses outputs".split()
 
     def __init__(self, line):
         self.call, self.copies, self.errors, self.acks = line["call"], line["copies"], line["errors"], line["acks"]
+        self.dials = line.get("dials", [])
         self.client, self.seq, self.reply = self.call["client"], self.call["seq"], line["reply"] or {}
         self.sent, self.done, self.stamp = self.copies[0][0], line["done"] or float("inf"), self.reply.get("stamp")
 
