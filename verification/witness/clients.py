@@ -184,11 +184,12 @@ async def subscribe(name, rooms, addresses, recorder, restless):
             continue
         if restless:
             asyncio.get_running_loop().call_later(random.uniform(1, 8), socket.close)
+        where = {"subscriber": name, "node": socket.node, "opened": round(time.time(), 3)}
         socket.send([{"op": "subscribe", "context": room, "from": n} for room, n in following.items()])
         try:
             while True:
                 for message in await socket.receive():
-                    recorder.note("stream", subscriber=name, at=round(time.time(), 3), node=socket.node, message=message)
+                    recorder.note("stream", **where, at=round(time.time(), 3), message=message)
                     if message["op"] == "error":
                         raise ConnectionError("the subscription was refused")
                     if message["op"] != "subscribed":

@@ -128,7 +128,7 @@ def outputs(record, serial):
             )
             following[stream] = n + 1
         elif op == "gap":
-            away = line["at"] - last_heard.get(stream, record["run"][0]["start"])
+            away = line["opened"] - last_heard.get(stream, record["run"][0]["start"])
             verdict.expect(away > RESUME_WINDOW, lambda: f"{line} after {away:.1f} s")
             skipped[stream].update(range(following[stream], message["next"]))
             following[stream] = message["next"]
