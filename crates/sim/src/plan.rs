@@ -119,16 +119,19 @@ impl Plan {
             let is_rare = matches!(fault, Fault::Destroy | Fault::Join | Fault::Drain | Fault::Blackout);
             faults.extend(std::iter::repeat_n(fault, random.pick(if is_rare { &[0, 0, 1] } else { &[0, 0, 1, 4] })));
         }
+        let duration = ms(if is_gentle { 18_000 } else { random.pick(&[2500, 2500, 5000, 5000, 12_000]) });
+        // A few runs are slowed down, to reach what comes only with time: replaced copies, adopted shards, sweeps.
+        let stretch = if !is_gentle && random.one_in(20) { 6 } else { 1 };
         Self {
             shape: Shape::draw(random),
-            duration: ms(if is_gentle { 18_000 } else { random.pick(&[2500, 2500, 5000, 5000, 12_000]) }),
+            duration: duration * stretch,
             clients: 2 + random.index(7),
             pipeline: random.pick(&[1, 3, 6]),
-            event_interval: ms(if is_gentle { 200 } else { random.pick(&[30, 100, 200]) }),
-            move_interval: random.between(ms(30), ms(1000)),
+            event_interval: ms(if is_gentle { 200 } else { random.pick(&[30, 100, 200]) }) * stretch,
+            move_interval: random.between(ms(30), ms(1000)) * stretch,
             faults,
-            fault_interval: random.between(ms(100), ms(1000)),
-            longest_fault: ms(if is_gentle { 14_000 } else { random.pick(&[600, 2000, 5000]) }),
+            fault_interval: random.between(ms(100), ms(1000)) * stretch.min(3),
+            longest_fault: ms(if is_gentle { 14_000 } else { random.pick(&[600, 2000, 5000]) }) * stretch,
             is_gentle,
         }
     }

@@ -123,7 +123,7 @@ fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
     Ok(Summary {
         simulated: simulation.cluster.time() - Moment(0),
         commits: outcomes().filter(|outcome| matches!(outcome, Outcome::Ok(..))).count() as u64,
-        expired: outcomes().filter(|outcome| matches!(outcome, Outcome::Error(_))).count() as u64,
+        expired: simulation.exchanges.iter().filter(|exchange| exchange.is_in_doubt()).count() as u64,
         moves: simulation.operator.moves,
         backups: simulation.check_backups()?,
         packets: simulation.cluster.packets,

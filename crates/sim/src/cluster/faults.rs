@@ -20,6 +20,14 @@ impl Cluster {
         }
     }
 
+    /// Sets how many lanes a node has, unless it is running.
+    pub fn set_lanes(&mut self, node: usize, lanes: usize) {
+        if self.machines[node].process.is_none() {
+            trace!("n{node} will have {lanes} lanes");
+            self.machines[node].settings.lanes = lanes;
+        }
+    }
+
     /// `kill -9`.
     pub fn kill(&mut self, node: usize) {
         if self.machines[node].process.take().is_some() {

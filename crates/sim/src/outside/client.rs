@@ -133,7 +133,10 @@ impl Client {
             return Ok(None);
         }
         let may_expire = exchange.sent < may_expire_before || (self.sends_acks && seq <= self.outbox.ack());
-        let is_fair = error.is_none_or(|error| error.code == ErrorCode::Expired && may_expire);
+        let is_fair = error.is_none_or(|error| match error.code {
+            ErrorCode::BadRequest | ErrorCode::UnknownEvent => exchange.request.is_malformed,
+            code => code == ErrorCode::Expired && may_expire,
+        });
         demand("refusals", is_fair, || format!("{exchange}\n  was refused: {error:?}"))?;
         let Some((_, original)) = &exchange.ending else {
             self.refusals = 0;
@@ -148,7 +151,7 @@ impl Client {
 
 fn call(exchange: &Exchange, ack: u64) -> ClientMessage {
     let Exchange { client, seq, at, .. } = *exchange;
-    let Request { to, event, args } = exchange.request.clone();
+    let Request { to, event, args, .. } = exchange.request.clone();
     ClientMessage::Call(Call { client: format!("c{client}").into(), seq, at, ack, to, event: event.into(), args })
 }
 
@@ -162,7 +165,7 @@ fn describe(outcome: &Outcome) -> String {
 
 impl std::fmt::Display for Exchange {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { client, seq, request: Request { to, event, args }, sent, .. } = self;
+        let Self { client, seq, request: Request { to, event, args, .. }, sent, .. } = self;
         let args = args.to_json().unwrap_or_default();
         write!(f, "c{client} seq {seq}: {event} {args} at {to}, sent at {:.6?}", *sent - Moment(0))?;
         match &self.ending {

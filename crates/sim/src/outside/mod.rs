@@ -30,6 +30,8 @@ pub struct Request {
     pub event: &'static str,
     /// Its arguments.
     pub args: Payload,
+    /// Whether it deserves `bad_request` or `unknown_event`.
+    pub is_malformed: bool,
 }
 
 /// One event, from its first sending to its final reply.
@@ -42,6 +44,13 @@ pub struct Exchange {
     pub(crate) at: u64,
     pub(crate) sent: Moment,
     pub(crate) ending: Option<(Moment, Outcome)>,
+}
+
+impl Exchange {
+    /// Whether it expired, so that nobody knows if it took effect.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        matches!(self.ending, Some((_, Outcome::Error(_)))) && !self.request.is_malformed
+    }
 }
 
 /// What one subscriber saw. It starts from the first output, and always resumes where it left off.

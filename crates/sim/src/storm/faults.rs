@@ -125,7 +125,12 @@ impl<W: Workload> Storm<'_, W> {
         let cluster = &mut self.simulation.cluster;
         match sequel {
             Sequel::Start(node) if self.simulation.destroyed.contains(&node) => {}
-            Sequel::Start(node) => cluster.start(node),
+            Sequel::Start(node) => {
+                if self.random.one_in(20) {
+                    cluster.set_lanes(node, 1 + self.random.index(2));
+                }
+                cluster.start(node);
+            }
             Sequel::Kill(node) => {
                 cluster.kill(node);
                 self.later(wait, Sequel::Start(node));

@@ -80,7 +80,7 @@ impl Workload for Emberfall {
     }
 
     fn request(event: &Event) -> Request {
-        Request { to: path(event), event: event.name(), args: event.args(Encoding::Binary) }
+        Request { to: path(event), event: event.name(), args: event.args(Encoding::Binary), is_malformed: false }
     }
 
     fn set_up(&mut self) -> Vec<Event> {

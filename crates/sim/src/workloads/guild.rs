@@ -92,7 +92,12 @@ impl Workload for Guild {
             GuildEvent::Worth(number) => (hero(number), "worth", json!({})),
             GuildEvent::TotalWorth => (Path::root(), "worth", json!({})),
         };
-        Request { to, event, args: Payload::from_value(Encoding::Binary, &args).expect("JSON can be encoded") }
+        Request {
+            to,
+            event,
+            args: Payload::from_value(Encoding::Binary, &args).expect("JSON can be encoded"),
+            is_malformed: false,
+        }
     }
 
     fn set_up(&mut self) -> Vec<GuildEvent> {

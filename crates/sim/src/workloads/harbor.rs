@@ -79,7 +79,7 @@ impl Workload for Harbor {
             HarborEvent::Find(ship) => ("/".into(), "loom.find", json!({"kind": "ship", "name": ship.to_string()})),
         };
         let args = Payload::from_value(Encoding::Binary, &args).expect("JSON can be encoded");
-        Request { to: to.parse().expect("numbers are names"), event, args }
+        Request { to: to.parse().expect("numbers are names"), event, args, is_malformed: false }
     }
 
     fn set_up(&mut self) -> Vec<HarborEvent> {

@@ -19,6 +19,9 @@ pub(super) struct Branch {
     /// Depends on all that was mixed into it, and on the order.
     digest: Value<u64>,
     tally: Counter,
+    ballast: Value<String>,
+    /// The repeating timers that have rung once.
+    rung: Map<u64, bool>,
     branches: Children<Branch>,
     outputs: Outputs<u64>,
 }
@@ -84,6 +87,9 @@ impl Branch {
                 Step::Add(amount) => self.tally.add(amount),
                 Step::Tally => seen.push(self.tally.get() as u64),
                 Step::Fail => return Err(Refusal::Failed),
+                // A real panic would also print itself.
+                Step::Panic => std::panic::resume_unwind(Box::new("it was told to")),
+                Step::Ballast(bytes) => self.ballast.set("x".repeat(bytes)),
                 Step::Create(branch) => seen.push(self.branches.create(&name(&branch)).is_some().into()),
                 Step::Delete(branch) => seen.push(self.branches.delete(&branch).into()),
                 Step::Call(branch, steps) => seen.extend(child(&branch)?.run(steps)?),
@@ -106,7 +112,10 @@ impl Branch {
                     stir(id);
                     cx.send(&postbox(to)).receive(Letter::Sent(id));
                 }
-                Step::Arm(id, after_ms) => cx.timer(&id.to_string()).after(Duration::from_millis(after_ms)).ring(id),
+                Step::Arm(id, wait_ms) => {
+                    let (name, wait) = (id.to_string(), Duration::from_millis(wait_ms));
+                    if id % 2 == 1 { cx.timer(&name).every(wait) } else { cx.timer(&name).after(wait) }.ring(id);
+                }
             }
         }
         Ok(seen)
@@ -115,7 +124,9 @@ impl Branch {
     #[event(read_only)]
     fn survey(&self) -> Vec<u64> {
         let beneath = self.branches.at_once(|branch| branch.survey());
-        [vec![self.digest.get(), self.tally.get() as u64, beneath.len() as u64], beneath.concat()].concat()
+        let own =
+            vec![self.digest.get(), self.tally.get() as u64, self.ballast.get().len() as u64, beneath.len() as u64];
+        [own, beneath.concat()].concat()
     }
 
     #[internal]
@@ -129,7 +140,11 @@ impl Branch {
     }
 
     #[internal]
-    fn ring(&self, cx: &Cx, id: u64) {
+    fn ring(&self, cx: &Cx<Self>, id: u64) {
+        if id % 2 == 1 && self.rung.insert(&id, true).is_some() {
+            self.rung.remove(&id);
+            cx.timer(&id.to_string()).cancel();
+        }
         cx.send(&postbox(0)).receive(Letter::Rang(id));
     }
 }

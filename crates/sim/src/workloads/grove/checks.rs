@@ -36,7 +36,7 @@ pub(super) fn check(
     }
     // An expired event may have taken effect, at a stamp that nobody knows. It can't have done so before it was
     // sent, so whatever comes no later in the order than an event answered by then can still be replayed.
-    let doubt = exchanges.iter().filter(|exchange| matches!(exchange.ending, Some((_, Outcome::Error(_)))));
+    let doubt = exchanges.iter().filter(|exchange| exchange.is_in_doubt());
     if let Some(first_doubt) = doubt.map(|exchange| exchange.sent).min() {
         let is_early =
             |decided: &Decided<'_>| decided.exchange.ending.as_ref().is_some_and(|(at, _)| *at < first_doubt);
@@ -127,7 +127,7 @@ fn letters(decided: &[Decided<'_>], complete: bool) -> Result<(), Violation> {
                     expect(to, Letter::Returned(id));
                     streams.entry((to, from)).or_default().push(Letter::Sent(id));
                 }
-                Deed::Armed(id) => expect(0, Letter::Rang(id)),
+                Deed::Armed(id) => (0..=id % 2).for_each(|_| expect(0, Letter::Rang(id))),
                 _ => {}
             }
         }

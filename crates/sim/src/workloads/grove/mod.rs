@@ -35,6 +35,10 @@ pub enum Step {
     Tally,
     /// Ends the program with an error.
     Fail,
+    /// Ends the whole event, whatever its callers would do with an error.
+    Panic,
+    /// Sets a field of so many bytes, so that moves, snapshots and parcels take several messages.
+    Ballast(usize),
     /// Creates a child.
     Create(String),
     /// Deletes a child and all that it owns.
@@ -53,7 +57,7 @@ pub enum Step {
     Emit(u64),
     /// Mixes an id, and sends it to the postbox with this number.
     Send(u64, u64),
-    /// Sets a timer that sends an id to the first postbox after so many ms.
+    /// Sets a timer that sends an id to the first postbox after so many ms. An odd id's repeats once.
     Arm(u64, u64),
 }
 
@@ -87,6 +91,8 @@ pub enum GroveEvent {
     },
     /// Reads a postbox.
     Letters(u64),
+    /// Is refused for good: by the gateway if the event is unknown, or else by the shard for its arguments.
+    Nonsense(Path, &'static str),
 }
 
 /// Starts with the branches `a` and `b`, which each own a `c` and a `d`, which each own an `a`.
@@ -94,6 +100,8 @@ pub struct Grove {
     /// The tree as replies have shown it, in the order of their coming.
     guess: Branch,
     last_id: u64,
+    /// Whether this run has large states and floods of outputs, which cost time.
+    is_heavy: bool,
     random: Random,
 }
 
@@ -147,6 +155,7 @@ impl Grove {
             15..25 => Step::Tally,
             25..43 | 50..60 => Step::Digest,
             60..67 => Step::Add(id as i64),
+            67 if self.random.one_in(2) => Step::Panic,
             67..72 => Step::Fail,
             72..79 => Step::Emit(id),
             79..83 => Step::Send(id, self.random.below(POSTBOXES)),
@@ -163,9 +172,9 @@ impl Grove {
 impl Workload for Grove {
     type Event = GroveEvent;
 
-    fn new(random: Random) -> Self {
+    fn new(mut random: Random) -> Self {
         // Lower ids are left to scripts.
-        Self { guess: Branch::default(), last_id: 1000, random }
+        Self { guess: Branch::default(), last_id: 1000, is_heavy: random.one_in(6), random }
     }
 
     fn application() -> Arc<dyn Application> {
@@ -173,6 +182,7 @@ impl Workload for Grove {
     }
 
     fn request(event: &GroveEvent) -> Request {
+        let is_malformed = matches!(event, GroveEvent::Nonsense(..));
         let (to, event, args) = match event {
             GroveEvent::Plant(branch, postbox) => {
                 (Path::root(), "plant", json!({"branch": branch, "postbox": postbox.to_string()}))
@@ -182,9 +192,10 @@ impl Workload for Grove {
             GroveEvent::Transplant { from, branch, to } => {
                 (Path::root(), "transplant", json!({"from": from, "branch": branch, "to": to}))
             }
+            GroveEvent::Nonsense(at, event) => (at.clone(), *event, json!({"steps": "none"})),
             GroveEvent::Letters(postbox) => (postbox_path(*postbox), "letters", json!({})),
         };
-        Request { to, event, args: Payload::from_value(Encoding::Json, &args).expect("JSON encodes") }
+        Request { to, event, args: Payload::from_value(Encoding::Json, &args).expect("JSON encodes"), is_malformed }
     }
 
     fn set_up(&mut self) -> Vec<GroveEvent> {
@@ -210,6 +221,13 @@ impl Workload for Grove {
             0..3 => GroveEvent::Survey(Path::root()),
             3..10 => GroveEvent::Survey(at),
             10..15 => GroveEvent::Transplant { branch: self.likely_child(&at), from: at, to: self.any_branch() },
+            15..17 => GroveEvent::Nonsense(at, self.random.pick(&["run", "prune"])),
+            17 if self.is_heavy => GroveEvent::Run(at, vec![Step::Ballast(self.random.pick(&[0, 2000, 150_000]))]),
+            18..22 if self.is_heavy => {
+                // Enough to fill pages of outputs, which are then trimmed and moved.
+                self.last_id += 1;
+                GroveEvent::Run(child_path(&Path::root(), "a"), vec![Step::Emit(self.last_id); 60])
+            }
             _ => GroveEvent::Run(at.clone(), self.program(&at, 3)),
         }
     }

@@ -9,10 +9,13 @@ use super::{GroveEvent, Step, mix};
 /// The values that an event read, or the code of its rejection.
 pub(super) type Verdict = Result<Vec<u64>, &'static str>;
 
+const PANIC: &str = "handler_failed";
+
 #[derive(Clone, Default)]
 pub(super) struct Branch {
     digest: u64,
     tally: i64,
+    ballast: usize,
     timers: Vec<u64>,
     pub(super) branches: BTreeMap<String, Branch>,
 }
@@ -52,6 +55,7 @@ impl Branch {
                 root.find(to).ok_or("missing")?.adopt(branch, moved).map(|()| Vec::new())
             }
             GroveEvent::Letters(_) => Ok(Vec::new()),
+            GroveEvent::Nonsense(..) => Err("a refusal, with no stamp"),
         })
     }
 
@@ -93,15 +97,17 @@ impl Branch {
                 Step::Add(amount) => self.tally += amount,
                 Step::Tally => seen.push(self.tally as u64),
                 Step::Fail => return Err("failed"),
+                Step::Panic => return Err(PANIC),
+                Step::Ballast(bytes) => self.ballast = *bytes,
                 Step::Create(name) => seen.push(self.adopt(name, Self::default()).is_ok().into()),
                 Step::Delete(name) => {
                     seen.push(self.branches.remove(name).map(|gone| gone.disarm(deeds)).is_some().into())
                 }
                 Step::Call(name, steps) => seen.extend(self.call(at, name, steps, deeds)?),
-                Step::Try(name, steps) => seen.extend(self.call(at, name, steps, deeds).unwrap_or_default()),
+                Step::Try(name, steps) => seen.extend(swallow(self.call(at, name, steps, deeds))?),
                 Step::Each(steps) => {
                     for name in self.branches.keys().cloned().collect::<Vec<_>>() {
-                        seen.extend(self.call(at, &name, steps, deeds).unwrap_or_default());
+                        seen.extend(swallow(self.call(at, &name, steps, deeds))?);
                     }
                 }
                 Step::Sink(name, beneath) => {
@@ -140,12 +146,19 @@ impl Branch {
     }
 
     fn survey(&self, at: &Path, deeds: &mut Vec<Deed>) -> Vec<u64> {
-        let mut seen =
-            if at.is_root() { Vec::new() } else { vec![self.digest, self.tally as u64, self.branches.len() as u64] };
+        let mut seen = if at.is_root() {
+            Vec::new()
+        } else {
+            vec![self.digest, self.tally as u64, self.ballast as u64, self.branches.len() as u64]
+        };
         deeds.push(Deed::ReadDigest(at.clone()));
         for (name, branch) in &self.branches {
             seen.extend(branch.survey(&child_path(at, name), deeds));
         }
         seen
     }
+}
+
+fn swallow(verdict: Verdict) -> Verdict {
+    verdict.or_else(|code| if code == PANIC { Err(code) } else { Ok(Vec::new()) })
 }
