@@ -6,7 +6,7 @@ use loom_units::{LaneKey, Moment, ShardId};
 
 use super::state::State;
 use crate::ring::Spread;
-use crate::{Record, ShardRecord};
+use crate::{Health, Record, ShardRecord};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an orphan's leader has to accept an offer, and a new shard to elect its first leader without a member.
@@ -28,6 +28,7 @@ impl Homes {
             return self.next_review;
         }
         let out_of_patience = self.waiting_since.take_if(|since| now - *since > PATIENCE).is_some();
+        abandon_for_lost_homes(now, state);
         let mut adopting = Vec::new();
         let mut all_housed = true;
         for lane in 0..state.own.lanes {
@@ -56,8 +57,7 @@ fn house(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, ado
         let is_stuck = !shard.is_founded() && !shard.members.iter().all(|&member| directory.is_up(member));
         let is_founded = shard.is_founded();
         if is_stuck && out_of_patience && shard.id != charter.root_shard {
-            let abandoned = ShardRecord { counter: shard.counter + 2, members: Vec::new(), ..shard.clone() };
-            state.learn(now, Record::Shard(abandoned));
+            state.learn(now, abandoned(shard));
         }
         return is_founded;
     }
@@ -78,4 +78,21 @@ fn house(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, ado
         state.learn(now, Record::Shard(ShardRecord::founding(shard, state.id, members)));
     }
     false
+}
+
+/// A home that was lost while it founded a shard can't give that up itself, and its members would wait for ever.
+fn abandon_for_lost_homes(now: Moment, state: &mut State) {
+    let directory = &state.directory;
+    let is_homeless = |shard: &&ShardRecord| {
+        let is_founding = !shard.is_founded() && !shard.is_abandoned() && Some(shard.id) != directory.root_shard();
+        is_founding && directory.node(shard.home).is_some_and(|home| home.health == Health::Lost)
+    };
+    for record in directory.shards().filter(is_homeless).map(abandoned).collect::<Vec<_>>() {
+        state.learn(now, record);
+    }
+}
+
+/// Should the shard have been founded after all, its leader's record outranks this one.
+fn abandoned(shard: &ShardRecord) -> Record {
+    Record::Shard(ShardRecord { counter: shard.counter + 2, members: Vec::new(), ..shard.clone() })
 }

@@ -239,10 +239,13 @@ impl Lane {
         }
         (*briefed_shape, *next_reminder) = (directory.shape(), Moment::NEVER);
         let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
-        for shard in directory.shards().filter(|it| !it.is_founded() && it.home == self.host.node && is_here(it.id)) {
+        for shard in directory.shards().filter(|it| !it.is_founded() && is_here(it.id)) {
             match self.copies.get_mut(&shard.id) {
-                Some(Copy { replica, .. }) if shard.is_abandoned() && replica.applied() <= 1 => replica.destroy(),
-                None if !shard.is_abandoned() => {
+                // A copy that knows of no commit but the founding holds nothing that an engine wrote.
+                Some(Copy { replica, .. }) if shard.is_abandoned() && replica.view(now).committed == 1 => {
+                    replica.destroy()
+                }
+                None if !shard.is_abandoned() && shard.home == self.host.node => {
                     let replica =
                         Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
                     self.copies.insert(shard.id, Copy::new(replica));

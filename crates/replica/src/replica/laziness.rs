@@ -29,6 +29,8 @@ impl Laziness {
     }
 
     pub(super) fn note_entries(&mut self, now: Moment, last_index: u64, committed: u64) {
+        // Removing a voter shrinks the quorum, and can commit a round that no acknowledgement will ever be noted for.
+        while self.rounds.pop_front_if(|(index, _)| *index <= committed).is_some() {}
         if last_index > self.rounds.back().map_or(committed, |(index, _)| *index) {
             self.rounds.push_back((last_index, now));
         }
@@ -66,5 +68,18 @@ impl Laziness {
             Replication::Lazy { hold, .. } if committed >= self.race_until => hold,
             _ => Duration::ZERO,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_that_a_change_of_members_committed_is_not_late_for_ever() {
+        let mut laziness = Laziness::new(1);
+        laziness.note_entries(Moment(0), 2, 1);
+        laziness.note_entries(Moment(1), 2, 2);
+        assert_eq!(laziness.late_at(Replication::LAZY, 2), Moment::NEVER);
     }
 }

@@ -60,3 +60,25 @@ fn a_machine_declared_lost_at_a_node_that_missed_its_last_restart_stays_lost() -
     assert_eq!(status["nodes"][SPARE]["lost"], true);
     stage.finish()
 }
+
+#[test]
+fn a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies() -> Verdict {
+    let mut stage = stage()?;
+    let founder = stage.cluster.add_node(1);
+    // Two members get the first entries, and so believe in the shard. The other two never do.
+    let mut believers = Vec::new();
+    stage.cluster.hold(move |packet| {
+        if packet.from != founder || !packet.mentions("Append(") {
+            return false;
+        }
+        if believers.len() < 2 && !believers.contains(&packet.to) {
+            believers.push(packet.to);
+        }
+        !believers.contains(&packet.to)
+    });
+    stage.await_held()?;
+    stage.run_for(ms(300))?;
+    stage.destroy(founder);
+    stage.cluster.stop_holding();
+    stage.finish()
+}

@@ -70,7 +70,7 @@ fn a_rerun_does_not_commit_the_first_attempts_intent() -> Verdict {
 fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     let mut stage = stage()?;
     stage.cluster.set_paused(FIRST, true);
-    stage.cluster.hold(|packet| packet.mentions("stamp: Some"));
+    stage.cluster.hold(|packet| packet.mentions("stamp: Some") || is_candidacy_of(packet, SECOND));
     let journey = stage.send(travel(0, 0, 1));
     stage.reply(journey)?;
     // The participant keeps asking, and the old leader hears it before it hears that it is deposed.
@@ -95,7 +95,7 @@ fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
 #[test]
 fn a_rejection_keeps_its_place_before_what_would_have_changed_it() -> Verdict {
     let mut stage = stage()?;
-    stage.hold_all("Resolve(");
+    stage.cluster.hold(|packet| carries(packet, "Resolve(") || is_candidacy_of(packet, REGION));
     let grant = stage.send(Event::Grant { room: room(0), player: name(1), gold: 7 });
     let refused = stage.reply(grant)?;
     assert!(!committed(&refused));

@@ -79,6 +79,11 @@ pub(crate) fn carries(packet: &Packet, kind: &str) -> bool {
     packet.mentions(&format!("message: {kind}"))
 }
 
+/// Two shards that one lane leads exchange no packets, so a script that holds theirs must keep them apart.
+pub(crate) fn is_candidacy_of(packet: &Packet, node: usize) -> bool {
+    packet.from == node && packet.mentions("AskVote")
+}
+
 pub(crate) fn stamp(outcome: &Outcome) -> Stamp {
     match outcome {
         Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _) => *stamp,
