@@ -46,3 +46,14 @@ player is calling or the event has a `home`, so a server's trade is decoded once
 - A failed `assert!` in a `const fn` quotes the standard library's source if that is installed, so the recorded compiler
   errors would have differed between machines. The checks now return their message, and the macro's output panics.
 - Attribute macros are shown fields and methods that `#[cfg]` removes. The first version generated calls to them.
+- `SmallVec` looked like the obvious stack buffer for encoding, but each of the encoder's one-byte writes went through
+  its general insert. Emitting a trade's output took 3,800 instructions of the handler's 32,100 (callgrind, `cargo bench
+  -p emberfall --bench events -- trade`). With a plain array the handler took 26,200, though faster lookups of cells
+  came in between, so the array's own share is not measured.
+- A rejected follow-up was reported to the sender's *address*. If the sender had changed owner by then, the report was
+  only logged, and an auction's coins would have been lost. It now follows `moved_to`.
+
+## What a trade costs
+The aim was 1.5 µs. The benchmark above gave 5.1 µs in its best round and 7.0 in the median, at a load average of 76 on
+32 cores and before the last two changes. It decodes JSON and commits after every event, and the handler is about half
+of its instructions. So the aim is probably missed; a quiet machine has not been tried.

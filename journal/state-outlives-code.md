@@ -14,3 +14,13 @@
   better, but after a rollback a client would repeat the call for ever, with its later events stuck behind it.
 - **A bounded list's slots carry their entries' numbers.** With the number implied by the slot, changing `N` would
   have misnumbered every entry. It costs a few bytes a push.
+
+## Upgrades in read-only events
+An upgrade writes, and its first use may be a read, even a wide one that reads a snapshot on another shard.
+- Upgrading in memory and throwing the result away: every read pays again, and a snapshot has nowhere to put it.
+- Rejecting the read, with a follow-up that upgrades: a client sees a failure for no fault of its own.
+- **Chosen:** the read ends with `Failure::Outdated`, which travels up to its coordinator, and starts over as an event
+  that takes locks. Only the body of the upgrade may then write. A wide read pays for locks once for each version.
+
+The simulator's guild workload creates state with one build and uses it with the next. With the version's write taken
+out on purpose, 99 of its 100 seeds failed.

@@ -3,6 +3,8 @@
 //! The human-readable forms of serde are used throughout, so that a value looks the same to a JSON client as to a
 //! binary one.
 
+use std::io;
+
 use loom_protocol::{CallError, Encoding, ErrorCode, Payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,11 +18,52 @@ const MAX_DEPTH: usize = 128;
 /// How much of a decoder's complaint is passed on. It may quote the input.
 const MAX_COMPLAINT_CHARS: usize = 300;
 
-/// Holds most stored values and outputs without allocating.
-pub(crate) type Buffer = smallvec::SmallVec<[u8; 128]>;
+/// Shows `value`, encoded, to `consume`. Most stored values and outputs are small, and never leave the stack.
+#[inline]
+pub(crate) fn with_encoded(value: &impl Serialize, consume: impl FnOnce(&[u8])) {
+    let mut buffer = Buffer { length: 0, small: [0; 128], large: Vec::new() };
+    encode_into(&mut buffer, value);
+    consume(buffer.small.get(..buffer.length).unwrap_or(&buffer.large));
+}
+
+/// The encoder writes a byte or two at a time. A `SmallVec` makes two calls to `memmove` of each such write.
+struct Buffer {
+    length: usize,
+    small: [u8; 128],
+    /// Holds everything, once `length` has passed the end of `small`.
+    large: Vec<u8>,
+}
+
+impl Buffer {
+    #[cold]
+    fn spill(&mut self, bytes: &[u8]) {
+        self.large.extend_from_slice(self.small.get(..self.length).unwrap_or_default());
+        self.large.extend_from_slice(bytes);
+    }
+}
+
+impl io::Write for Buffer {
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match self.small.get_mut(self.length..self.length + bytes.len()) {
+            Some(room) => room.copy_from_slice(bytes),
+            None => self.spill(bytes),
+        }
+        self.length += bytes.len();
+        Ok(())
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 #[inline]
-pub(crate) fn encode_into(bytes: &mut impl std::io::Write, value: &(impl Serialize + ?Sized)) {
+fn encode_into(bytes: &mut impl io::Write, value: &(impl Serialize + ?Sized)) {
     let mut serializer = rmp_serde::Serializer::new(bytes).with_struct_map().with_human_readable();
     // Only the author's own `Serialize` can fail here, and a panic is how a handler fails.
     value.serialize(&mut serializer).expect("a value could not be encoded");
@@ -81,5 +124,18 @@ impl Arguments {
     /// The map.
     pub fn finish(self) -> Vec<u8> {
         self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_is_encoded_alike_on_either_side_of_the_stack_buffers_end() {
+        for length in 0..300 {
+            let value = ("x".repeat(length), 70_000, "y");
+            with_encoded(&value, |bytes| assert_eq!(bytes, encode(&value)));
+        }
     }
 }

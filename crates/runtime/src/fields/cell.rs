@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::encoding::{Buffer, decode, encode_into};
+use crate::encoding::{decode, with_encoded};
 use crate::invocation::fail;
 
 #[derive(Clone, Copy)]
@@ -32,9 +32,7 @@ impl<'a> Cell<'a> {
     /// Callers read the cell first, unless they mean to discard whatever it holds.
     #[inline]
     pub(crate) fn write(self, value: &impl Serialize) {
-        let mut bytes = Buffer::new();
-        encode_into(&mut bytes, value);
-        self.scope.put(self.field, self.key, &bytes);
+        with_encoded(value, |bytes| self.scope.put(self.field, self.key, bytes));
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 
 use super::{Field, FieldVisitor};
-use crate::encoding::{Buffer, encode_into};
+use crate::encoding::with_encoded;
 
 /// What a context tells its subscribers, usually an enum.
 pub struct Outputs<T> {
@@ -19,9 +19,7 @@ impl<T: Serialize> Outputs<T> {
     /// Sends `output` to every subscriber, if the event commits.
     #[inline]
     pub fn emit(&self, output: T) {
-        let mut bytes = Buffer::new();
-        encode_into(&mut bytes, &output);
-        self.scope.emit(&bytes);
+        with_encoded(&output, |bytes| self.scope.emit(bytes));
     }
 }
 
