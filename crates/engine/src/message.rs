@@ -24,7 +24,7 @@ pub enum Address {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Asks the owner of a call's home to run it.
-    Request(Request),
+    Request(Box<Request>),
     /// Answers the request with this ticket.
     Response(u64, Response),
     /// The sender of follow-ups has no more use for their retry records. Held.

@@ -76,7 +76,7 @@ impl Standalone {
         let (seq, at) = (self.seq, self.now.unix_ms);
         let call = Call { client: "test".into(), seq, at, ack: seq - 1, to: to.clone(), event: event.into(), args };
         let request = Request { ticket: seq, purpose, caller: caller.clone(), call, home, after: None };
-        self.engine.handle(self.now, GATEWAY, Message::Request(request));
+        self.engine.handle(self.now, GATEWAY, Message::Request(Box::new(request)));
         let outcome = self.settle().into_iter().find_map(|message| match message {
             Message::Response(_, Response::Done(outcome)) => Some(outcome),
             _ => None,

@@ -12,6 +12,8 @@ pub trait Driver {
     fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, packet: Vec<u8>);
     /// Sends a message to a client.
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage);
+    /// Closes a client's connection, which should then try another node. [`crate::Lane::handle_close`] follows.
+    fn close_client(&mut self, connection: ConnectionId);
     /// Answers an operator's request.
     fn answer_operator(&mut self, id: RequestId, response: OperatorResponse);
     /// The same for an answer that takes long to write, such as a tree of 60,000 rooms. A driver that has other threads

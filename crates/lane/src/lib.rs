@@ -126,6 +126,7 @@ impl Lane {
                 driver.send_client(connection, &message);
             }
         }
+        self.subscriptions.stranded.drain().for_each(|connection| driver.close_client(connection));
         if !self.router.post.local.is_empty() || !self.router.changed.is_empty() { now.moment } else { deadline }
     }
 

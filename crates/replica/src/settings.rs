@@ -56,7 +56,7 @@ impl Default for Settings {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(500),
             replication: Replication::LAZY,
-            checkpoint_log_bytes: 512 << 20,
+            checkpoint_log_bytes: 384 << 20,
             checkpoint_pending_bytes: 96 << 20,
             checkpoint_age: Duration::from_secs(60),
             retained_log_bytes: 1 << 30,

@@ -17,6 +17,7 @@ mod guard;
 mod lane_disk;
 mod log;
 mod log_writer;
+mod shelf;
 mod store;
 mod witness;
 

@@ -1,9 +1,6 @@
 //! The page stores: one `redb` file for each copy.
 //!
 //! With a file each, damage stays within one copy, and dropping a copy is one `unlink` that reads none of it.
-//!
-//! `redb` checks its own checksums only when it repairs a file. So every page carries one here, over key and content;
-//! and a page counts as absent only if its would-be neighbours are intact, since a damaged key misleads a search.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -14,14 +11,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use loom_replica::{DiskError, PageVisitor};
 use loom_units::ShardId;
-use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::folder::flush_listing;
 use crate::guard::{classify, close, contain, seal, unseal};
+use crate::shelf::{Key, PAGES, PARTS, Shelf};
 
-type Key = &'static [u8];
-
-const PAGES: TableDefinition<Key, Key> = TableDefinition::new("pages");
 const RECORDS: TableDefinition<Key, Key> = TableDefinition::new("records");
 const RECORD: &[u8] = b"record";
 /// For each file. Leaders keep their busy pages decoded, and the kernel caches the rest.
@@ -54,7 +49,8 @@ impl Stores {
 
     /// The record of the last checkpoint: `Some` of nothing if the store is damaged.
     pub(crate) fn record(&self, shard: ShardId) -> Result<Option<Bytes>, DiskError> {
-        let record = self.read(shard, RECORDS, |table| {
+        let record = self.read(shard, |transaction| {
+            let table = transaction.open_table(RECORDS).map_err(convert)?;
             let sealed = table.get(RECORD).map_err(convert)?;
             sealed.map(|sealed| unseal(RECORD, sealed.value()).map(Bytes::copy_from_slice)).transpose()
         });
@@ -66,23 +62,11 @@ impl Stores {
     }
 
     pub(crate) fn page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        self.read(shard, PAGES, |table| with_page(table, key, <[u8]>::to_vec))
+        self.read(shard, |transaction| Shelf::open(transaction)?.with_page(key, <[u8]>::to_vec))
     }
 
     pub(crate) fn scan(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {
-        self.read(shard, PAGES, |table| {
-            check_neighbour(table.range(..from).map_err(convert)?.next_back(), |before| before < from)?;
-            for row in table.range(from..).map_err(convert)? {
-                let (key, sealed) = row.map_err(convert)?;
-                if key.value() < from {
-                    return Err(out_of_order());
-                }
-                if !visit(key.value(), unseal(key.value(), sealed.value())?) {
-                    break;
-                }
-            }
-            Ok(())
-        })
+        self.read(shard, |transaction| Shelf::open(transaction)?.scan(from, visit))
     }
 
     /// Folds the first of these runs into their pages, in one durable transaction that stops at about `max_bytes`.
@@ -141,11 +125,10 @@ impl Stores {
     fn read<T: Default>(
         &self,
         shard: ShardId,
-        table: TableDefinition<Key, Key>,
-        body: impl FnOnce(&ReadOnlyTable<Key, Key>) -> Result<T, DiskError>,
+        body: impl FnOnce(&ReadTransaction) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
         let Some(store) = self.files().get(&shard).cloned().transpose()? else { return Ok(T::default()) };
-        contain(|| body(&store.database().begin_read().map_err(convert)?.open_table(table).map_err(convert)?))
+        contain(|| body(&store.database().begin_read().map_err(convert)?))
     }
 
     fn files(&self) -> MutexGuard<'_, HashMap<ShardId, Result<Arc<Store>, DiskError>>> {
@@ -188,18 +171,15 @@ impl Store {
         transaction.set_quick_repair(true);
         let (mut taken, mut bytes) = (0, 0);
         {
-            let mut pages = transaction.open_table(PAGES).map_err(convert)?;
+            let open = |table| transaction.open_table(table).map_err(convert);
+            let mut shelf = Shelf { pages: open(PAGES)?, parts: open(PARTS)? };
             while let Some((key, run)) = runs.next_if(|_| bytes < max_bytes) {
-                let page = with_page(&pages, key, |stored| loom_pages::fold(&[stored, run]))?;
+                let page = shelf.with_page(key, |stored| loom_pages::fold(&[stored, run]))?;
                 let page = page.map_err(|error| DiskError::Damaged(error.to_string()))?;
                 // Scattered small pages each cost a whole block of the file, and neighbours share one.
                 bytes += page.len().max(512);
                 taken += 1;
-                if page.is_empty() {
-                    pages.remove(key).map_err(convert)?;
-                } else {
-                    pages.insert(key, &seal(key, page)[..]).map_err(convert)?;
-                }
+                shelf.put(key, page)?;
             }
             let mut records = transaction.open_table(RECORDS).map_err(convert)?;
             if let (Some(record), None) = (record, runs.peek()) {
@@ -218,33 +198,7 @@ impl Drop for Store {
     }
 }
 
-/// Shows `read` the page, which is empty if there is none.
-fn with_page<T>(
-    table: &impl ReadableTable<Key, Key>,
-    key: &[u8],
-    read: impl FnOnce(&[u8]) -> T,
-) -> Result<T, DiskError> {
-    if let Some(sealed) = table.get(key).map_err(convert)? {
-        return unseal(key, sealed.value()).map(read);
-    }
-    check_neighbour(table.range(..key).map_err(convert)?.next_back(), |before| before < key)?;
-    check_neighbour(table.range(key..).map_err(convert)?.next(), |after| after > key)?;
-    Ok(read(&[]))
-}
-
-type Row<'a> = redb::Result<(redb::AccessGuard<'a, Key>, redb::AccessGuard<'a, Key>)>;
-
-fn check_neighbour(row: Option<Row<'_>>, is_in_place: impl FnOnce(&[u8]) -> bool) -> Result<(), DiskError> {
-    let Some((key, sealed)) = row.transpose().map_err(convert)? else { return Ok(()) };
-    unseal(key.value(), sealed.value())?;
-    if is_in_place(key.value()) { Ok(()) } else { Err(out_of_order()) }
-}
-
-fn out_of_order() -> DiskError {
-    DiskError::Damaged("pages are out of order".to_owned())
-}
-
-fn convert(error: impl Into<redb::Error>) -> DiskError {
+pub(crate) fn convert(error: impl Into<redb::Error>) -> DiskError {
     use redb::Error::{DatabaseAlreadyOpen, DatabaseClosed, Io, PreviousIo};
     match error.into() {
         Io(error) => classify(&error),

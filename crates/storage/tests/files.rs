@@ -210,3 +210,23 @@ fn a_folder_serves_one_process_and_one_name() {
     let renamed = Options { node: "n2".to_owned(), ..machine.options() };
     assert!(matches!(Storage::open(renamed, |_, _| ()), Err(OpenError::OtherNode { .. })));
 }
+
+#[test]
+fn a_long_page_grows_shrinks_and_shows_its_damage() {
+    let machine = Machine::new();
+    let node = machine.start();
+    node.log(append(1..=1, 1, 1));
+    for length in [200_000, 40_000, 10, 100_000] {
+        let value = [&b"the needle"[..], &vec![7; length]].concat();
+        node.pages(fold([1], Write::Put(b"a", &value), "record"));
+        assert_eq!(node.disk.read_page(SHARD, &key(1)).unwrap(), run(Write::Put(b"a", &value)));
+        assert!(node.disk.read_page(SHARD, &key(2)).unwrap().is_empty());
+    }
+    drop(node);
+    damage(&machine.path("data/pages"), b"the needle");
+
+    let node = machine.start();
+    if node.disk.saved_copies().unwrap()[0].record.as_deref() == Some(b"record") {
+        assert!(matches!(node.disk.read_page(SHARD, &key(1)), Err(DiskError::Damaged(_))));
+    }
+}

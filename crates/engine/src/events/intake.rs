@@ -38,7 +38,7 @@ pub(crate) struct Intake {
     rotation: VecDeque<Path>,
     queued_bytes: usize,
     /// Calls that have just come, whose pages are to be fetched into the cache together.
-    gathered: Vec<(Address, Request)>,
+    gathered: Vec<(Address, Box<Request>)>,
     budget: u32,
 }
 
@@ -75,7 +75,7 @@ fn size(request: &Request) -> usize {
 
 impl Engine {
     #[inline]
-    pub(crate) fn gather_request(&mut self, from: Address, request: Request) {
+    pub(crate) fn gather_request(&mut self, from: Address, request: Box<Request>) {
         self.intake.gathered.push((from, request));
         if self.intake.gathered.len() == GROUP {
             self.take_gathered_requests();
@@ -87,7 +87,7 @@ impl Engine {
         if !self.intake.gathered.is_empty() {
             let mut gathered = std::mem::take(&mut self.intake.gathered);
             self.state.prefetch_all(gathered.iter().map(|(_, request)| request.home()));
-            gathered.drain(..).for_each(|(from, request)| self.take_request(from, request));
+            gathered.drain(..).for_each(|(from, request)| self.take_request(from, *request));
             self.intake.gathered = gathered;
         }
     }

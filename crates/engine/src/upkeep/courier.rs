@@ -231,7 +231,7 @@ impl Engine {
                 home: None,
                 after: line.sent.back().map(|sent| Predecessor { seq: sent.seq, home: None }),
             };
-            self.mail.send_after_commit(Address::Shard(shard), Message::Request(request));
+            self.mail.send_after_commit(Address::Shard(shard), Message::Request(Box::new(request)));
             self.couriers.tickets.insert(ticket, id.clone());
             line.sent.push_back(Sent { ticket, seq, outcome: None });
             line.last_seq = line.last_seq.max(seq);

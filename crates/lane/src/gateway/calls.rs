@@ -64,7 +64,7 @@ struct Line {
 struct Open {
     connection: ConnectionId,
     /// Absent only while it is being encoded.
-    request: Option<Request>,
+    request: Option<Box<Request>>,
     arrived: Moment,
     sent: Option<(ShardId, Moment)>,
     /// Its shard did not have its predecessor, so it waits until it is the first of its line.
@@ -116,7 +116,7 @@ impl Calls {
                     self.bytes += call.args.bytes.len();
                     self.serial = self.serial.wrapping_add(1);
                     request.ticket = self.serial << (PLACE_BITS + SENDING_BITS) | entry.key() as u64;
-                    let (request, arrived) = (Some(request), desk.now);
+                    let (request, arrived) = (Some(Box::new(request)), desk.now);
                     entry.insert(Open { connection, request, arrived, sent: None, bounced: false, hops: 0, copies: 1 });
                     self.scan_at = self.scan_at.min(desk.now + SCAN_EVERY);
                     return dispatch(&mut self.open, desk, line, at);
@@ -310,7 +310,7 @@ fn dispatch(table: &mut Slab<Open>, desk: &mut Desk<'_>, line: &Line, from: usiz
 }
 
 /// Gives the request back, having copied it only if it stays on this lane.
-fn send(desk: &mut Desk<'_>, shard: ShardId, request: Request) -> Request {
+fn send(desk: &mut Desk<'_>, shard: ShardId, request: Box<Request>) -> Box<Request> {
     let Some(peer) = desk.router.address(desk.now, shard, true, desk.directory) else { return request };
     if desk.router.post.is_me(peer) {
         desk.router.post.local.push_back(Letter::FromGateway(shard, Message::Request(request.clone())));
@@ -323,7 +323,7 @@ fn send(desk: &mut Desk<'_>, shard: ShardId, request: Request) -> Request {
 }
 
 fn answer(desk: &mut Desk<'_>, open: Open, outcome: Outcome, via: Option<CompactString>) {
-    let Some(Request { call, .. }) = open.request else { return };
+    let Some(Request { call, .. }) = open.request.map(|request| *request) else { return };
     let reply = NodeMessage::Reply(Reply { client: call.client, seq: call.seq, outcome, via });
     desk.to_clients.extend(std::iter::repeat_n((open.connection, reply), open.copies as usize));
 }

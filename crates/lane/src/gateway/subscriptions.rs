@@ -19,6 +19,9 @@ const RENEW_EVERY: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 /// The wait after a shard has turned the lane away without a better address.
 const PAUSE: Duration = Duration::from_millis(5);
+/// Longer than any failover. It may be this node that is cut off, so its subscribers are disconnected, and resume
+/// elsewhere while their outputs are still kept.
+const MAX_SILENCE: Duration = Duration::from_secs(3);
 /// New outputs that are kept while a subscriber is catching up, so that it can join the live ones.
 const MAX_RECENT: usize = 4096;
 
@@ -26,6 +29,8 @@ pub(crate) struct Subscriptions {
     topics: HashMap<Path, Topic>,
     by_connection: HashMap<ConnectionId, HashSet<Path>>,
     congested: HashSet<ConnectionId>,
+    /// The connections that the lane is to close.
+    pub(crate) stranded: HashSet<ConnectionId>,
     last_token: u64,
     deadline: Moment,
 }
@@ -41,6 +46,7 @@ struct Topic {
     /// The token of the question that is out.
     asked: Option<u64>,
     ask_at: Moment,
+    unanswered_since: Option<Moment>,
 }
 
 struct Subscriber {
@@ -60,8 +66,8 @@ enum Cursor {
 
 impl Subscriptions {
     pub(crate) fn new(seed: u64) -> Self {
-        let (topics, by_connection, congested) = Default::default();
-        Self { topics, by_connection, congested, last_token: seed >> 1, deadline: Moment::NEVER }
+        let (topics, by_connection, congested, stranded) = Default::default();
+        Self { topics, by_connection, congested, stranded, last_token: seed >> 1, deadline: Moment::NEVER }
     }
 
     pub(crate) fn subscribe(&mut self, now: Moment, connection: ConnectionId, context: Path, from: Option<u64>) {
@@ -107,7 +113,7 @@ impl Subscriptions {
     pub(crate) fn handle_feed(&mut self, desk: &mut Desk<'_>, feed: Feed) {
         let Some(topic) = self.topics.get_mut(&feed.context) else { return };
         if topic.asked.take_if(|token| *token == feed.token).is_some() {
-            topic.ask_at = desk.now + RENEW_EVERY;
+            (topic.ask_at, topic.unanswered_since) = (desk.now + RENEW_EVERY, None);
             for connection in topic.confirm(desk, &feed) {
                 self.by_connection.get_mut(&connection).map(|contexts| contexts.remove(&feed.context));
             }
@@ -148,6 +154,9 @@ impl Subscriptions {
         }
         self.deadline = Moment::NEVER;
         for (context, topic) in &mut self.topics {
+            if topic.unanswered_since.take_if(|since| desk.now - *since > MAX_SILENCE).is_some() {
+                self.stranded.extend(topic.subscribers.iter().map(|subscriber| subscriber.connection));
+            }
             // Renewals that are nearly due go along, so that they come to share packets.
             let early = if topic.asked.is_none() && topic.ask_at - desk.now > 2 * PAUSE {
                 RENEW_EVERY / 4
@@ -182,6 +191,7 @@ impl Topic {
         let is_repeat = self.asked.is_some();
         let watch = Watch { token: *self.asked.get_or_insert(watch.token), ..watch };
         self.ask_at = desk.now + ASK_AGAIN_AFTER;
+        self.unanswered_since.get_or_insert(desk.now);
         for subscriber in self.subscribers.iter_mut().filter(|_| !is_repeat) {
             if let Cursor::Starting { asked, .. } = &mut subscriber.cursor {
                 *asked = true;

@@ -166,6 +166,14 @@ impl Clients {
         }
     }
 
+    pub(crate) fn close(&mut self, id: ConnectionId) {
+        let place = id.0 as usize & OVER_HTTP;
+        if let Some(connection) = self.connections.get_mut(place).filter(|connection| connection.session.id == id) {
+            connection.close(CloseCode::Again);
+            self.schedule(place);
+        }
+    }
+
     /// Writes to the connections that have something to send. True if the lane now has outputs to catch up on.
     pub(crate) fn flush(&mut self, lane: &mut Lane) -> bool {
         for id in self.answered_http_calls.drain(..) {

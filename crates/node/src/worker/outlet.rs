@@ -74,6 +74,10 @@ impl Driver for Outlet {
         self.clients.send(connection, message, self.now);
     }
 
+    fn close_client(&mut self, connection: ConnectionId) {
+        self.clients.close(connection);
+    }
+
     fn answer_operator(&mut self, id: RequestId, response: OperatorResponse) {
         self.answer_operator_at_length(id, Box::new(|| response));
     }

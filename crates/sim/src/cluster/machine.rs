@@ -71,6 +71,7 @@ pub(crate) enum Input {
 pub(crate) enum Effect {
     Packet(NodeId, LaneKey, Vec<u8>),
     Client(ConnectionId, NodeMessage),
+    Close(ConnectionId),
     Operator(RequestId, OperatorResponse),
     LearnAddress(NodeId),
     Greet(String),
@@ -152,6 +153,10 @@ impl Driver for Recorder<'_> {
 
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage) {
         self.0.push(Effect::Client(connection, message.clone()));
+    }
+
+    fn close_client(&mut self, connection: ConnectionId) {
+        self.0.push(Effect::Close(connection));
     }
 
     fn answer_operator(&mut self, id: RequestId, response: OperatorResponse) {

@@ -192,6 +192,7 @@ impl Cluster {
             match effect {
                 Effect::Packet(to, lane, bytes) => self.send_packet(node, to, lane, bytes),
                 Effect::Client(connection, message) => self.send_to_client(connection, message),
+                Effect::Close(connection) => self.disconnect(connection),
                 Effect::Operator(id, response) => self.arrivals.push_back(Arrival::Answer(id, response)),
                 Effect::LearnAddress(peer) => self.learn_address(node, peer),
                 Effect::Greet(address) => self.greet(node, address),
