@@ -17,8 +17,8 @@ use crate::report::{self, About, Measurements};
 use crate::scenario::{Place, Scenario};
 use crate::stage::{self, Stage};
 
-/// Between the end of the set-up and the start of play, so that the one's work is not charged to the other.
-const BREATHER: Duration = Duration::from_secs(1);
+/// Lets every thread be ready before the first event is due.
+const LEAD_TIME: Duration = Duration::from_millis(200);
 /// For shared links, questions to the cluster, and files.
 const SPARE_FILES: u64 = 500;
 /// With a socket for each player, every output costs a read, and those are most of the work.
@@ -61,7 +61,7 @@ fn run(args: &PlayArgs) -> Result<bool> {
     eprintln!("Set up in {:.1?}.", clock::now().since(began));
 
     let start =
-        args.running.start_at.map_or(clock::after(clock::now(), BREATHER), |time| Time(u64::from(time) * SECOND));
+        args.running.start_at.map_or(clock::after(clock::now(), LEAD_TIME), |time| Time(u64::from(time) * SECOND));
     if start < clock::now() {
         stage.notice(format!(
             "part {} started {:.1?} late: give `--start-at` more time",

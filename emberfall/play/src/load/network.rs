@@ -330,6 +330,9 @@ impl Network {
         self.last_failure = Some(format!("{}: {why:#}", node.address));
         if link.is_shared {
             (node.link, node.ready, node.redial_at) = (None, false, clock::after(clock::now(), REDIAL_AFTER));
+        } else if let Some(other) = self.any_node(Some(link.node)) {
+            // Its node may be well, and only have no room for another socket.
+            return self.redirect_own(id, other);
         }
         self.abandon(id);
     }

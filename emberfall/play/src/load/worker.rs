@@ -25,6 +25,8 @@ use crate::scenario::Place;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How long all nodes get to answer at the start, before one is enough.
 const CONNECT_TIME: Duration = Duration::from_secs(3);
+/// Between the set-up and the start of play, so that the one's work is not charged to the other.
+const PLACEMENT_TIME: Duration = Duration::from_secs(1);
 /// Subscribers stop when they have heard nothing for this long after the last reply.
 const OUTPUTS_QUIET: Duration = Duration::from_secs(1);
 /// A thread that has fallen behind catches up in steps of this length, and reads replies in between.
@@ -147,6 +149,10 @@ impl Worker {
         self.expect_no_complaint()?;
         self.do_chores(starters().map(|(room, player)| self.players.spawn(room, player)).collect())?;
         self.expect_no_complaint()?;
+        // New regions are placed a moment after they are made, so what `via` said during the spawns may be stale.
+        let spawned = clock::now();
+        self.tick_until(|_, now| now.since(spawned) > PLACEMENT_TIME)?;
+        self.do_chores(rooms.iter().map(|&room| Event::Look { room: plan.name_of(room) }).collect())?;
         for room in plan.watched().into_iter().filter(|&room| plan.thread_of(room) == thread) {
             let name = self.name_subscriber();
             self.watchers.add(plan.name_of(room), Some(name), None, &mut self.network);

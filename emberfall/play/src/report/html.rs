@@ -111,7 +111,8 @@ fn plots(raw: &Measurements) -> Vec<(&'static str, Scale, Vec<Line>)> {
 }
 
 fn line<T>(name: &str, seconds: &[T], value: impl Fn(&T) -> Option<f64>) -> Line {
-    let points = seconds.iter().enumerate().filter_map(|(second, item)| Some((second as f64 + 0.5, value(item)?)));
+    let points =
+        seconds.iter().enumerate().map(|(second, item)| (second as f64 + 0.5, value(item).unwrap_or(f64::NAN)));
     (name.to_owned(), points.collect())
 }
 

@@ -20,7 +20,7 @@ pub(super) const COLOURS: [RGBColor; 8] = [
 const FAULT: RGBColor = RGBColor(200, 30, 30);
 const MOVE: RGBColor = RGBColor(110, 60, 190);
 
-/// A name, and points of seconds and values.
+/// A name, and points of seconds and values. A value that is not a number leaves a gap.
 pub(super) type Line = (String, Vec<(f64, f64)>);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -32,7 +32,8 @@ pub(super) enum Scale {
 
 pub(super) fn draw(lines: &[Line], scale: Scale, raw: &Measurements) -> Result<String> {
     let height = |value: f64| if scale == Scale::Linear { value } else { value.max(0.1).log10() };
-    let heights = || lines.iter().flat_map(|(_, points)| points).map(|&(_, value)| height(value));
+    let values = || lines.iter().flat_map(|(_, points)| points).map(|&(_, value)| value);
+    let heights = || values().filter(|value| !value.is_nan()).map(height);
     let (bottom, top) = (heights().fold(0.0, f64::min).floor(), heights().fold(0.01, f64::max));
     let top = if scale == Scale::Linear { top * 1.15 } else { (top + 0.15).ceil() };
     let end = f64::from(raw.about.seconds.max(1));
@@ -46,6 +47,7 @@ pub(super) fn draw(lines: &[Line], scale: Scale, raw: &Measurements) -> Result<S
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
         let mut chart = ChartBuilder::on(&area)
             .margin(12)
+            .margin_right(28)
             .x_label_area_size(20)
             .y_label_area_size(64)
             .build_cartesian_2d(0.0..end, bottom..top)?;
@@ -75,12 +77,13 @@ pub(super) fn draw(lines: &[Line], scale: Scale, raw: &Measurements) -> Result<S
             PathElement::new([(second, bottom), (second, bottom + (top - bottom) / 15.0)], MOVE.stroke_width(2))
         }))?;
         for ((_, points), colour) in lines.iter().zip(COLOURS.iter().cycle()) {
-            let points =
-                points.iter().filter(|(second, _)| *second <= end).map(|&(second, value)| (second, height(value)));
-            chart.draw_series(LineSeries::new(
-                points,
-                colour.stroke_width(if lines.len() > COLOURS.len() { 1 } else { 2 }),
-            ))?;
+            let style = colour.stroke_width(if lines.len() > COLOURS.len() { 1 } else { 2 });
+            for stretch in points.split(|&(second, value)| value.is_nan() || second > end) {
+                chart.draw_series(LineSeries::new(
+                    stretch.iter().map(|&(second, value)| (second, height(value))),
+                    style,
+                ))?;
+            }
         }
         area.present()?;
     }
