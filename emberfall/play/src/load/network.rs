@@ -45,6 +45,8 @@ pub(super) struct Network {
     last_id: u32,
     unflushed: Vec<LinkId>,
     broken: Vec<LinkId>,
+    /// Links whose pong is overdue. It may only be unread, so they get one more look.
+    overdue: Vec<LinkId>,
     next_sweep: Time,
     /// The nodes' median clock less ours, in ms.
     clock_offset: i64,
@@ -89,6 +91,7 @@ impl Network {
             last_id: 0,
             unflushed: Vec::new(),
             broken: Vec::new(),
+            overdue: Vec::new(),
             next_sweep: Time(0),
             clock_offset: 0,
             random,
@@ -221,6 +224,12 @@ impl Network {
         for id in ready {
             self.read(id, inbox).unwrap_or_else(|error| self.fail(id, &error));
         }
+        for id in std::mem::take(&mut self.overdue) {
+            self.read(id, inbox).unwrap_or_else(|error| self.fail(id, &error));
+            if self.links.get(&id).is_some_and(|link| link.pinged.is_some() && !link.is_broken) {
+                self.fail(id, &anyhow!("silent for a second"));
+            }
+        }
         Ok(())
     }
 
@@ -269,23 +278,21 @@ impl Network {
     }
 
     fn sweep(&mut self, now: Time) {
-        let mut silent = Vec::new();
         for (&id, link) in self.links.iter_mut().filter(|(_, link)| !link.is_broken) {
             // Silence counts from the ping, so that a stall of this thread is not taken for the node's.
             let patience =
                 if link.is_shared || link.owed > 0 || !link.greeted { PING_BUSY_AFTER } else { PING_IDLE_AFTER };
             match link.pinged {
-                Some(pinged) if now.since(pinged) > PONG_WITHIN => silent.push(id),
+                Some(pinged) if now.since(pinged) > PONG_WITHIN => self.overdue.push(id),
                 None if now.since(link.heard) > patience => {
                     link.pinged = Some(now);
                     if link.greeted && link.socket.ping().is_err() {
-                        silent.push(id);
+                        self.overdue.push(id);
                     }
                 }
                 _ => {}
             }
         }
-        silent.into_iter().for_each(|id| self.fail(id, &anyhow!("silent for a second")));
         for index in 0..self.nodes.len() {
             if self.nodes[index].link.is_none() && now >= self.nodes[index].redial_at {
                 self.nodes[index].link = Some(self.open(index as NodeIndex, true));

@@ -100,6 +100,23 @@ impl Watchers {
         }
     }
 
+    /// A node has ended a subscription with a retryable error, so it is taken up at another.
+    pub(super) fn handle_interruption(
+        &mut self,
+        link: LinkId,
+        context: &Path,
+        routes: &mut Routes,
+        network: &mut Network,
+    ) {
+        let (Some(room), Some(node)) = (Room::of(context), network.node_of(link)) else { return };
+        routes.avoid(place_of(room), node, network);
+        if network.link_to(node) == Some(link) {
+            self.stranded.extend(self.linked.remove(&(link, room)).map(|watcher| (room, watcher)));
+        } else if let Some(other) = network.any_node(Some(node)) {
+            network.redirect_own(link, other);
+        }
+    }
+
     pub(super) fn resume_stranded(&mut self, routes: &mut Routes, network: &mut Network) {
         for (room, watcher) in std::mem::take(&mut self.stranded) {
             match routes.node_for(place_of(room), network).and_then(|node| network.link_to(node)) {

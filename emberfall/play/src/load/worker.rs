@@ -313,6 +313,10 @@ impl Worker {
     fn handle_message(&mut self, link: LinkId, message: &NodeMessage, now: Time) {
         match message {
             NodeMessage::Reply(reply) => self.handle_reply(link, reply, now),
+            NodeMessage::Error { context: Some(context), error } if error.code.is_retryable() => {
+                self.recorder.tally.note("subscription resumed at another node", 1);
+                self.watchers.handle_interruption(link, context, &mut self.calls.routes, &mut self.network);
+            }
             NodeMessage::Error { error, .. } => {
                 self.recorder.tally.note(&format!("refused: {error}"), 1);
                 self.complaint.get_or_insert_with(|| error.to_string());
