@@ -135,6 +135,17 @@ impl Router {
         }
     }
 
+    /// Takes in the changes of leader that gossip has brought, so that a lane which was not writing to a shard at the
+    /// time does not first try a node that may have stopped since.
+    pub(crate) fn follow(&mut self, directory: &Directory) {
+        for (&shard, contact) in &mut self.shards {
+            if let Some(record) = directory.shard(shard).filter(|record| record.term > contact.term) {
+                (contact.term, contact.leader) = (record.term, Some(record.leader));
+                self.changed.push((shard, Change::Leader));
+            }
+        }
+    }
+
     /// The node's process is gone.
     pub(crate) fn handle_refused(&mut self, now: Moment, node: NodeId) {
         for contact in self.shards.values_mut().filter(|contact| contact.leader == Some(node)) {

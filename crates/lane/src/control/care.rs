@@ -9,7 +9,7 @@ use loom_protocol::Path;
 use loom_replica::Replica;
 use loom_units::{Moment, NodeId, Now, ShardId};
 
-use super::survey::{Finding, Question, tree_findings};
+use super::survey::{Finding, LARGEST_TREE, Question, tree_findings};
 use super::{Control, name_of, remember};
 use crate::Lane;
 use crate::copy::{Copy, Leading};
@@ -152,12 +152,13 @@ impl Lane {
         let (mut findings, limit): (Vec<_>, _) = match question {
             Question::Moves => return moves.iter().cloned().collect(),
             Question::Failovers => return failovers.iter().cloned().collect(),
-            Question::Tree { context, depth, limit } => {
+            Question::Tree { context, depth, .. } => {
                 let of_shard = |(&shard, care): (_, &Care)| {
                     let roots: Vec<_> = roots(&care.map, shard).cloned().collect();
                     tree_findings(context, *depth, &roots, &care.balancer.heat())
                 };
-                (cared_for.iter().flat_map(of_shard).collect(), limit.saturating_mul(2))
+                // The asker's limit applies to the sums. An idle line may still say where a busy subtree is.
+                (cared_for.iter().flat_map(of_shard).collect(), LARGEST_TREE)
             }
             Question::Top { limit } => {
                 let heat = cared_for.values().flat_map(|care| care.balancer.heat()).filter(|(_, heat)| heat.own > 0.0);

@@ -230,7 +230,7 @@ impl Lane {
         calls.take(&mut desk, ERRANDS, request);
     }
 
-    /// Founds this lane's shard, and tells copies of lost nodes. Returns when to do so again.
+    /// Founds this lane's shard, tells the router of new leaders and copies of lost nodes. Returns when to do so again.
     fn brief_copies(&mut self, now: Moment) -> Moment {
         let Control { membership, briefed_shape, next_reminder, .. } = &mut self.control;
         let directory = membership.directory();
@@ -238,6 +238,7 @@ impl Lane {
             return if membership.is_settled() { *next_reminder } else { Moment::NEVER };
         }
         (*briefed_shape, *next_reminder) = (directory.shape(), Moment::NEVER);
+        self.router.follow(directory);
         let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
         for shard in directory.shards().filter(|it| !it.is_founded() && is_here(it.id)) {
             match self.copies.get_mut(&shard.id) {

@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 
 use super::{Effect, Message, rounded};
 
+/// Bounds a tree, and each lane's part of it. The busiest entries are kept.
+pub(super) const LARGEST_TREE: usize = 100_000;
 /// Bounds a cluster-wide list of moves or failovers. The newest are kept.
 const LONGEST_HISTORY: usize = 10_000;
 

@@ -125,6 +125,8 @@ fn the_tree_and_the_top_show_where_the_load_is() -> Verdict {
     let region =
         json!({"context": "/region:0", "node": node_name(REGION), "events_per_s": top["top"][0]["events_per_s"]});
     assert!(lists(&tree["entries"], &room) && lists(&tree["entries"], &region), "{tree}");
+    let busiest = get(&mut stage, "tree", json!({"depth": "2", "limit": "2"}))?;
+    assert!(busiest["truncated"] == true && lists(&busiest["entries"], &region), "{busiest}");
 
     stage.cluster.set_paused(SPARE, true);
     let request = stage.ask(GATEWAY, "waits", json!({}));

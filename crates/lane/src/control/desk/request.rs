@@ -6,12 +6,11 @@ use serde_json::Value;
 
 use super::refusal::Refusal;
 use crate::OperatorRequest;
-use crate::control::survey::Question;
+use crate::control::survey::{LARGEST_TREE, Question};
 
 const DEFAULT_TOLERATE: u64 = 2;
 const DEFAULT_LIST: u64 = 20;
 const LONGEST_LIST: u64 = 1000;
-const LARGEST_TREE: u64 = 100_000;
 const DEEPEST_TREE: u64 = 64;
 
 #[derive(Debug, PartialEq)]
@@ -60,7 +59,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "tree") => survey(Question::Tree {
                 context: if arguments.0["context"].is_null() { Path::root() } else { arguments.path("context")? },
                 depth: arguments.number("depth", 1, DEEPEST_TREE)? as usize,
-                limit: arguments.number("limit", LARGEST_TREE, LARGEST_TREE)? as usize,
+                limit: arguments.number("limit", LARGEST_TREE as u64, LARGEST_TREE as u64)? as usize,
             }),
             (changes, endpoint) => {
                 let method = if changes { "POST" } else { "GET" };
