@@ -110,13 +110,21 @@ pub struct Tuning {
     pub retry_window: Duration,
     /// How much memory the node's resident contexts may take.
     pub resident_bytes: usize,
+    /// How long a batch stays open when the lane's core is fully used. It shrinks with the load: a batch costs messages
+    /// and flushes on five machines whatever its size, so a busy lane gains more from waiting than an idle one.
+    pub longest_window: Duration,
     /// Those of replication and checkpoints.
     pub copies: loom_replica::Settings,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { retry_window: Duration::from_secs(600), resident_bytes: 1 << 30, copies: Default::default() }
+        Self {
+            retry_window: Duration::from_secs(600),
+            resident_bytes: 1 << 30,
+            longest_window: Duration::from_millis(5),
+            copies: Default::default(),
+        }
     }
 }
 

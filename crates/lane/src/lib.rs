@@ -14,7 +14,6 @@ mod router;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use loom_engine::{Address, Application, Beacon, Engine, Verdict};
 use loom_protocol::NodeMessage;
@@ -30,10 +29,6 @@ pub use crate::packet::describe_packet;
 use crate::packet::{Letter, Peer};
 use crate::post::Post;
 use crate::router::{Change, Router};
-
-/// How long a batch stays open when the lane's core is fully used. It shrinks with the load: a batch costs messages
-/// and flushes on five machines whatever its size, so a busy lane gains more from waiting than an idle one.
-const LONGEST_WINDOW: Duration = Duration::from_millis(5);
 
 /// One core's share of a node. Not `Send`: it is made on the thread that runs it.
 ///
@@ -109,7 +104,7 @@ impl Lane {
         self.poll_gateway(now);
         self.move_letters(now);
         let mut deadline = self.poll_gateway(now);
-        let window = LONGEST_WINDOW.mul_f32(self.cpu_use);
+        let window = self.node.tuning.longest_window.mul_f32(self.cpu_use);
         deadline = self.copies.values_mut().map(|copy| copy.work(now, window)).fold(deadline, Moment::min);
         deadline = deadline.min(self.poll_control(now, driver));
         deadline = deadline.min(self.poll_copies(now));

@@ -73,6 +73,12 @@ pub struct NodeArgs {
     /// How long a busy core may gather work before it runs it, in microseconds [default: 1000]
     #[arg(long, env = "LOOM_GATHER_US", value_name = "US")]
     pub gather_us: Option<u64>,
+    /// How long a fully used core keeps a batch of writes open, in microseconds [default: 5000]
+    #[arg(long, env = "LOOM_BATCH_US", value_name = "US")]
+    pub batch_us: Option<u64>,
+    /// Sends every batch to all copies at once, and not first to just enough of them to commit.
+    #[arg(long, env = "LOOM_EAGER_REPLICATION", value_parser = BoolishValueParser::new())]
+    pub eager_replication: bool,
     /// How much memory resident contexts may take, in MiB [default: 1024]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
@@ -117,6 +123,8 @@ impl NodeArgs {
             player_subscriptions: self.player_subscriptions.or(file.player_subscriptions),
             handler_limit_ms: self.handler_limit_ms.or(file.handler_limit_ms),
             gather_us: self.gather_us.or(file.gather_us),
+            batch_us: self.batch_us.or(file.batch_us),
+            eager_replication: self.eager_replication || file.eager_replication,
             resident_mib: self.resident_mib.or(file.resident_mib),
             retry_window: self.retry_window.or(file.retry_window),
             log: self.log.or(file.log),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use loom_keys::{Tls, TokenChecker, TokenRules};
 use loom_lane::{NodeSettings, Tuning};
+use loom_replica::Replication;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
@@ -85,6 +86,10 @@ impl Config {
         let mut tuning = Tuning::default();
         tuning.retry_window = args.retry_window.map_or(tuning.retry_window, Duration::from_secs);
         tuning.resident_bytes = args.resident_mib.map_or(tuning.resident_bytes, |mib| mib.saturating_mul(1 << 20));
+        tuning.longest_window = args.batch_us.map_or(tuning.longest_window, Duration::from_micros);
+        if args.eager_replication {
+            tuning.copies.replication = Replication::Eager;
+        }
         let settings = NodeSettings {
             name,
             client_address,
