@@ -95,8 +95,6 @@ impl<'a> Timeline<'a> {
         } else {
             sorted_by(run.records, |record| (record.sent, record.seq))
         };
-        let builds =
-            |event: &Event| matches!(event, Event::Spawn { .. } | Event::OpenRoom { .. } | Event::OpenRegion { .. });
         let first_of_play = by_time.iter().map(|&index| run.record(index)).find(|record| !builds(&record.event));
         Self { run, by_time, play_began: first_of_play.map_or(Time::NEVER, |record| record.sent), disturbances }
     }
@@ -119,7 +117,7 @@ impl<'a> Timeline<'a> {
         // A cluster that was slow before is not slow because of this.
         let usual = self
             .sent_between(earliest.max(self.play_began), subject.from)
-            .filter(|record| during(record).next().is_none());
+            .filter(|record| !builds(&record.event) && during(record).next().is_none());
         let limit = least_limit.max(2 * usual.map(Record::wait).max().unwrap_or_default());
 
         let faulty = |record: &Record| during(record).any(|other| other.node.is_some());
@@ -153,6 +151,11 @@ impl<'a> Timeline<'a> {
         found.waits.values_mut().for_each(|waits| waits.sort_unstable());
         found
     }
+}
+
+/// Whether the event is of a kind that sets the world up.
+fn builds(event: &Event) -> bool {
+    matches!(event, Event::Spawn { .. } | Event::OpenRoom { .. } | Event::OpenRegion { .. })
 }
 
 impl Bystanders<'_> {

@@ -100,6 +100,17 @@ fn a_slow_spawn_is_held_against_a_move_only_once_play_has_begun() {
 }
 
 #[test]
+fn a_slow_spawn_before_a_fault_excuses_no_stall() {
+    let mut story = Story::new();
+    kill(&mut story, "n1");
+    story.add(1, (10, 11), walk(4, 1));
+    let spawn = Event::Spawn { room: room(1), player: 9.into(), gold: 0, items: Items::default() };
+    story.add(2, (20, 900), (spawn, Answer::Done));
+    story.add(3, (1_100, 2_500), walk(3, 1));
+    story.breaks(&["bystanders"]);
+}
+
+#[test]
 fn one_move_in_a_hundred_may_be_slow() {
     for (slow, broken) in [(1, &[][..]), (2, &["moves"])] {
         let mut story = Story::new();
