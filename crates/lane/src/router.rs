@@ -2,6 +2,7 @@
 //!
 //! The directory is the first guess. When a shard's leader refuses connections, says that it does not lead, or is
 //! silent, all the shard's copies are asked. Each remembers who asked, and the one that wins the election tells them.
+//! If most of them don't answer either, it is this node that is cut off, and its clients had better go elsewhere.
 //! Letters are not kept meanwhile: their senders are told of the new leader, and send what is still open again.
 
 use std::cell::RefCell;
@@ -17,6 +18,9 @@ use crate::post::Post;
 
 /// A shard that owes an answer may be silent this long before its copies are asked, and they are asked this often.
 const SILENCE: Duration = Duration::from_millis(100);
+/// Copies that have not answered by the time that they are asked this often are out of reach. Rounds are counted, and
+/// not time, so that a pause of this process is not held against them.
+const ROUNDS_TO_ANSWER: u32 = 4;
 /// A shard that nothing has been sent to for this long is no longer searched for.
 const INTEREST_LASTS: Duration = Duration::from_secs(2);
 /// A redirect has the shard's whole map fetched, at most this often, so that its other routes are known beforehand.
@@ -43,11 +47,32 @@ struct Contact {
     term: u64,
     leader: Option<NodeId>,
     members: Vec<NodeId>,
-    /// Since when it has owed an answer without a sign of its engine.
-    silent_since: Option<Moment>,
+    silence: Option<Silence>,
     ask_at: Moment,
     last_sent: Moment,
+    /// When its leader may next be asked for its map, and when its copies. The one must not put off the other: calls
+    /// whose stale routes lead through a silent shard are waiting for that map.
     map_at: Moment,
+    copies_map_at: Moment,
+}
+
+/// A time in which a shard has owed an answer without a sign of its engine.
+struct Silence {
+    since: Moment,
+    /// How often its copies have been asked, and how many they were.
+    rounds: u32,
+    asked: usize,
+    answered: Vec<NodeId>,
+}
+
+impl Silence {
+    fn since(since: Moment) -> Self {
+        Self { since, rounds: 0, asked: 0, answered: Vec::new() }
+    }
+
+    fn most_copies_answer(&self) -> bool {
+        2 * self.answered.len() > self.asked
+    }
 }
 
 impl Router {
@@ -69,8 +94,8 @@ impl Router {
             Contact { term: record.map_or(0, |it| it.term), leader: record.map(|it| it.leader), ..Contact::default() }
         });
         contact.last_sent = now;
-        if contact.silent_since.is_none() && (expects_answer || contact.leader.is_none()) {
-            contact.silent_since = Some(now);
+        if contact.silence.is_none() && (expects_answer || contact.leader.is_none()) {
+            contact.silence = Some(Silence::since(now));
             contact.ask_at = if contact.leader.is_some() { now + SILENCE } else { now };
             self.deadline = self.deadline.min(contact.ask_at);
         }
@@ -82,15 +107,24 @@ impl Router {
     pub(crate) fn hear(&mut self, now: Moment, shard: ShardId, node: NodeId) {
         let contact = self.shards.entry(shard).or_insert_with(|| Contact { leader: Some(node), ..Contact::default() });
         if contact.leader == Some(node) {
-            contact.silent_since = None;
-        } else if contact.silent_since.is_none() {
+            contact.silence = None;
+        } else if contact.silence.is_none() {
             // It may be the new leader or a deposed one.
-            (contact.silent_since, contact.last_sent, contact.ask_at, self.deadline) = (Some(now), now, now, now);
+            contact.silence = Some(Silence::since(now));
+            (contact.last_sent, contact.ask_at, self.deadline) = (now, now, now);
         }
     }
 
     pub(crate) fn silent_for(&self, now: Moment, shard: ShardId) -> Duration {
-        self.shards.get(&shard).and_then(|contact| contact.silent_since).map_or(Duration::ZERO, |since| now - since)
+        let silence = self.shards.get(&shard).and_then(|contact| contact.silence.as_ref());
+        silence.map_or(Duration::ZERO, |silence| now - silence.since)
+    }
+
+    /// The silent shards of which this node can reach too few copies for there to be a leader among them.
+    pub(crate) fn out_of_reach(&self) -> Vec<ShardId> {
+        let is_out = |silence: &Silence| silence.rounds >= ROUNDS_TO_ANSWER && !silence.most_copies_answer();
+        let out = self.shards.iter().filter(|(_, contact)| contact.silence.as_ref().is_some_and(is_out));
+        out.map(|(&shard, _)| shard).collect()
     }
 
     pub(crate) fn leader(&self, shard: ShardId) -> Option<NodeId> {
@@ -115,21 +149,25 @@ impl Router {
         if !said.members.is_empty() {
             contact.members = said.members;
         }
+        if let Some(silence) = contact.silence.as_mut().filter(|silence| !silence.answered.contains(&from)) {
+            silence.answered.push(from);
+        }
         if said.serving && said.term >= contact.term {
-            if (contact.term, contact.leader) != (said.term, Some(from)) {
-                self.changed.push((shard, Change::Leader));
-            }
-            (contact.term, contact.leader, contact.silent_since) = (said.term, Some(from), None);
+            let is_new = (contact.term, contact.leader) != (said.term, Some(from));
+            self.changed.extend(is_new.then_some((shard, Change::Leader)));
+            (contact.term, contact.leader) = (said.term, Some(from));
+            // A leader on this node goes on answering for a while when both are cut off.
+            contact.silence.take_if(|silence| is_new || from != self.post.me.0 || silence.most_copies_answer());
         } else if !said.serving && contact.leader == Some(from) {
             // Only a leader's own word is taken for its term: a follower's may be stale, or that of a failed election.
             contact.leader = None;
             contact.ask_at = now;
-            contact.silent_since.get_or_insert(now);
+            contact.silence.get_or_insert(Silence::since(now));
             self.deadline = now;
         }
         if let Some(map) = said.map {
             self.routes.borrow_mut().learn_map(shard, map);
-            if contact.silent_since.is_some() {
+            if contact.silence.is_some() {
                 self.changed.push((shard, Change::Routes));
             }
         }
@@ -150,7 +188,7 @@ impl Router {
     pub(crate) fn handle_refused(&mut self, now: Moment, node: NodeId) {
         for contact in self.shards.values_mut().filter(|contact| contact.leader == Some(node)) {
             (contact.leader, contact.ask_at, self.deadline) = (None, now, now);
-            contact.silent_since.get_or_insert(now);
+            contact.silence.get_or_insert(Silence::since(now));
         }
     }
 
@@ -166,20 +204,19 @@ impl Router {
             return self.deadline;
         }
         self.deadline = Moment::NEVER;
-        for (&shard, contact) in self.shards.iter_mut().filter(|(_, contact)| contact.silent_since.is_some()) {
-            if now - contact.last_sent > INTEREST_LASTS {
-                contact.silent_since = None;
-                continue;
-            }
+        for (&shard, contact) in &mut self.shards {
+            contact.silence.take_if(|_| now - contact.last_sent > INTEREST_LASTS);
+            let Some(silence) = &mut contact.silence else { continue };
             if now >= contact.ask_at {
                 contact.ask_at = now + SILENCE;
                 let mut nodes: Vec<NodeId> = contact.members.iter().copied().chain(contact.leader).collect();
                 nodes.extend(directory.shard(shard).into_iter().flat_map(|record| record.members.iter().copied()));
                 nodes.sort_unstable();
                 nodes.dedup();
-                let with_map = now >= contact.map_at;
+                (silence.rounds, silence.asked) = (silence.rounds + 1, nodes.len());
+                let with_map = now >= contact.copies_map_at;
                 if with_map {
-                    contact.map_at = now + MAP_EVERY;
+                    contact.copies_map_at = now + MAP_EVERY;
                 }
                 nodes
                     .into_iter()

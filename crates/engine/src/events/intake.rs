@@ -1,8 +1,12 @@
 //! Takes calls in fairly.
 //!
 //! A call normally runs the moment it arrives. When the turn's budget is spent, or its home has too much under way,
-//! it joins that home's own queue, and queues are served in rotation. So a flooded context fills its own queue and is
-//! refused, while its neighbours hardly wait.
+//! it joins that home's own queue. Half of the service goes round the queues, so a flooded context fills its own and is
+//! refused, while its neighbours hardly wait. The other half goes to the oldest calls, so a context that is merely
+//! popular does not starve when the whole shard is overloaded.
+//!
+//! A call that follows a queued call of its client joins the same queue. In any other it might come up first, and would
+//! have to be bounced.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -15,13 +19,23 @@ use smallvec::smallvec;
 use super::{Asker, CallOrigin, Origin, records};
 use crate::{Address, Engine, Message, Purpose, Request, Response};
 
-/// Calls run on arrival between two turns, and calls taken from queues in one.
-const TURN_BUDGET: u32 = 1024;
+/// Calls run on arrival between two turns. A flood's neighbours wait a few turns, so these must be short.
+const ARRIVALS_PER_TURN: u32 = 512;
+/// Calls taken from queues in one turn. It is less than a node reads in one, so that a flood ends up in its own queue and
+/// not in a socket that it shares; and not much less, or a lane could spend all its time on refusals.
+const QUEUED_PER_TURN: usize = 384;
 /// Calls taken from one queue before the next has its turn.
 const QUANTUM: usize = 16;
 const GROUP: usize = 16;
-/// A queue refuses calls while its oldest has waited this long.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// A call that has been queued this long is refused: its gateway would give up before it could be answered. Until then
+/// waiting is better, since it costs nothing, while a refused call comes back with all that its client has sent since.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
+/// A long queue is fine if it is a burst, as after a failover. If it is also this slow it is a flood, and is kept that
+/// short until it has run empty, so that it leaves the memory for queues to its neighbours.
+const LONG_QUEUE: usize = 8192;
+const FLOOD_DELAY: Duration = Duration::from_millis(400);
+/// A refused client is asked to wait between one and three times this.
+const COME_BACK_AFTER_MS: u32 = 1200;
 /// Long queues refuse calls once all queues together take half of this, and short ones at all of it.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_WAITING_AT_HOME: u32 = 32_768;
@@ -36,20 +50,36 @@ pub(crate) struct Intake {
     /// Only homes that have something queued or waiting.
     homes: HashMap<Path, Home>,
     rotation: VecDeque<Path>,
+    /// When calls joined which queue. The rotation may have served them since.
+    by_age: VecDeque<(Path, Moment)>,
+    /// The clients that have calls queued.
+    lines: HashMap<u64, Line>,
     queued_bytes: usize,
     /// Calls that have just come, whose pages are to be fetched into the cache together.
     gathered: Vec<(Address, Box<Request>)>,
     budget: u32,
 }
 
+/// Where a client's latest queued call is, and its `seq`.
+struct Line {
+    queue: Path,
+    last: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Home {
     queue: VecDeque<(Address, Request, Moment)>,
+    in_rotation: bool,
+    is_flooded: bool,
     pub(crate) waiting: u32,
     pub(crate) attempts: u32,
 }
 
 impl Home {
+    fn is_idle(&self) -> bool {
+        !self.in_rotation && self.waiting == 0 && self.attempts == 0
+    }
+
     fn has_room(&self) -> bool {
         self.waiting < MAX_WAITING_AT_HOME && self.attempts < MAX_ATTEMPTS_AT_HOME
     }
@@ -57,20 +87,44 @@ impl Home {
 
 impl Intake {
     pub(crate) fn set_budget(&mut self, log_has_room: bool) {
-        self.budget = if log_has_room { TURN_BUDGET } else { 0 };
+        self.budget = if log_has_room { ARRIVALS_PER_TURN } else { 0 };
     }
 
     pub(crate) fn update(&mut self, path: &Path, change: impl FnOnce(&mut Home)) {
         let home = self.homes.entry_ref(path).or_default();
         change(home);
-        if home.queue.is_empty() && home.waiting == 0 && home.attempts == 0 {
+        if home.is_idle() {
             self.homes.remove(path);
         }
+    }
+
+    /// The next call in a home's queue, if `is_due` holds of the home and of when the call joined it.
+    fn take_front(&mut self, path: &Path, is_due: impl Fn(&Home, Moment) -> bool) -> Option<(Address, Request)> {
+        let home = self.homes.get_mut(path).filter(|home| home.queue.front().is_some_and(|it| is_due(home, it.2)))?;
+        let (from, request, _) = home.queue.pop_front()?;
+        self.queued_bytes -= size(&request);
+        let key = line_key(&request);
+        if self.lines.get(&key).is_some_and(|line| line.last == request.call.seq) {
+            self.lines.remove(&key);
+        }
+        Some((from, request))
     }
 }
 
 fn size(request: &Request) -> usize {
     size_of::<Request>() + request.call.args.bytes.len()
+}
+
+/// A refusal for lack of room. The client then sends all its open calls again, so it is asked to take its time, and
+/// `spread` keeps clients that were refused together from coming back together.
+pub fn overloaded(why: &str, spread: u64) -> CallError {
+    let after_ms = Some(COME_BACK_AFTER_MS + (spread % u64::from(2 * COME_BACK_AFTER_MS)) as u32);
+    CallError { after_ms, ..CallError::new(ErrorCode::Overloaded, why) }
+}
+
+/// Two clients that share a key only wait for each other a little.
+fn line_key(request: &Request) -> u64 {
+    foldhash::fast::FixedState::default().hash_one((&request.caller.subject, &request.call.client))
 }
 
 impl Engine {
@@ -94,53 +148,87 @@ impl Engine {
 
     fn take_request(&mut self, from: Address, request: Request) {
         let intake = &mut self.intake;
-        let home = if intake.homes.is_empty() { None } else { intake.homes.get(request.home()) };
+        let follows = request.after.is_some() && !intake.lines.is_empty();
+        let line = if follows { intake.lines.get(&line_key(&request)) } else { None };
+        let path = line.map_or(request.home(), |line| &line.queue);
+        let home = if intake.homes.is_empty() { None } else { intake.homes.get(path) };
         let has_room = home.is_none_or(|home| home.queue.is_empty() && home.has_room());
         if has_room && intake.budget > 0 && self.jobs.parked.len() < MAX_WAITING {
             intake.budget -= 1;
             return self.start(from, request);
         }
-        let is_long = home.is_some_and(|home| home.queue.len() > QUANTUM);
-        let oldest = home.and_then(|home| home.queue.front()).map_or(self.now.moment, |&(_, _, since)| since);
-        if self.now.moment - oldest > MAX_QUEUE_DELAY || intake.queued_bytes > MAX_QUEUED_BYTES >> u32::from(is_long) {
-            self.counts.overloaded += 1;
-            let error = CallError::new(ErrorCode::Overloaded, "the context's queue is full");
-            return self.mail.send(from, Message::Response(request.ticket, Response::Done(error.into())));
+        let length = home.map_or(0, |home| home.queue.len());
+        let is_flooded = length >= LONG_QUEUE && home.is_some_and(|home| home.is_flooded);
+        if is_flooded || intake.queued_bytes > MAX_QUEUED_BYTES >> u32::from(length > QUANTUM) {
+            return self.refuse(from, &request, "the context's queue is full");
         }
+        let path = path.clone();
         intake.queued_bytes += size(&request);
-        let home = intake.homes.entry_ref(request.home()).or_default();
-        if home.queue.is_empty() {
-            intake.rotation.push_back(request.home().clone());
+        let home = intake.homes.entry_ref(&path).or_default();
+        if !std::mem::replace(&mut home.in_rotation, true) {
+            intake.rotation.push_back(path.clone());
         }
+        if home.queue.back().is_none_or(|&(.., since)| since < self.now.moment) {
+            intake.by_age.push_back((path.clone(), self.now.moment));
+        }
+        intake.lines.insert(line_key(&request), Line { queue: path, last: request.call.seq });
         home.queue.push_back((from, request, self.now.moment));
+        home.is_flooded |= length >= LONG_QUEUE && self.now.moment - home.queue[0].2 > FLOOD_DELAY;
     }
 
     /// Returns whether it stopped only because the turn is over.
     pub(crate) fn drain_intake(&mut self) -> bool {
-        let (mut budget, mut idle) = (TURN_BUDGET as usize, 0);
-        while budget >= QUANTUM && idle < self.intake.rotation.len() && self.jobs.parked.len() < MAX_WAITING {
-            let Some(path) = self.intake.rotation.pop_front() else { break };
-            let (mut taken, mut emptied) = (0, false);
-            while taken < QUANTUM && !emptied {
-                let mut next = None;
-                self.intake.update(&path, |home| {
-                    next = if home.has_room() { home.queue.pop_front() } else { None };
-                    emptied = home.queue.is_empty();
-                });
-                let Some((from, request, since)) = next else { break };
-                self.intake.queued_bytes -= size(&request);
-                if self.now.moment - since < CALL_LIFETIME {
-                    self.start(from, request);
-                }
-                taken += 1;
-            }
-            idle = if taken == 0 { idle + 1 } else { 0 };
-            budget -= taken;
-            if !emptied {
-                self.intake.rotation.push_back(path);
+        let served = self.serve_oldest(QUEUED_PER_TURN / 2);
+        served + self.serve_in_rotation(QUEUED_PER_TURN - served) >= QUEUED_PER_TURN || !self.intake.by_age.is_empty()
+    }
+
+    fn serve_oldest(&mut self, budget: usize) -> usize {
+        let mut served = 0;
+        while let Some((path, until)) = self.intake.by_age.pop_front() {
+            served += self.serve(&path, until, budget - served);
+            if served == budget {
+                self.intake.by_age.push_front((path, until));
+                break;
             }
         }
-        budget < QUANTUM
+        served
+    }
+
+    fn serve_in_rotation(&mut self, budget: usize) -> usize {
+        let (mut served, mut idle) = (0, 0);
+        while served < budget && idle < self.intake.rotation.len() {
+            let Some(path) = self.intake.rotation.pop_front() else { break };
+            let taken = self.serve(&path, Moment::NEVER, QUANTUM);
+            served += taken;
+            if self.intake.homes.get(&path).is_some_and(|home| !home.queue.is_empty()) {
+                idle = if taken == 0 { idle + 1 } else { 0 };
+                self.intake.rotation.push_back(path);
+            } else {
+                self.intake.update(&path, |home| (home.in_rotation, home.is_flooded) = (false, false));
+            }
+        }
+        served
+    }
+
+    /// Starts at most `limit` of the calls that joined a home's queue `until` then, and returns how many.
+    fn serve(&mut self, path: &Path, until: Moment, limit: usize) -> usize {
+        let now = self.now.moment;
+        while let Some((from, request)) = self.intake.take_front(path, |_, since| now - since > MAX_QUEUE_DELAY) {
+            self.refuse(from, &request, "the context's queue is too slow");
+        }
+        for served in 0..limit {
+            let has_room = self.jobs.parked.len() < MAX_WAITING;
+            let next = self.intake.take_front(path, |home, since| has_room && home.has_room() && since <= until);
+            let Some((from, request)) = next else { return served };
+            self.start(from, request);
+        }
+        limit
+    }
+
+    fn refuse(&mut self, from: Address, request: &Request, why: &str) {
+        self.counts.overloaded += 1;
+        let error = overloaded(why, self.random.next_u64());
+        self.mail.send(from, Message::Response(request.ticket, Response::Done(error.into())));
     }
 
     fn start(&mut self, from: Address, request: Request) {

@@ -11,6 +11,7 @@ mod waiting;
 pub(crate) use heat::Heat;
 pub use heat::Sample;
 pub(crate) use intake::Intake;
+pub use intake::overloaded;
 pub(crate) use job::{Asker, BranchOrigin, CallOrigin, Job, Jobs, Origin};
 pub(crate) use lifecycle::Stop;
 pub use waiting::Wait;

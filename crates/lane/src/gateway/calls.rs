@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_engine::{Message, Predecessor, Purpose, Request, Response};
-use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Reply};
+use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Path, Reply};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -22,15 +22,20 @@ use crate::router::Change;
 pub(crate) const ERRANDS: ConnectionId = ConnectionId(u64::MAX);
 
 const SCAN_EVERY: Duration = Duration::from_millis(50);
-/// Covers a letter that was lost though its shard is well.
+/// A crowded table is scanned in parts, so that no turn takes long.
+const SCAN_PART: usize = 8192;
+const SCAN_PARTS_EVERY: Duration = Duration::from_millis(10);
+/// Covers a letter that was lost though its shard is well. While answers take long anyway, the wait is longer.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// A move of much state takes long, and its operator is waiting for just that.
 const ERRAND_WITHIN: Duration = Duration::from_secs(60);
-/// Longer than an election takes. It may be this node that is cut off, so the client should try another.
+/// Longer than an election takes. This node may be cut off from just the leader, so the client should try another.
 const MAX_SILENCE: Duration = Duration::from_millis(1200);
 /// Redirects that are followed at once; later ones wait for the next scan.
 const MAX_HOPS: u8 = 12;
+/// After a home has refused a call, its calls are refused here for this long, at half the cost. Its queue lasts longer.
+const FLOOD_PAUSE: Duration = Duration::from_millis(25);
 const MAX_OPEN: usize = 1 << 18;
 const MAX_OPEN_BYTES: usize = 256 << 20;
 const MAX_IN_LINE: usize = 16_384;
@@ -46,8 +51,14 @@ pub(crate) struct Calls {
     lines: HashMap<LineKey, Line>,
     /// The connections that have had a retryable error, and so may have lines with no open call.
     barred_connections: HashSet<ConnectionId>,
+    /// Homes that have just refused a call, and until when their calls are refused here. Each scan clears it out.
+    flooded: HashMap<Path, Moment>,
     serial: u64,
     scan_at: Moment,
+    /// The place at which the scan goes on.
+    scanned: usize,
+    /// The longest that a shard has lately taken to answer.
+    slowest: Duration,
 }
 
 /// A connection's subject never changes, so the client's name is enough.
@@ -82,12 +93,43 @@ impl Open {
     fn line_key(&self) -> LineKey {
         (self.connection, self.request().call.client.clone())
     }
+
+    /// What to tell its client, and perhaps which node to try instead, if the call should wait here no longer.
+    fn reason_to_give_up(
+        &self,
+        desk: &Desk<'_>,
+        out_of_reach: &[ShardId],
+    ) -> Option<(&'static str, Option<CompactString>)> {
+        let (waited, is_event) = (desk.now - self.arrived, self.request().purpose == Purpose::Event);
+        let silent = self.sent.map(|(shard, _)| shard).filter(|&shard| {
+            (is_event && out_of_reach.contains(&shard))
+                || (waited > MAX_SILENCE && desk.router.silent_for(desk.now, shard) > MAX_SILENCE)
+        });
+        match silent {
+            Some(shard) => {
+                Some(("this node can't reach a leader among the context's copies", another_copy(desk, shard)))
+            }
+            None => (waited > if is_event { ANSWER_WITHIN } else { ERRAND_WITHIN })
+                .then_some(("the event is still waiting for a context that is not being served", None)),
+        }
+    }
 }
 
 impl Calls {
     pub(crate) fn new(seed: u64) -> Self {
-        let (lines, barred_connections) = (HashMap::default(), HashSet::default());
-        Self { open: Slab::new(), bytes: 0, lines, barred_connections, serial: seed, scan_at: Moment::NEVER }
+        let (lines, barred_connections, flooded) = Default::default();
+        let (scan_at, slowest) = (Moment::NEVER, Duration::ZERO);
+        Self {
+            open: Slab::new(),
+            bytes: 0,
+            lines,
+            barred_connections,
+            flooded,
+            serial: seed,
+            scan_at,
+            scanned: 0,
+            slowest,
+        }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -98,13 +140,18 @@ impl Calls {
         let (call, key) = (&request.call, (connection, request.call.client.clone()));
         let line = self.lines.entry(key.clone()).or_default();
         if !line.barred.is_empty() {
-            line.barred = line.barred.split_off(&call.ack.saturating_add(1));
+            while line.barred.first().is_some_and(|&barred| barred <= call.ack) {
+                line.barred.pop_first();
+            }
             line.barred.remove(&call.seq);
         }
         let refusal = if line.barred.first().is_some_and(|&barred| barred < call.seq) {
-            (ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
+            out_of_turn()
         } else if desk.directory.root_shard().is_none() {
-            (ErrorCode::Unavailable, "this node is not part of a founded cluster yet")
+            CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet")
+        } else if !self.flooded.is_empty() && self.flooded.get(request.home()).is_some_and(|&until| desk.now < until) {
+            self.serial = self.serial.wrapping_add(1);
+            loom_engine::overloaded("the context's queue is full", self.serial)
         } else {
             match line.calls.binary_search_by_key(&call.seq, |&(seq, _)| seq) {
                 Ok(at) => return self.open[line.calls[at].1].copies += 1,
@@ -121,10 +168,10 @@ impl Calls {
                     self.scan_at = self.scan_at.min(desk.now + SCAN_EVERY);
                     return dispatch(&mut self.open, desk, line, at);
                 }
-                Err(_) => (ErrorCode::Overloaded, "this node has too many open calls"),
+                Err(_) => loom_engine::overloaded("this node has too many open calls", self.serial ^ call.seq),
             }
         };
-        self.refuse(desk, key, call.seq, CallError::new(refusal.0, refusal.1));
+        self.refuse(desk, key, call.seq, refusal);
     }
 
     /// Answers a call that was never opened.
@@ -151,9 +198,7 @@ impl Calls {
             line.barred.insert(seq);
             let open = self.open.remove(place);
             self.bytes -= open.request().call.args.bytes.len();
-            let error =
-                CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first");
-            answer(desk, open, error.into(), None);
+            answer(desk, open, out_of_turn().into(), None);
         }
         // The client sends all its unanswered calls again, lowest first, so the lowest are the ones that matter.
         while line.barred.len() > MAX_IN_LINE {
@@ -175,10 +220,21 @@ impl Calls {
         }
         match response {
             Response::Done(outcome @ (Outcome::Ok(..) | Outcome::Rejected(..))) => {
+                if let Some((_, sent)) = open.sent {
+                    self.slowest = self.slowest.max(desk.now - sent);
+                }
                 self.finish(desk, place, outcome, via(desk, from))
             }
             _ if latest != ticket || open.sent.is_none() => {}
-            Response::Done(error) => self.finish(desk, place, error, via(desk, from)),
+            Response::Done(error) => {
+                // A call that follows another may have been refused for that one's queue.
+                if open.request().after.is_none()
+                    && matches!(&error, Outcome::Error(error) if error.code == ErrorCode::Overloaded)
+                {
+                    self.flooded.insert(open.request().home().clone(), desk.now + FLOOD_PAUSE);
+                }
+                self.finish(desk, place, error, via(desk, from))
+            }
             Response::Elsewhere(hint) => {
                 desk.router.routes.borrow_mut().correct(from, open.request().home(), hint.map(|hint| *hint));
                 desk.router.want_map(desk.now, from);
@@ -223,10 +279,10 @@ impl Calls {
         }
     }
 
-    /// Sends the calls that match again, each line's in order.
-    fn send_all_again(&mut self, desk: &mut Desk<'_>, matches: impl Fn(&Open, &Desk<'_>) -> bool) {
-        let places = self.open.iter().filter(|(_, open)| matches(open, desk));
-        let mut places: Vec<_> = places.map(|(place, open)| (open.arrived, open.request().call.seq, place)).collect();
+    /// Sends the calls in these places again, each line's in order.
+    fn send_all_again(&mut self, desk: &mut Desk<'_>, places: Vec<usize>) {
+        let opens = places.into_iter().map(|place| (place, &self.open[place]));
+        let mut places: Vec<_> = opens.map(|(place, open)| (open.arrived, open.request().call.seq, place)).collect();
         places.sort_unstable();
         places.iter().for_each(|&(.., place)| self.open[place].sent = None);
         for (.., place) in places {
@@ -237,10 +293,12 @@ impl Calls {
     }
 
     pub(crate) fn handle_change(&mut self, desk: &mut Desk<'_>, shard: ShardId, change: Change) {
-        self.send_all_again(desk, |open, desk| {
+        let misdirected = self.open.iter().filter(|(_, open)| {
             let has_other_owner = || desk.router.routes.borrow().owner(open.request().home()) != Some(shard);
             open.sent.is_some_and(|(sent_to, _)| sent_to == shard) && (change == Change::Leader || has_other_owner())
         });
+        let places = misdirected.map(|(place, _)| place).collect();
+        self.send_all_again(desk, places);
     }
 
     /// The connection's open calls run their course, unheard.
@@ -261,29 +319,38 @@ impl Calls {
         if now < self.scan_at {
             return self.scan_at;
         }
-        let late = self.open.iter().filter(|(_, open)| now - open.arrived > MAX_SILENCE).filter_map(|(place, open)| {
-            let silent =
-                open.sent.map(|(shard, _)| shard).filter(|&shard| desk.router.silent_for(now, shard) > MAX_SILENCE);
-            let within = if open.request().purpose == Purpose::Event { ANSWER_WITHIN } else { ERRAND_WITHIN };
-            (silent.is_some() || now - open.arrived > within).then_some((place, silent))
-        });
-        for (place, silent) in late.collect::<Vec<_>>() {
-            if self.open.contains(place) {
-                let why = match silent {
-                    Some(_) => "this node can't reach a leader among the context's copies",
-                    None => "the event is still waiting for a context that is not being served",
-                };
-                let via = silent.and_then(|shard| another_copy(desk, shard));
+        self.flooded.retain(|_, &mut until| now < until);
+        let places = self.scanned..self.open.capacity().min(self.scanned + SCAN_PART);
+        let (out_of_reach, patience) = (desk.router.out_of_reach(), RESEND_AFTER.max(2 * self.slowest));
+        let mut lost = Vec::new();
+        for place in places.clone() {
+            let Some(open) = self.open.get(place) else { continue };
+            if let Some((why, via)) = open.reason_to_give_up(desk, &out_of_reach) {
                 self.finish(desk, place, CallError::new(ErrorCode::Unavailable, why).into(), via);
+            } else if open.sent.map_or(open.hops > MAX_HOPS, |(_, at)| now - at > patience) {
+                lost.push(place);
             }
         }
-        self.send_all_again(desk, |open, _| open.sent.map_or(open.hops > MAX_HOPS, |(_, at)| now - at > RESEND_AFTER));
-        self.scan_at = if self.open.is_empty() { Moment::NEVER } else { now + SCAN_EVERY };
-        if self.open.capacity() > 4096 + 8 * self.open.len() {
+        lost.retain(|&place| self.open.contains(place));
+        self.send_all_again(desk, lost);
+
+        if places.end < self.open.capacity() {
+            (self.scanned, self.scan_at) = (places.end, now + SCAN_PARTS_EVERY);
+            return self.scan_at;
+        }
+        if self.open.capacity() > SCAN_PART + 8 * self.open.len() {
             self.open.shrink_to_fit();
         }
+        (self.scanned, self.slowest, self.scan_at) = match self.open.is_empty() {
+            true => (0, Duration::ZERO, Moment::NEVER),
+            false => (0, self.slowest * 3 / 4, now + SCAN_EVERY),
+        };
         self.scan_at
     }
+}
+
+fn out_of_turn() -> CallError {
+    CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
 }
 
 /// Sends the line's calls from `from` on, as far as they are unsent and may leave.

@@ -28,11 +28,11 @@ use crate::figures::ClientFigures;
 use crate::wire::{Scratch, Wire};
 use crate::worker::{Source, TICKS_PER_SECOND};
 
-/// How much one connection, and all together, may have read in one turn.
+/// How much one connection, and all together, may have read in one turn: a thousand calls or so, to keep turns short.
 const CONNECTION_BYTES_PER_TURN: usize = 64 << 10;
-const BYTES_PER_TURN: usize = 256 << 10;
+const BYTES_PER_TURN: usize = 96 << 10;
 /// What a read counts for at least, for its system call. It also keeps a turn's reads well below its writes.
-const BYTES_PER_READ: usize = 1 << 10;
+const BYTES_PER_READ: usize = 384;
 /// How many connections are written to in one turn. An output to a crowd must not hold up Raft's heartbeats.
 const WRITES_PER_TURN: usize = 512;
 /// When a lane's connections hold more than this in buffers, those with more than their share are dropped.

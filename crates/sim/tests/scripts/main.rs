@@ -10,3 +10,4 @@ mod operations;
 mod retries;
 mod spanning;
 mod stage;
+mod waits;

@@ -1,0 +1,38 @@
+//! How long clients wait when their node is cut off, or when others flood their shard.
+
+use emberfall_check::Event;
+
+use crate::stage::*;
+
+#[test]
+fn a_leader_that_is_cut_off_sends_its_clients_away() -> Verdict {
+    let mut stage = stage()?;
+    let client = stage.add_client(Some(FIRST));
+    let warm_up = stage.submit(client, walk(0, 0));
+    stage.reply(warm_up)?;
+    stage.cluster.set_isolated(FIRST, true);
+    let (began, stranded) = (stage.cluster.time(), stage.submit(client, walk(0, 0)));
+    assert!(committed(&stage.reply(stranded)?));
+    let waited = stage.cluster.time() - began;
+    assert!(waited < ms(1500), "{waited:?}");
+    stage.cluster.set_isolated(FIRST, false);
+    stage.finish()
+}
+
+#[test]
+fn queued_calls_of_one_client_to_different_homes_are_not_bounced() -> Verdict {
+    let mut stage = stage()?;
+    let client = stage.add_client(Some(GATEWAY));
+    let warm_up = stage.submit(client, walk(0, 0));
+    stage.reply(warm_up)?;
+    stage.cluster.hold(|packet| packet.mentions("Bounced"));
+    let events = (0..2000).map(|count| match count % 5 {
+        0 => walk(0, 0),
+        1 => walk(6, 0),
+        _ => Event::Ledger { room: room(0) },
+    });
+    let last = events.map(|event| stage.submit(client, event)).last().unwrap();
+    assert!(committed(&stage.reply(last)?));
+    assert!(stage.cluster.stop_holding().is_empty());
+    stage.finish()
+}

@@ -1,0 +1,43 @@
+# Overload: wait rather than refuse, and refuse a flood early
+
+All figures are from one machine at a load average of 60 to 150, with the run at raised priority and its data in memory.
+Compare rows, not machines. The engine also became cheaper between rows 2 and 3 of the first table.
+
+## The whole cluster is overloaded
+
+`overload.toml` shortened to 20 s of overload, `--rate-scale 2 --max-open 16`: 600,000 events/s offered to five cores.
+
+| | replies/s, first and second 10 s | retries | longest wait | p99 10 s after the end |
+| --- | --- | --- | --- | --- |
+| 1. refuse after 0.5 s, equal shares | 180,000 and 118,000 | 6,074,000 | 35 s | 3,736 ms |
+| 2. refuse after 2 s, shares by length, a client stays in one queue | 191,000 and 148,000 | 4,111,000 | 23 s | 24 ms |
+| 3. half of the service to the oldest, refuse after 3 s | 251,000 and 229,000 | 50 | 6.4 s | 17 ms |
+
+- **Refusing was the load.** One refusal failed twelve later calls of its client on average, and all came back 50 ms later.
+  A queued call costs nothing, so calls now wait for as long as the 5 s to answer allow, and a refusal asks for a long,
+  random pause.
+- **Queues broke pipelines.** A client's walk and trade have different homes. The later call often came up first, and was
+  bounced. A call now joins the queue of the call that it follows.
+- **Fair shares starved popular rooms.** Thousands of players' queues each got as much as a room's. Giving a queue an
+  eighth of its length, up to 128 calls, was not enough (row 2): some calls waited for the whole overload. Serving the
+  oldest with half of the budget ended that.
+- **The gateway sent every call again after a second**, which doubles a queue that is longer. It now waits twice as long
+  as the slowest recent answer, and scans its table in parts.
+
+## One context is flooded
+
+`region-flood.toml`: 250,000 clients with one grant each, on the same sockets as the players. Goodput is of grants.
+
+| | goodput | p99 of play |
+| --- | --- | --- |
+| a. refuse arrivals while the oldest has waited 2 s | 1,000 to 6,000/s | 1,065 ms |
+| b. run as many as are read; the rest stays in the socket | 111,000 to 121,000/s | 2,916 ms |
+| c. read faster than calls are run; queue up to 100,000 | 41,000 to 43,000/s | 203 ms |
+| d. the same, with a flooded queue kept to 8,192 | 38,000 to 45,000/s | 221 ms |
+| e. the same, and the gateway refuses for 25 ms after each refusal | 62,000 to 71,000/s | 170 ms |
+
+- (a) was our own mistake, and never recovered. Admitting by the age of the oldest lets in a burst that is stale long
+  before it is served. Stale calls are now refused when they come up.
+- (b) has the best goodput, and makes every client on the socket wait behind the flood.
+- We guessed that (c) was slow because long queues fall out of the cache. (d) shows that was not the main cost: a profile
+  had 45% of the lane in the gateway, at 3 µs for each call that it opened only to have it refused.
