@@ -24,7 +24,7 @@ class Event:
 
     def __init__(self, line):
         self.call, self.copies, self.errors, self.acks = line["call"], line["copies"], line["errors"], line["acks"]
-        self.dials = line.get("dials", [])
+        self.dials = line["dials"]
         self.client, self.seq, self.reply = self.call["client"], self.call["seq"], line["reply"] or {}
         self.sent, self.done, self.stamp = self.copies[0][0], line["done"] or float("inf"), self.reply.get("stamp")
 
