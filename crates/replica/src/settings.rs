@@ -33,8 +33,8 @@ pub struct Settings {
     pub checkpoint_pending_bytes: usize,
     /// Or when the oldest of them is about this old.
     pub checkpoint_age: Duration,
-    /// The most checkpointed log that a leader keeps for a lagging follower; four times this for one that is sent a
-    /// snapshot.
+    /// The most checkpointed log that a leader keeps for a lagging follower; for one that is sent a snapshot, four
+    /// times the sum of this and the snapshot.
     pub retained_log_bytes: usize,
     /// [`crate::Replica::has_room`] is false while this much is uncommitted, or not yet on the leader's own disk.
     pub backlog_bytes: usize,

@@ -17,7 +17,8 @@ const APPLY_BYTES_PER_POLL: usize = 512 << 10;
 /// Pending changes may grow to this many times their usual limit while a slow checkpoint runs. Then a follower stops
 /// applying, and a leader has no room.
 const PENDING_OVERDRAFT: usize = 4;
-/// A follower that is sent a snapshot may hold back this many times the usual amount of log.
+/// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
+/// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
 const SNAPSHOT_RETENTION: u64 = 4;
 
 pub(super) struct Checkpoints {
@@ -158,9 +159,10 @@ impl Replica {
         while let Some(&(index, bytes)) = state.untrimmed.front() {
             let retained = state.untrimmed.back().map_or(0, |(_, newest)| newest - state.floor_bytes);
             let allowed = self.host.settings.retained_log_bytes as u64;
-            let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| match &peer.snapshot {
-                Some(snapshot) => snapshot.base_index() < index && retained <= allowed * SNAPSHOT_RETENTION,
-                None => peer.matched < index && retained <= allowed,
+            let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
+                let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base_index());
+                holds < index
+                    && retained <= peer.snapshot_bytes.map_or(allowed, |sent| (allowed + sent) * SNAPSHOT_RETENTION)
             });
             if is_wanted {
                 break;

@@ -201,6 +201,9 @@ impl Replica {
         lead.recent_commits = [lead.recent_commits[1], committed];
         for peer in &mut lead.peers {
             peer.owes_heartbeat |= !std::mem::take(&mut peer.was_fed);
+            if peer.matched >= lead.recent_commits[0] && !peer.is_probing {
+                peer.snapshot_bytes = None;
+            }
         }
         let answers = |node: &NodeId| lead.peer(*node).is_none_or(|peer| now - peer.answered < timeout * 8 / 5);
         let has_quorum = self.members.voters.iter().filter(|node| answers(node)).count() >= self.members.quorum();

@@ -17,6 +17,8 @@ pub(super) struct Peer {
     pub(super) is_probing: bool,
     pub(super) admission: Admission,
     pub(super) snapshot: Option<Outgoing>,
+    /// How much of its latest snapshot it was sent, until it has caught up with the log that follows that.
+    pub(super) snapshot_bytes: Option<u64>,
     /// When it last answered in this term. That shows the link to work both ways.
     pub(super) answered: Moment,
     pub(super) members_version: u64,
@@ -51,6 +53,7 @@ impl Peer {
             is_probing: false,
             admission: Admission::Unneeded,
             snapshot: None,
+            snapshot_bytes: None,
             answered: now,
             members_version: 0,
             owes_heartbeat: false,

@@ -43,6 +43,7 @@ impl Replica {
         // Heartbeats now ask for the base, so an ordinary acknowledgement tells when the snapshot is installed.
         peer.probe(base.position.index);
         peer.matched = 0;
+        peer.snapshot_bytes = Some(0);
         peer.snapshot =
             Some(Outgoing { id, base, number: 0, in_flight: None, cursor: Vec::new(), next_at: now, resend_at: now });
     }
@@ -72,6 +73,7 @@ impl Replica {
                 let seconds = batch.len() as f64 / settings.snapshot_bytes_per_second.max(1) as f64;
                 snapshot.next_at = now + Duration::from_secs_f64(seconds);
                 self.counters.repair_bytes_read += batch.len() as u64;
+                *peer.snapshot_bytes.get_or_insert(0) += batch.len() as u64;
                 let chunk = Chunk {
                     snapshot: snapshot.id,
                     number: snapshot.number,

@@ -1,7 +1,7 @@
 //! Bugs that a seed found, each reduced to a script. `journal/simulator-bugs.md` tells their stories.
 
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{Shape, Simulation, node_name};
+use loom_sim::{Harm, Shape, Simulation, node_name};
 use serde_json::json;
 
 use crate::stage::*;
@@ -81,4 +81,25 @@ fn a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies() -> Verdict {
     stage.destroy(founder);
     stage.cluster.stop_holding();
     stage.finish()
+}
+
+#[test]
+fn a_snapshot_that_takes_longer_than_the_log_is_usually_kept_still_ends() -> Verdict {
+    let mut shape = Shape::of(5);
+    let copies = &mut shape.tuning.copies;
+    (copies.message_bytes, copies.snapshot_bytes_per_second) = (4 << 10, 50 << 10);
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    let branch = path("/branch:a");
+    grove.place(&branch, FIRST)?;
+    grove.call(GroveEvent::Run(branch.clone(), vec![Step::Ballast(150_000)]))?;
+    grove.run_for(ms(500))?;
+    grove.cluster.harm(SECOND, Harm::Wipe);
+    grove.cluster.start(SECOND);
+    let client = grove.add_client(None);
+    for _ in 0..500 {
+        grove.submit(client, GroveEvent::Run(branch.clone(), vec![Step::Add(1)]));
+        grove.run_for(ms(20))?;
+    }
+    assert!(grove.cluster.has_caught_up(SECOND));
+    grove.finish()
 }
