@@ -29,7 +29,7 @@ pub struct Parcel<T> {
     name: Name,
     contents: loom_engine::Parcel,
     /// Where the directory of names has been told to look for it, and for what it owns.
-    listed: Option<(Path, Vec<String>)>,
+    listed: Option<Box<(Path, Vec<String>)>>,
     #[serde(skip)]
     kind: PhantomData<fn() -> T>,
 }
@@ -111,7 +111,7 @@ impl<T: Context> Children<T> {
         let findable = finding::findable_within::<T>(|| self.link(name));
         let listed = (!findable.is_empty()).then(|| {
             finding::relist(&self.scope, &findable, Some(&self.path(name)), Some(bound_for.path()));
-            (bound_for.path().clone(), findable)
+            Box::new((bound_for.path().clone(), findable))
         });
         let contents = self.scope.detach_child(T::KIND, name, Some(bound_for.path()))?;
         Some(Parcel { name: name.clone(), contents, listed, kind: PhantomData })
@@ -125,7 +125,7 @@ impl<T: Context> Children<T> {
         if !self.scope.attach_child(T::KIND, &parcel.name, &parcel.contents) {
             return Err(parcel);
         }
-        if let Some((bound_for, findable)) = &parcel.listed {
+        if let Some((bound_for, findable)) = parcel.listed.as_deref() {
             finding::relist(&self.scope, findable, Some(bound_for), Some(&self.path(&parcel.name)));
         }
         Ok(T::reference(self.link(&parcel.name)))
