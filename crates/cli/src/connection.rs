@@ -10,7 +10,8 @@ use loom_client::{Client, Encoding, Operator, Settings};
 pub(crate) struct Connection {
     /// Some nodes' client ports; any one that answers will do
     #[arg(short, long, global = true, env = "LOOM_ADDRESS", value_name = "HOST:PORT,…", value_delimiter = ',')]
-    #[arg(default_value = "127.0.0.1:7700")]
+    // All five nodes of `dev`, since the first thing that people try is to kill one.
+    #[arg(default_value = "127.0.0.1:7700,127.0.0.1:7701,127.0.0.1:7702,127.0.0.1:7703,127.0.0.1:7704")]
     address: Vec<String>,
     /// The token to present; prefer the variable, which other users of this machine can't see
     #[arg(long, global = true, env = "LOOM_TOKEN", hide_env_values = true)]
