@@ -11,8 +11,8 @@ without an error, or of panicking at a damaged file at every start.
 - **One `redb` file for each copy, not one for the node,** which was the plan. Dropping a table walks its tree, so a
   damaged copy could never be dropped without dropping all of them. A file is dropped by `unlink`, and its space comes
   back. A transaction never spanned shards, so the number of flushes is the same.
-- **Transactions of 512 KB,** each followed by a rest as long as its commit took, on a thread of niceness 5. A
-  checkpoint older than 4 s gets no rests. No other size was tried.
+- **Transactions of 1 MB** (512 KB for the numbers below), each followed by a rest as long as its commit took, on a thread of niceness 5. A
+  checkpoint older than 4 s gets no rests.
 - **`redb`'s quick repair on every commit.** It costs a second flush; without it a start after a crash reads the file.
 - **The witness is filed by shard and node, not by data folder.** Filed by folder, a node that ran on folder X, then on
   Y, then on X again would find a witness that vouches for X, which is an old disk.

@@ -42,7 +42,7 @@ impl<'a> Write<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn decode(run: &mut &'a [u8]) -> Result<Self, Malformed> {
         let head = take_length(run)?;
         let key = run.split_off(..head >> 2).ok_or(Malformed)?;
@@ -69,8 +69,12 @@ pub(crate) fn put_length(bytes: &mut Vec<u8>, mut length: usize) {
     bytes.push(length as u8);
 }
 
-#[inline]
+#[inline(always)]
 fn take_length(bytes: &mut &[u8]) -> Result<usize, Malformed> {
+    if let [short @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return Ok(usize::from(*short));
+    }
     let mut length = 0;
     for shift in [0, 7, 14, 21, 28] {
         let byte = *bytes.split_off_first().ok_or(Malformed)?;
@@ -82,7 +86,7 @@ fn take_length(bytes: &mut &[u8]) -> Result<usize, Malformed> {
     Err(Malformed)
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn take_slice<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     let length = take_length(bytes)?;
     bytes.split_off(..length).ok_or(Malformed)

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 /// The room that a page's buffer starts with. Most pages are a player's, whose latest writes take about half of it.
 const LEAST_ROOM: usize = 256;
 /// A buffer of at most this size gets room for three times what a squash leaves of it, and a larger one for twice.
-const SMALL_BUFFER: usize = 16 << 10;
+const SMALL_BUFFER: usize = 1 << 10;
 /// Runs whose lookups go forward together. A core can wait for about this many cache lines at once.
 const GROUP: usize = 16;
 /// `Write::ERASE`, encoded.

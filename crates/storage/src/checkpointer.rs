@@ -15,7 +15,7 @@ use loom_units::ShardId;
 use crate::{RETRY_INTERVAL, Shared};
 
 /// A flush of the log may have to wait for the disk to write about this much.
-const TRANSACTION_BYTES: usize = 512 << 10;
+const TRANSACTION_BYTES: usize = 1 << 20;
 /// A checkpoint that has run for this long gets no more rests, since changes pile up in memory behind it.
 const LEISURE: Duration = Duration::from_secs(4);
 /// Added to the thread's niceness. On a saturated core it still gets about a quarter.

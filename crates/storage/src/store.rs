@@ -20,7 +20,7 @@ use crate::shelf::{Key, PAGES, PARTS, Shelf};
 const RECORDS: TableDefinition<Key, Key> = TableDefinition::new("records");
 const RECORD: &[u8] = b"record";
 /// For each file. Leaders keep their busy pages decoded, and the kernel caches the rest.
-const CACHE_BYTES: usize = 2 << 20;
+const CACHE_BYTES: usize = 4 << 20;
 
 pub(crate) struct Stores {
     folder: PathBuf,
