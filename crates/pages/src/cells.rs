@@ -218,6 +218,9 @@ impl Cells {
             let from = leaf.count_below(prefix);
             let to = (from..leaf.slots.len()).find(|&at| !leaf.key(at).starts_with(prefix));
             self.bytes -= leaf.cut(from, to.unwrap_or(leaf.slots.len()));
+            if leaf.bytes.len() < leaf.bytes.capacity() / 4 {
+                (leaf.bytes, leaf.slots) = (leaf.bytes.clone(), leaf.slots.clone());
+            }
             if to.is_some() {
                 break;
             }

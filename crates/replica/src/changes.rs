@@ -5,11 +5,11 @@ use smallvec::SmallVec;
 
 /// The room that a page's buffer starts with. Most pages are a player's, whose latest writes take about half of it.
 const LEAST_ROOM: usize = 256;
-/// A buffer of at most this size gets room for three times what a squash leaves of it, and a larger one for twice.
-const SMALL_BUFFER: usize = 1 << 10;
+/// A buffer of at most this size is squashed at once when cells are cleared, as when a context leaves its address.
+const SMALL_BUFFER: usize = 8 << 10;
 /// Runs whose lookups go forward together. A core can wait for about this many cache lines at once.
 const GROUP: usize = 16;
-/// `Write::ERASE`, encoded.
+/// `Write::ERASE`, encoded. Every other `Write::Clear` starts with the same two low bits.
 const ERASE: u8 = 2;
 
 /// A run of writes for each of some pages.
@@ -27,6 +27,9 @@ struct Buffer {
     key: SmallVec<[u8; 48]>,
     /// Squashed whenever it is full.
     run: Vec<u8>,
+    /// The length of a long first run, as when a context has just arrived. Few later writes touch it, so it is left
+    /// out of squashes until they come to half as much.
+    settled: usize,
     /// How many more times it grows without a squash, because the last gained nothing. Some pages are only added to.
     reprieves: u8,
 }
@@ -75,17 +78,21 @@ impl Changes {
     fn add_hashed(&mut self, hash: KeyHash, key: &[u8], run: &[u8]) -> Result<(), Malformed> {
         let place = self.find(hash, key).unwrap_or_else(|| {
             self.index.insert(hash, self.pages.len());
-            self.pages.push(Buffer { key: key.into(), run: Vec::new(), reprieves: 0 });
+            self.pages.push(Buffer { key: key.into(), run: Vec::new(), settled: 0, reprieves: 0 });
             self.bytes += size_of::<Buffer>() + 16;
             self.pages.len() - 1
         });
         let buffer = &mut self.pages[place];
-        if erases(run) || buffer.run.capacity() - buffer.run.len() < run.len() {
-            let before = buffer.run.capacity();
-            buffer.make_room(run, &mut self.scratch)?;
-            self.bytes = self.bytes + buffer.run.capacity() - before;
+        let before = buffer.run.capacity();
+        if erases(run) || (before <= SMALL_BUFFER && run.first().is_some_and(|head| head & 3 == ERASE)) {
+            buffer.clear(run, &mut self.scratch)?;
+        } else {
+            if before - buffer.run.len() < run.len() {
+                buffer.make_room(run, &mut self.scratch)?;
+            }
+            buffer.run.extend_from_slice(run);
         }
-        buffer.run.extend_from_slice(run);
+        self.bytes = self.bytes + buffer.run.capacity() - before;
         Ok(())
     }
 
@@ -128,30 +135,55 @@ impl Buffer {
     }
 
     fn make_room(&mut self, run: &[u8], scratch: &mut Vec<u8>) -> Result<(), Malformed> {
-        if erases(run) {
-            (self.run, self.reprieves) = (Vec::with_capacity(run.len()), 0);
-            return Ok(());
-        }
-        let mut growth = 2;
         if self.reprieves > 0 {
             self.reprieves -= 1;
-        } else if !self.run.is_empty() {
-            scratch.clear();
-            loom_pages::squash(&self.run, scratch)?;
-            if scratch.len() == self.run.len() && scratch.len() > 2 * LEAST_ROOM {
-                self.reprieves = 4;
-            } else if scratch.len() <= SMALL_BUFFER {
-                growth = 3;
-            }
-            self.run.clear();
-            self.run.extend_from_slice(scratch);
-            scratch.clear();
-            scratch.shrink_to(1 << 20);
+            self.run.reserve_exact(run.len().max(self.run.len() / 2));
+            return Ok(());
         }
-        let (least, ample) = (self.run.len() * 3 / 2 + run.len(), self.run.len() * growth);
-        if self.run.capacity() < least {
-            self.run.reserve_exact(ample.max(least).max(LEAST_ROOM) - self.run.len());
+        if self.run.len() - self.settled > self.settled / 2 + LEAST_ROOM {
+            self.settled = 0;
         }
+        let before = self.run.len() - self.settled;
+        self.squash(scratch)?;
+        let live = self.run.len() - self.settled;
+        if live == before && live > 2 * LEAST_ROOM {
+            self.reprieves = 6;
+        }
+        if self.run.is_empty() && run.len() > 2 * LEAST_ROOM {
+            self.settled = run.len();
+        }
+        if self.run.capacity() - self.run.len() < run.len() + live / 2 {
+            self.run.reserve_exact(
+                run.len()
+                    + if self.settled > 0 {
+                        live.max(LEAST_ROOM)
+                    } else {
+                        live.max(LEAST_ROOM.saturating_sub(run.len()))
+                    },
+            );
+        }
+        Ok(())
+    }
+
+    /// Appends a run that starts by removing many cells, and gives their room back.
+    fn clear(&mut self, run: &[u8], scratch: &mut Vec<u8>) -> Result<(), Malformed> {
+        (self.settled, self.reprieves) = (0, 0);
+        if erases(run) {
+            self.run = run.to_vec();
+            return Ok(());
+        }
+        self.run.extend_from_slice(run);
+        self.squash(scratch)?;
+        self.run = self.run.clone();
+        Ok(())
+    }
+
+    fn squash(&mut self, scratch: &mut Vec<u8>) -> Result<(), Malformed> {
+        scratch.clear();
+        loom_pages::squash(&self.run[self.settled..], scratch)?;
+        self.run.truncate(self.settled);
+        self.run.append(scratch);
+        scratch.shrink_to(1 << 20);
         Ok(())
     }
 }

@@ -174,7 +174,9 @@ impl Store {
             let open = |table| transaction.open_table(table).map_err(convert);
             let mut shelf = Shelf { pages: open(PAGES)?, parts: open(PARTS)? };
             while let Some((key, run)) = runs.next_if(|_| bytes < max_bytes) {
-                let page = shelf.with_page(key, |stored| loom_pages::fold(&[stored, run]))?;
+                let is_erased = matches!(loom_pages::writes(run).next(), Some(Ok(loom_pages::Write::ERASE)));
+                let fold = |stored: &[u8]| loom_pages::fold(&[stored, run]);
+                let page = if is_erased { fold(&[]) } else { shelf.with_page(key, fold)? };
                 let page = page.map_err(|error| DiskError::Damaged(error.to_string()))?;
                 // Scattered small pages each cost a whole block of the file, and neighbours share one.
                 bytes += page.len().max(512);

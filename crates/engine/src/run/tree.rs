@@ -198,14 +198,14 @@ impl Scope {
         });
         let (mut run, slot) = self.own_page();
         let mut cells = Vec::new();
-        if let Fate::Carried(to) = fate {
+        if let Fate::Carried(_) = fate {
             run.state.pages[slot].cells.encode(STATE, &mut cells);
-            if let Some(to) = to.clone() {
-                let forwarding = Forwarding { to, since_ms: run.job.facts.time_ms };
-                run.write(slot, Kind::Put, FORWARDING, &layout::encode(&forwarding));
-            }
         }
         run.write(slot, Kind::Clear, STATE, &[]);
+        if let Fate::Carried(Some(to)) = fate {
+            let forwarding = Forwarding { to: to.clone(), since_ms: run.job.facts.time_ms };
+            run.write(slot, Kind::Put, FORWARDING, &layout::encode(&forwarding));
+        }
         if matches!(fate, Fate::Deleted) { Parcel::default() } else { Parcel(cells.into(), children) }
     }
 

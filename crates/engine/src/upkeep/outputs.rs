@@ -16,11 +16,12 @@ use crate::state::layout::{EXISTS, HELD_OUTPUT, Key, OUTPUTS, VOICE, chunk_key, 
 use crate::state::{Holder, Piece, Slot, Usage, read_table};
 use crate::{Address, Engine, Feed, Message, Route, Watch};
 
-const CHUNK: u64 = 256;
+/// A quiet context keeps up to two chunks however old they are, and a busy one makes and erases a page for each.
+const CHUNK: u64 = 64;
 /// How long outputs are kept, and how many chunks of them. The promise is 10 s and 65,536; a context that has
 /// subscribers gets more, so that one who keeps reading outlasts a failover or a partition.
-const KEPT: (Duration, u64) = (Duration::from_secs(11), 260);
-const KEPT_IF_WATCHED: (Duration, u64) = (Duration::from_secs(30), 4096);
+const KEPT: (Duration, u64) = (Duration::from_secs(11), 1040);
+const KEPT_IF_WATCHED: (Duration, u64) = (Duration::from_secs(30), 16_384);
 /// A gateway that wants to go on watching says so more often than this.
 const LEASE: Duration = Duration::from_secs(4);
 const MAX_FEED_BYTES: usize = 256 << 10;
