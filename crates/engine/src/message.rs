@@ -304,6 +304,7 @@ pub struct Resolution {
 pub struct Hold {
     pub(crate) attempt: AttemptId,
     pub(crate) age: Age,
+    pub(crate) timeouts: u32,
     pub(crate) prefix: Path,
     pub(crate) step: Step,
 }

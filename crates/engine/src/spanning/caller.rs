@@ -12,7 +12,7 @@ use crate::{Address, Answer, Branch, CallRef, Engine, EventFacts, Message, Mode,
 /// How long a first attempt may hold locks. It doubles with each one that runs out of time.
 const PATIENCE: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 5;
-/// How long an attempt that holds nothing waits for its first answer, in case a message was lost.
+/// How long an attempt that holds nothing waits for its first answer.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
 /// How often a trial repeats its unanswered calls.
 pub(super) const TRIAL_PERIOD: Duration = Duration::from_millis(150);
@@ -140,6 +140,7 @@ impl Engine {
     /// got through, so that waiting for a silent shard holds nobody else up.
     ///
     /// One that has had no answer holds nothing, and waits on: under overload, starting over would only add to it.
+    /// It repeats its calls ever more rarely, since an answer is lost if it is sent to a leader that has just stopped.
     pub(crate) fn lose_patience(&mut self, mut job: Lent<Job>) {
         let holds_nothing = job.calls.unanswered == job.calls.list.len() && job.claims.is_empty() && job.cut.is_none();
         if job.mode == Mode::Trial {
@@ -147,7 +148,11 @@ impl Engine {
             self.resend(&mut job, None);
             self.jobs.put_back(job);
         } else if job.mode == Mode::Real && holds_nothing && self.now.moment - job.attempt_began < MAX_SILENCE {
-            job.deadline = self.now.moment + PATIENCE;
+            let waited = self.now.moment - job.attempt_began;
+            job.deadline = (self.now.moment + waited).min(job.attempt_began + MAX_SILENCE);
+            if waited >= 2 * PATIENCE {
+                self.resend(&mut job, None);
+            }
             self.uncount_attempt(&mut job);
             self.jobs.put_back(job);
         } else {

@@ -15,17 +15,24 @@ use std::time::Duration;
 use loom_protocol::{Path, Stamp};
 use loom_units::{Moment, ShardId};
 
-use super::caller::IDLE_PATIENCE;
+use super::caller::{IDLE_PATIENCE, patience};
 use crate::events::{Job, Stop};
 use crate::run::Lent;
 use crate::state::{Barrier, Blocker, Piece, Stops};
 use crate::{Address, Age, AttemptId, Engine, Hold, Holding, Message, Mode, Step};
 
-/// The longest that a hold stops anybody, whatever happens to its coordinator.
-const MAX_HOLD: Duration = Duration::from_millis(200);
+/// The longest that a hold stops anybody, whatever happens to its coordinator. See [`hold_limit`].
+const USUAL_HOLD: Duration = Duration::from_millis(200);
+const MAX_HOLD: Duration = Duration::from_millis(1600);
 const ASK_AFTER: Duration = Duration::from_millis(250);
 /// A snapshot that has had to copy more than this is given up.
 const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
+
+/// A read that runs out of time although its trials get through has shards that are alive and slow, as on a link that
+/// loses packets. It would starve unless it were given longer. A silent shard never lets a trial through.
+fn hold_limit(timeouts: u32) -> Duration {
+    patience(timeouts).clamp(USUAL_HOLD, MAX_HOLD)
+}
 
 /// The coordinator's side: each shard that was asked to hold.
 #[derive(Default)]
@@ -60,6 +67,7 @@ struct Held {
     piece: Piece,
     age: Age,
     since: Moment,
+    limit: Duration,
     phase: Phase,
 }
 
@@ -106,7 +114,7 @@ impl Engine {
     pub(crate) fn gather_holds(&mut self, mut job: Lent<Job>) {
         if job.attempt.is_none() {
             self.begin_attempt(&mut job, true);
-            job.deadline = job.deadline.min(self.now.moment + MAX_HOLD);
+            job.deadline = job.deadline.min(self.now.moment + hold_limit(job.timeouts));
             let step = if job.mode == Mode::Trial { Step::Trial } else { Step::Drain };
             job.cut = Some(Box::new(Cut { parts: BTreeMap::new(), step }));
             // The target may be above the home, and so on another shard.
@@ -136,7 +144,7 @@ impl Engine {
 
     fn send_hold(&mut self, job: &Job, shard: ShardId) {
         let (Some(attempt), Some(cut)) = (job.attempt, &job.cut) else { return };
-        let hold = Hold { attempt, age: job.age, prefix: job.to.clone(), step: cut.step };
+        let hold = Hold { attempt, age: job.age, timeouts: job.timeouts, prefix: job.to.clone(), step: cut.step };
         self.mail.send(Address::Shard(shard), Message::Hold(Box::new(hold)));
     }
 
@@ -187,7 +195,7 @@ impl Engine {
         self.advance(job);
     }
 
-    pub(crate) fn take_hold(&mut self, Hold { attempt, age, prefix, step }: Hold) {
+    pub(crate) fn take_hold(&mut self, Hold { attempt, age, timeouts, prefix, step }: Hold) {
         if let Some(held) = self.holds.0.get_mut(&attempt) {
             if step == Step::Stop && matches!(held.phase, Phase::Waiting(Step::Drain) | Phase::Drained) {
                 held.phase = Phase::Waiting(step);
@@ -198,7 +206,8 @@ impl Engine {
         if step != Step::Trial {
             self.state.barriers.push(Barrier { owner: attempt, piece: piece.clone(), age, stops: Stops::NewIntents });
         }
-        self.holds.0.insert(attempt, Held { piece, age, since: self.now.moment, phase: Phase::Waiting(step) });
+        let (since, limit) = (self.now.moment, hold_limit(timeouts));
+        self.holds.0.insert(attempt, Held { piece, age, since, limit, phase: Phase::Waiting(step) });
     }
 
     pub(crate) fn grant_holds(&mut self) {
@@ -289,7 +298,7 @@ impl Engine {
             match &mut held.phase {
                 Phase::Waiting(Step::Trial) if now - held.since > IDLE_PATIENCE => lapsed.push(attempt),
                 Phase::Waiting(Step::Drain | Step::Stop) | Phase::Drained | Phase::Holding(_)
-                    if now - held.since > MAX_HOLD =>
+                    if now - held.since > held.limit =>
                 {
                     lapsed.push(attempt)
                 }

@@ -1,6 +1,6 @@
-//! How long clients wait when their node is cut off, or when others flood their shard.
+//! How long clients wait when their node is cut off, a link is slow or lossy, or their shard is busy.
 
-use emberfall_check::Event;
+use emberfall_check::{Event, Scope};
 
 use crate::stage::*;
 
@@ -34,5 +34,31 @@ fn queued_calls_of_one_client_to_different_homes_are_not_bounced() -> Verdict {
     let last = events.map(|event| stage.submit(client, event)).last().unwrap();
     assert!(committed(&stage.reply(last)?));
     assert!(stage.cluster.stop_holding().is_empty());
+    stage.finish()
+}
+
+#[test]
+fn a_lost_answer_costs_far_less_than_a_second() -> Verdict {
+    let mut stage = stage()?;
+    stage.hold_all("Answer(");
+    let (began, journey) = (stage.cluster.time(), stage.send(travel(0, 0, 1)));
+    stage.run_for(ms(50))?;
+    assert!(!stage.cluster.stop_holding().is_empty());
+    assert!(committed(&stage.reply(journey)?));
+    let waited = stage.cluster.time() - began;
+    assert!(waited < ms(300), "{waited:?}");
+    stage.finish()
+}
+
+#[test]
+fn a_wide_read_gets_through_a_link_that_is_slower_than_its_usual_hold() -> Verdict {
+    let mut stage = stage()?;
+    let audit = stage.send(Event::Audit { on: Scope::Region(name(0)) });
+    for _ in 0..30 {
+        stage.cluster.hold(|packet| packet.from == SECOND && carries(packet, "Holding("));
+        stage.run_for(ms(250))?;
+        stage.release_all();
+    }
+    assert!(stage.outcome(audit).is_some_and(committed));
     stage.finish()
 }
