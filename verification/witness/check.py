@@ -57,7 +57,11 @@ def serve_a_stale_read(record):
 
 def swap_a_clients_events(record):
     first = _one(record, "travel")["call"]
-    second = next(line["call"] for line in record["event"] if (line["call"]["client"], line["call"]["seq"]) == (first["client"], first["seq"] + 1))
+    second = next(
+        line["call"]
+        for line in record["event"]
+        if (line["call"]["client"], line["call"]["seq"]) == (first["client"], first["seq"] + 1)
+    )
     first["seq"], second["seq"] = second["seq"], first["seq"]
 
 
@@ -92,7 +96,9 @@ def wait_too_long(record):
 
 def stall_a_bystander(record):
     line = _one(record, "say", 0.02)
-    record["fault"].insert(0, {"what": "kill", "nodes": ["elsewhere"], "since": line["done"], "until": line["done"], "slack": 0})
+    record["fault"].insert(
+        0, {"what": "kill", "nodes": ["elsewhere"], "since": line["done"], "until": line["done"], "slack": 0}
+    )
     line["done"] += 0.6
 
 
@@ -104,7 +110,9 @@ def pause_for_long(record):
 def overstate(record):
     status = next(status for status in record["status"] if status["tolerates"] == 2)
     gone = next(copies for copies in status["copies"] if len(copies) == 5)[:1]
-    record["fault"].append({"what": "kill", "nodes": gone, "since": status["asked"] - 3, "until": status["at"] + 1, "slack": 0})
+    record["fault"].append(
+        {"what": "kill", "nodes": gone, "since": status["asked"] - 3, "until": status["at"] + 1, "slack": 0}
+    )
 
 
 DOCTORINGS = {

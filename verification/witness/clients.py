@@ -167,7 +167,12 @@ async def repeat_answered(addresses, recorder, answered):
                 for reply in await socket.receive():
                     if not reply.get("error", {}).get("retry"):
                         recorder.note(
-                            "again", client=reply["client"], seq=reply["seq"], at=time.time(), node=socket.node, reply=reply
+                            "again",
+                            client=reply["client"],
+                            seq=reply["seq"],
+                            at=time.time(),
+                            node=socket.node,
+                            reply=reply,
                         )
         except BROKEN:
             socket.close()

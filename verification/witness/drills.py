@@ -5,8 +5,9 @@ import collections
 import shutil
 import time
 
+from .safety import RESUME_WINDOW
 from .verdict import Verdict, outcome
-from .wire import BROKEN, http
+from .wire import BROKEN, Socket, http
 
 ANSWER_LIMIT = 5
 TREASURY = {"players": 0, "gold": 77}
@@ -93,7 +94,9 @@ async def a_zone_is_lost(drill):
     labels = {node.name: node.labels for node in drill.nodes}
     for shard in (await drill.ask("/v1/status"))[1]["shards"]:
         machines, zones = (collections.Counter(labels[name][at] for name in shard["copies"]) for at in (1, 3))
-        drill.expect(f"the most on a machine and in a zone, of {shard}", (1, 2), (max(machines.values()), max(zones.values())))
+        drill.expect(
+            f"the most on a machine and in a zone, of {shard}", (1, 2), (max(machines.values()), max(zones.values()))
+        )
     for node in drill.nodes:
         if "x" in node.labels:
             node.stop()
@@ -101,4 +104,23 @@ async def a_zone_is_lost(drill):
     await drill.expect_audit("without the largest zone", True)
 
 
-DRILLS = [founding, three_disks_lost, all_reboot_and_one_stays_away, a_zone_is_lost]
+async def a_subscriber_is_cut_off(drill):
+    """The node can't bring outputs any more, so it must send the subscriber away while that can still resume."""
+    drill.nodes[4].labels.append("--allow-faults")
+    await drill.cluster.found(5)
+    await drill.open_a_region()
+    await drill.ask("/v1/call", {"to": "/region:0", "event": "open_room", "args": {"room": "0"}})
+    await drill.ask("/v1/move", {"context": "/region:0/room:0", "node": "n0"})
+    socket = await Socket.open(drill.nodes[4].address)
+    socket.send({"op": "subscribe", "context": "/region:0/room:0"})
+    drill.expect("subscribing", "subscribed", (await socket.receive())[0]["op"])
+    drill.expect("cutting", 200, (await drill.ask("/v1/faults", {"cut": ["n0", "n1", "n2", "n3"]}, node=4))[0])
+    try:
+        told = (await asyncio.wait_for(socket.receive(), RESUME_WINDOW))[0]["op"] == "error"
+    except BROKEN as error:
+        told = not isinstance(error, asyncio.TimeoutError)
+    socket.close()
+    drill.expect("told or disconnected in time to resume", True, told)
+
+
+DRILLS = [founding, three_disks_lost, all_reboot_and_one_stays_away, a_zone_is_lost, a_subscriber_is_cut_off]

@@ -62,7 +62,9 @@ class Cluster:
         command += ["--listen", node.address, "--peer-listen", node.peer_address, "--cores", str(self.options.cores)]
         command += ["--seeds", ",".join(seed.peer_address for seed in self.nodes[:3]), "--insecure"]
         with open(self.options.record / f"{node.name}.log", "a") as log:
-            node.process = subprocess.Popen(command, stderr=log, env={**os.environ, "LOOM_WITNESS_DIR": str(node.witness)})
+            node.process = subprocess.Popen(
+                command, stderr=log, env={**os.environ, "LOOM_WITNESS_DIR": str(node.witness)}
+            )
 
     def running(self):
         return [node for node in self.nodes if node.process]
@@ -99,7 +101,9 @@ class Cluster:
             await self._inflict(what, victims)
             healed = await self.await_status(lambda status: status["tolerates"] == 2)
             crashed = [node.name for node in self.running() if node.process.poll() is not None]
-            recorder.note("probe", what=f"[whole again, crashed] after {what}", expected=[True, []], got=[healed, crashed])
+            recorder.note(
+                "probe", what=f"[whole again, crashed] after {what}", expected=[True, []], got=[healed, crashed]
+            )
             await calm
 
     async def _inflict(self, what, victims):

@@ -112,7 +112,13 @@ class Model:
         for field in ("totals", "till", "tax", "ledger"):
             self._use(READ, field, path)
         gold = sum(player.gold for player in room.children.values())
-        return {"players": len(room.children), "gold": gold, "till": room.till, "tax": room.tax, "trades": len(room.ledger)}
+        return {
+            "players": len(room.children),
+            "gold": gold,
+            "till": room.till,
+            "tax": room.tax,
+            "trades": len(room.ledger),
+        }
 
     def ledger(self, path, room, args):
         self._use(READ, "ledger", path)
@@ -165,7 +171,10 @@ class Model:
         self._change_totals(*rooms)
         if owner_of(source) != owner_of(destination):
             self._change_totals(*map(owner_of, rooms))
-        self.outputs += [(source, {"left": {"player": args.player}}), (destination, {"arrived": {"player": args.player}})]
+        self.outputs += [
+            (source, {"left": {"player": args.player}}),
+            (destination, {"arrived": {"player": args.player}}),
+        ]
         return {"gold": player.gold}
 
     def audit(self, path, owner, args):

@@ -49,7 +49,9 @@ async def _conduct(options, nodes, disturb):
     ]
     for process in [listener, *players]:
         process.start()
-    watching = asyncio.gather(operator.watch_status(), operator.watch_placement(), operator.keep_moving(options.move_every))
+    watching = asyncio.gather(
+        operator.watch_status(), operator.watch_placement(), operator.keep_moving(options.move_every)
+    )
     if disturb:
         await disturb(recorder, end)
     for process in players:

@@ -42,5 +42,10 @@ async def probe(address, recorder, room):
     note("a bad frame", ["error", "bad_request"], await answer(b"{]"))
     note("a browser's ping", ["hello", None], await answer({"op": "ping"}))
     note("a missing stream", ["error", "no_such_context"], await answer({"op": "subscribe", "context": "/region:none"}))
-    for path, body, expected in ("/v1/init", {}, 409), ("/healthz", None, 200), ("/metrics", None, 200), ("/v1/moves", None, 200):
+    for path, body, expected in (
+        ("/v1/init", {}, 409),
+        ("/healthz", None, 200),
+        ("/metrics", None, 200),
+        ("/v1/moves", None, 200),
+    ):
         note(path, expected, (await http(address, path, body, PATIENCE))[0])

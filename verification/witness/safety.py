@@ -78,7 +78,10 @@ def one_order(serial):
 
 
 def _clock_is_wrong(record, at):
-    return any("clock" in fault["what"] and fault["since"] <= at <= fault["until"] + fault["slack"] for fault in record["fault"])
+    return any(
+        "clock" in fault["what"] and fault["since"] <= at <= fault["until"] + fault["slack"]
+        for fault in record["fault"]
+    )
 
 
 def outcomes(record, events):
@@ -88,7 +91,9 @@ def outcomes(record, events):
         kind, code = outcome(event.reply)
         final = kind != "error" or code == "expired" and _clock_is_wrong(record, event.sent)
         status = kind == "error" or event.reply.get("status") in (None, HTTP_STATUS[kind])
-        on_the_way = all(code in ("unavailable", "overloaded") and http in (None, 429, 503) for *_, code, http in event.errors)
+        on_the_way = all(
+            code in ("unavailable", "overloaded") and http in (None, 429, 503) for *_, code, http in event.errors
+        )
         verdict.expect(final and status and on_the_way, lambda: f"{event}: {event.reply or 'never answered'}")
     return verdict
 
@@ -101,7 +106,9 @@ def retries(record, events):
         # HTTP's Date has whole seconds, so `at` may be up to a second before the sending.
         may_expire = event.acks or again["at"] - event.sent > RETRY_WINDOW - 1 or _clock_is_wrong(record, again["at"])
         expired += got == ("error", "expired")
-        verdict.expect(same or may_expire and got == ("error", "expired"), lambda: f"{event}: {event.reply}, then {again}")
+        verdict.expect(
+            same or may_expire and got == ("error", "expired"), lambda: f"{event}: {event.reply}, then {again}"
+        )
     resent = sum(len(event.copies) > 1 for event in events)
     verdict.notes.append(f"{expired:,} expired; besides, {resent:,} events were sent again while open")
     return verdict
@@ -139,7 +146,9 @@ def outputs(record, serial):
     for room in record["run"][0]["rooms"]:
         for subscriber in ("steady", "restless"):
             got = following[subscriber, room] - 1
-            verdict.expect(got == len(emitted[room]), lambda: f"{subscriber} got {got} of {room}'s {len(emitted[room])}")
+            verdict.expect(
+                got == len(emitted[room]), lambda: f"{subscriber} got {got} of {room}'s {len(emitted[room])}"
+            )
         stamps = [stamp for _, stamp in sorted(numbered[room].items()) if stamp in emitted[room]]
         _check_output_order(verdict, room, [emitted[room][stamp][0] for stamp in stamps])
     verdict.notes.append(f"{sum(map(len, skipped.values())):,} outputs were skipped by gaps")

@@ -18,7 +18,11 @@ STILL_A_COPY = ORDERLY | {"slow disk", "full disk", "lossy", "clock ahead", "clo
 
 
 def _faults_during(record, since, until, after=COMING_BACK):
-    return [fault for fault in record["fault"] if fault["since"] <= until and since <= fault["until"] + fault["slack"] + after]
+    return [
+        fault
+        for fault in record["fault"]
+        if fault["since"] <= until and since <= fault["until"] + fault["slack"] + after
+    ]
 
 
 def _title(record, fault):
@@ -46,7 +50,9 @@ def waits(record, events):
                 since = max(since, fault["until"] + fault["slack"])
         verdict.expect(event.done - since <= WAIT_LIMIT, lambda: f"{event}")
     all_waits = [event.done - event.sent for event in events]
-    verdict.notes.append(f"p50 {percentile(all_waits, 0.5) * 1000:.0f} ms, p99 {percentile(all_waits, 0.99) * 1000:.0f} ms")
+    verdict.notes.append(
+        f"p50 {percentile(all_waits, 0.5) * 1000:.0f} ms, p99 {percentile(all_waits, 0.99) * 1000:.0f} ms"
+    )
     verdict.notes += [f"longest wait {wait:5.2f} s: {title}" for title, wait in longest.items()]
     return verdict
 
@@ -110,7 +116,9 @@ def bystanders(record, events):
             if follows or len(its_needs) > 1 and its_needs & needs and other.sent < event.done:
                 since = max(since, other.done)
         if event.done - since > WAITED:
-            verdict.breaches.append(f"{event}; on {world.hosts(needs, event.sent, event.done)}; {_title(record, fault)}")
+            verdict.breaches.append(
+                f"{event}; on {world.hosts(needs, event.sent, event.done)}; {_title(record, fault)}"
+            )
             by_fault[_title(record, fault)] += 1
         unfinished.append((event, needs))
     verdict.notes += [f"{count:,} waited without cause: {title}" for title, count in by_fault.items()]
@@ -130,7 +138,9 @@ def moves(record, events):
         if _faults_during(record, move["since"], move["until"] + 1, WAIT_LIMIT):
             continue
         felt.append(0)
-        for event in unhindered.intersection(events[bisect.bisect(times, move["since"]) : bisect.bisect(times, move["until"])]):
+        for event in unhindered.intersection(
+            events[bisect.bisect(times, move["since"]) : bisect.bisect(times, move["until"])]
+        ):
             if any(path.startswith(move["context"]) for path in world.needs(event.call)):
                 felt[-1] = max(felt[-1], event.done - event.sent)
             else:

@@ -111,7 +111,11 @@ def steward(layout, me):
         elif draw < 0.46:
             yield random.choice([region, region, "/"]), "audit", {}
         elif draw < 0.56:
-            yield "/", "fund", {"region": random.choice([name_of(region)] * 9 + ["none"]), "gold": random.randint(1, 99)}
+            yield (
+                "/",
+                "fund",
+                {"region": random.choice([name_of(region)] * 9 + ["none"]), "gold": random.randint(1, 99)},
+            )
         elif draw < 0.58:
             yield region, "open_room", {"room": random.choice([name_of(room), f"annex{random.randrange(3)}"])}
         elif draw < 0.59:
