@@ -79,7 +79,7 @@ pub struct NodeArgs {
     /// Sends every batch to all copies at once, and not first to just enough of them to commit.
     #[arg(long, env = "LOOM_EAGER_REPLICATION", value_parser = BoolishValueParser::new())]
     pub eager_replication: bool,
-    /// How much memory resident contexts may take, in MiB [default: 1024]
+    /// How much memory resident contexts may take, in MiB [default: 1024 for each core]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
     /// How long an event's id is remembered, in seconds [default: 600]

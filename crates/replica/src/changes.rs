@@ -113,6 +113,10 @@ impl Changes {
         self.pages.iter().map(|buffer| &buffer.key[..])
     }
 
+    pub(crate) fn free_one_by_one(self) -> impl Iterator<Item = ()> {
+        self.pages.into_iter().map(drop)
+    }
+
     /// A page's run, which is empty if the page has not changed.
     pub fn run(&self, key: &[u8]) -> &[u8] {
         self.find(KeyHash::of(key), key).map_or(&[], |place| &self.pages[place].run)

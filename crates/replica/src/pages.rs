@@ -1,7 +1,8 @@
 //! A copy's committed pages: the page store, under the changes being checkpointed, under the newest changes.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,6 +12,11 @@ use loom_units::ShardId;
 
 use crate::changes::erases;
 use crate::{Changes, Disk, DiskError};
+
+/// Sorting the keys of a large shard, or freeing its buffers, would stop its lane for tens of milliseconds. So each is
+/// done a little at a time.
+const KEYS_SORTED_AT_ONCE: usize = 1024;
+const FREED_AT_ONCE: usize = 1024;
 
 /// A cheap handle on a copy's committed pages. Damage that a read finds makes the copy rebuild itself from the others.
 #[derive(Clone)]
@@ -26,6 +32,8 @@ struct Layers {
     frozen_order: Order,
     pending: Changes,
     pending_order: Order,
+    /// Frees a piece of the last checkpoint's changes at each step.
+    spent: Option<Box<dyn Iterator<Item = ()>>>,
 }
 
 /// The keys of some [`Changes`]. They are sorted only when someone asks, which on a follower is hardly ever.
@@ -54,7 +62,7 @@ impl Pages {
         let from = after.map(successor).filter(|from| from[..] > *prefix).unwrap_or_else(|| prefix.to_vec());
         let mut keys = Vec::new();
         self.reading(|layers| {
-            layers.walk(&from, |key, runs| {
+            layers.walk(prefix, &from, |key, runs| {
                 if keys.len() == limit || !key.starts_with(prefix) {
                     return Ok(false);
                 }
@@ -77,6 +85,7 @@ impl Pages {
             frozen_order: Order::default(),
             pending: Changes::default(),
             pending_order: Order::default(),
+            spent: None,
         })))
     }
 
@@ -109,8 +118,16 @@ impl Pages {
     /// The page store now holds the frozen changes.
     pub(crate) fn thaw(&self) {
         let mut layers = self.0.borrow_mut();
-        layers.frozen = Arc::default();
-        layers.frozen_order = Order::default();
+        let (changes, order) = (std::mem::take(&mut layers.frozen), std::mem::take(&mut layers.frozen_order));
+        let buffers = Arc::into_inner(changes).into_iter().flat_map(Changes::free_one_by_one);
+        layers.spent = Some(Box::new(buffers.chain(order.0.into_iter().map(drop))));
+    }
+
+    /// Frees some of what the last checkpoint left, and returns whether there is more.
+    pub(crate) fn free_some(&self) -> bool {
+        let spent = &mut self.0.borrow_mut().spent;
+        spent.take_if(|pieces| pieces.take(FREED_AT_ONCE).count() < FREED_AT_ONCE);
+        spent.is_some()
     }
 
     pub(crate) fn take_damage(&self) -> Option<String> {
@@ -121,7 +138,7 @@ impl Pages {
     pub(crate) fn export(&self, from: &[u8], max_bytes: usize) -> Result<(Vec<u8>, Option<Vec<u8>>), DiskError> {
         let (mut batch, mut next) = (Batch::default(), None);
         self.reading(|layers| {
-            layers.walk(from, |key, runs| {
+            layers.walk(&[], from, |key, runs| {
                 match runs {
                     _ if !batch.is_empty() && batch.len() >= max_bytes => next = Some(key.to_vec()),
                     [stored, [], []] => batch.extend(key, stored),
@@ -147,14 +164,16 @@ impl Pages {
 }
 
 impl Layers {
-    /// Visits, in order, each key from `from` on that any layer has, until `visit` returns false.
+    /// Visits, in order, each key from `from` on that any layer has, until `visit` returns false, which it
+    /// must at the first that does not start with `prefix`.
     fn walk(
         &mut self,
+        prefix: &[u8],
         from: &[u8],
         mut visit: impl FnMut(&[u8], Runs<'_>) -> Result<bool, Malformed>,
     ) -> Result<(), DiskError> {
-        let mut frozen = self.frozen_order.keys_from(&self.frozen, from).peekable();
-        let mut pending = self.pending_order.keys_from(&self.pending, from).peekable();
+        let mut frozen = self.frozen_order.keys_from(&self.frozen, prefix, from).peekable();
+        let mut pending = self.pending_order.keys_from(&self.pending, prefix, from).peekable();
         // Visits the changed pages before a stored one and then that one, or all that are left.
         let mut advance = |stored: Option<(&[u8], &[u8])>| loop {
             let heads = [frozen.peek().copied(), pending.peek().copied(), stored.map(|(key, _)| key)];
@@ -180,14 +199,23 @@ impl Layers {
 }
 
 impl Order {
-    fn keys_from<'a>(&'a mut self, changes: &Changes, from: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        let unsorted = changes.keys().skip(self.0.len()).map(Box::from);
-        if unsorted.len() > self.0.len() {
-            self.0.append(&mut unsorted.collect());
-        } else {
-            self.0.extend(unsorted);
-        }
-        self.0.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).map(|key| &key[..])
+    /// In order, the keys from `from` on. Those that don't start with `prefix` may be left out.
+    fn keys_from<'a>(
+        &'a mut self,
+        changes: &'a Changes,
+        prefix: &[u8],
+        from: &[u8],
+    ) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let mut unsorted = changes.keys().skip(self.0.len());
+        self.0.extend(unsorted.by_ref().take(KEYS_SORTED_AT_ONCE).map(Box::from));
+        let mut heap: BinaryHeap<_> =
+            unsorted.filter(|key| key.starts_with(prefix) && *key >= from).map(Reverse).collect();
+        let mut sorted =
+            self.0.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).map(|key| &key[..]).peekable();
+        std::iter::from_fn(move || {
+            let first = sorted.next_if(|key| heap.peek().is_none_or(|Reverse(other)| key < other));
+            first.or_else(|| heap.pop().map(|Reverse(key)| key))
+        })
     }
 }
 

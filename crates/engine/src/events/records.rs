@@ -5,6 +5,7 @@
 
 use loom_pages::{Cells, Write};
 use loom_protocol::{Encoding, Outcome, Payload, Stamp};
+use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -13,6 +14,7 @@ use crate::state::{Damaged, Slot, State};
 
 /// Never part of UTF-8, so it can end a name.
 const END: &[u8] = &[0xff];
+const SCATTER_BYTES: usize = 2;
 const REUSED_KEYS: u64 = 32;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -44,7 +46,15 @@ pub(crate) enum Known {
 }
 
 pub(crate) fn client_key(follow_up: bool, subject: &str, client: &str) -> Key {
-    join(&[if follow_up { SENDER } else { CLIENT }, subject.as_bytes(), END, client.as_bytes()])
+    // Clients' names often start alike, and a page finds a key fastest when the first bytes tell keys apart.
+    let scatter = (stable_hash(client.as_bytes()) ^ stable_hash(subject.as_bytes())).to_le_bytes();
+    join(&[
+        if follow_up { SENDER } else { CLIENT },
+        &scatter[..SCATTER_BYTES],
+        subject.as_bytes(),
+        END,
+        client.as_bytes(),
+    ])
 }
 
 pub(crate) fn is_follow_up(client: &[u8]) -> bool {
@@ -53,7 +63,7 @@ pub(crate) fn is_follow_up(client: &[u8]) -> bool {
 
 /// The context whose follow-ups this cell has records of, if it is such a cell.
 pub(crate) fn sender_of(key: &[u8]) -> Option<&str> {
-    let sender = key.strip_prefix(SPILLED).unwrap_or(key).strip_prefix(SENDER)?;
+    let sender = key.strip_prefix(SPILLED).unwrap_or(key).strip_prefix(SENDER)?.get(SCATTER_BYTES..)?;
     str::from_utf8(sender.split(|byte| END.contains(byte)).next()?).ok()
 }
 

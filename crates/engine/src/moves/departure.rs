@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_pages::{Batch, Write, writes};
+use loom_pages::{Batch, writes};
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Path, Payload, Rejection};
 use loom_units::{HashMap, Moment, ShardId};
 
@@ -224,15 +224,24 @@ impl Engine {
                     run = self.state.checked(folded);
                 }
             }
-            for write in writes(&run).flatten().filter(|write| matches!(write, Write::Put(..))) {
-                let tap = self.tap(attempt);
-                tap.write(&key, write);
-                if tap.batch.len() >= CHUNK_BYTES {
-                    self.send_chunk(attempt, departure, None);
+            // Only a long page is taken apart, so that no chunk is much larger than the others.
+            if run.len() <= CHUNK_BYTES {
+                self.tap(attempt).copy(&key, &run);
+            } else {
+                for write in writes(&run).flatten() {
+                    self.send_full_chunk(attempt, departure);
+                    self.tap(attempt).write(&key, write);
                 }
             }
+            self.send_full_chunk(attempt, departure);
         }
         true
+    }
+
+    fn send_full_chunk(&mut self, attempt: AttemptId, departure: &mut Departure) {
+        if self.tap(attempt).batch.len() >= CHUNK_BYTES {
+            self.send_chunk(attempt, departure, None);
+        }
     }
 
     fn freeze(&mut self, attempt: AttemptId, departure: &mut Departure) {

@@ -1,6 +1,6 @@
 //! The writes that have not been proposed yet.
 
-use loom_pages::{Batch, Write, same_key};
+use loom_pages::{Batch, Write, same_key, writes};
 use loom_protocol::Path;
 use loom_units::HashMap;
 
@@ -31,6 +31,13 @@ pub(crate) struct Tap {
 }
 
 impl Tap {
+    /// Takes a whole page, as sorted puts.
+    pub(crate) fn copy(&mut self, page: &[u8], run: &[u8]) {
+        self.batch.extend(page, run);
+        let mut keys = writes(run).flatten().map(Write::key).take_while(|&key| key <= EXISTS);
+        *self.pages.entry_ref(page).or_default() |= keys.any(|key| key == EXISTS);
+    }
+
     pub(crate) fn write(&mut self, page: &[u8], write: Write<'_>) {
         self.batch.write(page, write);
         let exists = self.pages.entry_ref(page).or_default();

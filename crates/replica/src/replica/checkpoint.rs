@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use loom_units::{Moment, Random};
 
@@ -20,6 +21,7 @@ const PENDING_OVERDRAFT: usize = 4;
 /// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
 /// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
 const SNAPSHOT_RETENTION: u64 = 4;
+const FREE_EVERY: Duration = Duration::from_millis(5);
 
 pub(super) struct Checkpoints {
     /// The last entry that the page store covers.
@@ -104,7 +106,10 @@ impl Replica {
     }
 
     pub(super) fn poll_checkpoints(&mut self, now: Moment) -> Moment {
-        let deadline = self.freeze_if_due(now);
+        let mut deadline = self.freeze_if_due(now);
+        if self.pages.free_some() {
+            deadline = deadline.min(now + FREE_EVERY);
+        }
         // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
         if let Some(running) = &mut self.checkpoints.running
             && running.checkpoint.position.index <= self.writer.flushed
