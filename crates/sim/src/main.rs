@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::Duration;
 
 use clap::Parser;
 use loom_sim::{Summary, for_each_seed, print_trace, run_seed, run_seed_with_backups};
@@ -54,18 +54,41 @@ fn main() -> ExitCode {
     run_seeds(arguments.seeds, threads, arguments.failures, arguments.backups)
 }
 
+/// Simulated time, and the processor time that it took.
+#[derive(Default)]
+struct Speed(Duration, Duration);
+
+impl Speed {
+    fn add(&mut self, simulated: Duration, took: Duration) {
+        *self = Self(self.0 + simulated, self.1 + took);
+    }
+
+    fn ratio(&self) -> f64 {
+        self.0.as_secs_f64() / self.1.as_secs_f64().max(f64::EPSILON)
+    }
+}
+
+/// Unlike a wall clock, this stands still while other programs have the core.
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64, backups: bool) -> ExitCode {
     let (mut total, mut passed, mut weakened) = (Summary::default(), 0, 0);
-    let (mut failed, mut busy) = (BTreeMap::<String, u64>::new(), 0.0);
+    let mut failed = BTreeMap::<String, u64>::new();
+    let (mut all, mut small) = (Speed::default(), Speed::default());
     let timed = |seed| {
-        let started = Instant::now();
-        (if backups { run_seed_with_backups(seed) } else { run_seed(seed) }, started.elapsed())
+        let started = thread_time();
+        (if backups { run_seed_with_backups(seed) } else { run_seed(seed) }, thread_time() - started)
     };
     for_each_seed(seeds, threads, timed, |(result, took)| {
         match result {
             Ok(run) => {
-                (passed, weakened, busy) =
-                    (passed + 1, weakened + u64::from(run.expired > 0), busy + took.as_secs_f64());
+                (passed, weakened) = (passed + 1, weakened + u64::from(run.expired > 0));
+                all.add(run.simulated, took);
+                if run.lanes == 5 {
+                    small.add(run.simulated, took);
+                }
                 total.simulated += run.simulated;
                 total.commits += run.commits;
                 total.backups += run.backups;
@@ -85,7 +108,11 @@ fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64, backups: boo
     if backups {
         println!("{} backups were restored and judged", total.backups);
     }
-    println!("each thread ran {:.0} times faster than real time", simulated.as_secs_f64() / busy.max(f64::EPSILON));
+    println!(
+        "a core runs {:.0} times faster than real time, and {:.0} times with five lanes",
+        all.ratio(),
+        small.ratio()
+    );
     if failed.is_empty() {
         return ExitCode::SUCCESS;
     }

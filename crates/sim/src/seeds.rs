@@ -22,6 +22,8 @@ use crate::workloads::{Emberfall, Grove, Guild, Harbor, Workload};
 pub struct Summary {
     /// How long it took in simulated time.
     pub simulated: Duration,
+    /// How many lanes the cluster had in the end, on all its machines.
+    pub lanes: usize,
     /// Events that committed.
     pub commits: u64,
     /// Events that expired with their outcome unknown. Each weakens the checks of its run.
@@ -124,6 +126,7 @@ fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
         simulated: simulation.cluster.time() - Moment(0),
         commits: outcomes().filter(|outcome| matches!(outcome, Outcome::Ok(..))).count() as u64,
         expired: simulation.exchanges.iter().filter(|exchange| exchange.is_in_doubt()).count() as u64,
+        lanes: simulation.cluster.lanes(),
         moves: simulation.operator.moves,
         backups: simulation.check_backups()?,
         packets: simulation.cluster.packets,

@@ -21,7 +21,8 @@ pub(crate) use trace;
 /// operators, `calls` for clients and `packets`; all at level `info`.
 pub fn print_trace(filter: &str) {
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_timer(Place).with_ansi(false);
-    subscriber.with_level(false).with_target(false).init();
+    // The reader may be `head`, and go away.
+    subscriber.log_internal_errors(false).with_level(false).with_target(false).init();
 }
 
 pub(crate) fn set_time(time: Moment) {

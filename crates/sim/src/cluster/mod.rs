@@ -117,6 +117,10 @@ impl Cluster {
         self.machines.len()
     }
 
+    pub(crate) fn lanes(&self) -> usize {
+        self.machines.iter().map(|machine| machine.settings.lanes).sum()
+    }
+
     /// The true time since the run began.
     pub fn time(&self) -> Moment {
         self.agenda.now
