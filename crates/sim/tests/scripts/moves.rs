@@ -5,12 +5,24 @@ use std::rc::Rc;
 
 use emberfall_check::Event;
 use loom_sim::{Harm, Shape, node_name};
+use loom_units::ShardId;
 use serde_json::json;
 
 use crate::stage::*;
 
-fn ask_to_move(stage: &mut Stage, room: u32, to: usize) -> loom_lane::RequestId {
-    stage.ask(GATEWAY, "move", json!({"context": room_path(room), "node": node_name(to)}))
+fn ask_to_move(stage: &mut Stage, asked: usize, room: u32, to: usize) -> loom_lane::RequestId {
+    stage.ask(asked, "move", json!({"context": room_path(room), "node": node_name(to)}))
+}
+
+/// Whichever node is asked, it is this shard that runs the first room's events.
+fn assert_only_owner(stage: &mut Stage, shard: ShardId) -> Verdict {
+    for node in 0..stage.cluster.size() {
+        stage.cluster.start(node);
+        let client = stage.add_client(Some(node));
+        let step = stage.submit(client, walk(0, 0));
+        assert_eq!(stamp(&stage.reply(step)?).shard, shard.0);
+    }
+    Ok(())
 }
 
 #[test]
@@ -19,7 +31,7 @@ fn an_open_intent_keeps_its_context_from_moving_but_not_from_serving() -> Verdic
     stage.hold_all("Resolve(");
     let journey = stage.send(travel(0, 0, 1));
     stage.reply(journey)?;
-    let request = ask_to_move(&mut stage, 1, SPARE);
+    let request = ask_to_move(&mut stage, GATEWAY, 1, SPARE);
     for _ in 0..10 {
         let bystander = stage.send(walk(7, 1));
         stage.run_for(ms(100))?;
@@ -42,12 +54,13 @@ fn a_destination_serves_only_on_the_sources_committed_decision() -> Verdict {
         *sealed.borrow_mut() |= packet.mentions("seal: Some");
         *sealed.borrow() && packet.from == FIRST && packet.mentions(&format!("Raft({source:?}"))
     });
-    ask_to_move(&mut stage, 0, SPARE);
+    // Any other node would outlive the source, and ask its successor for the same move.
+    ask_to_move(&mut stage, FIRST, 0, SPARE);
     stage.await_held()?;
     stage.run_for(ms(100))?;
     stage.cluster.harm(FIRST, Harm::Wipe);
     stage.cluster.stop_holding();
-    assert_eq!(stage.shard_of(walk(0, 0))?, source);
+    assert_only_owner(&mut stage, source)?;
     stage.finish()
 }
 
@@ -71,11 +84,7 @@ fn a_move_there_and_back_is_not_undone_by_its_old_messages() -> Verdict {
         stage.cluster.release(vec![packet]);
         stage.run_for(ms(15))?;
     }
-    for node in 0..stage.cluster.size() {
-        let client = stage.add_client(Some(node));
-        let step = stage.submit(client, walk(0, 0));
-        assert_eq!(stamp(&stage.reply(step)?).shard, home.0);
-    }
+    assert_only_owner(&mut stage, home)?;
     stage.finish()
 }
 

@@ -69,24 +69,24 @@ fn a_rerun_does_not_commit_the_first_attempts_intent() -> Verdict {
 #[test]
 fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.set_paused(FIRST, true);
-    stage.cluster.hold(|packet| packet.mentions("stamp: Some") || is_candidacy_of(packet, SECOND));
-    let journey = stage.send(travel(0, 0, 1));
-    stage.reply(journey)?;
-    // The participant keeps asking, and the old leader hears it before it hears that it is deposed.
-    stage.cluster.stop_holding();
-    stage.cluster.hold(|packet| carries(packet, "Resolve(") || carries(packet, "Ask"));
-    stage.run_for(ms(300))?;
-    let questions = stage.cluster.held().iter().filter(|packet| carries(packet, "Ask")).cloned();
-    let questions: Vec<_> = questions.map(|question| question.sent_to(FIRST)).collect();
-    assert!(!questions.is_empty());
-    stage.cluster.stop_holding();
+    stage.cluster.hold(|packet| packet.to == FIRST && packet.mentions("Ack("));
+    stage.run_for(ms(150))?;
+    let old_acks = stage.cluster.stop_holding();
+    // The old leader hears only those, again and again, and so believes that it still leads.
     stage.cluster.hold(|packet| {
-        if packet.to == FIRST { packet.mentions("Raft(") } else { packet.from != FIRST && carries(packet, "Resolve(") }
+        let is_cut = (packet.to == FIRST || packet.from == FIRST) && !packet.mentions("stamp: None");
+        is_cut || packet.mentions("stamp: Some") || carries(packet, "Ask") || is_candidacy_of(packet, SECOND)
     });
-    stage.cluster.release(questions);
-    stage.cluster.set_paused(FIRST, false);
-    stage.run_for(ms(200))?;
+    let journey = stage.send(travel(0, 0, 1));
+    for _ in 0..30 {
+        stage.cluster.release(old_acks.clone());
+        stage.run_for(ms(100))?;
+    }
+    assert!(stage.outcome(journey).is_some_and(committed));
+    // The participant has not heard the decision, and a stale route takes its question to the old leader.
+    let question = stage.cluster.held().iter().rfind(|packet| carries(packet, "Ask")).unwrap();
+    stage.cluster.release(vec![question.clone().sent_to(FIRST)]);
+    stage.run_for(ms(50))?;
     stage.release_all();
     assert!(committed(&stage.call(walk(0, 1))?));
     stage.finish()
