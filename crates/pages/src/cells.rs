@@ -75,6 +75,16 @@ impl Cells {
         self.bytes
     }
 
+    /// About how much of that is taken by the cells whose keys sort before `key`.
+    pub fn bytes_before(&self, key: &[u8]) -> usize {
+        let leaves = self.leaves.iter().take(self.leaf_for(key) + 1);
+        leaves
+            .map(|leaf| leaf.count_below(key))
+            .zip(&self.leaves)
+            .map(|(count, leaf)| leaf.start(count) + count * size_of::<u32>())
+            .sum()
+    }
+
     /// Starts to fetch a small page into the cache, so that an event waits for memory once and not for each cell.
     #[inline]
     pub fn prefetch(&self) {

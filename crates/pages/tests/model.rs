@@ -48,6 +48,8 @@ fn every_way_of_applying_writes_gives_the_same_page() {
             let cells = Cells::from_run(&run).unwrap();
             assert_eq!(model_of(&cells), model, "seed {seed}");
             assert!(model.iter().all(|(key, value)| cells.get(key) == Some(value)));
+            let below: usize = model.range(..vec![3]).map(|(key, value)| key.len() + value.len() + 4).sum();
+            assert_eq!(cells.bytes_before(&[3]), below);
             assert_eq!(cells.scan(&[2]).count(), model.keys().filter(|key| key[0] == 2).count());
             assert_eq!(cells.bytes(), model.iter().map(|(key, value)| key.len() + value.len() + 4).sum::<usize>());
         }

@@ -25,6 +25,7 @@ pub use scope::{Reach, Scope};
 pub use tree::Parcel;
 
 use crate::events::{Job, Origin};
+use crate::state::layout::CLIENT;
 use crate::state::{Access, Blocker, Holder, Kind, Slot, State, Stops, Usage};
 use crate::{Application, Beacon, Errand, Failure, Mode, limits};
 
@@ -358,8 +359,11 @@ impl Run {
         self.access(slot, key, usage);
         let before = self.state.pages[slot].cells.bytes();
         self.state.apply(slot, kind, key, value);
-        let after = self.state.pages[slot].cells.bytes();
-        self.check_limit(after <= limits::STATE_BYTES || after <= before, "STATE_BYTES");
+        let cells = &self.state.pages[slot].cells;
+        // The page's retry records come after its state, and don't count: they are not the handler's doing.
+        let fits =
+            cells.bytes() <= before.max(limits::STATE_BYTES) || cells.bytes_before(CLIENT) <= limits::STATE_BYTES;
+        self.check_limit(fits, "STATE_BYTES");
         self.check_limit(self.state.draft.bytes() <= limits::EVENT_BYTES, "EVENT_BYTES");
     }
 }
