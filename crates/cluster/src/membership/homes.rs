@@ -12,10 +12,6 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an orphan's leader has to accept an offer, and a new shard to elect its first leader without a member.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// An experiment: how many shards each lane is home to.
-static SHARDS_PER_LANE: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("LOOM_SHARDS_PER_CORE").ok().and_then(|n| n.parse().ok()).unwrap_or(1));
-
 #[derive(Debug, Default)]
 pub(super) struct Homes {
     reviewed_shape: u64,
@@ -62,11 +58,8 @@ fn house(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, ado
         let is_founded = shard.is_founded();
         if is_stuck && out_of_patience && shard.id != charter.root_shard {
             state.learn(now, abandoned(shard));
-            return false;
         }
-        if !is_founded || on_lane().filter(|shard| shard.home == state.id).count() >= *SHARDS_PER_LANE {
-            return is_founded;
-        }
+        return is_founded;
     }
     if own.draining {
         return true;
