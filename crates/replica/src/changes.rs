@@ -7,6 +7,8 @@ use smallvec::SmallVec;
 const LEAST_ROOM: usize = 256;
 /// A buffer of at most this size is squashed at once when cells are cleared, as when a context leaves its address.
 const SMALL_BUFFER: usize = 8 << 10;
+/// No more than this is squashed at once, which takes a millisecond or two. A checkpoint does the rest.
+const LONGEST_SQUASH: usize = 1 << 20;
 /// Runs whose lookups go forward together. A core can wait for about this many cache lines at once.
 const GROUP: usize = 16;
 /// `Write::ERASE`, encoded. Every other `Write::Clear` starts with the same two low bits.
@@ -27,8 +29,8 @@ struct Buffer {
     key: SmallVec<[u8; 48]>,
     /// Squashed whenever it is full.
     run: Vec<u8>,
-    /// The length of a long first run, as when a context has just arrived. Few later writes touch it, so it is left
-    /// out of squashes until they come to half as much.
+    /// How much at the start is left out of squashes. That is a long first run, as when a context has just arrived,
+    /// until later writes come to half as much; or what is too long to squash again.
     settled: usize,
     /// How many more times it grows without a squash, because the last gained nothing. Some pages are only added to.
     reprieves: u8,
@@ -87,7 +89,7 @@ impl Changes {
         if erases(run) || (before <= SMALL_BUFFER && run.first().is_some_and(|head| head & 3 == ERASE)) {
             buffer.clear(run, &mut self.scratch)?;
         } else {
-            if before - buffer.run.len() < run.len() {
+            if buffer.is_full_for(run) {
                 buffer.make_room(run, &mut self.scratch)?;
             }
             buffer.run.extend_from_slice(run);
@@ -138,33 +140,34 @@ impl Buffer {
         }
     }
 
+    /// Whether it must be squashed or grown before it takes `run`.
+    #[inline]
+    fn is_full_for(&self, run: &[u8]) -> bool {
+        let length = self.run.len() + run.len();
+        length > self.run.capacity() || length - self.settled > LONGEST_SQUASH
+    }
+
     fn make_room(&mut self, run: &[u8], scratch: &mut Vec<u8>) -> Result<(), Malformed> {
-        if self.reprieves > 0 {
-            self.reprieves -= 1;
-            self.run.reserve_exact(run.len().max(self.run.len() / 2));
-            return Ok(());
-        }
-        if self.run.len() - self.settled > self.settled / 2 + LEAST_ROOM {
+        if self.run.len() <= LONGEST_SQUASH && self.run.len() - self.settled > self.settled / 2 + LEAST_ROOM {
             self.settled = 0;
         }
         let before = self.run.len() - self.settled;
-        self.squash(scratch)?;
-        let live = self.run.len() - self.settled;
-        if live == before && live > 2 * LEAST_ROOM {
-            self.reprieves = 6;
+        if self.reprieves > 0 {
+            self.reprieves -= 1;
+        } else {
+            self.squash(scratch)?;
+            if self.run.len() - self.settled == before && before > 2 * LEAST_ROOM {
+                self.reprieves = 6;
+            }
         }
-        if self.run.is_empty() && run.len() > 2 * LEAST_ROOM {
-            self.settled = run.len();
+        let live = self.run.len() - self.settled;
+        if live + run.len() > LONGEST_SQUASH / 2 || (self.run.is_empty() && run.len() > 2 * LEAST_ROOM) {
+            self.settled = self.run.len() + run.len();
         }
         if self.run.capacity() - self.run.len() < run.len() + live / 2 {
-            self.run.reserve_exact(
-                run.len()
-                    + if self.settled > 0 {
-                        live.max(LEAST_ROOM)
-                    } else {
-                        live.max(LEAST_ROOM.saturating_sub(run.len()))
-                    },
-            );
+            let least = if self.settled > 0 { LEAST_ROOM } else { LEAST_ROOM.saturating_sub(run.len()) };
+            let ample = if self.run.len() > LONGEST_SQUASH { self.run.len() } else { live };
+            self.run.reserve_exact(run.len() + ample.max(least));
         }
         Ok(())
     }
@@ -195,4 +198,31 @@ impl Buffer {
 /// Whether a run starts by removing the whole page, so that nothing before it matters.
 pub(crate) fn erases(run: &[u8]) -> bool {
     run.first() == Some(&ERASE)
+}
+
+#[cfg(test)]
+mod tests {
+    use loom_pages::{Write, fold};
+    use loom_units::Random;
+
+    use super::*;
+
+    #[test]
+    fn a_buffer_has_the_effect_of_all_its_runs_however_long_it_gets() {
+        for (seed, cells, value_bytes, runs) in [(1, 8, 20, 3000), (2, 200, 700, 3000), (3, 5000, 600, 20_000)] {
+            let (mut random, mut changes, mut all) = (Random(seed), Changes::default(), Vec::new());
+            for _ in 0..runs {
+                let (key, mut run) = (random.below(cells).to_le_bytes(), Vec::new());
+                match random.below(100) {
+                    0 => Write::Clear(&key[..1]).encode(&mut run),
+                    1..10 => Write::Remove(&key).encode(&mut run),
+                    fill => Write::Put(&key, &vec![fill as u8; value_bytes]).encode(&mut run),
+                }
+                changes.add(b"page", &run).unwrap();
+                all.append(&mut run);
+            }
+            assert_eq!(fold(&[changes.run(b"page")]), fold(&[&all]), "seed {seed}");
+            assert!(changes.run(b"page").len() < all.len());
+        }
+    }
 }
