@@ -44,7 +44,7 @@ impl Committed for Store {
     }
 
     fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
-        self.0.keys(prefix, after, limit).map_err(|_| Damaged)
+        self.0.possible_keys(prefix, after, limit).map_err(|_| Damaged)
     }
 }
 

@@ -59,6 +59,21 @@ impl Pages {
 
     /// In order, the first `limit` keys of pages that start with `prefix` and are greater than `after`.
     pub fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
+        self.list(prefix, after, limit, exists)
+    }
+
+    /// The same, but with pages that were lately emptied. Skipping those can take long, as after a subtree has left.
+    pub fn possible_keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
+        self.list(prefix, after, limit, |_| Ok(true))
+    }
+
+    fn list(
+        &self,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        limit: usize,
+        counts: fn(Runs<'_>) -> Result<bool, Malformed>,
+    ) -> Result<Vec<Vec<u8>>, DiskError> {
         let from = after.map(successor).filter(|from| from[..] > *prefix).unwrap_or_else(|| prefix.to_vec());
         let mut keys = Vec::new();
         self.reading(|layers| {
@@ -66,7 +81,7 @@ impl Pages {
                 if keys.len() == limit || !key.starts_with(prefix) {
                     return Ok(false);
                 }
-                if exists(runs)? {
+                if counts(runs)? {
                     keys.push(key.to_vec());
                 }
                 Ok(true)

@@ -1,9 +1,11 @@
-//! The destination's side of a move. Pages go straight into the log, and are loaded like any others afterwards.
+//! The destination's side of a move. Pages go straight into the log, and are loaded like any others afterwards. Only
+//! the top one is built as it comes: it lists every child and nearly every event needs it, so loading it would make the
+//! pause depend on the size.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_pages::{Write, runs, writes};
+use loom_pages::{Cells, Write, runs, writes};
 use loom_protocol::Stamp;
 use loom_units::Moment;
 
@@ -19,6 +21,8 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 pub(super) struct Arrival {
     pub(super) piece: Piece,
     phase: Phase,
+    /// The page at the piece's prefix, so far. A later leader has none.
+    top: Option<Cells>,
     ask_at: Moment,
 }
 
@@ -39,7 +43,7 @@ pub(super) fn load(state: &mut State, now: Moment) -> Result<BTreeMap<AttemptId,
     for (key, value) in read_table(&*state.committed, ARRIVALS_PAGE)?.scan(&[]) {
         let (attempt, (piece, seal)): (AttemptId, (Piece, Seal)) = (decode(key)?, decode(value)?);
         state.barriers.push(barrier(attempt, &piece));
-        arrivals.insert(attempt, Arrival { piece, phase: Phase::Sealed(seal), ask_at: now });
+        arrivals.insert(attempt, Arrival { piece, phase: Phase::Sealed(seal), top: None, ask_at: now });
     }
     Ok(arrivals)
 }
@@ -67,7 +71,8 @@ impl Engine {
         }
         let phase = Phase::Clearing(Scan::new(&self.state, page_key(&offer.prefix)));
         let piece = Piece { prefix: offer.prefix, holes: offer.holes };
-        self.moves.arrivals.insert(offer.attempt, Arrival { piece, phase, ask_at: self.now.moment + ASK_EVERY });
+        let (top, ask_at) = (Some(Cells::default()), self.now.moment + ASK_EVERY);
+        self.moves.arrivals.insert(offer.attempt, Arrival { piece, phase, top, ask_at });
     }
 
     /// Returns whether there is more to clear at once.
@@ -105,7 +110,7 @@ impl Engine {
             early.insert(chunk.number, chunk);
             let mut seal = None;
             while let Some(chunk) = early.remove(next) {
-                if self.log_chunk(&arrival.piece, &chunk.batch).is_none() {
+                if self.log_chunk(&arrival.piece, &mut arrival.top, &chunk.batch).is_none() {
                     return self.lift_barrier(attempt);
                 }
                 (*next, seal) = (*next + 1, chunk.seal);
@@ -125,7 +130,7 @@ impl Engine {
     }
 
     /// None if the chunk is malformed, or has a page that this shard owns, as one from a deposed leader may.
-    fn log_chunk(&mut self, piece: &Piece, batch: &[u8]) -> Option<()> {
+    fn log_chunk(&mut self, piece: &Piece, top: &mut Option<Cells>, batch: &[u8]) -> Option<()> {
         for run in runs(batch) {
             let (key, run) = run.ok()?;
             let (path, chunk) = parse_page_key(key)?;
@@ -135,13 +140,16 @@ impl Engine {
                     self.agenda.note_arrival(&path, cell, value, &mut self.state.log);
                 }
             }
+            if let Some(top) = top.as_mut().filter(|_| chunk.is_none() && path == piece.prefix) {
+                top.apply_run(run).ok()?;
+            }
             self.state.write_unowned(&path, key, run);
         }
         Some(())
     }
 
     pub(crate) fn resolve_arrival(&mut self, attempt: AttemptId, stamp: Option<Stamp>) {
-        let Some(Arrival { piece, phase, .. }) = self.moves.arrivals.remove(&attempt) else { return };
+        let Some(Arrival { piece, phase, top, .. }) = self.moves.arrivals.remove(&attempt) else { return };
         self.lift_barrier(attempt);
         self.sweep.note_activity(self.now.moment);
         let Phase::Sealed(seal) = phase else { return };
@@ -149,6 +157,9 @@ impl Engine {
         state.log.write_table(ARRIVALS_PAGE, Write::Remove(&encode(&attempt)));
         let Some(stamp) = stamp else { return };
         state.map.take(&piece, stamp.clock, &mut state.log);
+        if let Some(top) = top.filter(|_| state.resident(piece.prefix.as_str()).is_none()) {
+            state.admit(&piece.prefix, top);
+        }
         state.totals.expired_before = state.totals.expired_before.max(seal.expired_before);
         state.totals.contexts += seal.contexts;
         self.spoil_snapshots(&piece.prefix);

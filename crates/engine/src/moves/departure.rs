@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_pages::{Batch, writes};
+use loom_pages::{Batch, Write, writes};
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Path, Payload, Rejection};
 use loom_units::{HashMap, Moment, ShardId};
 
 use super::{Moved, Refusal};
 use crate::events::Asker;
-use crate::state::layout::{page_key, parse_page_key};
+use crate::state::layout::{Key, page_key, parse_page_key};
 use crate::state::{Barrier, Piece, Scan, Stops, Tap};
 use crate::{Address, Age, AttemptId, Chunk, Engine, Message, Offer, Response, Route, Seal};
 
 const MAX_DEPARTURES: usize = 16;
 const CHUNK_BYTES: usize = 128 << 10;
+/// Bounds a turn in which few pages have anything to copy.
+const PAGES_PER_TURN: usize = 512;
 /// Chunks that the destination has not committed yet. This paces the copy.
 const CHUNKS_IN_FLIGHT: u64 = 8;
 /// Live writes are sent on at least this often, so that few are left for the pause.
@@ -41,7 +43,8 @@ pub(super) struct Departure {
 
 enum Phase {
     Offered,
-    Copying(Scan),
+    /// With the page that is partly copied, and its first cell that is not.
+    Copying(Scan, Option<(Path, Key)>),
     /// Until the destination has this many chunks, and it is this late.
     CatchingUp(u64, Moment),
     Draining(Moment),
@@ -116,7 +119,7 @@ impl Engine {
             Err(refusal) => return self.call_off(attempt, refusal),
         }
         departure.last_heard = self.now.moment;
-        departure.phase = Phase::Copying(Scan::new(&self.state, page_key(&departure.piece.prefix)));
+        departure.phase = Phase::Copying(Scan::new(&self.state, page_key(&departure.piece.prefix)), None);
         let piece = departure.piece.clone();
         self.state.log.taps.push(Tap { attempt, piece, batch: Batch::default(), pages: HashMap::default() });
     }
@@ -170,10 +173,10 @@ impl Engine {
         let (now, has_window) = (self.now.moment, departure.sent - departure.stored < CHUNKS_IN_FLIGHT);
         let mut more = false;
         match departure.phase {
-            Phase::Copying(ref scan) if has_window && scan.is_ready(&self.state) => {
+            Phase::Copying(ref scan, _) if has_window && scan.is_ready(&self.state) => {
                 more = self.copy_some(attempt, departure)
             }
-            Phase::Copying(_) => {}
+            Phase::Copying(..) => {}
             Phase::CatchingUp(chunks, from) if departure.stored >= chunks && now >= from => {
                 let (piece, stops) = (departure.piece.clone(), Stops::NewIntents);
                 self.state.barriers.push(Barrier { owner: attempt, piece, age: Age::default(), stops });
@@ -206,8 +209,15 @@ impl Engine {
     /// outputs that is read from the committed store, it holds only cells that are never written again.
     fn copy_some(&mut self, attempt: AttemptId, departure: &mut Departure) -> bool {
         let first = departure.sent;
-        while departure.sent == first {
-            let Phase::Copying(scan) = &mut departure.phase else { return false };
+        for _ in 0..PAGES_PER_TURN {
+            let Phase::Copying(scan, unfinished) = &mut departure.phase else { return false };
+            if departure.sent > first {
+                break;
+            } else if let Some((path, from)) = unfinished.take() {
+                *unfinished = self.copy_cells(attempt, &path, &from).map(|next| (path, next));
+                self.send_full_chunk(attempt, departure);
+                continue;
+            }
             let Some(key) = scan.next(&mut self.state) else {
                 self.send_chunk(attempt, departure, None);
                 departure.phase = Phase::CatchingUp(departure.sent, self.now.moment);
@@ -217,6 +227,10 @@ impl Engine {
             let Some((path, chunk)) = page else { continue };
             let mut run = Vec::new();
             match self.state.resident(path.as_str()).filter(|_| chunk.is_none()) {
+                Some(slot) if self.state.pages[slot].cells.bytes() > CHUNK_BYTES => {
+                    *unfinished = Some((path, Key::new()));
+                    continue;
+                }
                 Some(slot) => self.state.pages[slot].cells.encode(&[], &mut run),
                 None => {
                     let read = self.state.committed.read(&key);
@@ -236,6 +250,21 @@ impl Engine {
             self.send_full_chunk(attempt, departure);
         }
         true
+    }
+
+    /// Copies a context's cells until the chunk is full, and returns the key to go on from. Each is copied as it is by
+    /// then, so a long page can take many turns.
+    fn copy_cells(&mut self, attempt: AttemptId, path: &Path, from: &[u8]) -> Option<Key> {
+        let (slot, page) = (self.state.open(path)?, page_key(path));
+        let state = &mut *self.state;
+        let tap = state.log.taps.iter_mut().find(|tap| tap.attempt == attempt)?;
+        for (key, value) in state.pages[slot].cells.scan_from(from) {
+            if tap.batch.len() >= CHUNK_BYTES {
+                return Some(key.into());
+            }
+            tap.write(&page, Write::Put(key, value));
+        }
+        None
     }
 
     fn send_full_chunk(&mut self, attempt: AttemptId, departure: &mut Departure) {

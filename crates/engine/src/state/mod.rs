@@ -188,13 +188,18 @@ impl State {
         }
         let cells = read_table(&*self.committed, &page_key(path));
         let cells = self.checked(cells);
+        Some(self.admit(path, cells))
+    }
+
+    /// Makes a page resident that is not. `cells` are what is committed of it.
+    pub(crate) fn admit(&mut self, path: &Path, cells: Cells) -> Slot {
         let (counted_bytes, map_version) = (cells.bytes() + PAGE_OVERHEAD, self.map.version);
         self.resident_bytes += counted_bytes;
         let (locks, recently_used) = (Locks::default(), true);
         let page = Page { cells, locks, path: path.clone(), written: 0, counted_bytes, map_version, recently_used };
         let slot = self.pages.insert(page);
         self.index.insert(hash(path.as_str()), slot);
-        Some(slot)
+        slot
     }
 
     /// What was read; or, after marking the state as damaged, a placeholder that will never be shown.
