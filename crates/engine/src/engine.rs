@@ -327,7 +327,7 @@ impl Engine {
     /// Where to send something for `path`.
     pub fn likely_owner(&self, path: &Path) -> ShardId {
         let me = self.settings.shard;
-        match (self.state.map.route(path), self.settings.routes.borrow().owner(path)) {
+        match (self.state.signpost(path), self.settings.routes.borrow().owner(path)) {
             (Some(own), _) if own.shard == me => me,
             (_, Some(guess)) if guess != me => guess,
             (Some(own), _) => own.shard,

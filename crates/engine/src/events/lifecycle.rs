@@ -111,7 +111,7 @@ impl Engine {
 
     #[cold]
     fn turn_away(&mut self, job: &Job) -> Stop {
-        let hint = self.state.map.route(job.home()).cloned();
+        let hint = self.state.signpost(job.home()).cloned();
         match &job.origin {
             Origin::Call(_) | Origin::Errand { .. } => self.respond_now(job, Response::Elsewhere(hint.map(Box::new))),
             Origin::Branch(_) => self.redirect_branch(job, hint),

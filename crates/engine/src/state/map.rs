@@ -65,6 +65,17 @@ impl Map {
         path.lineage().find_map(|prefix| self.routes.get(prefix))
     }
 
+    /// Where to send something for `path`: the entry that decides it, or as `coin` falls a newer one further up.
+    ///
+    /// An entry beneath another shard's subtree may be the only way to its context. Or it may be long out of date, and
+    /// name a shard whose own entry has since been shortened to this one. Only the asker's way here could tell which,
+    /// so both are given out in turn, and no call goes round in a circle for long.
+    pub(crate) fn signpost(&self, path: &Path, coin: bool) -> Option<&Route> {
+        let entries = path.lineage().filter_map(|prefix| self.routes.get(prefix));
+        let newest = entries.take_while(|route| coin && route.shard != self.me).max_by_key(|route| route.epoch);
+        newest.or_else(|| self.route(path))
+    }
+
     pub(crate) fn owns(&self, path: &Path) -> bool {
         self.route(path).is_some_and(|route| route.shard == self.me)
     }

@@ -12,7 +12,7 @@ mod scan;
 
 use loom_pages::{Cells, Index, KeyHash, Write, prefetch, same_key};
 use loom_protocol::{Path, Stamp};
-use loom_units::{HashMap, ShardId};
+use loom_units::{HashMap, Random, ShardId};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -26,8 +26,8 @@ pub use map::read_map;
 pub(crate) use map::{Map, Piece, descendants};
 pub(crate) use scan::Scan;
 
-use crate::AttemptId;
 use crate::backup::Listing;
+use crate::{AttemptId, Route};
 
 /// What a resident page costs beyond its cells.
 const PAGE_OVERHEAD: usize = 300;
@@ -131,6 +131,11 @@ impl State {
     pub(crate) fn tick(&mut self) -> Stamp {
         self.totals.clock += 1;
         Stamp { clock: self.totals.clock, shard: self.me.0 }
+    }
+
+    /// The entry of the map to which something for `path` is sent on.
+    pub(crate) fn signpost(&self, path: &Path) -> Option<&Route> {
+        self.map.signpost(path, Random(self.totals.clock).below(2) == 0)
     }
 
     pub(crate) fn witness(&mut self, clock: u64) {

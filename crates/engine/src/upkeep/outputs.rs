@@ -231,7 +231,7 @@ impl Engine {
             return self.mail.send(from, Message::Astray(context, None));
         }
         let Some(slot) = self.state.open(&context) else {
-            let hint = self.state.map.route(&context).cloned();
+            let hint = self.state.signpost(&context).cloned();
             return self.mail.send(from, Message::Astray(context, hint));
         };
         let watched = self.outputs.watched.entry_ref(&context).or_default();

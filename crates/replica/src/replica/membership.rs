@@ -145,7 +145,11 @@ impl Replica {
     pub(super) fn handle_removed(&mut self, now: Moment, version: u64) {
         // A membership from before this copy joined leaves it out too. Replay may yet show that it joined again.
         let is_replaying = self.applied() < self.committed() && self.committed() > version;
-        if version >= self.members.version && version > self.admitted_at && !is_replaying {
+        // A roll call admits every voter, also one whose removal is in the log and commits with that very admission.
+        let sees_it_too = version == self.members.version
+            && self.applied() >= self.admitted_at
+            && !self.members.contains(self.host.node);
+        if version >= self.members.version && (version > self.admitted_at || sees_it_too) && !is_replaying {
             tracing::info!(shard = ?self.shard, "this copy was removed from its group");
             self.destroy_at(now);
         }

@@ -152,3 +152,20 @@ fn a_removed_copy_stays_until_every_voter_holds_its_removal() {
     world.cut(&[]);
     world.run_until("the old copy erases itself", |world| world.nodes[4].replica.is_none());
 }
+
+#[test]
+fn a_copy_that_a_roll_call_admits_just_before_its_removal_commits_still_goes() {
+    for steps in 0..20 {
+        let mut world = World::five();
+        world.copy(0).remove_copy(id(4)).unwrap();
+        (0..steps).for_each(|_| world.step());
+        let running: Vec<_> = (0..5).filter(|&node| world.standing(node).is_some()).collect();
+        running.iter().for_each(|&node| world.power_off(node));
+        running.iter().for_each(|&node| world.start(node));
+        world.run(5000);
+        let leader = world.leader().unwrap();
+        // A late append may make it an empty copy again, which goes by its own timeout.
+        let is_kept = world.standing(4).is_some() && world.view(4).applied > 0;
+        assert_eq!(world.view(leader).members.contains(id(4)), is_kept, "after {steps} steps");
+    }
+}
