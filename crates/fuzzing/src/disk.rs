@@ -66,7 +66,7 @@ static FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let entries = (1..=ENTRIES).map(entry).collect();
     disk.submit_log(SHARD, LogJob::Append { entries, state: "state".into(), mark: Mark::default() });
     let mut changes = Changes::default();
-    (0..PAGES).for_each(|page| drop(changes.add(&[page], &run()).unwrap()));
+    (0..PAGES).for_each(|page| changes.add(&[page], &run()).unwrap());
     disk.submit_pages(SHARD, PageJob::Fold { changes: Arc::new(changes), record: Some("record".into()), paced: false });
     disk.dispatch();
     assert_eq!(done.iter().flatten().take(2).count(), 2);

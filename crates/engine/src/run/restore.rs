@@ -58,7 +58,7 @@ impl Run {
         for (position, item) in items.iter().enumerate() {
             let path = path_of(item);
             self.check_limit(path.as_str().len() <= crate::limits::PATH_BYTES, "PATH_BYTES");
-            match self.enter(&path) {
+            match self.enter(path) {
                 Ok(slot) => visit(self, slot, item)?,
                 Err(_) => elsewhere.push(position),
             }
