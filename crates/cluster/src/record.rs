@@ -193,3 +193,37 @@ pub enum Place {
     /// On the node with this name, while that node takes work.
     Pinned(String),
 }
+
+/// Records are gossiped and saved as `postcard`, which has no names: a reordered field would be misread.
+#[test]
+fn the_format_is_pinned() {
+    let node = NodeRecord {
+        name: "n".into(),
+        version: 2,
+        nonce: 3,
+        health: Health::Lost,
+        client_address: "c".into(),
+        peer_address: "p".into(),
+        machine: "m".into(),
+        zone: None,
+        lanes: 4,
+        draining: true,
+        adopting: vec![ShardId(5)],
+    };
+    let load = Load { cpu: 0.5, events_per_s: 2.0, contexts: 9, apart: 10, resident_bytes: 11, memory: 0.0 };
+    let founding = ShardRecord::founding(ShardId(2), NodeId(3), vec![NodeId(4)]);
+    let shard = ShardRecord { leader: NodeId(5), strikes: 6, healthy: vec![(NodeId(7), 8)], load, ..founding };
+    let rule = RuleRecord { target: "t".into(), version: 2, place: Some(Place::Pinned("n".into())) };
+    let cases: [(Record, &[u8]); _] = [
+        (Record::Charter(Charter { cluster: 4, root_shard: ShardId(3), tolerate: 2 }), &[0, 4, 3, 2]),
+        (Record::Node(node), &[1, 1, b'n', 2, 3, 2, 1, b'c', 1, b'p', 1, b'm', 0, 4, 1, 1, 5]),
+        (
+            Record::Shard(shard),
+            &[2, 2, 0, 1, 1, 4, 0, 5, 3, 0, 6, 1, 7, 8, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0],
+        ),
+        (Record::Rule(rule), &[3, 1, b't', 2, 1, 3, 1, b'n']),
+    ];
+    for (record, bytes) in cases {
+        assert_eq!(postcard::to_stdvec(&record).unwrap(), bytes, "{record:?}");
+    }
+}

@@ -4,7 +4,8 @@ use loom_engine::{Address, Route};
 use loom_units::{LaneKey, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-/// A lane takes packets of its own version and the one before, which is what lets a cluster be upgraded node by node.
+/// A lane takes packets of its own version and the one before, and drops newer ones. So a build that raises this must
+/// go on *sending* the one before until every node runs that build; see "Changing a format" in `docs/architecture.md`.
 pub(crate) const VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,4 +72,58 @@ pub(crate) fn open(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Letter
 /// A packet's letters as text, for traces and for tests that hold chosen ones back.
 pub fn describe_packet(packet: &[u8]) -> Vec<String> {
     open(packet).into_iter().flat_map(|(_, letters)| letters).map(|letter| format!("{letter:?}")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use loom_engine::{AttemptId, Message, Predecessor, Purpose, Request, Response};
+    use loom_protocol::{Call, Caller, Encoding, Path, Payload, Role};
+
+    use super::*;
+
+    const HEADER: Header = Header { version: VERSION, cluster: 2, lane: LaneKey(3), unix_ms: 4 };
+
+    fn request() -> Message {
+        let args = Payload::empty_object(Encoding::Binary);
+        Message::Request(Box::new(Request {
+            ticket: 6,
+            purpose: Purpose::Event,
+            caller: Caller { subject: "s".into(), role: Role::Server },
+            call: Call { client: "c".into(), seq: 9, at: 10, ack: 7, to: Path::root(), event: "e".into(), args },
+            home: None,
+            after: Some(Predecessor { seq: 8, home: None }),
+        }))
+    }
+
+    /// `postcard` has no names, so a reordered field or variant would misread older nodes without any error.
+    #[test]
+    fn the_format_is_pinned() {
+        assert_eq!(postcard::to_stdvec(&HEADER).unwrap(), [1, 2, 3, 4]);
+
+        let (shard, to) = (ShardId(5), ShardId(6));
+        let between = |message| Letter::Between { from: shard, to, message };
+        let attempt = AttemptId { shard, term: 7, number: 8 };
+        let whereabouts = Whereabouts { shard, term: 6, serving: true, members: vec![NodeId(7)], map: None };
+        let cases: [(Letter, &[u8]); _] = [
+            (
+                Letter::FromGateway(shard, request()),
+                b"\x01\x05\0\x06\0\x01s\x01\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0",
+            ),
+            (Letter::ToGateway(shard, Message::Response(6, Response::Bounced)), &[2, 5, 1, 6, 2]),
+            (between(Message::Ask { attempt, wound: true }), &[3, 5, 6, 10, 5, 7, 8, 1]),
+            (between(Message::Stored(attempt, 9)), &[3, 5, 6, 17, 5, 7, 8, 9]),
+            (Letter::Lookup { shard, with_map: true }, &[4, 5, 1]),
+            (Letter::Whereabouts(Box::new(whereabouts)), &[5, 5, 6, 1, 1, 7, 0]),
+            (Letter::Control(Box::new(crate::control::Message::Salvage(shard))), &[6, 4, 5]),
+        ];
+        for (letter, bytes) in cases {
+            assert_eq!(postcard::to_stdvec(&letter).unwrap(), bytes, "{letter:?}");
+        }
+    }
+
+    #[test]
+    fn only_this_version_and_the_one_before_are_taken() {
+        let is_taken = |version| open(&postcard::to_stdvec(&Header { version, ..HEADER }).unwrap()).is_some();
+        assert_eq!([VERSION - 1, VERSION, VERSION + 1].map(is_taken), [true, true, false]);
+    }
 }

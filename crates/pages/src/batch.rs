@@ -78,3 +78,16 @@ pub fn runs(mut batch: &[u8]) -> impl Iterator<Item = Result<(&[u8], &[u8]), Mal
         })
     })
 }
+
+/// Logs and page stores hold these bytes, so a change to them is a new disk format.
+#[test]
+fn the_format_is_pinned() {
+    let mut batch = Batch::default();
+    batch.write(b"p", Write::Put(b"k", b"vv"));
+    batch.write(b"p", Write::Remove(b"r"));
+    batch.write(b"q", Write::ERASE);
+    assert_eq!(batch.take(), [1, b'p', 7, 4, b'k', 2, b'v', b'v', 5, b'r', 1, b'q', 1, 2]);
+
+    batch.write(b"p", Write::Put(b"", &[0; 300]));
+    assert_eq!(batch.take()[..7], [1, b'p', 0xaf, 2, 0, 0xac, 2]);
+}

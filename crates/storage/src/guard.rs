@@ -52,3 +52,9 @@ fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
     hasher.update(value);
     hasher.finalize().to_le_bytes()
 }
+
+/// With another checksum, every disk would seem damaged at once.
+#[test]
+fn the_seal_is_pinned() {
+    assert_eq!(seal(b"k", b"v".to_vec()), [b'v', 219, 69, 173, 103]);
+}

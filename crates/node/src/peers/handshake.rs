@@ -91,9 +91,19 @@ impl Hello {
 mod tests {
     use super::*;
 
+    fn hello() -> Hello {
+        Hello { name: "n1".into(), nonce: 9, peer_address: "a:1".into(), purpose: Purpose::Greeting }
+    }
+
+    #[test]
+    fn the_format_is_pinned() {
+        let header = [9, 0, 0, 0, 25, 105, 151, 245, 0, 0];
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x01\0"[..], &header, b"\x02n1\x09\x03a:1\x01"].concat());
+    }
+
     #[tokio::test]
     async fn only_adjacent_versions_are_accepted() {
-        let hello = Hello { name: "n1".into(), nonce: 9, peer_address: "a:1".into(), purpose: Purpose::Greeting };
+        let hello = hello();
         for version in [VERSION - 1, VERSION, VERSION + 1] {
             assert_eq!(Hello::read(&mut &hello.encode(version)[..]).await.unwrap(), hello);
         }
