@@ -1,6 +1,6 @@
 # Two eager followers, two lazy ones
 
-**The problem.** In the prototype of the log, cost followed batches and not events, and about 80% of it was kernel time.
+**The problem.** In an earlier prototype of the log, cost followed batches and not events, and about 80% of it was kernel time.
 With five copies a batch costs four appends, four flushes at followers and four acknowledgements, though a commit needs
 only two of each.
 

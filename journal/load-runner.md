@@ -28,7 +28,7 @@ benchmark measures rejections.
 So one room can be offered twice its target. Beyond some 500,000 events/s in a room the runner will be the limit, and
 will say that it lagged.
 
-The plan was to allocate nothing for an event. It still allocates for the path, the arguments and the reply, because it
+The aim was to allocate nothing for an event. It still allocates for the path, the arguments and the reply, because it
 uses the checker's description of an event and the protocol's own codecs. Allocation was about 16% of the profile, and
 drawing a player, which misses the cache, 22%. The targets were met, so a second encoder was not worth keeping correct.
 

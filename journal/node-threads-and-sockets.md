@@ -8,7 +8,7 @@ up under that. Latencies and peak rates do not.
 
 ## Options
 
-- **A tokio runtime for each lane, with a task for each socket** (the plan). Its timer rounds to a millisecond, and a
+- **A tokio runtime for each lane, with a task for each socket** (the first design). Its timer rounds to a millisecond, and a
   task can't be told "read only this much, then let the lane turn". Not built, so not measured.
 - **`mio` for everything.** HTTP, DNS and TLS handshakes would be written by hand, on the events' own core.
 - **Both (chosen).** A lane's thread is a plain `mio` loop over established sockets. A tokio *front* accepts, dials,

@@ -8,7 +8,7 @@ without an error, or of panicking at a damaged file at every start.
 
 - **One thread, one flush for all lanes.** A lane gathers its jobs and hands them over at the end of its turn. Handing
   each over at once would let the first start a flush and make the rest wait for a second (reasoned, not measured).
-- **One `redb` file for each copy, not one for the node,** which was the plan. Dropping a table walks its tree, so a
+- **One `redb` file for each copy, not one for the node,** as was first designed. Dropping a table walks its tree, so a
   damaged copy could never be dropped without dropping all of them. A file is dropped by `unlink`, and its space comes
   back. A transaction never spanned shards, so the number of flushes is the same.
 - **Transactions of 1 MB** (512 KB for the numbers below), each followed by a rest as long as its commit took, on a thread of niceness 5. A

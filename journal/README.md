@@ -1,0 +1,38 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and what was guessed wrong.
+Entries tell what was known when they were written, so their figures are of that day's code. `docs/` says how Loom is now.
+
+## Events
+- [A handler is run again, instead of waiting](run-again-instead-of-waiting.md): how an event spans shards and holds no lock at home.
+- [Wide reads, and the order of outputs](wide-reads-and-output-order.md): a consistent audit that stops writers for one round trip.
+- [Overload](overload.md): why calls wait rather than being refused, and when a flood is refused early.
+- [Slow and lossy links](slow-and-lossy-links.md): two timeouts that were too short and too long.
+- [Backups](backups.md): a wide read that stays open.
+
+## Replication and disks
+- [Copies store pages](copies-store-pages.md): why the log holds only blind writes.
+- [`raft` decides; Loom sends](raft-as-arbiter.md): which part of the library is used, and times for failover.
+- [Two eager followers, two lazy ones](lazy-replication.md): five copies for about half the messages.
+- [Trusting a disk after a restart](rejoining.md): old and empty disks, and the arguments that lost writes in tests.
+- [The disk](storage.md): one log for the node, one page store for each copy.
+
+## Nodes and the cluster
+- [Membership without a registry](no-registry.md): gossip along fixed rings, placing copies, and founding.
+- [A node that is cut off](cut-off-nodes.md): how it knows to send its clients away.
+- [The node's threads and sockets](node-threads-and-sockets.md): one loop for each lane, and a front for everything slow.
+- [Security](security.md): one certificate for all nodes, tokens, and what TLS costs.
+
+## Authors and clients
+- [The authoring API](authoring-api.md): fields as handles, and ownership checked by the compiler.
+- [State that outlives its code](state-outlives-code.md): versions and upgrades of stored state.
+- [Finding a context by name](finding-by-name.md): a directory whose changes commute.
+- [Timers and rolling upgrades, measured](timers-and-upgrades-measured.md): lateness, and an upgrade under load.
+- [The codecs](codecs.md): JSON and binary, and the parser that was not worth keeping.
+- [Order and failover in the clients](client-order-and-failover.md): sending again without reordering.
+- [The dashboard](dashboard-heat-map.md): a heat map for 60,000 rooms, and charts without a collector.
+
+## Testing and measuring
+- [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
+- [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
+- [Local clusters](local-clusters.md): real processes that leave nothing behind.
