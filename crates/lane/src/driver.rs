@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use loom_cluster::Identity;
 use loom_protocol::NodeMessage;
 use loom_units::{LaneKey, NodeId};
 
@@ -83,22 +84,8 @@ pub type ResponseWriter = Box<dyn FnOnce() -> OperatorResponse + Send>;
 /// Who a node is and how it behaves.
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
-    /// Unique in the cluster.
-    pub name: String,
-    /// The `host:port` that clients dial.
-    pub client_address: String,
-    /// The `host:port` that nodes dial.
-    pub peer_address: String,
-    /// The unit of failure.
-    pub machine: String,
-    /// A larger unit of failure.
-    pub zone: Option<String>,
-    /// Some nodes' peer addresses.
-    pub seeds: Vec<String>,
-    /// How many lanes the node runs.
-    pub lanes: usize,
-    /// Drawn anew at every start. It also seeds every random choice.
-    pub nonce: u64,
+    /// From its command line. The nonce also seeds every random choice.
+    pub identity: Identity,
     /// Intervals and bounds.
     pub tuning: Tuning,
 }

@@ -66,14 +66,15 @@ impl Lane {
         beacon: Arc<Beacon>,
         disk: Rc<dyn Disk>,
     ) -> Result<Self, DiskError> {
-        let mut random = Random(Random(node.nonce).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
-        let host = Host { node: NodeId::of(&node.name), disk, settings: node.tuning.copies.clone() };
+        let mut random =
+            Random(Random(node.identity.nonce).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
+        let host = Host { node: NodeId::of(&node.identity.name), disk, settings: node.tuning.copies.clone() };
         let saved = host.disk.saved_copies()?.into_iter();
         let copies = saved
             .map(|saved| (saved.shard, Copy::new(Replica::open(now.moment, host.clone(), saved, random.next_u64()))));
         Ok(Self {
             copies: copies.collect(),
-            router: Router::new(Post::new(host.node, index, node.lanes)),
+            router: Router::new(Post::new(host.node, index, node.identity.lanes)),
             calls: Calls::new(random.next_u64()),
             subscriptions: Subscriptions::new(random.next_u64()),
             clocks: Clocks::default(),
@@ -173,7 +174,7 @@ impl Lane {
                 beacon: self.beacon.clone(),
                 routes: routes.clone(),
                 retry_window: self.node.tuning.retry_window,
-                resident_bytes: self.node.tuning.resident_bytes / self.node.lanes,
+                resident_bytes: self.node.tuning.resident_bytes / self.node.identity.lanes,
                 seed: self.random.next_u64(),
             };
             // An engine must know whether it is the root's, which a node that lost its notes learns by gossip.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use loom_keys::{Tls, TokenChecker, TokenRules};
-use loom_lane::{NodeSettings, Tuning};
+use loom_lane::{Identity, NodeSettings, Tuning};
 use loom_replica::Replication;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -90,7 +90,7 @@ impl Config {
         if args.eager_replication {
             tuning.copies.replication = Replication::Eager;
         }
-        let settings = NodeSettings {
+        let identity = Identity {
             name,
             client_address,
             peer_address,
@@ -99,10 +99,9 @@ impl Config {
             seeds: args.seeds,
             lanes,
             nonce: rand::random(),
-            tuning,
         };
         let config = Self {
-            settings: Arc::new(settings),
+            settings: Arc::new(NodeSettings { identity, tuning }),
             data,
             keys,
             limits,

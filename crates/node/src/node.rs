@@ -82,7 +82,7 @@ impl Node {
         notices: mpsc::Sender<Notice>,
     ) -> Self {
         Self {
-            id: NodeId::of(&config.settings.name),
+            id: NodeId::of(&config.settings.identity.name),
             census: Arc::new(Census::new(config.limits)),
             config,
             application,

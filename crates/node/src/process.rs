@@ -35,7 +35,7 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
     let args = args.with_file()?;
     logging::start(&args)?;
     let (config, ports) = Config::open(args)?;
-    let lanes = config.settings.lanes;
+    let lanes = config.settings.identity.lanes;
 
     let front = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(lanes.div_ceil(LANES_PER_FRONT_THREAD))
@@ -61,8 +61,17 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
     spawn(&node, "watchdog".into(), |node| watchdog::run(&node))?;
     open_front(&node, ports)?;
     let settings = &node.config.settings;
-    let (clients, peers, secure) = (&settings.client_address, &settings.peer_address, node.config.keys.is_some());
-    tracing::info!(node = settings.name, clients, peers, lanes, secure, version = env!("CARGO_PKG_VERSION"), "started");
+    let (clients, peers, secure) =
+        (&settings.identity.client_address, &settings.identity.peer_address, node.config.keys.is_some());
+    tracing::info!(
+        node = settings.identity.name,
+        clients,
+        peers,
+        lanes,
+        secure,
+        version = env!("CARGO_PKG_VERSION"),
+        "started"
+    );
 
     let outcome = supervise(&node, &notices);
     thread::sleep(LAST_WORDS);
@@ -75,7 +84,8 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
 }
 
 fn open_storage(config: &Config, mailboxes: Vec<Arc<Mailbox>>) -> anyhow::Result<Arc<Storage>> {
-    let options = loom_storage::Options::new(&config.data, &config.settings.name, config.settings.lanes);
+    let options =
+        loom_storage::Options::new(&config.data, &config.settings.identity.name, config.settings.identity.lanes);
     let report = move |lane: usize, done: Vec<_>| {
         mailboxes[lane].post_all(done.into_iter().map(Mail::Disk));
     };

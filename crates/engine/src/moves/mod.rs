@@ -91,11 +91,6 @@ impl Engine {
         std::mem::take(&mut self.moves.ended)
     }
 
-    /// The subtrees that are on their way from this shard.
-    pub fn departing(&self) -> impl Iterator<Item = &Path> {
-        self.moves.departures.values().map(|departure| &departure.piece.prefix)
-    }
-
     /// Returns whether there is more to do at once.
     pub(crate) fn advance_moves(&mut self) -> bool {
         if self.moves.is_empty() {

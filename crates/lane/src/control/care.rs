@@ -117,7 +117,7 @@ impl Lane {
     pub(super) fn care_for_shards(&mut self, now: Now) -> Moment {
         let Control { membership, cared_for, failovers, stopping, .. } = &mut self.control;
         let resident: usize = self.copies.values_mut().filter_map(Copy::engine).map(|it| it.resident_bytes()).sum();
-        let memory = resident as f32 / (self.node.tuning.resident_bytes / self.node.lanes).max(1) as f32;
+        let memory = resident as f32 / (self.node.tuning.resident_bytes / self.node.identity.lanes).max(1) as f32;
         let (now, mut due) = (now.moment, Moment::NEVER);
         for (&shard, care) in cared_for {
             let Some(Copy { replica, leading: Some(leading), .. }) = self.copies.get_mut(&shard) else { continue };

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use compact_str::format_compact;
-use loom_cluster::{Action, Directory, Health, Identity, Membership};
+use loom_cluster::{Action, Directory, Health, Membership};
 use loom_engine::{Errand, Purpose, Request};
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Path, Payload, Role};
 use loom_replica::{Disk, DiskError, Replica};
@@ -90,17 +90,16 @@ pub(crate) struct Control {
 
 impl Control {
     pub(crate) fn new(now: Now, node: &NodeSettings, lane: usize, disk: &dyn Disk) -> Result<Self, DiskError> {
-        let NodeSettings { name, client_address, peer_address, machine, zone, seeds, lanes, nonce, .. } = node.clone();
-        let identity = Identity { name, client_address, peer_address, machine, zone, seeds, lanes, nonce };
+        let identity = &node.identity;
         let note = match (lane == 0).then(|| disk.read_note(NOTE)) {
             // Gossip tells it all again.
             None | Some(Err(DiskError::Damaged(_))) => None,
             Some(note) => note?,
         };
         Ok(Self {
-            membership: Membership::new(now.moment, &identity, lane, note.as_deref()),
+            membership: Membership::new(now.moment, identity, lane, note.as_deref()),
             stopping: false,
-            desk: Desk::new(NodeId::of(&node.name), nonce),
+            desk: Desk::new(NodeId::of(&identity.name), identity.nonce),
             census: Census::default(),
             effects: Vec::new(),
             cared_for: BTreeMap::new(),
@@ -161,7 +160,9 @@ impl Lane {
         match message {
             Message::Membership(message) => control.membership.handle_message(now.moment, from.0, message),
             _ if !is_ours && from.0 != self.host.node => {}
-            Message::Drain { nonce } if nonce == self.node.nonce => control.membership.start_draining(now.moment),
+            Message::Drain { nonce } if nonce == self.node.identity.nonce => {
+                control.membership.start_draining(now.moment)
+            }
             Message::Drain { .. } => {}
             Message::Salvage(shard) => {
                 self.copies.get_mut(&shard).into_iter().for_each(|copy| copy.replica.salvage(now.moment))

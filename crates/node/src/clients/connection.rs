@@ -47,7 +47,8 @@ impl Connection {
     pub(super) fn open(id: ConnectionId, arrival: Arrival, desk: &Desk) -> Self {
         let Arrival { mut wire, early_bytes, encoding, grant, callers_seat, seat } = arrival;
         let mut writer = Writer::new(encoding);
-        let hello = NodeMessage::Hello { node: desk.node.config.settings.name.clone(), time: desk.cluster_time };
+        let hello =
+            NodeMessage::Hello { node: desk.node.config.settings.identity.name.clone(), time: desk.cluster_time };
         writer.alone(&hello, wire.buffer());
         Self {
             session: Session::new(id, grant, callers_seat, desk.now.moment),

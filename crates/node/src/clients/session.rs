@@ -85,7 +85,7 @@ impl Session {
                 self.authenticate(desk, &token).err().map_or(Reaction::Nothing, Reaction::Evict)
             }
             Ok(ClientMessage::Ping) => Reaction::Answer(NodeMessage::Hello {
-                node: desk.node.config.settings.name.clone(),
+                node: desk.node.config.settings.identity.name.clone(),
                 time: desk.cluster_time,
             }),
             Err(refusal) => Reaction::Answer(refusal.into_message()),

@@ -31,7 +31,7 @@ pub(super) async fn answer(node: &Node, endpoint: &str, request: Request) -> Res
     let (status, body) = match (changes, endpoint) {
         (false, "history") => {
             let since = arguments["since"].as_str().and_then(|since| since.parse().ok()).unwrap_or(0);
-            (200, json!({"node": node.config.settings.name, "history": node.history.lock().after(since)}))
+            (200, json!({"node": node.config.settings.identity.name, "history": node.history.lock().after(since)}))
         }
         (true, "faults") if node.config.allow_faults => {
             *node.faults.write() = serde_json::from_value(arguments.clone()).map_err(malformed)?;

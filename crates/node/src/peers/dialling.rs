@@ -117,7 +117,7 @@ pub(crate) fn greet(node: &Arc<Node>, address: &str) {
         let hello = open(&node, &address, Purpose::Greeting).await.ok().map(|(_, hello)| hello);
         let peer = hello.and_then(|hello| {
             let peer = NodeId::of(&hello.name);
-            if peer == node.id && hello.nonce != node.config.settings.nonce {
+            if peer == node.id && hello.nonce != node.config.settings.identity.nonce {
                 tracing::error!(address, "another running node has this node's name: give each its own --name");
                 return None;
             }
@@ -170,8 +170,8 @@ async fn open(node: &Node, address: &str, purpose: Purpose) -> Result<(Stream, H
 }
 
 fn own_hello(node: &Node, purpose: Purpose) -> Hello {
-    let settings = &node.config.settings;
-    Hello { name: settings.name.clone(), nonce: settings.nonce, peer_address: settings.peer_address.clone(), purpose }
+    let identity = &node.config.settings.identity;
+    Hello { name: identity.name.clone(), nonce: identity.nonce, peer_address: identity.peer_address.clone(), purpose }
 }
 
 /// A connection that merely ends is a port scan or a dying node. TLS reports its refusals as invalid data.

@@ -1,3 +1,5 @@
+//! State that an older build wrote: upgrades, changed bounds, and what can no longer be read.
+
 use loom::testing::{Sandbox, json};
 
 use crate::name;

@@ -1,3 +1,5 @@
+//! Each kind of field, and the limits on it.
+
 use loom::prelude::*;
 use loom::testing::{Sandbox, json};
 

@@ -1,3 +1,5 @@
+//! What surrounds a handler: who may call it, what it is told, and what its failure undoes.
+
 use loom::prelude::*;
 use loom::testing::{START_MS, Sandbox, Value as Json, json};
 use loom::{Caller, Path, Role};

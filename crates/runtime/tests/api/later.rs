@@ -1,3 +1,5 @@
+//! What an event leaves for later: follow-ups and timers.
+
 use std::time::Duration;
 
 use loom::prelude::*;

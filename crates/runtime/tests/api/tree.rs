@@ -1,3 +1,5 @@
+//! Owners and what they own: calling, creating, handing over and deleting.
+
 use loom::prelude::*;
 use loom::testing::{Sandbox, Value as Json, json};
 

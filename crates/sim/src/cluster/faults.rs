@@ -24,7 +24,7 @@ impl Cluster {
     pub fn set_lanes(&mut self, node: usize, lanes: usize) {
         if self.machines[node].process.is_none() {
             trace!("n{node} will have {lanes} lanes");
-            self.machines[node].settings.lanes = lanes;
+            self.machines[node].settings.identity.lanes = lanes;
         }
     }
 
@@ -156,6 +156,6 @@ impl Cluster {
     }
 
     fn wake_all(&mut self, node: usize) {
-        (0..self.machines[node].settings.lanes).for_each(|lane| self.wake(node, lane, micros(10)));
+        (0..self.machines[node].settings.identity.lanes).for_each(|lane| self.wake(node, lane, micros(10)));
     }
 }

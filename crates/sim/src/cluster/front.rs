@@ -30,7 +30,7 @@ impl Cluster {
     /// Opens a connection, if the node runs.
     pub(crate) fn connect(&mut self, node: usize) -> Option<ConnectionId> {
         let machine = Some(&self.machines[node]).filter(|machine| machine.is_running())?;
-        let (life, lane) = (machine.life, self.random.index(machine.settings.lanes));
+        let (life, lane) = (machine.life, self.random.index(machine.settings.identity.lanes));
         self.last_number += 1;
         let id = ConnectionId(self.last_number);
         self.connections.insert(id, Connection { node, life, lane, last_sent: Moment(0), last_received: Moment(0) });

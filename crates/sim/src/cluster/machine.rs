@@ -83,12 +83,13 @@ impl Machine {
         self.life += 1;
         self.has_power = true;
         self.disk.borrow_mut().recover();
-        let settings = Arc::new(NodeSettings { nonce, ..self.settings.clone() });
+        self.settings.identity.nonce = nonce;
+        let settings = Arc::new(self.settings.clone());
         // No two processes agree on what a `Moment` means.
         let clock_origin = nonce >> 20;
         let now = Now { moment: Moment(time.0 + clock_origin), unix_ms: self.wall_clock(time) };
-        let lanes = (0..settings.lanes).map(|lane| {
-            let disk = Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.lanes });
+        let lanes = (0..settings.identity.lanes).map(|lane| {
+            let disk = Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.identity.lanes });
             let lane = Lane::new(now, settings.clone(), lane, application.clone(), Arc::default(), disk);
             let lane = lane.expect("a simulated disk can always be listed");
             Core { lane, inbox: Vec::new(), wake_at: Moment::NEVER, spins: 0 }

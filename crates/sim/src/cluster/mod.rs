@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_engine::Application;
-use loom_lane::{ConnectionId, LinkNews, NodeSettings, Tuning};
+use loom_lane::{ConnectionId, Identity, LinkNews, NodeSettings, Tuning};
 use loom_units::{HashMap, Moment, NodeId, Random, ShardId, stable_hash};
 
 use self::agenda::Agenda;
@@ -87,7 +87,7 @@ impl Cluster {
         let node = self.machines.len();
         assert!(node < MAX_NODES, "the simulated network has no room for another node");
         let name = node_name(node);
-        let settings = NodeSettings {
+        let identity = Identity {
             client_address: format!("{name}:7700"),
             peer_address: format!("{name}:7800"),
             machine: name.clone(),
@@ -95,11 +95,11 @@ impl Cluster {
             seeds: (0..SEEDS).map(|seed| format!("{}:7800", node_name(seed))).collect(),
             lanes,
             nonce: 0,
-            tuning: self.tuning.clone(),
             name,
         };
+        let settings = NodeSettings { identity, tuning: self.tuning.clone() };
         self.machines.push(Machine {
-            id: NodeId::of(&settings.name),
+            id: NodeId::of(&settings.identity.name),
             settings,
             disk: Default::default(),
             flush_time: faults::USUAL_FLUSH_TIME,
@@ -118,7 +118,7 @@ impl Cluster {
     }
 
     pub(crate) fn lanes(&self) -> usize {
-        self.machines.iter().map(|machine| machine.settings.lanes).sum()
+        self.machines.iter().map(|machine| machine.settings.identity.lanes).sum()
     }
 
     /// The true time since the run began.
@@ -162,7 +162,7 @@ impl Cluster {
     }
 
     fn tell_lanes(&mut self, node: usize, input: impl Fn() -> Input) {
-        (0..self.machines[node].settings.lanes).for_each(|lane| self.post(node, lane, input()));
+        (0..self.machines[node].settings.identity.lanes).for_each(|lane| self.post(node, lane, input()));
     }
 
     fn wake(&mut self, node: usize, lane: usize, wait: Duration) {
@@ -245,7 +245,8 @@ impl Cluster {
     }
 
     fn report(&mut self, node: usize, (lane, completion): Report) {
-        let lane = completion.shard().map_or(lane, |shard| shard.lane().index(self.machines[node].settings.lanes));
+        let lane =
+            completion.shard().map_or(lane, |shard| shard.lane().index(self.machines[node].settings.identity.lanes));
         self.post(node, lane, Input::Disk(completion));
     }
 

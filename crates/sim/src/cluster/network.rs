@@ -126,7 +126,7 @@ impl Cluster {
                 self.tell_lanes(node, || Input::Link(LinkNews::Up(peer)));
             }
         }
-        let lane = lane.index(self.machines[to].settings.lanes);
+        let lane = lane.index(self.machines[to].settings.identity.lanes);
         self.post(to, lane, Input::Packet(self.machines[from].id, bytes));
     }
 
@@ -142,7 +142,7 @@ impl Cluster {
     }
 
     pub(super) fn greet(&mut self, from: usize, address: String) {
-        let to = self.machines.iter().position(|machine| machine.settings.peer_address == address);
+        let to = self.machines.iter().position(|machine| machine.settings.identity.peer_address == address);
         let to = to.filter(|&to| self.can_talk(from, to) && self.machines[to].has_power);
         let found = to.filter(|&to| self.machines[to].is_running()).map(|to| self.machines[to].id);
         let is_refused = to.is_some_and(|to| self.machines[to].process.is_none());

@@ -1,3 +1,5 @@
+//! A name must lead to its context, however often that changes owner.
+
 use anyhow::ensure;
 use loom_trials::harbor::bucket_of;
 use serde_json::{Value, json};

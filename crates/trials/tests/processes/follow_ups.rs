@@ -1,3 +1,5 @@
+//! A follow-up must be applied or reported exactly once, and in order.
+
 use std::collections::BTreeMap;
 
 use anyhow::ensure;

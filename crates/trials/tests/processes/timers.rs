@@ -1,3 +1,5 @@
+//! A timer must fire exactly once and never early, wherever its context is by then.
+
 use anyhow::ensure;
 use loom_trials::harbor::Logbook;
 use serde_json::json;

@@ -1,3 +1,5 @@
+//! A new build must take over the state of the old one, node by node.
+
 use loom_local::LocalCluster;
 use serde_json::{Value, json};
 

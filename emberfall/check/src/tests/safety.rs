@@ -1,3 +1,5 @@
+//! The checks of answers: each history here is wrong in one way, which the right check must name.
+
 use loom_protocol::ErrorCode;
 
 use super::*;

@@ -1,3 +1,5 @@
+//! The checks of waiting: what they must flag, and what they must excuse.
+
 use std::time::Duration;
 
 use super::*;
