@@ -12,6 +12,9 @@ use crate::{Cursor, Directory};
 
 /// News of nodes, leaders and copies waits this long to share a message.
 const NEWS_INTERVAL: Duration = Duration::from_millis(15);
+/// While such news keeps coming the wait doubles, up to this much for each node of the cluster. A storm of news, as
+/// when hundreds of nodes start at once, then costs a few large messages.
+const STORM_INTERVAL_PER_NODE: Duration = Duration::from_micros(600);
 /// News of load alone waits this long.
 const LOAD_INTERVAL: Duration = Duration::from_millis(150);
 /// A peer that has been silent this long gets heartbeats only.
@@ -38,6 +41,8 @@ pub(super) struct Link {
     owes_answer: bool,
     told_complete: bool,
     last_sent: Option<Moment>,
+    /// What the storm, if there is one, has made of the wait between news.
+    news_interval: Duration,
 }
 
 impl Link {
@@ -72,8 +77,10 @@ impl Link {
         let Some(last_sent) = self.last_sent else { return Moment::default() };
         let wait = if !self.is_responsive(last_sent) {
             heartbeat
-        } else if self.must_speak(settled) || self.scanned_shape != directory.shape() {
+        } else if self.must_speak(settled) {
             NEWS_INTERVAL
+        } else if self.scanned_shape != directory.shape() {
+            self.news_interval.max(NEWS_INTERVAL)
         } else if self.scanned < directory.cursor() {
             LOAD_INTERVAL
         } else {
@@ -95,6 +102,7 @@ impl Link {
         }
         let mut records = Vec::new();
         let mut told_all = false;
+        let has_news = self.scanned_shape != directory.shape();
         if self.is_responsive(now) {
             let is_echo = |at| self.learnt.iter().any(|&(after, last)| after < at && at <= last);
             let mut news = directory.changes_since(self.scanned).filter(|&(at, _)| !is_echo(at));
@@ -113,6 +121,10 @@ impl Link {
                 return None;
             }
         }
+        let is_storm = has_news && self.last_sent.is_some_and(|last| now - last < self.news_interval * 2);
+        let longest = (STORM_INTERVAL_PER_NODE * directory.nodes().len() as u32).min(heartbeat);
+        self.news_interval =
+            if is_storm { (self.news_interval * 2).min(longest) } else { Duration::ZERO }.max(NEWS_INTERVAL);
         let delta = Delta {
             from: std::mem::replace(&mut self.told, self.scanned),
             to: self.scanned,

@@ -16,12 +16,17 @@ use crate::{Cursor, Health, ring};
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// A neighbour that is silent this long is reported down.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// In a large cluster it is this for each node instead, since a false report costs every one of them two records. Nothing urgent waits
+/// for it: elections and `tolerates` go by Raft's own watch.
+const PATIENCE_PER_NODE: Duration = Duration::from_millis(10);
 /// Patience doubles up to this for a neighbour that keeps refuting us, which means that only our link to it is bad.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 /// How long we keep talking to a node that isn't our neighbour, after it last asked or we greeted it.
 const VISIT: Duration = Duration::from_secs(2);
 /// Bounds how often the rings are worked out while many nodes come or go.
 const CHOICE_INTERVAL: Duration = Duration::from_millis(100);
+/// A new neighbour is told the whole directory, so a large cluster takes longer over its choice.
+const CHOICE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Neighbours {
@@ -39,6 +44,10 @@ struct Peer {
     listening_until: Moment,
     watched_since: Moment,
     accusations: u32,
+}
+
+fn patience(state: &State) -> Duration {
+    PATIENCE.max(PATIENCE_PER_NODE * state.directory.nodes().len() as u32)
 }
 
 impl Peer {
@@ -73,7 +82,7 @@ impl Neighbours {
     /// Whether there are nodes that we should be hearing from, and we hear none.
     pub(super) fn is_isolated(&self, now: Moment, state: &State) -> bool {
         self.peers.iter().any(|(&id, peer)| peer.on_ring && state.directory.is_up(id))
-            && !self.peers.values().any(|peer| peer.heard_within(now, PATIENCE))
+            && !self.peers.values().any(|peer| peer.heard_within(now, patience(state)))
     }
 
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
@@ -100,7 +109,8 @@ impl Neighbours {
         } else if now < self.next_choice {
             return self.next_choice;
         }
-        (self.chosen_for_shape, self.next_choice) = (state.directory.shape(), now + CHOICE_INTERVAL);
+        let interval = CHOICE_INTERVAL.max(CHOICE_INTERVAL_PER_NODE * state.directory.nodes().len() as u32);
+        (self.chosen_for_shape, self.next_choice) = (state.directory.shape(), now + interval);
         let chosen = ring::neighbours(&state.directory, state.id);
         self.peers.iter_mut().for_each(|(id, peer)| peer.on_ring &= chosen.contains(id));
         for id in chosen {
@@ -120,7 +130,7 @@ impl Neighbours {
         }
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.on_ring) {
             let last_sign = peer.link.heard().max(state.directory.steady_since(id)).unwrap_or(now);
-            let patience = PATIENCE.saturating_mul(2u32.saturating_pow(peer.accusations)).min(LONGEST_PATIENCE);
+            let patience = patience(state).saturating_mul(2u32.saturating_pow(peer.accusations)).min(LONGEST_PATIENCE);
             if now - last_sign.max(peer.watched_since) > patience && state.directory.is_up(id) {
                 peer.accusations += 1;
                 state.accuse(now, id, Health::Down);

@@ -85,6 +85,12 @@ impl Steward {
             record.strikes = 0;
         }
         let load_is_due = now - self.reported >= REPORT_INTERVAL_PER_SHARD * directory.shards().len() as u32;
+        // A copy that is well again is no more urgent than load. So one that flaps can't flood a large cluster.
+        let has_only_recovered = self.record.healthy.len() * 2 > self.record.members.len()
+            && self.record.healthy.iter().all(|copy| record.healthy.contains(copy));
+        if has_only_recovered && !load_is_due && record.counter > 0 {
+            record.healthy.clone_from(&self.record.healthy);
+        }
         if record.counter > 0 && record == self.record && !(load_is_due && is_news(&record.load, &load)) {
             return None;
         }

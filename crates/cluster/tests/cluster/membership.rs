@@ -154,3 +154,18 @@ fn an_idle_nodes_peers_and_messages_do_not_grow_with_the_cluster() {
         assert!(network.nodes.iter().all(|node| node.peers.len() <= 4 && node.sent <= 40), "with {count} nodes");
     }
 }
+
+#[test]
+fn a_storm_of_news_is_told_in_few_messages() {
+    let mut network = Network::founded(300, 1);
+    network.run(4.0);
+    network.nodes.iter_mut().for_each(|node| node.sent = 0);
+    for node in 0..300 {
+        network.nodes[(node + 1) % 300].lanes[0].handle_refused(network.now, id(node));
+        network.run(0.01);
+    }
+    network.run(7.0);
+    assert!(all_up(&network));
+    let mean = network.nodes.iter().map(|node| node.sent).sum::<usize>() / 300;
+    assert!(mean < 250, "{mean} messages from each node");
+}
