@@ -32,3 +32,30 @@ so it was dropped, which halves the gossip.
 and no timer releases one. Pledges are kept in memory only: on disk they would be stricter, but a founder that died for
 good would then leave the others stuck until they were wiped. A majority of the seeds must answer, not all: with all,
 a cluster whose seed list names a machine that is started later could never be founded.
+
+## On real processes
+
+`cargo run --release -p loom-local --example idle -- target/release/emberfall 50 200`, on a shared 32-core machine with
+a load average of 80 to 100. For one idle node, the median (and the most):
+
+| nodes | serving after | links | packets/s | KB/s | % of a core | MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50 | 1.2 s | 10 (10) | 88 (89) | 5.7 (5.8) | 0.77 (0.87) | 33 (35) |
+| 200 | 6.0 s | 10 (10) | 88 (89) | 5.8 (5.9) | 0.79 (0.86) | 37 (43) |
+
+Gossip is 8 of those packets, and the rest are Raft's heartbeats. The 43 MB is over the goal of 40.
+
+**800 nodes failed**, in the one try. The load average was 140 before it began and rose to 970, and the command gave up
+after five minutes; its error message was not kept. 800 idle nodes need about 6 cores, and other runs at that time got 1
+to 4, so starvation is the likely cause, but it is not proven. 300 nodes that got about 2.5 cores were serving 14 s after
+`init`. In a second run they got about 1.2, and were not fully serving after 35 s.
+
+Thinking about that failure turned up a feedback loop: a starved node is falsely reported, every report and refutation
+floods the whole cluster at 15 ms intervals, and that starves more nodes. So intervals now grow in a storm, patience grows
+with the cluster, and a copy's recovery is reported no faster than load. In the model, with 300 false reports in 3 s
+(`cargo test -p loom-cluster a_storm`), a node sends 163 messages in place of 690. No gain was shown on real processes:
+the second run above had the change and the first did not, but they differ by half their CPU.
+
+**Repair** (`emberfall play scenarios/machine-lost.toml`, load average about 100): `tolerates` was 2 again 11.0 s after
+the kill, 10 s of which are the grace period, and 11.8 MB were read and sent. With one region of 2,500 players for each
+node, it was 2.9 MB and 11.0 s on 8 nodes, and 2.3 MB and 10.8 s on 32.
