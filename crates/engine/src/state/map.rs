@@ -163,3 +163,48 @@ pub(crate) fn descendants<'a, T>(
     let (first, last) = ([stem, "/"].concat(), [stem, "0"].concat());
     tree.range::<str, _>((Bound::Excluded(&*first), Bound::Excluded(&*last))).map(|(_, value)| value)
 }
+
+#[cfg(test)]
+mod tests {
+    use loom_units::Random;
+
+    use super::*;
+
+    const SHARDS: u64 = 5;
+    const PATHS: [&str; 6] = ["/", "/a:1", "/a:1/b:1", "/a:1/b:1/c:1", "/a:1/b:1/c:1/d:1", "/a:1/b:2"];
+
+    fn owner(maps: &[Map], path: &Path) -> usize {
+        let owners: Vec<_> = (0..maps.len()).filter(|&shard| maps[shard].owns(path)).collect();
+        assert_eq!(owners.len(), 1, "{path} has the owners {owners:?}");
+        owners[0]
+    }
+
+    #[test]
+    fn after_any_moves_the_signposts_lead_from_every_shard_to_the_owner() {
+        let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
+        for seed in 0..300 {
+            let (mut random, log) = (Random(seed), &mut Log::default());
+            let empty = |shard| Map { me: ShardId(shard), routes: BTreeMap::new(), version: 0 };
+            let mut maps: Vec<_> = (0..SHARDS).map(empty).collect();
+            maps[0].take(&Piece::whole(Path::root()), 0, log);
+            for epoch in 1..40 {
+                let (prefix, to) = (&paths[random.below(paths.len() as u64) as usize], random.below(SHARDS) as usize);
+                let (from, route) = (owner(&maps, prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
+                if from != to {
+                    let piece = maps[from].piece(prefix);
+                    maps[from].give(route.clone(), log);
+                    maps[to].take(&piece, epoch, log);
+                    // Word of the move goes to whichever shard is thought to own the parent.
+                    maps[random.below(SHARDS) as usize].shorten(&route, log);
+                }
+                for (path, first) in paths.iter().flat_map(|path| maps.iter().map(move |map| (path, map))) {
+                    let hops = std::iter::successors(Some(first), |map| {
+                        let next = map.signpost(path, random.below(2) == 0).map_or(0, |route| route.shard.0);
+                        Some(&maps[next as usize])
+                    });
+                    assert!(hops.take(200).any(|map| map.owns(path)), "seed {seed}: {path} is out of reach");
+                }
+            }
+        }
+    }
+}

@@ -240,13 +240,14 @@ impl Lane {
         }
         (*briefed_shape, *next_reminder) = (directory.shape(), Moment::NEVER);
         self.router.follow(directory);
+        let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
         let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
         for shard in directory.shards().filter(|it| !it.is_founded() && is_here(it.id)) {
+            // A home that still runs may have forgotten that it gave up, and be about to succeed.
+            let is_over = shard.is_abandoned() && (shard.home == self.host.node || is_lost(&shard.home));
             match self.copies.get_mut(&shard.id) {
                 // A copy that knows of no commit but the founding holds nothing that an engine wrote.
-                Some(Copy { replica, .. }) if shard.is_abandoned() && replica.view(now).committed == 1 => {
-                    replica.destroy()
-                }
+                Some(Copy { replica, .. }) if is_over && replica.view(now).committed == 1 => replica.destroy(),
                 None if !shard.is_abandoned() && shard.home == self.host.node => {
                     let replica =
                         Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
@@ -255,7 +256,6 @@ impl Lane {
                 _ => {}
             }
         }
-        let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
         for (&shard, Copy { replica, .. }) in &mut self.copies {
             let listed = directory.shard(shard).into_iter().flat_map(|shard| shard.members.iter().copied());
             let mut lost: Vec<_> = replica.members().all().chain(listed).filter(is_lost).collect();

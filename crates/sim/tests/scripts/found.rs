@@ -1,6 +1,5 @@
 //! Bugs that a seed found, each reduced to a script. `journal/simulator-bugs.md` tells their stories.
 
-use emberfall_check::Event;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Harm, Shape, Simulation, node_name};
 use serde_json::json;
@@ -103,28 +102,4 @@ fn a_snapshot_that_takes_longer_than_the_log_is_usually_kept_still_ends() -> Ver
     }
     assert!(grove.cluster.has_caught_up(SECOND));
     grove.finish()
-}
-
-#[test]
-fn two_shards_with_old_entries_do_not_send_a_call_to_each_other_for_ever() -> Verdict {
-    let mut stage = stage()?;
-    let (region, room, player) = (path("/region:0"), room_path(2), path("/region:0/room:2/player:2"));
-    // The region's shard remembers that the player went to the world's shard, where its region then joins it.
-    stage.place(&player, WORLD)?;
-    stage.place(&region, WORLD)?;
-    // The region comes back without the room, and the world's shard is told of that shortcut.
-    stage.place(&region, SPARE)?;
-    stage.place(&room, FIRST)?;
-    let client = stage.add_client(Some(REGION));
-    let learns_the_way = stage.submit(client, Event::Fund { region: name(1), gold: 1 });
-    stage.reply(learns_the_way)?;
-    stage.place(&region, REGION)?;
-    // A node that knows no routes starts at the top.
-    stage.cluster.kill(GATEWAY);
-    stage.cluster.start(GATEWAY);
-    stage.run_for(ms(1000))?;
-    let step = stage.send(walk(2, 2));
-    stage.run_for(ms(1000))?;
-    assert!(stage.outcome(step).is_some_and(committed));
-    stage.finish()
 }
