@@ -74,6 +74,8 @@ impl Disturbance {
 pub(super) struct Timeline<'a> {
     run: &'a Run<'a>,
     by_time: Vec<Index>,
+    /// The few of those that waited long enough to bear on any limit. Hundreds of moves can't each look at all events.
+    slow: Vec<Index>,
     /// The world is built in bulk, so until then events wait for each other and say nothing about disturbances.
     play_began: Time,
     pub(super) disturbances: Vec<Disturbance>,
@@ -89,23 +91,49 @@ pub(super) struct Bystanders<'a> {
 }
 
 impl<'a> Timeline<'a> {
-    pub(super) fn new(run: &'a Run<'a>, disturbances: Vec<Disturbance>) -> Self {
+    /// No wait will be judged by a limit below `least_limit`.
+    pub(super) fn new(run: &'a Run<'a>, disturbances: Vec<Disturbance>, least_limit: Duration) -> Self {
         let by_time = if disturbances.is_empty() {
             Vec::new()
         } else {
             sorted_by(run.records, |record| (record.sent, record.seq))
         };
         let first_of_play = by_time.iter().map(|&index| run.record(index)).find(|record| !builds(&record.event));
-        Self { run, by_time, play_began: first_of_play.map_or(Time::NEVER, |record| record.sent), disturbances }
+        let slow = by_time.iter().copied().filter(|&index| run.record(index).wait() > least_limit / 4).collect();
+        Self { run, by_time, slow, play_began: first_of_play.map_or(Time::NEVER, |record| record.sent), disturbances }
     }
 
     pub(super) fn sent_between(&self, from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
-        let place = |time| self.by_time.partition_point(|&index| self.run.record(index).sent < time);
-        self.by_time[place(from)..place(to.max(from))].iter().map(|&index| self.run.record(index))
+        self.among(&self.by_time, from, to)
+    }
+
+    fn among(&self, by_time: &[Index], from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
+        let place = |time| by_time.partition_point(|&index| self.run.record(index).sent < time);
+        by_time[place(from)..place(to.max(from))].iter().map(|&index| self.run.record(index))
     }
 
     /// Judges the events that were under way during `subject`, but that neither it nor any other disturbance excuses.
     pub(super) fn bystanders(&self, subject: &Disturbance, least_limit: Duration) -> Bystanders<'a> {
+        self.judge(subject, least_limit, |_| true)
+    }
+
+    /// The same as [`Bystanders::stalled`], found by looking only at the clients that had a long wait.
+    pub(super) fn stalled(&self, subject: &Disturbance, least_limit: Duration) -> Vec<&'a Record> {
+        let slow = self.among(&self.slow, subject.from.minus(LONGEST_WAIT), subject.to);
+        let late = slow.filter(|record| record.wait() > least_limit && record.ended >= subject.from);
+        let clients: HashSet<Client> = late.map(|record| record.client).collect();
+        if clients.is_empty() {
+            return Vec::new();
+        }
+        self.judge(subject, least_limit, |client| clients.contains(client)).stalled
+    }
+
+    fn judge(
+        &self,
+        subject: &Disturbance,
+        least_limit: Duration,
+        is_judged: impl Fn(&Client) -> bool,
+    ) -> Bystanders<'a> {
         let (margin, earliest) = (self.run.margin, subject.from.minus(LONGEST_WAIT));
         let latest = subject.to.plus(LONGEST_WAIT);
         let nearby: Vec<_> = self.disturbances.iter().filter(|other| other.meets(earliest, latest)).collect();
@@ -116,14 +144,16 @@ impl<'a> Timeline<'a> {
 
         // A cluster that was slow before is not slow because of this.
         let usual = self
-            .sent_between(earliest.max(self.play_began), subject.from)
+            .among(&self.slow, earliest.max(self.play_began), subject.from)
             .filter(|record| !builds(&record.event) && during(record).next().is_none());
         let limit = least_limit.max(2 * usual.map(Record::wait).max().unwrap_or_default());
 
         let faulty = |record: &Record| during(record).any(|other| other.node.is_some());
         let needy = |record: &Record| during(record).any(|other| other.hits(&record.event));
         let mut held = Marks::default();
-        for record in self.sent_between(earliest, latest).filter(|record| record.wait() > limit / 4 && needy(record)) {
+        for record in
+            self.among(&self.slow, earliest, latest).filter(|record| record.wait() > limit / 4 && needy(record))
+        {
             record
                 .event
                 .parts()
@@ -132,7 +162,7 @@ impl<'a> Timeline<'a> {
 
         let mut found = Bystanders { waits: BTreeMap::new(), limit, stalled: Vec::new() };
         let mut excused_until: HashMap<Client, Time> = HashMap::default();
-        for record in self.sent_between(earliest, subject.to) {
+        for record in self.sent_between(earliest, subject.to).filter(|record| is_judged(&record.client)) {
             let excused = needy(record)
                 || during(record).any(|other| other.node.is_some() && other.node == record.node)
                 || held.touch(&record.event, record.sent..=record.ended)

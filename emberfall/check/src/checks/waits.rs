@@ -21,7 +21,7 @@ pub(super) fn check(run: &Run<'_>, patience: &Patience) -> [Check; 3] {
     disturbances.extend(moves.iter().map(Disturbance::of_move));
     disturbances
         .extend(outages.iter().map(|&(from, to)| Disturbance::of_subtree(Part::World, from, to.plus(LONGEST_WAIT))));
-    let timeline = Timeline::new(run, disturbances);
+    let timeline = Timeline::new(run, disturbances, patience.beside_a_fault.min(patience.beside_a_move));
     [bound(run, &outages), bystanders(&timeline, faults, patience), pauses(&timeline, faults.len(), moves, patience)]
 }
 
@@ -90,7 +90,7 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
         |(_, subject): &(&Move, &Disturbance)| !faults.iter().any(|fault| fault.meets(subject.from, subject.to));
     let mut judged: Vec<_> = (moves.par_iter().zip(rest).filter(undisturbed))
         .map(|(moved, subject)| {
-            (moved, longest_silence(timeline, moved), timeline.bystanders(subject, patience.beside_a_move))
+            (moved, longest_silence(timeline, moved), timeline.stalled(subject, patience.beside_a_move))
         })
         .collect();
     check.examined = judged.len() as u64;
@@ -110,8 +110,7 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
             });
         }
     }
-    let stalls =
-        judged.iter().filter_map(|(moved, _, others)| Some((moved, others.stalled.first()?, others.stalled.len())));
+    let stalls = judged.iter().filter_map(|(moved, _, others)| Some((moved, others.first()?, others.len())));
     for (Move { context, began, .. }, first, count) in stalls.skip(spared) {
         check.violate(|| format!("moving {context} at {began:?} held up {count} events elsewhere\n  {first}"));
     }
