@@ -7,6 +7,8 @@ Entries tell what was known when they were written, so their figures are of that
 - [A handler is run again, instead of waiting](run-again-instead-of-waiting.md): how an event spans shards and holds no lock at home.
 - [Wide reads, and the order of outputs](wide-reads-and-output-order.md): a consistent audit that stops writers for one round trip.
 - [Overload](overload.md): why calls wait rather than being refused, and when a flood is refused early.
+- [A convoy that fed itself](convoys.md): four causes of a collapse in a room that travellers pass through.
+- [Moving a room of 50 MB](moving-a-large-room.md): where the pause went, and what is left of it.
 - [Slow and lossy links](slow-and-lossy-links.md): two timeouts that were too short and too long.
 - [Backups](backups.md): a wide read that stays open.
 
@@ -19,6 +21,7 @@ Entries tell what was known when they were written, so their figures are of that
 
 ## Nodes and the cluster
 - [Membership without a registry](no-registry.md): gossip along fixed rings, placing copies, and founding.
+- [Balancing without a planner](balancing.md): what counts as hot, and why moves come to an end.
 - [A node that is cut off](cut-off-nodes.md): how it knows to send its clients away.
 - [The node's threads and sockets](node-threads-and-sockets.md): one loop for each lane, and a front for everything slow.
 - [Security](security.md): one certificate for all nodes, tokens, and what TLS costs.
@@ -33,6 +36,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [The dashboard](dashboard-heat-map.md): a heat map for 60,000 rooms, and charts without a collector.
 
 ## Testing and measuring
+- [What an event costs](cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.

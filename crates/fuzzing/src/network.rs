@@ -85,7 +85,6 @@ fn node_frame(input: &[u8]) {
             let _refused = encoding.decode_node_frame(&frame, drop);
         }
     }
-    let _refused = loom_protocol::decode_http_reply(input);
     // Whatever a stored result holds, a client gets JSON or an error.
     let mut json = Vec::new();
     if (Payload { encoding: Encoding::Binary, bytes: input.into() }).write_as(Encoding::Json, &mut json).is_ok() {

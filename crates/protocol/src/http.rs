@@ -25,19 +25,9 @@ pub fn decode_http_call(body: &[u8], mint: impl FnOnce() -> EventId) -> Result<C
     }
 }
 
-/// Appends a request's body.
-pub fn encode_http_call(call: &Call, out: &mut Vec<u8>) {
-    json::write_call(call, out);
-}
-
 /// Appends a response's body. Its status is [`Outcome::http_status`].
 pub fn encode_http_reply(reply: &Reply, out: &mut Vec<u8>) {
     json::write_reply(reply, out);
-}
-
-/// Reads a response's body.
-pub fn decode_http_reply(body: &[u8]) -> Result<Reply, BadFrame> {
-    json::read_message(body)?.into_reply()
 }
 
 impl Outcome {

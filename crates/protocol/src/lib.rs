@@ -13,7 +13,7 @@ mod stamp;
 mod transcode;
 
 pub use frame::{BadFrame, FrameStart};
-pub use http::{EventId, decode_http_call, decode_http_reply, encode_http_call, encode_http_reply};
+pub use http::{EventId, decode_http_call, encode_http_reply};
 pub use message::*;
 pub use path::{BadPath, Path, is_name};
 pub use payload::BadPayload;

@@ -31,7 +31,6 @@ use loom_replica::{Completion, DiskError, SavedCopy};
 use loom_units::{NodeId, ShardId};
 
 pub use lane_disk::LaneDisk;
-pub use witness::forget_witness;
 
 use crate::checkpointer::Checkpointer;
 use crate::folder::Folder;
@@ -168,7 +167,7 @@ impl Storage {
         let stores = Stores::open(folder.path().join("pages"), &shards).map_err(unreadable)?;
         folder::flush_listing(folder.path()).map_err(|error| refused(error.to_string()))?;
 
-        let mut witness = Witness::new(options.witness_folder.clone(), NodeId::of(&options.node), folder.path());
+        let mut witness = Witness::new(options.witness_folder.clone(), NodeId::of(&options.node));
         let mut saved = Vec::new();
         for copy in logged {
             saved.push(SavedCopy {

@@ -27,19 +27,18 @@ pub(crate) struct Witness {
     folder: PathBuf,
     node: NodeId,
     boot: Option<u64>,
-    data_folder: u64,
     files: HashMap<ShardId, File>,
 }
 
 impl Witness {
-    pub(crate) fn new(folder: PathBuf, node: NodeId, data_folder: &Path) -> Self {
+    pub(crate) fn new(folder: PathBuf, node: NodeId) -> Self {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| stable_hash(&id));
-        Self { folder, node, boot, data_folder: fingerprint(data_folder), files: HashMap::new() }
+        Self { folder, node, boot, files: HashMap::new() }
     }
 
     /// The witness of a copy whose recovered and flushed log stands at `found`.
     pub(crate) fn recall(&mut self, shard: ShardId, found: Option<Mark>) -> io::Result<Option<Mark>> {
-        let Some([boot, _, lineage, serial]) = read(&self.path(shard)) else { return Ok(None) };
+        let Some([boot, lineage, serial]) = read(&self.path(shard)) else { return Ok(None) };
         match found {
             _ if Some(boot) != self.boot => Ok(None),
             // The last process died between a write and its note. The copy may acknowledge that write now.
@@ -53,7 +52,7 @@ impl Witness {
     /// After this succeeds, the copy's witness is `mark` or missing.
     pub(crate) fn note(&mut self, shard: ShardId, mark: Mark) -> io::Result<()> {
         let Some(boot) = self.boot else { return Ok(()) };
-        let words = [boot, self.data_folder, mark.lineage, mark.serial];
+        let words = [boot, mark.lineage, mark.serial];
         let bytes = seal(FORMAT, words.iter().flat_map(|word| word.to_le_bytes()).collect());
         self.file(shard).and_then(|file| file.write_all_at(&bytes, 0)).or_else(|_| self.forget(shard))
     }
@@ -81,20 +80,6 @@ impl Witness {
     }
 }
 
-/// Removes the witness of the stopped node that last used `data_folder`, as a reboot would. For tools that clean up
-/// after a cluster or imitate a power cut. It looks where [`crate::Options::new`] does, and the folder must exist.
-pub fn forget_witness(data_folder: &Path) -> io::Result<()> {
-    let wanted = fingerprint(&data_folder.canonicalize()?);
-    let Ok(files) = fs::read_dir(usual_folder()) else { return Ok(()) };
-    for file in files {
-        let path = file?.path();
-        if read(&path).is_some_and(|[_, data_folder, ..]| data_folder == wanted) {
-            fs::remove_file(path)?;
-        }
-    }
-    Ok(())
-}
-
 pub(crate) fn usual_folder() -> PathBuf {
     let shared_memory = || format!("/dev/shm/loom-witness-{}", rustix::process::geteuid().as_raw()).into();
     std::env::var_os("LOOM_WITNESS_DIR").map_or_else(shared_memory, PathBuf::from)
@@ -104,12 +89,8 @@ fn path(folder: &Path, node: NodeId, shard: ShardId) -> PathBuf {
     folder.join(format!("{:016x}-{:016x}", shard.0, node.0))
 }
 
-fn read(path: &Path) -> Option<[u64; 4]> {
+fn read(path: &Path) -> Option<[u64; 3]> {
     let bytes = fs::read(path).ok()?;
-    let words: &[[u8; 8]; 4] = unseal(FORMAT, &bytes).ok()?.as_chunks().0.try_into().ok()?;
+    let words: &[[u8; 8]; 3] = unseal(FORMAT, &bytes).ok()?.as_chunks().0.try_into().ok()?;
     Some(words.map(u64::from_le_bytes))
-}
-
-fn fingerprint(folder: &Path) -> u64 {
-    stable_hash(folder.as_os_str().as_encoded_bytes())
 }

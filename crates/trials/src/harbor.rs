@@ -40,7 +40,7 @@ pub struct Dock {
     disorder: Counter,
 }
 
-/// Has timers, and can be found by name.
+/// Has timers, and can be found by name, though not by players.
 #[loom::context(owner = Dock, findable = false)]
 pub struct Ship {
     rings: Map<u64, u64>,

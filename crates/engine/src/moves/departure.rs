@@ -41,6 +41,7 @@ pub(super) struct Departure {
     drains: u32,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a shard has only a few moves at once")]
 enum Phase {
     Offered,
     /// With the page that is partly copied, and its first cell that is not.

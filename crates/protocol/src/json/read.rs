@@ -62,10 +62,6 @@ impl Fields<'_> {
         self.node_message().map_err(BadFrame)
     }
 
-    pub(crate) fn into_reply(self) -> Result<Reply, BadFrame> {
-        self.reply().map_err(BadFrame)
-    }
-
     fn node_message(&self) -> Result<Option<NodeMessage>, Fault> {
         let context = || path("context", self.context);
         Ok(Some(match &*string("op", self.op)? {
