@@ -24,6 +24,18 @@ Compare rows, not machines. The engine also became cheaper between rows 2 and 3 
 - **The gateway sent every call again after a second**, which doubles a queue that is longer. It now waits twice as long
   as the slowest recent answer, and scans its table in parts.
 
+- **A read starved.** A waiting event kept younger ones from its cells for 100 ms, in case the holder's shard was silent.
+  Under overload every intent lives longer than that, so a `look` let new travellers pass for ever. The allowance now
+  doubles each time. It was found by reading, after the first waits over 10 s in a checked run were `look`s.
+
+The whole minute, checked and on a real disk, just before that last fix: 162,000 to 183,000 replies/s in every window, a
+longest wait of 3.1 s in the 10 s after the end, and then a p99 of 39 ms.
+
+**Still missed:** the checker's `waits` and `moves` break in such runs, with waits of up to 29 s before that fix and 19 s
+in a short run after it. We think that the clients' 320,000 open calls collect at whichever node is slowest, which needs
+about 7 s to run that many; the refusals that follow add their pauses. Row 3 was a run in which that hardly happened. The
+balancer also makes 200 to 300 moves meanwhile, with pauses of up to 540 ms. Whether they help was not measured.
+
 ## One context is flooded
 
 `region-flood.toml`: 250,000 clients with one grant each, on the same sockets as the players. Goodput is of grants.
@@ -35,9 +47,14 @@ Compare rows, not machines. The engine also became cheaper between rows 2 and 3 
 | c. read faster than calls are run; queue up to 100,000 | 41,000 to 43,000/s | 203 ms |
 | d. the same, with a flooded queue kept to 8,192 | 38,000 to 45,000/s | 221 ms |
 | e. the same, and the gateway refuses for 25 ms after each refusal | 62,000 to 71,000/s | 170 ms |
+| f. the same, kept to 32,768 (chosen) | 52,000 to 58,000/s | 143 ms as it starts, then 40 to 63 |
 
 - (a) was our own mistake, and never recovered. Admitting by the age of the oldest lets in a burst that is stale long
   before it is served. Stale calls are now refused when they come up.
 - (b) has the best goodput, and makes every client on the socket wait behind the flood.
 - We guessed that (c) was slow because long queues fall out of the cache. (d) shows that was not the main cost: a profile
   had 45% of the lane in the gateway, at 3 µs for each call that it opened only to have it refused.
+- (e) took a room at 20,000 events/s that was 0.4 s behind for a flood, and its long pause made that room's players wait
+  3.7 s in a sudden festival. Hence (f).
+
+**Still missed:** goodput in a flood is about half of (b)'s, not within 20% of its best, and play's p99 is not 25 ms.

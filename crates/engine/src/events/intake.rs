@@ -32,7 +32,7 @@ const GROUP: usize = 16;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// A long queue is fine if it is a burst, as after a failover. If it is also this slow it is a flood, and is kept that
 /// short until it has run empty, so that it leaves the memory for queues to its neighbours.
-const LONG_QUEUE: usize = 8192;
+const LONG_QUEUE: usize = 32_768;
 const FLOOD_DELAY: Duration = Duration::from_millis(400);
 /// A refused client is asked to wait between one and three times this.
 const COME_BACK_AFTER_MS: u32 = 1200;
@@ -160,7 +160,8 @@ impl Engine {
         let length = home.map_or(0, |home| home.queue.len());
         let is_flooded = length >= LONG_QUEUE && home.is_some_and(|home| home.is_flooded);
         if is_flooded || intake.queued_bytes > MAX_QUEUED_BYTES >> u32::from(length > QUANTUM) {
-            return self.refuse(from, &request, "the context's queue is full");
+            let error = overloaded("the context's queue is full", self.random.next_u64());
+            return self.refuse(from, &request, error);
         }
         let path = path.clone();
         intake.queued_bytes += size(&request);
@@ -214,7 +215,8 @@ impl Engine {
     fn serve(&mut self, path: &Path, until: Moment, limit: usize) -> usize {
         let now = self.now.moment;
         while let Some((from, request)) = self.intake.take_front(path, |_, since| now - since > MAX_QUEUE_DELAY) {
-            self.refuse(from, &request, "the context's queue is too slow");
+            // It has waited long enough not to need a pause as well.
+            self.refuse(from, &request, CallError::new(ErrorCode::Overloaded, "the context's queue is too slow"));
         }
         for served in 0..limit {
             let has_room = self.jobs.parked.len() < MAX_WAITING;
@@ -225,9 +227,8 @@ impl Engine {
         limit
     }
 
-    fn refuse(&mut self, from: Address, request: &Request, why: &str) {
+    fn refuse(&mut self, from: Address, request: &Request, error: CallError) {
         self.counts.overloaded += 1;
-        let error = overloaded(why, self.random.next_u64());
         self.mail.send(from, Message::Response(request.ticket, Response::Done(error.into())));
     }
 

@@ -49,6 +49,8 @@ pub(crate) struct Job {
     pub(crate) has_waited: bool,
     pub(crate) blocked: Option<(Blocker, Moment)>,
     pub(crate) claims: Vec<(Slot, Access, Holder)>,
+    /// How often it has had to wait without claims, because the holder was taking too long.
+    pub(crate) lapses: u32,
     /// What it read here changed while it waited for another shard, so from now on it protects its reads.
     pub(crate) firm: bool,
     /// Whether it counts against its home's limit of attempts.
@@ -142,6 +144,7 @@ impl Engine {
             has_waited: false,
             blocked: None,
             claims: Vec::new(),
+            lapses: 0,
             firm: false,
             counted_attempt: false,
             woken: false,

@@ -13,7 +13,9 @@ use crate::{Engine, Mode};
 /// A job that holds nothing can't be part of a deadlock by itself, so it first gives the holder time to finish.
 const WOUND_AFTER: Duration = Duration::from_millis(20);
 /// A holder that has taken this long probably needs a silent shard, and that wait must not spread through queues.
+/// It doubles each time that a job has had to let others pass, or it would starve where every holder takes that long.
 const CLAIMS_LAST: Duration = Duration::from_millis(100);
+const MAX_DOUBLINGS: u32 = 4;
 /// On one page. A crowd of local events that waits for one thing gets through when the first of them does.
 const MAX_LOCAL_CLAIMS: usize = 32;
 
@@ -30,6 +32,12 @@ pub struct Wait {
     pub behind: &'static str,
     /// The shard that has to act, if one is known.
     pub shard: Option<ShardId>,
+}
+
+impl Job {
+    fn claims_last(&self) -> Duration {
+        CLAIMS_LAST * (1 << self.lapses.min(MAX_DOUBLINGS))
+    }
 }
 
 impl Engine {
@@ -64,7 +72,11 @@ impl Engine {
     /// Claims what the job's last run used, if it needs that to get anywhere.
     pub(super) fn stake_claims(&mut self, job: &mut Job, blocker: Option<Blocker>) {
         let queues = match blocker {
-            Some(Blocker::Intent(holder)) => self.now.moment - self.intents.since(holder) < CLAIMS_LAST,
+            Some(Blocker::Intent(holder)) => {
+                let is_young = self.now.moment - self.intents.since(holder) < job.claims_last();
+                job.lapses += u32::from(!is_young);
+                is_young
+            }
             Some(Blocker::Claim(_)) => true,
             Some(_) => false,
             None => job.firm,
@@ -124,7 +136,10 @@ impl Engine {
             } else {
                 if let (Some((blocker, _)), Mode::Real) = (job.blocked, job.mode) {
                     self.wound(blocker, job.age);
-                    if matches!(blocker, Blocker::Intent(holder) if now - self.intents.since(holder) >= CLAIMS_LAST) {
+                    if let Blocker::Intent(holder) = blocker
+                        && now - self.intents.since(holder) >= job.claims_last()
+                    {
+                        job.lapses += u32::from(!job.claims.is_empty());
                         self.drop_claims(&mut job);
                     }
                 }

@@ -227,8 +227,10 @@ impl Calls {
             }
             _ if latest != ticket || open.sent.is_none() => {}
             Response::Done(error) => {
-                // A call that follows another may have been refused for that one's queue.
+                // A call that follows another may have been refused for that one's queue, and one that has waited for
+                // its refusal says little of how things are now.
                 if open.request().after.is_none()
+                    && open.sent.is_some_and(|(_, sent)| desk.now - sent < RESEND_AFTER)
                     && matches!(&error, Outcome::Error(error) if error.code == ErrorCode::Overloaded)
                 {
                     self.flooded.insert(open.request().home().clone(), desk.now + FLOOD_PAUSE);

@@ -1,5 +1,7 @@
 //! How long clients wait when their node is cut off, a link is slow or lossy, or their shard is busy.
 
+use std::collections::VecDeque;
+
 use emberfall_check::{Event, Scope};
 
 use crate::stage::*;
@@ -60,5 +62,26 @@ fn a_wide_read_gets_through_a_link_that_is_slower_than_its_usual_hold() -> Verdi
         stage.release_all();
     }
     assert!(stage.outcome(audit).is_some_and(committed));
+    stage.finish()
+}
+
+#[test]
+fn a_read_does_not_starve_behind_a_stream_of_slow_intents() -> Verdict {
+    let mut stage = stage()?;
+    let (mut resolutions, mut reader) = (VecDeque::new(), None);
+    // Every 100 ms a grant leaves an intent on the room's wealth, and hears of its end some 200 ms later.
+    for round in 0..40 {
+        stage.hold_all("Resolve(");
+        stage.send(Event::Grant { room: room(0), player: name(6 * (round % 3)), gold: 1 });
+        if round == 3 {
+            reader = Some(stage.send(look(0)));
+        }
+        stage.run_for(ms(100))?;
+        resolutions.push_back(stage.cluster.stop_holding());
+        if resolutions.len() > 1 {
+            stage.cluster.release(resolutions.pop_front().unwrap());
+        }
+    }
+    assert!(stage.outcome(reader.unwrap()).is_some());
     stage.finish()
 }
