@@ -1,0 +1,57 @@
+# Bugs that the simulator found
+
+Seeds are those of the day, and mean nothing at a later commit. Tests are in `crates/sim/tests/scripts` unless a crate
+is named.
+
+**1. A trial erased a context's state** (wrong answers; seeds 29, 41, 57 and 79 of the first 200). After a timeout, an
+event is run as a *trial*, whose calls don't see each other. One that uprooted a context and planted it at the same path
+therefore planted over cells that were still there, and undoing the plant cleared them, in the leader's memory only.
+The grove's replay caught it. A plant now clears first, undoably.
+Test: `a_trial_that_plants_a_context_where_it_uprooted_it_leaves_its_state_alone`.
+
+**2. A move's old messages made a second owner** (wrong answers; found by a script, after reading the code). After a
+move there and back, a repeat of the first move's offer, chunks and decision was taken for a new move. TCP would not
+repeat them, but lanes promise to bear it. The destination's welcome now has a random number that chunks must repeat.
+Test: `a_move_there_and_back_is_not_undone_by_its_old_messages`.
+
+**3. Two shards sent a call to each other for ever** (a context out of reach for good; seed 10416, and by its look
+13514). A region came back to a shard without one of its rooms. The shard kept a long outdated entry for a player of that
+room, pointing at a shard whose own entry for the region had been shortened to point back. "The longest entry decides"
+is wrong here; "the newest decides" makes other circles, since the old entry may also be the only way to the player.
+Only the asker's way there tells which. Sending that along would change every request, so a shard that has two
+candidates gives out either, by a coin. We failed to stage it as a script: gateways kept escaping through routes they had
+learnt on the way. Test, in `loom-engine`: `after_any_moves_the_signposts_lead_from_every_shard_to_the_owner`.
+
+**4. A snapshot that never ended** (a copy never repaired; seeds 2203, 2432, 6073, 6991). A leader kept a fixed amount
+of log for a follower that was being sent a snapshot, and a quarter of that once it was installed. A shard large and busy
+enough outran each snapshot and began the next. The allowance now grows with the snapshot, and lasts until the follower
+has caught up. Test: `a_snapshot_that_takes_longer_than_the_log_is_usually_kept_still_ends`.
+
+**5. `loom lost` answered 200 and was forgotten** (shards waited for ever; seed 240, then 673, 999, 1735). The word was
+put on the record that the asked node had, and a newer record of the same dead machine replaced it. Our first fix covered
+only records read from disk; stronger storms soon showed the general case. The word is now upheld for 30 s.
+Tests: the two `a_machine_declared_lost_…`.
+
+**6. A leader burnt a core** (seed 10104). Removing a voter shrinks the quorum, and can commit entries with no
+acknowledgement. Lazy replication never heard of that, and thought the commit late until the next one.
+Test, in `loom-replica`: `a_round_that_a_change_of_members_committed_is_not_late_for_ever`.
+
+**7. A removed copy never left** (seed 8871). A roll call admitted it for the entry that committed its removal, and it
+ignored every removal older than its admission.
+Test, in `loom-replica`: `a_copy_that_a_roll_call_admits_just_before_its_removal_commits_still_goes`.
+
+**8. Half-founded shards stayed for ever** (seed 110, then 610), when their founder gave up or was lost.
+Test: `a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies`.
+
+**9. Our fix for 8 left a shard without a leader** (seed 14575). It let any member drop its copy of an abandoned shard.
+We had thought of a founder that succeeds after all, and judged it too rare; it came within 15,000 seeds. Members now
+drop theirs only if the founder is lost. This one has no script.
+
+The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
+
+## Bugs in the simulator
+
+- It took a node for caught up while a shard's other copies had only just started and knew no members yet, and so lost a
+  third disk, which nothing promises to survive (seed 1945). It now goes by the shards that were ever served.
+- A script that holds back a decision failed when the next leader happened to be on the coordinator's own lane, where no
+  packet passes. It now also holds back that node's candidacy; its assertions are unchanged.
