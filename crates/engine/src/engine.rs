@@ -272,6 +272,7 @@ impl Engine {
     pub fn seal(&mut self) -> Vec<u8> {
         assert!(!self.state.damaged, "a batch that may rest on a misread page must not be proposed");
         self.feed_watchers();
+        self.jobs.wake(Blocker::Batch);
         let fresh = self.mail.spare.pop().unwrap_or_default();
         self.mail.held.push_back(std::mem::replace(&mut self.mail.holding, fresh));
         self.state.seal()

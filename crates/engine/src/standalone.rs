@@ -151,3 +151,6 @@ impl Standalone {
         self.engine.handle_commit();
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -24,7 +24,10 @@ fn offset(unix_ms: u64, at: Moment) -> i64 {
 
 impl Clocks {
     pub(crate) fn hear(&mut self, now: Now, node: NodeId, unix_ms: u64) {
-        self.readings.insert(node, (offset(unix_ms, now.moment), now.moment));
+        // A node that has just started, or just won an election, must not act on a wrong clock until the next revision.
+        if self.readings.insert(node, (offset(unix_ms, now.moment), now.moment)).is_none() {
+            self.revise_at = now.moment;
+        }
     }
 
     pub(crate) fn revise(&mut self, now: Now) {
@@ -47,5 +50,21 @@ impl Clocks {
         } else {
             Now { unix_ms: now.unix_ms.saturating_add_signed(error), ..now }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    //! A wrong clock must be outvoted before its node can have won an election.
+
+    use super::*;
+
+    #[test]
+    fn a_peer_counts_as_soon_as_it_is_heard() {
+        let (mut clocks, wrong) = (Clocks::default(), Now { moment: Moment(0), unix_ms: 9_000_000 });
+        clocks.revise(wrong);
+        (1..=2).for_each(|node| clocks.hear(wrong, NodeId(node), 5000));
+        clocks.revise(wrong);
+        assert_eq!(clocks.agreed(wrong).unix_ms, 5000);
     }
 }

@@ -142,7 +142,8 @@ impl Copy {
         let index = self.replica.propose(&leading.engine.seal()).expect("a serving leader takes every proposal");
         leading.proposed.push_back(index);
         leading.last_proposal = now.moment;
-        deadline
+        // Events may have been waiting for a fresh batch.
+        if bytes < BATCH_BYTES { deadline } else { now.moment }
     }
 
     fn announce(&mut self, now: Moment, post: &mut Post) {

@@ -62,7 +62,10 @@ impl Lane {
         context: Path,
         from: Option<u64>,
     ) {
-        if catch_unwind(AssertUnwindSafe(|| self.application.may_subscribe(caller, &context))).unwrap_or(false) {
+        if context.as_str().len() > limits::PATH_BYTES {
+            let error = CallError::new(ErrorCode::NoSuchContext, "no context has so long a path");
+            self.to_clients.push((connection, NodeMessage::Error { context: Some(context), error }));
+        } else if catch_unwind(AssertUnwindSafe(|| self.application.may_subscribe(caller, &context))).unwrap_or(false) {
             self.subscriptions.subscribe(now.moment, connection, context, from);
         } else {
             let error = CallError::new(ErrorCode::Forbidden, "this token may not subscribe to that context");

@@ -122,7 +122,8 @@ impl Lane {
                 driver.send_client(connection, &message);
             }
         }
-        self.subscriptions.stranded.drain().for_each(|connection| driver.close_client(connection));
+        let unwanted = self.subscriptions.stranded.drain().chain(self.calls.unruly.drain());
+        unwanted.for_each(|connection| driver.close_client(connection));
         if !self.router.post.local.is_empty() || !self.router.changed.is_empty() { now.moment } else { deadline }
     }
 

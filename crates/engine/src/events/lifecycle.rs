@@ -13,6 +13,9 @@ use crate::{Engine, Failure, Message, Mode, Response, Verdict};
 
 /// Woken jobs that are run in one turn.
 const TURN_BUDGET: usize = 1024;
+/// No job runs while the open batch is this large. A batch is one entry and an entry one packet, so one that no link
+/// carries would stop the shard for good.
+const FULL_BATCH_BYTES: usize = 16 << 20;
 
 /// Why a job is not run.
 pub(crate) enum Stop {
@@ -85,6 +88,9 @@ impl Engine {
     /// The page of the job's home, if the job may run now.
     #[inline]
     fn clear_to_run(&mut self, job: &mut Job) -> Result<Slot, Stop> {
+        if self.state.log.bytes() >= FULL_BATCH_BYTES {
+            return Err(Stop::Wait(Blocker::Batch));
+        }
         if let Some(mover) = self.state.frozen_by(job.home().as_str()) {
             return Err(Stop::Wait(Blocker::Barrier(mover)));
         }

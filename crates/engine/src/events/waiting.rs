@@ -159,6 +159,7 @@ impl Engine {
                 Some((Blocker::Claim(_), _)) => ("an older event that is waiting too", None),
                 Some((Blocker::Barrier(owner), _)) => ("a move or a wide read", Some(owner.shard)),
                 Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
+                Some((Blocker::Batch, _)) => ("room in the log", None),
                 Some((Blocker::Suspicion, _)) => ("a handler that may never return", None),
                 None => {
                     let called = job.calls.list.iter().find(|call| call.answer.is_none()).and_then(|call| call.sent_to);

@@ -88,7 +88,9 @@ impl Engine {
         asker: Option<Asker>,
     ) -> Result<(), Refusal> {
         let busy = self.moves.overlap(&prefix) || self.moves.departures.len() >= MAX_DEPARTURES;
-        if busy || to == self.settings.shard || !self.state.map.owns(&prefix) {
+        // The prefix becomes a cell's key in the map, and the balancer may pick any address that is called a lot.
+        let fits = prefix.as_str().len() <= crate::limits::PATH_BYTES;
+        if busy || !fits || to == self.settings.shard || !self.state.map.owns(&prefix) {
             return Err(Refusal::Busy);
         }
         let (attempt, piece, now) = (self.new_attempt(), self.state.map.piece(&prefix), self.now.moment);

@@ -230,6 +230,9 @@ impl Run {
             (Some(Interrupt::Waiting), _) => Some(Ending::Suspended(None)),
             _ if self.incomplete => Some(Ending::Suspended(None)),
             (Some(Interrupt::Failed(failure)), _) => Some(Ending::Finished(Err(failure))),
+            (None, Ok(Ok(result))) if result.len() > limits::EVENT_BYTES => {
+                Some(Ending::Finished(Err(handler_failed("the result passed the limit EVENT_BYTES"))))
+            }
             (None, Ok(result)) => Some(Ending::Finished(result)),
             (None, Err(panic)) => {
                 let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

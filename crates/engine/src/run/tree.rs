@@ -3,6 +3,7 @@
 //! A context exists if its own page says so, and its owner's page lists it. Both change in one event, though they
 //! may be on different shards. None of this changes the map: a shard owns paths, whether or not contexts live there.
 
+use loom_pages::{Cells, Write, writes};
 use loom_protocol::{Path, Rejection, is_name};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -223,6 +224,11 @@ impl Scope {
         if cells.is_empty() {
             run.write(slot, Kind::Put, EXISTS, &[]);
         } else {
+            // A parcel can be decoded from anything, even a client's arguments, and a bad cell would spoil the page.
+            let is_state = |key: &[u8]| key.starts_with(STATE) && key.len() <= Cells::MAX_KEY;
+            if !writes(cells).all(|write| matches!(write, Ok(Write::Put(key, _)) if is_state(key))) {
+                run.fail("a malformed parcel".into());
+            }
             // A trial does not see its own earlier calls, so what it uprooted may still be here. Undoing a fill would
             // take that away too.
             if run.state.pages[slot].cells.scan(STATE).next().is_some() {

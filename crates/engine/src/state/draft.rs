@@ -118,7 +118,7 @@ impl State {
                 step.old = Some(start..draft.bytes.len());
                 cells.apply(Write::Clear(key));
             }
-            // A malformed run is filled in, and logged, as far as it can be read.
+            // The run was checked when it was planted.
             Kind::Fill => drop(cells.apply_run(value)),
             Kind::Emit | Kind::Send => {}
         }

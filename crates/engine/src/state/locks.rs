@@ -151,4 +151,6 @@ pub(crate) enum Blocker {
     Predecessor(u64),
     /// A watchdog's verdict on its handler.
     Suspicion,
+    /// The sealing of a batch that is full.
+    Batch,
 }

@@ -27,6 +27,8 @@ pub(crate) struct Forwarding {
 pub(crate) struct Sweep {
     pass: Option<Scan>,
     pass_began: Moment,
+    /// How many pages the last pass met, and this one so far. Addresses where no context lives have pages too.
+    met: (u64, u64),
     swept_at: Moment,
     last_activity: Moment,
     /// Readings of both clocks over the last window, so that a wall clock that jumps ahead forgets nothing early.
@@ -38,6 +40,7 @@ impl Sweep {
         Self {
             pass: None,
             pass_began: now.moment,
+            met: (0, 0),
             swept_at: now.moment,
             last_activity: now.moment,
             readings: [now].into(),
@@ -69,13 +72,16 @@ impl Engine {
             && sweep.pass_began - sweep.last_activity < window * 2
         {
             (sweep.pass, sweep.pass_began) = (Some(Scan::new(&self.state, page_key(&Path::root()))), now.moment);
+            sweep.met = (sweep.met.1, 0);
         }
         let elapsed = now.moment - std::mem::replace(&mut sweep.swept_at, now.moment);
         let Some(mut pass) = sweep.pass.take() else { return false };
         let share = 4.0 * elapsed.as_secs_f64() / window.as_secs_f64();
-        for _ in 0..((self.state.totals.contexts as f64 * share) as u64).clamp(MIN_PAGES, MAX_PAGES) {
+        let pages = self.state.totals.contexts.max(sweep.met.0).max(sweep.met.1);
+        for _ in 0..((pages as f64 * share) as u64).clamp(MIN_PAGES, MAX_PAGES) {
             let Some(key) = pass.next(&mut self.state) else { return false };
             self.sweep_page(&key, cutoff);
+            self.sweep.met.1 += 1;
         }
         self.sweep.pass = Some(pass);
         true

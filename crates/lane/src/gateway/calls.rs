@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_engine::{Message, Predecessor, Purpose, Request, Response};
+use loom_engine::{Message, Predecessor, Purpose, Request, Response, limits};
 use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Path, Reply};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
@@ -39,6 +39,8 @@ const FLOOD_PAUSE: Duration = Duration::from_millis(25);
 const MAX_OPEN: usize = 1 << 18;
 const MAX_OPEN_BYTES: usize = 256 << 20;
 const MAX_IN_LINE: usize = 16_384;
+/// A bar can't be forgotten while its connection lasts, so one with more barred lines than this is closed.
+const MAX_BARRED_LINES: usize = MAX_OPEN;
 
 /// A ticket is a serial number, a count of the call's sendings, and its place in the table. Serials start at random,
 /// so that an answer to an earlier process fits nothing.
@@ -49,8 +51,10 @@ pub(crate) struct Calls {
     open: Slab<Open>,
     bytes: usize,
     lines: HashMap<LineKey, Line>,
-    /// The connections that have had a retryable error, and so may have lines with no open call.
-    barred_connections: HashSet<ConnectionId>,
+    /// The connections that are open, each with those of its clients whose lines are barred.
+    connections: HashMap<ConnectionId, HashSet<CompactString>>,
+    /// The connections that the lane is to close.
+    pub(crate) unruly: HashSet<ConnectionId>,
     /// Homes that have just refused a call, and until when their calls are refused here. Each scan clears it out.
     flooded: HashMap<Path, Moment>,
     serial: u64,
@@ -70,6 +74,15 @@ struct Line {
     calls: SmallVec<[(u64, usize); 2]>,
     /// The calls that got a retryable error and have not come again. No later call may pass them.
     barred: BTreeSet<u64>,
+}
+
+impl Line {
+    fn unbar(&mut self, seq: u64, client: &str, barred_clients: &mut HashSet<CompactString>) {
+        self.barred.remove(&seq);
+        if self.barred.is_empty() {
+            barred_clients.remove(client);
+        }
+    }
 }
 
 struct Open {
@@ -117,13 +130,14 @@ impl Open {
 
 impl Calls {
     pub(crate) fn new(seed: u64) -> Self {
-        let (lines, barred_connections, flooded) = Default::default();
+        let (lines, connections, unruly, flooded) = Default::default();
         let (scan_at, slowest) = (Moment::NEVER, Duration::ZERO);
         Self {
             open: Slab::new(),
             bytes: 0,
             lines,
-            barred_connections,
+            connections,
+            unruly,
             flooded,
             serial: seed,
             scan_at,
@@ -138,12 +152,18 @@ impl Calls {
 
     pub(crate) fn take(&mut self, desk: &mut Desk<'_>, connection: ConnectionId, mut request: Request) {
         let (call, key) = (&request.call, (connection, request.call.client.clone()));
+        // Routing such a path takes time that grows with the square of its length, and no map could hold it.
+        if request.home().as_str().len() > limits::PATH_BYTES {
+            let why = format!("a path has at most {} bytes", limits::PATH_BYTES);
+            return self.refuse(desk, key, call.seq, CallError::new(ErrorCode::BadRequest, why));
+        }
+        let barred_clients = self.connections.entry(connection).or_default();
         let line = self.lines.entry(key.clone()).or_default();
         if !line.barred.is_empty() {
             while line.barred.first().is_some_and(|&barred| barred <= call.ack) {
                 line.barred.pop_first();
             }
-            line.barred.remove(&call.seq);
+            line.unbar(call.seq, &call.client, barred_clients);
         }
         let refusal = if line.barred.first().is_some_and(|&barred| barred < call.seq) {
             out_of_turn()
@@ -179,10 +199,11 @@ impl Calls {
         let retryable = error.code.is_retryable();
         let reply = Reply { client: key.1.clone(), seq, outcome: error.into(), via: None };
         desk.to_clients.push((key.0, NodeMessage::Reply(reply)));
+        let barred_clients = self.connections.entry(key.0).or_default();
         if retryable {
             self.bar(desk, key, seq);
         } else if let Some(line) = self.lines.get_mut(&key) {
-            line.barred.remove(&seq);
+            line.unbar(seq, &key.1, barred_clients);
             if line.calls.is_empty() && line.barred.is_empty() {
                 self.lines.remove(&key);
             }
@@ -204,10 +225,22 @@ impl Calls {
         while line.barred.len() > MAX_IN_LINE {
             line.barred.pop_last();
         }
-        if key.0 == ERRANDS {
-            self.lines.remove(&key);
-        } else {
-            self.barred_connections.insert(key.0);
+        match self.connections.get_mut(&key.0).filter(|_| key.0 != ERRANDS) {
+            Some(barred_clients) => {
+                barred_clients.insert(key.1);
+                self.unruly.extend((barred_clients.len() > MAX_BARRED_LINES).then_some(key.0));
+            }
+            None => self.forget_bars(&key),
+        }
+    }
+
+    /// No further call will join this line.
+    fn forget_bars(&mut self, key: &LineKey) {
+        if let Some(line) = self.lines.get_mut(key) {
+            line.barred.clear();
+            if line.calls.is_empty() {
+                self.lines.remove(key);
+            }
         }
     }
 
@@ -263,6 +296,12 @@ impl Calls {
         let line = entry.get_mut();
         let at = line.calls.partition_point(|&(other, _)| other < seq);
         line.calls.remove(at);
+        // A repeat of it may have been refused meanwhile, and an answered call is not sent again.
+        if !line.barred.is_empty()
+            && let Some(barred_clients) = self.connections.get_mut(&key.0)
+        {
+            line.unbar(seq, &key.1, barred_clients);
+        }
         if retryable {
             self.bar(desk, key, seq);
         } else if line.calls.is_empty() && line.barred.is_empty() {
@@ -305,13 +344,8 @@ impl Calls {
 
     /// The connection's open calls run their course, unheard.
     pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
-        if self.barred_connections.remove(&connection) {
-            self.lines.retain(|key, line| {
-                if key.0 == connection {
-                    line.barred.clear();
-                }
-                !line.calls.is_empty() || !line.barred.is_empty()
-            });
+        for client in self.connections.remove(&connection).into_iter().flatten() {
+            self.forget_bars(&(connection, client));
         }
     }
 
@@ -410,3 +444,6 @@ fn another_copy(desk: &Desk<'_>, shard: ShardId) -> Option<CompactString> {
     let chosen = others.get((desk.now.0 >> 28) as usize % others.len().max(1))?;
     Some(desk.directory.node(**chosen)?.client_address.as_str().into())
 }
+
+#[cfg(test)]
+mod tests;

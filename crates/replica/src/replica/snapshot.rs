@@ -3,8 +3,10 @@
 //! Nothing is frozen for this. Each chunk is read from the live pages when its turn comes, and since writes are blind,
 //! replaying the log from where the snapshot began makes them all agree. One chunk is in flight at a time.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use loom_pages::{Batch, Malformed, runs, writes};
 use loom_units::{Moment, NodeId};
 
 use super::Replica;
@@ -13,14 +15,20 @@ use crate::message::{Body, Chunk};
 use crate::saved::Checkpoint;
 use crate::{DiskError, payload};
 
+/// A page that is longer than this many usual chunks is cut up, since no link carries a packet of any length. The
+/// pieces are large because the follower rewrites the page for each.
+const LONGEST_CHUNK: usize = 64;
+
 pub(super) struct Outgoing {
     id: u64,
     base: Checkpoint,
     /// The number of the chunk that is in flight, or is to be read next.
     number: u64,
     in_flight: Option<Chunk>,
-    /// The key that the next chunk starts at.
-    cursor: Vec<u8>,
+    /// What has been read and not yet sent.
+    pieces: VecDeque<Vec<u8>>,
+    /// The key that the next read starts at, unless all is read.
+    cursor: Option<Vec<u8>>,
     /// When the pace allows the next chunk.
     next_at: Moment,
     resend_at: Moment,
@@ -44,8 +52,16 @@ impl Replica {
         peer.probe(base.position.index);
         peer.matched = 0;
         peer.snapshot_bytes = Some(0);
-        peer.snapshot =
-            Some(Outgoing { id, base, number: 0, in_flight: None, cursor: Vec::new(), next_at: now, resend_at: now });
+        peer.snapshot = Some(Outgoing {
+            id,
+            base,
+            number: 0,
+            in_flight: None,
+            pieces: VecDeque::new(),
+            cursor: Some(Vec::new()),
+            next_at: now,
+            resend_at: now,
+        });
     }
 
     pub(super) fn handle_want_chunk(&mut self, now: Moment, from: NodeId, id: u64, number: u64) {
@@ -69,7 +85,11 @@ impl Replica {
             Some(chunk) => chunk.clone(),
             None if now < snapshot.next_at => return Ok(snapshot.next_at),
             None => {
-                let (batch, next) = self.pages.export(&snapshot.cursor, settings.message_bytes)?;
+                if let Some(cursor) = snapshot.cursor.as_ref().filter(|_| snapshot.pieces.is_empty()) {
+                    let (batch, next) = self.pages.export(cursor, settings.message_bytes)?;
+                    (snapshot.pieces, snapshot.cursor) = (cut_up(batch, LONGEST_CHUNK * settings.message_bytes)?, next);
+                }
+                let batch = snapshot.pieces.pop_front().unwrap_or_default();
                 let seconds = batch.len() as f64 / settings.snapshot_bytes_per_second.max(1) as f64;
                 snapshot.next_at = now + Duration::from_secs_f64(seconds);
                 self.counters.repair_bytes_read += batch.len() as u64;
@@ -79,9 +99,8 @@ impl Replica {
                     number: snapshot.number,
                     base: snapshot.base.clone(),
                     pages: payload::encode_writes(&batch, &mut self.scratch),
-                    is_last: next.is_none(),
+                    is_last: snapshot.cursor.is_none() && snapshot.pieces.is_empty(),
                 };
-                snapshot.cursor = next.unwrap_or_default();
                 snapshot.in_flight.insert(chunk).clone()
             }
         };
@@ -90,4 +109,23 @@ impl Replica {
         self.send(peer.node, Body::Chunk(Box::new(chunk)));
         Ok(snapshot.resend_at)
     }
+}
+
+/// Batches of about `max_bytes` at most that, one after another, do what `batch` does.
+fn cut_up(batch: Vec<u8>, max_bytes: usize) -> Result<VecDeque<Vec<u8>>, Malformed> {
+    if batch.len() <= max_bytes {
+        return Ok([batch].into());
+    }
+    let (mut pieces, mut piece) = (VecDeque::new(), Batch::default());
+    for run in runs(&batch) {
+        let (key, run) = run?;
+        for write in writes(run) {
+            if piece.len() >= max_bytes {
+                pieces.push_back(piece.take());
+            }
+            piece.write(key, write?);
+        }
+    }
+    pieces.push_back(piece.take());
+    Ok(pieces)
 }

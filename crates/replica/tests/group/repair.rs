@@ -1,5 +1,6 @@
 //! Changes of membership, and the snapshots that they need.
 
+use loom_pages::{Batch, Write};
 use loom_replica::{Refusal, Standing};
 
 use crate::world::{World, id};
@@ -168,4 +169,21 @@ fn a_copy_that_a_roll_call_admits_just_before_its_removal_commits_still_goes() {
         let is_kept = world.standing(4).is_some() && world.view(4).applied > 0;
         assert_eq!(world.view(leader).members.contains(id(4)), is_kept, "after {steps} steps");
     }
+}
+
+#[test]
+fn a_page_that_is_longer_than_any_message_reaches_a_new_copy() {
+    let mut world = World::five();
+    world.longest_message = 100_000;
+    for cell in 0..100 {
+        let value: Vec<u8> = (0..2000).map(|_| world.random.next_u64() as u8).collect();
+        let mut batch = Batch::default();
+        batch.write(b"long", Write::Put(&[cell], &value));
+        world.copy(0).propose(&batch.take()).unwrap();
+        world.run(10);
+    }
+    world.copy(0).replace_copy(id(4), id(5)).unwrap();
+    world.run_until("the change ends", |world| !world.view(0).changing);
+    assert_eq!(world.view(5).counters.snapshots_installed, 1);
+    assert_eq!(world.copy(5).pages().read(b"long"), world.copy(0).pages().read(b"long"));
 }

@@ -50,6 +50,8 @@ pub(crate) struct World {
     pub(crate) loses: Filter,
     /// In percent, how many messages are lost; as many are repeated, and as many are delayed by up to two seconds.
     pub(crate) unreliability: u64,
+    /// Longer messages are lost.
+    pub(crate) longest_message: usize,
     pub(crate) sent: BTreeMap<&'static str, u64>,
     /// The latest membership that any copy has applied.
     pub(crate) members: Members,
@@ -89,6 +91,7 @@ impl World {
             nodes: (0..NODES).map(|_| Node { flush_steps: 2, ..Node::default() }).collect(),
             loses: Box::new(|_, _, _| false),
             unreliability: 0,
+            longest_message: usize::MAX,
             sent: BTreeMap::new(),
             members: Members::default(),
             confirmed: BTreeSet::new(),
@@ -322,6 +325,9 @@ impl World {
     }
 
     fn deliver(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+        if bytes.len() > self.longest_message {
+            return;
+        }
         if self.nodes[to].is_paused {
             return self.network.entry(self.step + 200).or_default().push((from, to, bytes));
         }

@@ -1,0 +1,47 @@
+# What a reading found that the simulator could not
+
+The simulator and the outside witness both passed, so someone who had written none of the code read `pages`, `engine`,
+`lane` (but for `control`), `replica` and `storage`, looking for input that neither makes. Their clients are polite:
+paths are short, results are small, and the simulated links carry a packet of any length. Nearly every finding lies
+just outside one of those habits.
+
+The reading found no way to lose a confirmed event, apply one twice or break a client's order. It is a reading and no
+proof. Each finding below has a test that failed before its fix; none was reproduced on a real cluster.
+
+## Fixed
+
+| finding | how | fix |
+| --- | --- | --- |
+| A long path could stop two shards for good | A call's path had no limit, and the balancer moves any address that is called a lot, whether a context lives there or not. The path becomes a key in the map. A key over 1,023 bytes is logged without complaint, and then no later leader can load the map. Routing also hashes every prefix, which is quadratic. | The gateway refuses paths over `PATH_BYTES`, and no move starts for one. |
+| An entry could outgrow a packet | A turn was bounded in calls, not bytes, and results had no limit although each is logged in a retry record. A link drops a packet over 256 MiB. Heartbeats still pass, so the leader would stay and never commit again. | No job runs while the open batch holds 16 MiB, and a result is held to `EVENT_BYTES`. |
+| A long page could never be repaired | A snapshot's chunk held whole pages, and retry records don't count against `STATE_BYTES`. | Pages over 16 MiB are sent in pieces. |
+| A client without `ack` could be barred for ever | Under overload a *repeat* of an open call is refused, which bars its line. The original then succeeds, so the client never sends it again, and only that or an `ack` lifted the bar. | A final outcome lifts it too. |
+| The gateway leaked lines | Calls that failed after their connection had closed barred a line that nothing would free. Closing a barred connection, as every refused HTTP call does, also walked all lines. | It keeps each open connection's barred clients, and closes a connection that has over 262,144 (this bound has no test). |
+| The sweep could fall behind without end | Its pace followed the number of contexts, but every address that was ever called or left has a page. At 2,000 new ones a second and a window of 2 s, 29,090 of 40,000 pages were left after 20 s. | The pace follows the pages that it meets. |
+| A forged parcel could spoil a page | `Parcel` decodes from anything, so an event may take one from a client. A key too long was logged, and made the page unreadable on every copy. | Parcels are checked when planted. |
+| A wrong clock counted for up to 100 ms too long | The median was revised on a timer, so a node could win an election first, and fire timers early. | A newly heard peer revises it at once. |
+
+The entry's bound could have gone into the intake's budgets. But branches, timers and woken jobs each have their own
+way in, and all pass through `clear_to_run`; so a full batch is one more thing that a job can wait for.
+
+## Not fixed
+
+- Resolutions don't wait for a fresh batch. Four or more intents of nearly 64 MiB each, resolved on one shard in one
+  turn, could still make an entry that is too long.
+- Retry records are bounded by time alone. A client that never acknowledges large results makes its home's page as large
+  as ten minutes of them, and a page is loaded and checkpointed whole.
+- With `tolerate` 0, one failed read drops the engine, and there is no other copy to hand over to. The shard then waits
+  for a restart.
+- Clearing cells counts their old bytes against `EVENT_BYTES`, so a context with over 64 MiB of state must be shrunk
+  before it can be deleted.
+- A new leader forgets nothing until it has led for a whole window. A shard that changes leader more often than that
+  keeps its retry records meanwhile.
+- The time before which ids are `expired` is one for each shard, and a move raises the destination's to the source's.
+  That can refuse calls after most clocks were wrong, and never applies one twice.
+
+## The witness's dials
+
+The witness was changed after it had flagged events, so the same reader judged that change. The old check was wrong: it
+charged the cluster for time in which the client was dialling a failed node, and so had no copy of its call anywhere.
+The new one is as strict about the cluster. It takes off only the measured length of failed dials, only those to nodes
+that had failed, and does not add that to the other excuses. Its limit and its workload are the same. No drill covers it.
