@@ -24,17 +24,21 @@ fn a_leader_that_is_cut_off_sends_its_clients_away() -> Verdict {
 #[test]
 fn queued_calls_of_one_client_to_different_homes_are_not_bounced() -> Verdict {
     let mut stage = stage()?;
-    let client = stage.add_client(Some(GATEWAY));
-    let warm_up = stage.submit(client, walk(0, 0));
+    let warm_up = stage.send(walk(0, 0));
     stage.reply(warm_up)?;
     stage.cluster.hold(|packet| packet.mentions("Bounced"));
-    let events = (0..2000).map(|count| match count % 5 {
-        0 => walk(0, 0),
-        1 => walk(6, 0),
-        _ => Event::Ledger { room: room(0) },
-    });
-    let last = events.map(|event| stage.submit(client, event)).last().unwrap();
-    assert!(committed(&stage.reply(last)?));
+    // They all come in one turn when the node wakes, which is more than it runs on arrival.
+    stage.cluster.set_paused(FIRST, true);
+    let mut tickets = Vec::new();
+    for _ in 0..8 {
+        let client = stage.add_client(Some(GATEWAY));
+        let events = [walk(0, 0), walk(6, 0), Event::Ledger { room: room(0) }].into_iter().cycle().take(200);
+        tickets.extend(events.map(|event| stage.submit(client, event)));
+    }
+    stage.run_for(ms(80))?;
+    stage.cluster.set_paused(FIRST, false);
+    stage.run_for(ms(200))?;
+    assert!(tickets.iter().all(|&ticket| stage.outcome(ticket).is_some_and(committed)));
     assert!(stage.cluster.stop_holding().is_empty());
     stage.finish()
 }
