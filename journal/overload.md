@@ -58,3 +58,14 @@ balancer also makes 200 to 300 moves meanwhile, with pauses of up to 540 ms. Whe
   3.7 s in a sudden festival. Hence (f).
 
 **Still missed:** goodput in a flood is about half of (b)'s, not within 20% of its best, and play's p99 is not 25 ms.
+
+## A festival
+
+Killing the main stage's node at the peak of `festival-sudden.toml` left throughput at 209,000 events/s; an earlier kill in
+the demo had cut it from 115,000 to 17,000. The sudden rise was back under a p99 of 50 ms three and seven seconds after
+its end, in two runs, with later seconds above that.
+
+**Still missed:** `festival.toml`, at a load average of 105 to 158 with the runner lagging in 84 of its seconds, had
+streams over 50 ms in six windows (328 ms at worst), and broke `moves`, as did both sudden runs. The first violations that
+it listed came as rooms folded back: events elsewhere waited 233 ms. A shard takes up to 32 arrivals at once, with a
+megabyte in flight for each, which may be the cause. That was not looked into.
