@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_units::{HashMap, HashSet};
+use rayon::prelude::*;
 
 use super::{Index, Run, sorted_by};
 use crate::history::LONGEST_WAIT;
@@ -76,6 +77,8 @@ pub(super) struct Timeline<'a> {
     by_time: Vec<Index>,
     /// The few of those that waited long enough to bear on any limit. Hundreds of moves can't each look at all events.
     slow: Vec<Index>,
+    /// Those of the slow that needed a context while it was hit.
+    slow_and_hit: Vec<Index>,
     /// The world is built in bulk, so until then events wait for each other and say nothing about disturbances.
     play_began: Time,
     pub(super) disturbances: Vec<Disturbance>,
@@ -99,8 +102,21 @@ impl<'a> Timeline<'a> {
             sorted_by(run.records, |record| (record.sent, record.seq))
         };
         let first_of_play = by_time.iter().map(|&index| run.record(index)).find(|record| !builds(&record.event));
-        let slow = by_time.iter().copied().filter(|&index| run.record(index).wait() > least_limit / 4).collect();
-        Self { run, by_time, slow, play_began: first_of_play.map_or(Time::NEVER, |record| record.sent), disturbances }
+        let slow: Vec<Index> =
+            by_time.iter().copied().filter(|&index| run.record(index).wait() > least_limit / 4).collect();
+        let is_hit = |record: &Record| {
+            let (from, to) = (record.sent.minus(run.margin), record.ended.plus(run.margin));
+            disturbances.iter().any(|other| other.meets(from, to) && other.hits(&record.event))
+        };
+        let slow_and_hit = slow.par_iter().copied().filter(|&index| is_hit(run.record(index))).collect();
+        Self {
+            run,
+            by_time,
+            slow,
+            slow_and_hit,
+            play_began: first_of_play.map_or(Time::NEVER, |record| record.sent),
+            disturbances,
+        }
     }
 
     pub(super) fn sent_between(&self, from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
@@ -143,16 +159,16 @@ impl<'a> Timeline<'a> {
         };
 
         // A cluster that was slow before is not slow because of this.
-        let usual = self
-            .among(&self.slow, earliest.max(self.play_began), subject.from)
-            .filter(|record| !builds(&record.event) && during(record).next().is_none());
+        let usual = self.among(&self.slow, earliest.max(self.play_began), subject.from).filter(|record| {
+            record.wait() > least_limit / 2 && !builds(&record.event) && during(record).next().is_none()
+        });
         let limit = least_limit.max(2 * usual.map(Record::wait).max().unwrap_or_default());
 
         let faulty = |record: &Record| during(record).any(|other| other.node.is_some());
         let needy = |record: &Record| during(record).any(|other| other.hits(&record.event));
         let mut held = Marks::default();
         for record in
-            self.among(&self.slow, earliest, latest).filter(|record| record.wait() > limit / 4 && needy(record))
+            self.among(&self.slow_and_hit, earliest, latest).filter(|record| record.wait() > limit / 4 && needy(record))
         {
             record
                 .event

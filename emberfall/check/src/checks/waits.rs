@@ -127,11 +127,20 @@ fn longest_silence(timeline: &Timeline<'_>, moved: &Move) -> Duration {
     let within = |event: &Event| {
         event.passes().next().is_none() && event.parts().all(|part| part.lineage().any(|outer| outer == context))
     };
-    let mut changes: Vec<(Time, bool)> = (timeline
-        .sent_between(moved.began.minus(LONGEST_PAUSE), moved.ended.plus(LONGEST_WAIT)))
-    .filter(|record| within(&record.event))
-    .flat_map(|record| [(record.sent, false), (record.ended.max(record.sent), true)])
-    .collect();
+    let mut changes: Vec<(Time, bool)> = Vec::new();
+    // Nothing that is sent after the first reply that follows the move can lengthen a silence.
+    let mut first_reply_after = Time::NEVER;
+    for record in timeline.sent_between(moved.began.minus(LONGEST_PAUSE), moved.ended.plus(LONGEST_WAIT)) {
+        if record.sent > first_reply_after {
+            break;
+        } else if within(&record.event) {
+            let ended = record.ended.max(record.sent);
+            changes.extend([(record.sent, false), (ended, true)]);
+            if ended > moved.ended {
+                first_reply_after = first_reply_after.min(ended);
+            }
+        }
+    }
     changes.sort_unstable();
     let (mut waiting, mut silent_since, mut longest) = (0_u64, Time(0), Duration::ZERO);
     for (time, is_reply) in changes {
