@@ -243,11 +243,17 @@ impl Lane {
         let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
         let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
         for shard in directory.shards().filter(|it| !it.is_founded() && is_here(it.id)) {
-            // A home that still runs may have forgotten that it gave up, and be about to succeed.
-            let is_over = shard.is_abandoned() && (shard.home == self.host.node || is_lost(&shard.home));
             match self.copies.get_mut(&shard.id) {
-                // A copy that knows of no commit but the founding holds nothing that an engine wrote.
-                Some(Copy { replica, .. }) if is_over && replica.view(now).committed == 1 => replica.destroy(),
+                Some(Copy { replica, .. }) if shard.is_abandoned() => {
+                    // The home may have forgotten that it gave up, so the others stay while it could still succeed.
+                    let view = replica.view(now);
+                    let is_stuck = view.roll_call.is_some_and(|roll_call| !roll_call.awaited.is_empty());
+                    // A copy that knows of no commit but the founding holds nothing that an engine wrote.
+                    if view.committed == 1 && (shard.home == self.host.node || is_stuck) {
+                        replica.destroy();
+                    }
+                    *next_reminder = now + REMINDER;
+                }
                 None if !shard.is_abandoned() && shard.home == self.host.node => {
                     let replica =
                         Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());

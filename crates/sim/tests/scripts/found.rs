@@ -1,7 +1,7 @@
 //! Bugs that a seed found, each reduced to a script. `journal/simulator-bugs.md` tells their stories.
 
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{Harm, Shape, Simulation, node_name};
+use loom_sim::{Harm, Shape, Simulation, Violation, node_name};
 use serde_json::json;
 
 use crate::stage::*;
@@ -61,9 +61,8 @@ fn a_machine_declared_lost_at_a_node_that_missed_its_last_restart_stays_lost() -
     stage.finish()
 }
 
-#[test]
-fn a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies() -> Verdict {
-    let mut stage = stage()?;
+/// Adds a node, and stops the founding of its shard halfway. Returns it, and a member that has had no entry.
+fn half_found(stage: &mut Stage) -> Result<(usize, usize), Violation> {
     let founder = stage.cluster.add_node(1);
     // Two members get the first entries, and so believe in the shard. The other two never do.
     let mut believers = Vec::new();
@@ -78,7 +77,24 @@ fn a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies() -> Verdict {
     });
     stage.await_held()?;
     stage.run_for(ms(300))?;
+    Ok((founder, stage.cluster.held()[0].to))
+}
+
+#[test]
+fn a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies() -> Verdict {
+    let mut stage = stage()?;
+    let (founder, _) = half_found(&mut stage)?;
     stage.destroy(founder);
+    stage.cluster.stop_holding();
+    stage.finish()
+}
+
+#[test]
+fn a_shard_whose_founder_gives_up_leaves_no_copies() -> Verdict {
+    let mut stage = stage()?;
+    let (_, member) = half_found(&mut stage)?;
+    stage.destroy(member);
+    stage.run_for(ms(8000))?;
     stage.cluster.stop_holding();
     stage.finish()
 }
