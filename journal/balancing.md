@@ -37,5 +37,11 @@ returns every 35 s caused 55, 58, 62, 56, 56, 58, 62, 56 moves a wave before, an
 - `steady.toml --rate-scale 0.3 --seconds 180`: moves did **not** stop (221, the last at 178 s). The nodes got 1.3 cores
   and the runner lagged by up to 12 s, so the load that arrived was far from steady. This needs a quiet machine.
 
+**Moves in a crowd.** When a festival ended, every shard sent its rooms back at once. A shard now copies three arrivals at
+a time, and two chunks of its departures in a turn. In a shortened festival at 0.7 of the rate (a busy machine, data in
+memory, one run each), the pause of a fold went from 26 ms to 15 at the median and from 122 ms to 72 at p99. The windows'
+p99 did not clearly change. With all 64 lanes of eight machines hot, there were 4,210 moves in a minute; a busy destination
+must now run a fifth fewer events. That change was not measured on those machines.
+
 **Not tried.** Backing off when pauses are long. On a starved machine moves only add work, but on a truly hot node a long
 pause is the sign to hurry, and these runs could not tell the two apart.

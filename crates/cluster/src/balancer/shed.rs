@@ -22,6 +22,9 @@ const CHOICES: usize = 4;
 const DESTINATIONS_PER_ROUND: usize = 3;
 /// A destination must be this much cooler, in shares of a core, to be worth a move.
 const WORTHWHILE_GAP: f32 = 0.2;
+/// One that is busy itself must run less than this share of the events. When every lane is hot, their CPU differs mostly
+/// by who is taking a checkpoint, and moves only add to the work.
+const CLEARLY_FEWER: f32 = 0.8;
 /// A subtree with less than this share of the shard's events is not worth a move.
 const SMALLEST_SHARE: f32 = 0.001;
 /// Where this share of a subtree's calls run at its top, they most likely use what it owns, so it is not split.
@@ -66,8 +69,10 @@ impl Balancer {
         let mut kept = 1.0;
         for _ in 0..DESTINATIONS_PER_ROUND {
             let (cpu, events_per_s) = (own.cpu * kept, own.events_per_s * kept);
-            let is_cooler =
-                |load: &Load| load.cpu + WORTHWHILE_GAP < cpu && load.events_per_s < events_per_s && load.memory < FULL;
+            let is_cooler = |load: &Load| {
+                let fewer = events_per_s * if load.cpu < COMFORTABLE { 1.0 } else { CLEARLY_FEWER };
+                load.cpu + WORTHWHILE_GAP < cpu && load.events_per_s < fewer && load.memory < FULL
+            };
             let Some((to, theirs)) = self.draw_destination(scene, is_cooler).filter(|_| cpu > COMFORTABLE) else {
                 return;
             };

@@ -15,6 +15,9 @@ use crate::state::{Barrier, Piece, Scan, State, Stops, read_table};
 use crate::{Address, Age, AttemptId, Chunk, Damaged, Engine, Message, Offer, Route, Seal};
 
 const MAX_ARRIVALS: usize = 32;
+/// So many arrivals are copied at once, not counting those that have taken this long. When a festival ends, dozens of shards send
+/// their rooms back at once, and together they would fill the log that the shard's own events need.
+const STARTS: (usize, Duration) = (3, Duration::from_millis(100));
 const MAX_EARLY_CHUNKS: usize = 64;
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
@@ -30,6 +33,7 @@ enum Phase {
     /// Erasing what an earlier stay, or a move that failed, has left of the subtree.
     Clearing(Scan),
     Receiving {
+        since: Moment,
         welcome: u64,
         next: u64,
         early: BTreeMap<u64, Chunk>,
@@ -77,12 +81,15 @@ impl Engine {
 
     /// Returns whether there is more to clear at once.
     pub(super) fn advance_arrivals(&mut self) -> bool {
-        let mut more = false;
+        let (now, mut more) = (self.now.moment, false);
+        let is_new = |it: &&Arrival| matches!(it.phase, Phase::Receiving { since, .. } if now - since < STARTS.1);
+        let mut starting = self.moves.arrivals.values().filter(is_new).count();
         for (&attempt, arrival) in &mut self.moves.arrivals {
             let Phase::Clearing(scan) = &mut arrival.phase else { continue };
-            if !scan.is_ready(&self.state) {
+            if !scan.is_ready(&self.state) || starting >= STARTS.0 {
                 continue;
             }
+            starting += 1;
             let keys: Vec<_> = std::iter::from_fn(|| scan.next(&mut self.state)).take(ERASE_BUDGET).collect();
             for (key, (path, _)) in keys.iter().filter_map(|key| Some((key, parse_page_key(key)?))) {
                 if !self.state.map.owns(&path) {
@@ -93,7 +100,7 @@ impl Engine {
                 more = true;
             } else {
                 let welcome = self.random.next_u64();
-                arrival.phase = Phase::Receiving { welcome, next: 0, early: BTreeMap::new() };
+                arrival.phase = Phase::Receiving { since: now, welcome, next: 0, early: BTreeMap::new() };
                 self.mail.send(Address::Shard(attempt.shard), Message::Welcome(attempt, Ok(welcome)));
             }
         }
@@ -103,7 +110,7 @@ impl Engine {
     pub(crate) fn take_chunk(&mut self, chunk: Chunk) {
         let attempt = chunk.attempt;
         let Some(mut arrival) = self.moves.arrivals.remove(&attempt) else { return };
-        if let Phase::Receiving { welcome, next, early } = &mut arrival.phase
+        if let Phase::Receiving { welcome, next, early, .. } = &mut arrival.phase
             && chunk.welcome == *welcome
             && chunk.number >= *next
         {

@@ -14,6 +14,8 @@ use crate::state::{Barrier, Piece, Scan, Stops, Tap};
 use crate::{Address, Age, AttemptId, Chunk, Engine, Message, Offer, Response, Route, Seal};
 
 const MAX_DEPARTURES: usize = 16;
+/// Chunks copied in one turn, over all departures.
+const CHUNKS_PER_TURN: usize = 2;
 const CHUNK_BYTES: usize = 128 << 10;
 /// Bounds a turn in which few pages have anything to copy.
 const PAGES_PER_TURN: usize = 512;
@@ -159,10 +161,10 @@ impl Engine {
 
     /// Returns whether there is more to copy at once.
     pub(super) fn advance_departures(&mut self) -> bool {
-        let mut more = false;
+        let (mut more, mut copies) = (false, CHUNKS_PER_TURN);
         for attempt in self.moves.departures.keys().copied().collect::<Vec<_>>() {
             let Some(mut departure) = self.moves.departures.remove(&attempt) else { continue };
-            more |= self.advance_departure(attempt, &mut departure);
+            more |= self.advance_departure(attempt, &mut departure, &mut copies);
             let committed = matches!(departure.phase, Phase::Decided(_, batch) if batch <= self.state.log.committed);
             self.moves.departures.insert(attempt, departure);
             if committed {
@@ -172,12 +174,13 @@ impl Engine {
         more
     }
 
-    fn advance_departure(&mut self, attempt: AttemptId, departure: &mut Departure) -> bool {
+    fn advance_departure(&mut self, attempt: AttemptId, departure: &mut Departure, copies: &mut usize) -> bool {
         let (now, has_window) = (self.now.moment, departure.sent - departure.stored < CHUNKS_IN_FLIGHT);
         let mut more = false;
         match departure.phase {
             Phase::Copying(ref scan, _) if has_window && scan.is_ready(&self.state) => {
-                more = self.copy_some(attempt, departure)
+                more = *copies == 0 || self.copy_some(attempt, departure);
+                *copies = copies.saturating_sub(1);
             }
             Phase::Copying(..) => {}
             Phase::CatchingUp(chunks, from) if departure.stored >= chunks && now >= from => {
