@@ -28,7 +28,7 @@ impl Homes {
             return self.next_review;
         }
         let out_of_patience = self.waiting_since.take_if(|since| now - *since > PATIENCE).is_some();
-        abandon_for_lost_homes(now, state);
+        abandon_hopeless(now, state);
         let mut adopting = Vec::new();
         let mut all_housed = true;
         for lane in 0..state.own.lanes {
@@ -80,14 +80,14 @@ fn house(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, ado
     false
 }
 
-/// A home that was lost while it founded a shard can't give that up itself, and its members would wait for ever.
-fn abandon_for_lost_homes(now: Moment, state: &mut State) {
+/// Gives up the foundings that wait for a lost member. Their home may be that one, or have since founded another.
+fn abandon_hopeless(now: Moment, state: &mut State) {
     let directory = &state.directory;
-    let is_homeless = |shard: &&ShardRecord| {
+    let is_hopeless = |shard: &&ShardRecord| {
         let is_founding = !shard.is_founded() && !shard.is_abandoned() && Some(shard.id) != directory.root_shard();
-        is_founding && directory.node(shard.home).is_some_and(|home| home.health == Health::Lost)
+        is_founding && shard.members.iter().flat_map(|&id| directory.node(id)).any(|node| node.health == Health::Lost)
     };
-    for record in directory.shards().filter(is_homeless).map(abandoned).collect::<Vec<_>>() {
+    for record in directory.shards().filter(is_hopeless).map(abandoned).collect::<Vec<_>>() {
         state.learn(now, record);
     }
 }
