@@ -242,24 +242,24 @@ impl Lane {
         self.router.follow(directory);
         let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
         let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
-        for shard in directory.shards().filter(|it| !it.is_founded() && is_here(it.id)) {
-            match self.copies.get_mut(&shard.id) {
-                Some(Copy { replica, .. }) if shard.is_abandoned() => {
-                    // The home may have forgotten that it gave up, so the others stay while it could still succeed.
-                    let view = replica.view(now);
-                    let is_stuck = view.roll_call.is_some_and(|roll_call| !roll_call.awaited.is_empty());
-                    // A copy that knows of no commit but the founding holds nothing that an engine wrote.
-                    if view.committed == 1 && (shard.home == self.host.node || is_stuck) {
-                        replica.destroy();
-                    }
-                    *next_reminder = now + REMINDER;
+        for shard in directory.shards().filter(|it| !it.is_founded() && it.home == self.host.node && is_here(it.id)) {
+            if !shard.is_abandoned() && !self.copies.contains_key(&shard.id) {
+                let replica = Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
+                self.copies.insert(shard.id, Copy::new(replica));
+            }
+        }
+        for (&shard, Copy { replica, .. }) in &mut self.copies {
+            // A founding may also be forgotten, if every node stops before it has saved the record.
+            let record = directory.shard(shard);
+            if record.is_none_or(|record| record.is_abandoned()) {
+                // The home may have forgotten that it gave up, so the others stay while it could still succeed.
+                let view = replica.view(now);
+                let is_stuck = view.roll_call.is_some_and(|roll_call| !roll_call.awaited.is_empty());
+                // A copy that knows of no commit but the founding holds nothing that an engine wrote.
+                if view.committed == 1 && (is_stuck || record.is_some_and(|record| record.home == self.host.node)) {
+                    replica.destroy();
                 }
-                None if !shard.is_abandoned() && shard.home == self.host.node => {
-                    let replica =
-                        Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
-                    self.copies.insert(shard.id, Copy::new(replica));
-                }
-                _ => {}
+                *next_reminder = now + REMINDER;
             }
         }
         for (&shard, Copy { replica, .. }) in &mut self.copies {
