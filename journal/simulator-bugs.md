@@ -40,12 +40,13 @@ Test, in `loom-replica`: `a_round_that_a_change_of_members_committed_is_not_late
 ignored every removal older than its admission.
 Test, in `loom-replica`: `a_copy_that_a_roll_call_admits_just_before_its_removal_commits_still_goes`.
 
-**8. Half-founded shards stayed for ever** (seed 110, then 610), when their founder gave up or was lost.
-Test: `a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies`.
+**8. Half-founded shards stayed for ever** (seeds 110 and 610; later 3624, 4824, 10299 and 10912), when their founder
+gave up or was lost, or when a blackout took their record before any node had saved it. They held no data.
+Tests: the two `a_shard_whose_founder_…`. The forgotten record has none; its seed passes.
 
 **9. Our fix for 8 left a shard without a leader** (seed 14575). It let any member drop its copy of an abandoned shard.
 We had thought of a founder that succeeds after all, and judged it too rare; it came within 15,000 seeds. Members now
-drop theirs only if the founder is lost. This one has no script.
+drop theirs only while the founding waits for an absent member. This one has no script.
 
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
