@@ -28,7 +28,6 @@ def parse():
     add("--seed", type=int, default=1)
     add("--cluster", help="HOST:PORT,... of every node of a founded, insecure cluster")
     add("--shared-world", action="store_true", help="other regions are being played, with constant totals")
-    add("--safety-only", action="store_true", help="leave out the promises about time, which need an idle machine")
     add("--binary", default="target/release/emberfall")
     add("--nodes", type=int, default=7)
     add("--cores", type=int, default=1, help="of each node")
@@ -64,8 +63,7 @@ def main():
         verdicts = [run_drill(options, script) for script in drills.DRILLS]
     else:
         gc.disable()  # Millions of objects and no cycles: collecting would double the time.
-        loaded = record.load(options.record)
-        verdicts = check.doctor(loaded) if options.command == "doctor" else check.check(loaded, options.safety_only)
+        verdicts = (check.doctor if options.command == "doctor" else check.check)(record.load(options.record))
     print(*verdicts, sep="\n")
     sys.exit(any(verdict.breaches for verdict in verdicts))
 

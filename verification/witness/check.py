@@ -6,23 +6,19 @@ from . import safety, timing
 from .verdict import Event, Verdict
 
 
-def check(record, safety_only=False):
+def check(record):
     events = sorted(map(Event, record["event"]), key=lambda event: (event.sent, event.seq))
     serial = sorted((event for event in events if event.stamp), key=lambda event: event.stamp)
     manners = Verdict("interface")
     for probe in record["probe"]:
         manners.expect(probe["got"] == probe["expected"], lambda: f"{probe}"[:400])
-    verdicts = [
+    return [
         safety.replay(record, serial),
         safety.one_order(serial),
         safety.outcomes(record, events),
         safety.retries(record, events),
         safety.outputs(record, serial),
         manners,
-    ]
-    if safety_only:
-        return verdicts
-    return verdicts + [
         timing.answers(record, events),
         timing.waits(record, events),
         timing.bystanders(record, events),
