@@ -37,7 +37,6 @@ Entries tell what was known when they were written, so their figures are of that
 
 ## Testing and measuring
 - [What an event costs](cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
-- [Bugs that the simulator found](simulator-bugs.md): each with its cause, its fix and its script.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
 - [Bugs that the simulator found](simulator-bugs.md): each one's cause, fix and test.
