@@ -16,6 +16,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Copies store pages](copies-store-pages.md): why the log holds only blind writes.
 - [`raft` decides; Loom sends](raft-as-arbiter.md): which part of the library is used, and times for failover.
 - [Two eager followers, two lazy ones](lazy-replication.md): five copies for about half the messages.
+- [One shard for each core](shards-per-core.md): four were built and measured, and cost more than they gave.
 - [Trusting a disk after a restart](rejoining.md): old and empty disks, and the arguments that lost writes in tests.
 - [The disk](storage.md): one log for the node, one page store for each copy.
 
@@ -39,7 +40,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [What an event costs](cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
-- [Bugs that the simulator found](simulator-bugs.md): each one's cause, fix and test.
 - [What a reading found](review-findings.md): input that the simulator never makes.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
+- [What separate machines showed](separate-machines.md): filling new regions, a checker that was too slow, and a restless balancer.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.
