@@ -20,7 +20,7 @@ So the weakness remains, and whoever loads a large world should open its regions
 It judged each move by looking at every event of the 20 s around it, and a run at the whole peak has thousands of moves
 among 27 million checked events. It now looks first at the few slow events, which alone can change a verdict. A run with
 about 900 moves among 21 million events takes 40 s. One with 4,000 moves and a p99 of half a second still had not finished after ten
-minutes, and was checked with `--safety-only`.
+minutes, so only its safety was checked.
 
 ## Shorter waits made latency longer
 We guessed that the nodes' gathering of work was much of the 24 ms median at the whole peak. With `--gather-us 300` and
