@@ -50,6 +50,17 @@ drop theirs only while the founding waits for an absent member. This one has no 
 
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
+## Still open
+
+At ded1f94, seeds 30000..130000 gave 99,991 passes, no wrong answer and no lost event. Nine ended with a shard that had no
+leader: 32202, 48285, 70212, 83746, 92679, 95342 and 102841 (`leftovers`), and 73574 and 123442 (`progress`).
+
+In the seven `leftovers`, no copy had committed more than the first leader's empty entry. In the one that was traced, all
+five machines lost power just after the shard was founded, before they had saved its record. The copies that had not heard
+of the first commit then seem to have dropped themselves as a forgotten founding (the fix for 8), and those that had were
+left with too few fellows. Such a shard owns nothing. The two `progress` failures were not traced. Their `status` asks for
+`loom salvage`, which is what the same thing would look like once the record has spread.
+
 ## Bugs in the simulator
 
 - It took a node for caught up while a shard's other copies had only just started and knew no members yet, and so lost a
