@@ -37,6 +37,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [The dashboard](dashboard-heat-map.md): a heat map for 60,000 rooms, and charts without a collector.
 
 ## Testing and measuring
+- [The baseline](baseline.md): the commit that later versions are measured against.
 - [What an event costs](cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
