@@ -1,6 +1,7 @@
 # The baseline
 
-Commit **30676fb**, tagged `baseline`, is the first at which events across shards were seen to carry `convoy.toml`. Later
+Commit **30676fb**, tagged `baseline`, is where the convoy's collapse was mended. It was chosen afterwards, and only
+then run through `convoy.toml`; the first clean run had been at the later c8c10b6. Later
 versions are measured against it: `emberfall play SCENARIO --binary ITS_BUILD` runs its nodes under today's runner.
 
 | scenario | machine | result |
