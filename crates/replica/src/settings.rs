@@ -27,11 +27,10 @@ pub struct Settings {
     pub election_timeout: Duration,
     /// When followers are sent new entries.
     pub replication: Replication,
-    /// A checkpoint starts when about this much has been applied since the last one, counted before compression.
+    /// A checkpoint starts when about this much has been applied since the last one, counted before compression. It
+    /// bounds a copy's memory, and what a new leader must gather before it serves.
     pub checkpoint_log_bytes: usize,
-    /// Or when changes not yet in the page store take about this much memory.
-    pub checkpoint_pending_bytes: usize,
-    /// Or when the oldest of them is about this old.
+    /// Or when the oldest of that is about this old.
     pub checkpoint_age: Duration,
     /// The most checkpointed log that a leader keeps for a lagging follower; for one that is sent a snapshot, four
     /// times the sum of this and the snapshot.
@@ -56,9 +55,8 @@ impl Default for Settings {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(500),
             replication: Replication::LAZY,
-            checkpoint_log_bytes: 512 << 20,
-            checkpoint_pending_bytes: 192 << 20,
-            checkpoint_age: Duration::from_secs(60),
+            checkpoint_log_bytes: 64 << 20,
+            checkpoint_age: Duration::from_secs(15),
             retained_log_bytes: 1 << 30,
             backlog_bytes: 8 << 20,
             cache_bytes: 8 << 20,

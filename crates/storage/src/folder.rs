@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::OpenError;
 
 /// The version of everything in the folder.
-pub(crate) const FORMAT: &str = "1";
+pub(crate) const FORMAT: &str = "2";
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use loom_units::{Moment, Random};
 
@@ -11,17 +10,18 @@ use super::writer::PageTicket;
 use crate::log::ENTRY_OVERHEAD_BYTES;
 use crate::payload::{self, Payload};
 use crate::saved::{self, Checkpoint};
-use crate::{Changes, DiskError, LogEntry, LogJob, Members, PageJob};
+use crate::{DiskError, LogEntry, LogJob, Members, PageJob, Writes};
 
 /// One poll applies about this much, compressed, so that a long replay does not starve the lane's other shards.
 const APPLY_BYTES_PER_POLL: usize = 512 << 10;
+/// And it gathers about this much by page, which takes a millisecond or two.
+const GATHER_BYTES_PER_POLL: usize = 2 << 20;
 /// Pending changes may grow to this many times their usual limit while a slow checkpoint runs. Then a follower stops
 /// applying, and a leader has no room.
 const PENDING_OVERDRAFT: usize = 4;
 /// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
 /// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
 const SNAPSHOT_RETENTION: u64 = 4;
-const FREE_EVERY: Duration = Duration::from_millis(5);
 
 pub(super) struct Checkpoints {
     /// The last entry that the page store covers.
@@ -43,7 +43,7 @@ pub(super) struct Checkpoints {
 struct Running {
     checkpoint: Checkpoint,
     /// Until they are submitted.
-    changes: Option<Arc<Changes>>,
+    writes: Option<Arc<Writes>>,
     paced: bool,
 }
 
@@ -83,10 +83,10 @@ impl Replica {
     }
 
     fn apply(&mut self, now: Moment, entry: &LogEntry) -> Result<(), DiskError> {
-        match payload::decode(&entry.data, &mut self.scratch)? {
-            Payload::Writes(batch) => {
-                self.pages.apply(batch)?;
-                self.checkpoints.applied_bytes += batch.len() as u64;
+        match payload::decode(&entry.data)? {
+            Payload::Writes(bytes) => {
+                self.pages.apply(entry.data.clone(), bytes);
+                self.checkpoints.applied_bytes += bytes as u64;
             }
             Payload::Members(members) => self.adopt_members(now, Members { version: entry.index, ..members }),
         }
@@ -95,9 +95,22 @@ impl Replica {
         Ok(())
     }
 
+    /// Keeps the pages at hand while this copy leads, or may have to because nobody does.
+    pub(super) fn gather_pages(&mut self, now: Moment) -> Moment {
+        if self.lead.is_none() && self.leader().is_some() {
+            return Moment::NEVER;
+        }
+        let (is_gathered, applied) = (self.pages.gather(GATHER_BYTES_PER_POLL), self.applied());
+        if let Some(lead) = &mut self.lead {
+            lead.is_serving |= is_gathered && applied >= lead.first_index;
+        }
+        if is_gathered { Moment::NEVER } else { now }
+    }
+
     pub(super) fn is_page_store_behind(&self) -> bool {
-        self.checkpoints.running.is_some()
-            && self.pages.pending_bytes() > self.host.settings.checkpoint_pending_bytes * PENDING_OVERDRAFT
+        let state = &self.checkpoints;
+        let most = self.host.settings.checkpoint_log_bytes * PENDING_OVERDRAFT;
+        state.running.is_some() && state.applied_bytes - state.frozen_bytes > most as u64
     }
 
     /// What a checkpoint or snapshot begun now would cover.
@@ -106,16 +119,13 @@ impl Replica {
     }
 
     pub(super) fn poll_checkpoints(&mut self, now: Moment) -> Moment {
-        let mut deadline = self.freeze_if_due(now);
-        if self.pages.free_some() {
-            deadline = deadline.min(now + FREE_EVERY);
-        }
+        let deadline = self.freeze_if_due(now);
         // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
         if let Some(running) = &mut self.checkpoints.running
             && running.checkpoint.position.index <= self.writer.flushed
-            && let Some(changes) = running.changes.take()
+            && let Some(writes) = running.writes.take()
         {
-            let job = PageJob::Fold { changes, record: Some(saved::encode(&running.checkpoint)), paced: running.paced };
+            let job = PageJob::Fold { writes, record: Some(saved::encode(&running.checkpoint)), paced: running.paced };
             self.submit_pages(job, PageTicket::Checkpoint);
         }
         self.trim(now);
@@ -129,17 +139,14 @@ impl Replica {
     fn freeze_if_due(&mut self, now: Moment) -> Moment {
         let (settings, state) = (&self.host.settings, &self.checkpoints);
         let (None, Some(first_change)) = (&state.running, state.first_change) else { return Moment::NEVER };
-        let log_percent =
-            (state.applied_bytes - state.frozen_bytes) * 100 / settings.checkpoint_log_bytes.max(1) as u64;
-        let pending_percent = self.pages.pending_bytes() * 100 / settings.checkpoint_pending_bytes.max(1);
-        let fullness = log_percent.max(pending_percent as u64);
+        let fullness = (state.applied_bytes - state.frozen_bytes) * 100 / settings.checkpoint_log_bytes.max(1) as u64;
         let due = first_change + settings.checkpoint_age * state.percent / 100;
         if fullness < u64::from(state.percent) && now < due {
             return due;
         }
         // Well past the limit means that the last one was too slow.
         let paced = fullness < 150;
-        let running = Running { checkpoint: self.applied_checkpoint(), changes: Some(self.pages.freeze()), paced };
+        let running = Running { checkpoint: self.applied_checkpoint(), writes: Some(self.pages.freeze()), paced };
         let state = &mut self.checkpoints;
         state.running = Some(running);
         state.frozen_bytes = state.applied_bytes;

@@ -21,6 +21,7 @@ const STUCK_DISK_TIMEOUTS: u32 = 6;
 pub(super) struct Lead {
     /// The first entry of the term.
     pub(super) first_index: u64,
+    pub(super) is_serving: bool,
     pub(super) peers: Vec<Peer>,
     /// The copies that the roll call named, this one too, until all of them hold the first entry.
     pub(super) named: Vec<NodeId>,
@@ -64,6 +65,7 @@ impl Replica {
         }
         self.lead = Some(Lead {
             first_index,
+            is_serving: false,
             peers,
             named,
             change_index: 0,

@@ -67,7 +67,7 @@ pub struct Replica {
     incoming: Option<Incoming>,
     /// When any other copy was last heard from.
     heard: Moment,
-    /// Reused for compression, both ways.
+    /// Reused for compression.
     scratch: Vec<u8>,
     counters: Counters,
 }
@@ -126,6 +126,7 @@ impl Replica {
         let mut deadline = self.poll_transfer(now);
         self.advance_commit(now);
         deadline = deadline.min(self.apply_committed(now));
+        deadline = deadline.min(self.gather_pages(now));
         self.improve_standing();
         deadline = deadline.min(self.poll_campaign(now));
         self.steer_membership(now);
@@ -154,9 +155,9 @@ impl Replica {
         backlog.is_some_and(|bytes| bytes < self.host.settings.backlog_bytes) && !self.is_page_store_behind()
     }
 
-    /// The term, if this copy leads and has applied an entry of that term. Once it ends, a term never serves again.
+    /// The term, if this copy leads, has applied an entry of that term and has its pages at hand. Once it ends, a term never serves again.
     pub fn serving_term(&self) -> Option<u64> {
-        self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| self.raft.term)
+        self.lead.as_ref().filter(|lead| lead.is_serving).map(|_| self.raft.term)
     }
 
     /// The last entry that [`Self::pages`] reflects. At a leader it rises only in [`Self::poll`].

@@ -53,7 +53,7 @@ impl Replica {
             raft: new_raft(host.node, Log::new(host.disk.clone(), shard, Position::default())),
             writer: Writer::new(Mark { lineage: random.next_u64(), serial: 0 }),
             post: Post::new(random.next_u64()),
-            pages: Pages::new(host.disk.clone(), shard),
+            pages: Pages::new(&host, shard),
             checkpoints: Checkpoints::new(0, &mut random),
             members: Members::default(),
             standing: Promises::NONE.standing,

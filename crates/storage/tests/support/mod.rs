@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
 use loom_pages::Write;
-use loom_replica::{Changes, Completion, Disk, LogEntry, LogJob, Mark, Outcome, PageJob};
+use loom_replica::{Completion, Disk, LogEntry, LogJob, Mark, Outcome, PageJob, Writes};
 use loom_storage::{LaneDisk, Options, Storage};
 use loom_units::ShardId;
 
@@ -86,9 +86,9 @@ pub(crate) fn run(write: Write<'_>) -> Vec<u8> {
 
 /// A checkpoint that makes the same write to each of these pages.
 pub(crate) fn fold(pages: impl IntoIterator<Item = u32>, write: Write<'_>, record: &'static str) -> PageJob {
-    let mut changes = Changes::default();
+    let mut batch = loom_pages::Batch::default();
     for page in pages {
-        changes.add(&key(page), &run(write)).unwrap();
+        batch.extend(&key(page), &run(write));
     }
-    PageJob::Fold { changes: Arc::new(changes), record: Some(Bytes::from(record)), paced: true }
+    PageJob::Fold { writes: Arc::new(Writes::of(&batch.take())), record: Some(Bytes::from(record)), paced: true }
 }
