@@ -5,6 +5,7 @@
 //! disk's thread for a checkpoint, and a copy that leads or may have to.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use loom_pages::{Index, KeyHash, Malformed, prefetch, same_key};
@@ -19,21 +20,28 @@ const SMALL_TEXT_BYTES: usize = 1 << 20;
 const ERASE: u8 = 2;
 
 /// Batches of writes in the order of the log, and as compressed as they are there.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Writes {
     pub(crate) entries: Vec<Bytes>,
     bytes: usize,
+    /// Noted by whoever sorts them.
+    pages: AtomicUsize,
 }
 
 impl Writes {
     /// Those of one encoded `loom_pages::Batch`.
     pub fn of(batch: &[u8]) -> Self {
-        Self { entries: vec![payload::encode_writes(batch, &mut Vec::new())], bytes: batch.len() }
+        Self { entries: vec![payload::encode_writes(batch, &mut Vec::new())], bytes: batch.len(), ..Self::default() }
     }
 
     /// Their size before compression.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// How many pages they change, once they have been sorted.
+    pub(crate) fn pages(&self) -> usize {
+        self.pages.load(Ordering::Relaxed)
     }
 
     pub(crate) fn push(&mut self, entry: Bytes, bytes: usize) {
@@ -48,6 +56,7 @@ impl Writes {
         changes.clear();
         changes.reserve(self.bytes, self.bytes);
         self.entries.iter().try_for_each(|entry| changes.add(entry))?;
+        self.pages.store(changes.pages.len(), Ordering::Relaxed);
         Ok(Sorted::new(changes, order, runs))
     }
 }
@@ -250,7 +259,7 @@ mod tests {
                 let mut batch = Batch::default();
                 for _ in 0..random.below(60) {
                     let (page, key) = (random.below(pages).to_string(), random.below(cells).to_le_bytes());
-                    let value = vec![7; random.index(90)];
+                    let value = vec![7; random.below(90) as usize];
                     let write = match random.below(500) {
                         0 => Write::ERASE,
                         1..5 => Write::Clear(&key[..1]),

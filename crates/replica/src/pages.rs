@@ -52,12 +52,12 @@ type Runs<'a> = SmallVec<[&'a [u8]; 16]>;
 
 impl Pages {
     /// The page as a run of sorted puts, which is empty if there is no such page. A follower must first gather all its
-    /// writes by page, which can take tens of milliseconds.
+    /// writes by page, which can take long.
     pub fn read(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
         self.reading(usize::MAX, |layers| layers.read(key))
     }
 
-    /// The same, but quick, and so at a busy follower each cell may be some seconds out of date.
+    /// The same, but quick, and so at a busy follower each cell may be as old as its last checkpoint.
     pub fn glance(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
         self.reading(GLANCE_BYTES, |layers| layers.read(key))
     }
@@ -116,7 +116,9 @@ impl Pages {
 
     /// Adds an entry whose batch is of this size.
     pub(crate) fn apply(&self, entry: Bytes, bytes: usize) {
-        Arc::make_mut(&mut self.0.borrow_mut().pending.writes).push(entry, bytes);
+        Arc::get_mut(&mut self.0.borrow_mut().pending.writes)
+            .expect("only frozen writes are shared")
+            .push(entry, bytes);
     }
 
     /// Gathers about `max_bytes` of the writes by page, and returns whether that is all there is to do.
@@ -124,6 +126,15 @@ impl Pages {
         let is_gathered = |layers: &mut Layers| Ok(layers.pending.is_gathered() && layers.frozen.is_gathered());
         // A failure is noted as damage, and reads fail until that has been dealt with.
         self.reading(max_bytes, is_gathered).unwrap_or(true)
+    }
+
+    /// The size of the writes that have not been gathered.
+    pub(crate) fn ungathered_bytes(&self) -> usize {
+        let layers = self.0.borrow();
+        [&layers.frozen, &layers.pending]
+            .iter()
+            .map(|layer| layer.writes.bytes().saturating_sub(layer.changes.bytes()))
+            .sum()
     }
 
     /// Sets the pending writes aside for a checkpoint. The previous one must have ended.

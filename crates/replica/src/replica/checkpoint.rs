@@ -14,11 +14,13 @@ use crate::{DiskError, LogEntry, LogJob, Members, PageJob, Writes};
 
 /// One poll applies about this much, compressed, so that a long replay does not starve the lane's other shards.
 const APPLY_BYTES_PER_POLL: usize = 512 << 10;
-/// And it gathers about this much by page, which takes a millisecond or two.
-const GATHER_BYTES_PER_POLL: usize = 2 << 20;
+/// A checkpoint costs about the same for each page, however little has changed in it. So the next one waits for this much
+/// log for each page that the last one rewrote; but for at least this part of the limit.
+const LOG_BYTES_PER_PAGE: usize = 3 << 10;
+const LEAST_PART: usize = 8;
 /// Pending changes may grow to this many times their usual limit while a slow checkpoint runs. Then a follower stops
 /// applying, and a leader has no room.
-const PENDING_OVERDRAFT: usize = 4;
+const PENDING_OVERDRAFT: usize = 2;
 /// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
 /// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
 const SNAPSHOT_RETENTION: u64 = 4;
@@ -32,6 +34,9 @@ pub(super) struct Checkpoints {
     frozen_bytes: u64,
     /// `applied_bytes` at the log's floor.
     floor_bytes: u64,
+    /// How much the last one covered, and how many pages it rewrote.
+    last_bytes: usize,
+    last_pages: usize,
     first_change: Option<Moment>,
     /// The share of each limit, in percent, that starts the next one. It differs so that copies don't coincide.
     percent: u32,
@@ -42,8 +47,8 @@ pub(super) struct Checkpoints {
 
 struct Running {
     checkpoint: Checkpoint,
-    /// Until they are submitted.
-    writes: Option<Arc<Writes>>,
+    writes: Arc<Writes>,
+    is_submitted: bool,
     paced: bool,
 }
 
@@ -54,6 +59,8 @@ impl Checkpoints {
             applied_bytes: 0,
             frozen_bytes: 0,
             floor_bytes: 0,
+            last_bytes: 0,
+            last_pages: 0,
             first_change: None,
             percent: draw_percent(random),
             running: None,
@@ -95,16 +102,10 @@ impl Replica {
         Ok(())
     }
 
-    /// Keeps the pages at hand while this copy leads, or may have to because nobody does.
-    pub(super) fn gather_pages(&mut self, now: Moment) -> Moment {
-        if self.lead.is_none() && self.leader().is_some() {
-            return Moment::NEVER;
-        }
-        let (is_gathered, applied) = (self.pages.gather(GATHER_BYTES_PER_POLL), self.applied());
-        if let Some(lead) = &mut self.lead {
-            lead.is_serving |= is_gathered && applied >= lead.first_index;
-        }
-        if is_gathered { Moment::NEVER } else { now }
+    /// About the most that any copy has applied since its last checkpoint.
+    pub(super) fn usual_backlog(&self) -> usize {
+        let state = &self.checkpoints;
+        state.last_bytes.max((state.applied_bytes - state.frozen_bytes) as usize)
     }
 
     pub(super) fn is_page_store_behind(&self) -> bool {
@@ -123,8 +124,9 @@ impl Replica {
         // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
         if let Some(running) = &mut self.checkpoints.running
             && running.checkpoint.position.index <= self.writer.flushed
-            && let Some(writes) = running.writes.take()
+            && !std::mem::replace(&mut running.is_submitted, true)
         {
+            let writes = running.writes.clone();
             let job = PageJob::Fold { writes, record: Some(saved::encode(&running.checkpoint)), paced: running.paced };
             self.submit_pages(job, PageTicket::Checkpoint);
         }
@@ -139,14 +141,17 @@ impl Replica {
     fn freeze_if_due(&mut self, now: Moment) -> Moment {
         let (settings, state) = (&self.host.settings, &self.checkpoints);
         let (None, Some(first_change)) = (&state.running, state.first_change) else { return Moment::NEVER };
-        let fullness = (state.applied_bytes - state.frozen_bytes) * 100 / settings.checkpoint_log_bytes.max(1) as u64;
+        let most = settings.checkpoint_log_bytes;
+        let limit = (state.last_pages * LOG_BYTES_PER_PAGE).clamp(most / LEAST_PART, most);
+        let fullness = (state.applied_bytes - state.frozen_bytes) * 100 / limit.max(1) as u64;
         let due = first_change + settings.checkpoint_age * state.percent / 100;
         if fullness < u64::from(state.percent) && now < due {
             return due;
         }
         // Well past the limit means that the last one was too slow.
         let paced = fullness < 150;
-        let running = Running { checkpoint: self.applied_checkpoint(), writes: Some(self.pages.freeze()), paced };
+        let running =
+            Running { checkpoint: self.applied_checkpoint(), writes: self.pages.freeze(), is_submitted: false, paced };
         let state = &mut self.checkpoints;
         state.running = Some(running);
         state.frozen_bytes = state.applied_bytes;
@@ -158,6 +163,7 @@ impl Replica {
     pub(super) fn finish_checkpoint(&mut self) {
         let state = &mut self.checkpoints;
         let Some(running) = state.running.take() else { return };
+        (state.last_bytes, state.last_pages) = (running.writes.bytes(), running.writes.pages());
         state.covered = running.checkpoint.position.index;
         state.untrimmed.push_back((state.covered, state.frozen_bytes));
         self.pages.thaw();

@@ -38,6 +38,10 @@ pub(super) struct Lead {
 }
 
 impl Lead {
+    pub(super) fn is_draining(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.is_draining)
+    }
+
     pub(super) fn peer(&self, node: NodeId) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.node == node)
     }
@@ -76,6 +80,7 @@ impl Replica {
             laziness: Laziness::new(first_index),
             tick_at: self.next_tick(now),
         });
+        self.defer_to_heir(now);
     }
 
     pub(super) fn append_own(&mut self, data: Bytes) -> u64 {
@@ -182,7 +187,7 @@ impl Replica {
             lead.laziness.race(last_index);
             self.counters.early_releases += 1;
         }
-        let hold = if lead.transfer.is_some() { Duration::ZERO } else { lead.laziness.hold(replication, committed) };
+        let hold = if lead.is_draining() { Duration::ZERO } else { lead.laziness.hold(replication, committed) };
         let deadline = lead.tick_at.min(lead.laziness.late_at(replication, committed));
         let fed = lead.peers.iter_mut().try_fold(deadline, |due, peer| Ok(due.min(self.feed(now, peer, hold)?)));
         self.lead = Some(lead);

@@ -18,6 +18,7 @@ mod start;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod warmth;
 mod writer;
 
 use std::time::Duration;
@@ -30,6 +31,7 @@ use self::election::Campaign;
 use self::follower::Following;
 use self::leader::Lead;
 use self::rebuild::{Incoming, Life};
+use self::warmth::Warmth;
 use self::writer::Writer;
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body, Message};
@@ -51,6 +53,7 @@ pub struct Replica {
     post: Post,
     pages: Pages,
     checkpoints: Checkpoints,
+    warmth: Warmth,
     /// As of the last applied entry.
     members: Members,
     /// The last membership that all of its voters are known to hold.
@@ -100,6 +103,8 @@ impl Replica {
             Body::Mismatch { previous, hint } => self.handle_mismatch(now, from, previous, hint),
             Body::WantChunk { snapshot, number } => self.handle_want_chunk(now, from, snapshot, number),
             Body::Here => self.handle_here(now, from),
+            Body::Prepare => self.handle_prepare(now),
+            Body::Prepared => self.handle_prepared(now, from),
             Body::TakeOver { nonces } => self.handle_take_over(now, &nonces),
         }
     }
@@ -126,7 +131,7 @@ impl Replica {
         let mut deadline = self.poll_transfer(now);
         self.advance_commit(now);
         deadline = deadline.min(self.apply_committed(now));
-        deadline = deadline.min(self.gather_pages(now));
+        deadline = deadline.min(self.poll_warmth(now));
         self.improve_standing();
         deadline = deadline.min(self.poll_campaign(now));
         self.steer_membership(now);

@@ -84,11 +84,21 @@ pub(crate) fn run(write: Write<'_>) -> Vec<u8> {
     run
 }
 
+/// Bytes that don't compress, and so take their full size on disk.
+pub(crate) fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let mut random = loom_units::Random(seed);
+    (0..length).map(|_| random.next_u64() as u8).collect()
+}
+
 /// A checkpoint that makes the same write to each of these pages.
 pub(crate) fn fold(pages: impl IntoIterator<Item = u32>, write: Write<'_>, record: &'static str) -> PageJob {
+    fold_runs(pages.into_iter().map(|page| (page, run(write))), record)
+}
+
+pub(crate) fn fold_runs(runs: impl IntoIterator<Item = (u32, Vec<u8>)>, record: &'static str) -> PageJob {
     let mut batch = loom_pages::Batch::default();
-    for page in pages {
-        batch.extend(&key(page), &run(write));
+    for (page, run) in runs {
+        batch.extend(&key(page), &run);
     }
     PageJob::Fold { writes: Arc::new(Writes::of(&batch.take())), record: Some(Bytes::from(record)), paced: true }
 }
