@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, mpsc};
 
 use loom_pages::{Batch, Cells, Write};
-use loom_replica::{Disk, LogEntry, LogJob, Mark, PageJob, Writes};
+use loom_replica::{Changes, Disk, LogEntry, LogJob, Mark, PageJob};
 use loom_storage::{Options, Storage};
 use loom_units::ShardId;
 
@@ -65,12 +65,9 @@ static FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let disk = storage.disk(0);
     let entries = (1..=ENTRIES).map(entry).collect();
     disk.submit_log(SHARD, LogJob::Append { entries, state: "state".into(), mark: Mark::default() });
-    let mut batch = loom_pages::Batch::default();
-    (0..PAGES).for_each(|page| batch.extend(&[page], &run()));
-    disk.submit_pages(
-        SHARD,
-        PageJob::Fold { writes: Arc::new(Writes::of(&batch.take())), record: Some("record".into()), paced: false },
-    );
+    let mut changes = Changes::default();
+    (0..PAGES).for_each(|page| changes.add(&[page], &run()).unwrap());
+    disk.submit_pages(SHARD, PageJob::Fold { changes: Arc::new(changes), record: Some("record".into()), paced: false });
     disk.dispatch();
     assert_eq!(done.iter().flatten().take(2).count(), 2);
     drop((disk, storage));

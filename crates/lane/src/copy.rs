@@ -82,9 +82,7 @@ impl Copy {
             term: self.leading.as_ref().map_or(0, |leading| leading.term),
             serving: self.leading.is_some(),
             members: self.replica.members().voters.clone(),
-            map: with_map
-                .then(|| read_map(|page| self.replica.pages().glance(page).map_err(|_| Damaged)).ok())
-                .flatten(),
+            map: with_map.then(|| read_map(&Store(self.replica.pages())).ok()).flatten(),
         }))
     }
 

@@ -60,18 +60,12 @@ impl Batch {
 
     fn close_run(&mut self) {
         if !self.run.is_empty() {
-            push_run(&mut self.closed, &self.page, &self.run);
+            for part in [&self.page, &self.run] {
+                put_length(&mut self.closed, part.len());
+                self.closed.extend_from_slice(part);
+            }
             self.run.clear();
         }
-    }
-}
-
-/// Appends a page's key and a run to an encoded [`Batch`].
-#[inline]
-pub fn push_run(batch: &mut Vec<u8>, page: &[u8], run: &[u8]) {
-    for part in [page, run] {
-        put_length(batch, part.len());
-        batch.extend_from_slice(part);
     }
 }
 

@@ -27,10 +27,9 @@ impl KeyHash {
 }
 
 impl Index {
-    /// Forgets every page, and keeps the room.
-    pub fn clear(&mut self) {
-        self.entries.fill(0);
-        self.len = 0;
+    /// An index with room for this many pages.
+    pub fn with_capacity(pages: usize) -> Self {
+        Self { entries: vec![0; (2 * pages).next_power_of_two().max(16)], len: 0 }
     }
 
     /// Starts to fetch what [`Self::places`] will read.

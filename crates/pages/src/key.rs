@@ -3,9 +3,8 @@
 use std::cmp::Ordering;
 use std::hash::{BuildHasher, Hasher};
 
-/// The order of two keys.
 #[inline]
-pub fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
+pub(crate) fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
     while let (Some((x, rest_a)), Some((y, rest_b))) = (a.split_first_chunk(), b.split_first_chunk()) {
         if x != y {
             return u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y));

@@ -14,9 +14,9 @@ mod index;
 mod key;
 mod write;
 
-pub use batch::{Batch, push_run, runs};
+pub use batch::{Batch, runs};
 pub use cells::Cells;
-pub use fold::{fold, fold_onto};
+pub use fold::{fold, squash};
 pub use index::{Index, KeyHash, prefetch};
-pub use key::{compare as compare_keys, same as same_key};
+pub use key::same as same_key;
 pub use write::{Malformed, Write, writes};

@@ -1,8 +1,8 @@
-//! Pages and folding agree with a plain sorted map.
+//! Pages, folding and squashing all agree with a plain sorted map.
 
 use std::collections::BTreeMap;
 
-use loom_pages::{Batch, Cells, Index, KeyHash, Write, fold, runs, writes};
+use loom_pages::{Batch, Cells, Index, KeyHash, Write, fold, runs, squash, writes};
 use loom_units::Random;
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -41,14 +41,10 @@ fn every_way_of_applying_writes_gives_the_same_page() {
     for seed in 0..300 {
         let (mut random, mut model) = (Random(seed), Model::new());
         let (first, second) = (random_run(&mut random, &mut model), random_run(&mut random, &mut model));
-        let stored = fold(&[&first]).unwrap();
+        let mut squashed = Vec::new();
+        squash(&second, &mut squashed).unwrap();
         let replayed_twice = [&first[..], &second, &first, &second].concat();
-        for run in [
-            [&first[..], &second].concat(),
-            fold(&[&first, &second]).unwrap(),
-            fold(&[&stored, &second]).unwrap(),
-            replayed_twice,
-        ] {
+        for run in [[&first[..], &second].concat(), fold(&[&first, &squashed]).unwrap(), replayed_twice] {
             let cells = Cells::from_run(&run).unwrap();
             assert_eq!(model_of(&cells), model, "seed {seed}");
             assert!(model.iter().all(|(key, value)| cells.get(key) == Some(value)));

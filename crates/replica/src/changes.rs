@@ -1,238 +1,197 @@
-//! Committed writes that the page store does not hold yet: as they were logged, and gathered by page.
-//!
-//! Finding a write's page waits for memory, and doing that for a few entries at a time, between other work, costs several
-//! times what it does in bulk. So a follower only keeps the entries. They are gathered when somebody needs the pages: the
-//! disk's thread for a checkpoint, and a copy that leads or may have to.
+//! Committed writes that the page store does not hold yet. Adding to them is nearly all of a follower's work.
 
-use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use bytes::Bytes;
 use loom_pages::{Index, KeyHash, Malformed, prefetch, same_key};
 use smallvec::SmallVec;
 
-use crate::payload;
-
+/// The room that a page's buffer starts with. Most pages are a player's, whose latest writes take about half of it.
+const LEAST_ROOM: usize = 256;
+/// A buffer of at most this size is squashed at once when cells are cleared, as when a context leaves its address.
+const SMALL_BUFFER: usize = 8 << 10;
+/// No more than this is squashed at once, which takes a millisecond or two. A checkpoint does the rest.
+const LONGEST_SQUASH: usize = 1 << 20;
 /// Runs whose lookups go forward together. A core can wait for about this many cache lines at once.
 const GROUP: usize = 16;
-const SMALL_TEXT_BYTES: usize = 1 << 20;
-/// `Write::ERASE`, encoded.
+/// `Write::ERASE`, encoded. Every other `Write::Clear` starts with the same two low bits.
 const ERASE: u8 = 2;
 
-/// Batches of writes in the order of the log, and as compressed as they are there.
+/// A run of writes for each of some pages.
 #[derive(Debug, Default)]
-pub struct Writes {
-    pub(crate) entries: Vec<Bytes>,
-    bytes: usize,
-    /// Noted by whoever sorts them.
-    pages: AtomicUsize,
-}
-
-impl Writes {
-    /// Those of one encoded `loom_pages::Batch`.
-    pub fn of(batch: &[u8]) -> Self {
-        Self { entries: vec![payload::encode_writes(batch, &mut Vec::new())], bytes: batch.len(), ..Self::default() }
-    }
-
-    /// Their size before compression.
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    /// How many pages they change, once they have been sorted.
-    pub(crate) fn pages(&self) -> usize {
-        self.pages.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn push(&mut self, entry: Bytes, bytes: usize) {
-        self.entries.push(entry);
-        self.bytes += bytes;
-    }
-
-    /// Gathers them by page, and sorts the pages. This reuses the memory of `spare`: touching fresh memory costs more
-    /// than all the rest.
-    pub fn sort(&self, spare: Sorted) -> Result<Sorted, Malformed> {
-        let Sorted { mut changes, order, runs } = spare;
-        changes.clear();
-        changes.reserve(self.bytes, self.bytes);
-        self.entries.iter().try_for_each(|entry| changes.add(entry))?;
-        self.pages.store(changes.pages.len(), Ordering::Relaxed);
-        Ok(Sorted::new(changes, order, runs))
-    }
-}
-
-/// Writes by page. Adding a run copies nothing: it stays where its entry was unpacked, linked to its page's last.
-#[derive(Debug, Default)]
-pub(crate) struct Changes {
-    /// The entries, unpacked, up to `filled`. What lies beyond is left over, and saves clearing memory.
-    text: Vec<u8>,
-    filled: usize,
-    /// The pages' keys, close together so that they stay in the cache.
-    keys: Vec<u8>,
+pub struct Changes {
     /// In the order in which they were first written.
-    pages: Vec<Page>,
+    pages: Vec<Buffer>,
     index: Index,
-    links: Vec<Link>,
+    bytes: usize,
+    scratch: Vec<u8>,
 }
 
 #[derive(Debug)]
-struct Page {
-    key: Range<usize>,
-    last_link: u32,
-    /// How many of its latest runs matter. None before an erasure does.
-    runs: u32,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Link {
-    run: Span,
-    page: u32,
-    previous: u32,
-}
-
-/// A place in the text.
-#[derive(Clone, Copy, Debug, Default)]
-struct Span {
-    start: u32,
-    end: u32,
+struct Buffer {
+    key: SmallVec<[u8; 48]>,
+    /// Squashed whenever it is full.
+    run: Vec<u8>,
+    /// How much at the start is left out of squashes. That is a long first run, as when a context has just arrived,
+    /// until later writes come to half as much; or what is too long to squash again.
+    settled: usize,
+    /// How many more times it grows without a squash, because the last gained nothing. Some pages are only added to.
+    reprieves: u8,
 }
 
 impl Changes {
-    /// Makes room for `bytes` of entries. A text that is no longer small gets room for all that is `expected`, untouched as
-    /// yet, so that no entry waits for all the others to be copied.
-    pub(crate) fn reserve(&mut self, bytes: usize, expected: usize) {
-        if self.text.capacity() < bytes && bytes > SMALL_TEXT_BYTES {
-            self.text.reserve_exact(bytes.max(expected) * 3 / 2 - self.text.len());
+    /// Empty, with room for as many pages as `like` has, so that no write waits for a large table to grow.
+    pub(crate) fn sized_like(like: &Self) -> Self {
+        Self {
+            pages: Vec::with_capacity(like.pages.len()),
+            index: Index::with_capacity(like.pages.len()),
+            ..Self::default()
         }
     }
 
-    /// Forgets everything, and keeps the memory.
-    pub(crate) fn clear(&mut self) {
-        self.filled = 0;
-        self.keys.clear();
-        self.pages.clear();
-        self.index.clear();
-        self.links.clear();
+    /// Appends a run to a page's.
+    pub fn add(&mut self, key: &[u8], run: &[u8]) -> Result<(), Malformed> {
+        self.add_hashed(KeyHash::of(key), key, run)
     }
 
-    /// The size of the entries that were added, before compression.
-    pub(crate) fn bytes(&self) -> usize {
-        self.filled
-    }
-
-    /// Takes in an entry of writes.
-    pub(crate) fn add(&mut self, entry: &[u8]) -> Result<(), Malformed> {
-        let Self { text, filled, keys, pages, index, links } = self;
-        let batch = *filled..*filled + payload::unpack_at(entry, text, *filled)?;
-        // A copy stops applying long before this.
-        *filled = u32::try_from(batch.end).map_err(|_| Malformed)? as usize;
-        let mut runs = loom_pages::runs(&text[batch]);
+    /// Appends all the runs of a `loom_pages::Batch`.
+    pub(crate) fn add_batch(&mut self, batch: &[u8]) -> Result<(), Malformed> {
+        let mut runs = loom_pages::runs(batch);
         loop {
             let mut group = SmallVec::<[(KeyHash, &[u8], &[u8]); GROUP]>::new();
             for run in runs.by_ref().take(GROUP) {
                 let (key, run) = run?;
                 let hash = KeyHash::of(key);
-                index.prefetch(hash);
+                self.index.prefetch(hash);
                 group.push((hash, key, run));
             }
             if group.is_empty() {
                 return Ok(());
             }
-            let likely = group.iter().filter_map(|&(hash, ..)| index.places(hash).next());
-            let likely: SmallVec<[_; GROUP]> = likely.inspect(|&place| prefetch(&pages[place])).collect();
-            likely.iter().for_each(|&place| prefetch(&keys[pages[place].key.clone()]));
-            for &(hash, key, run) in &group {
-                let known = index.places(hash).find(|&place| same_key(&keys[pages[place].key.clone()], key));
-                let place = known.unwrap_or_else(|| {
-                    index.insert(hash, pages.len());
-                    pages.push(Page { key: keys.len()..keys.len() + key.len(), last_link: 0, runs: 0 });
-                    keys.extend_from_slice(key);
-                    pages.len() - 1
-                });
-                let (page, start) = (&mut pages[place], (run.as_ptr().addr() - text.as_ptr().addr()) as u32);
-                let previous = std::mem::replace(&mut page.last_link, links.len() as u32);
-                page.runs = if erases(run) { 1 } else { page.runs + 1 };
-                links.push(Link { run: Span { start, end: start + run.len() as u32 }, page: place as u32, previous });
+            let mut likely = [None; GROUP];
+            for (&(hash, ..), likely) in group.iter().zip(&mut likely) {
+                *likely = self.index.places(hash).next().inspect(|&place| prefetch(&self.pages[place]));
             }
+            for (place, &(_, _, run)) in likely.into_iter().zip(&group) {
+                place.into_iter().for_each(|place| self.pages[place].prefetch_for(run));
+            }
+            group.iter().try_for_each(|&(hash, key, run)| self.add_hashed(hash, key, run))?;
         }
+    }
+
+    #[inline]
+    fn add_hashed(&mut self, hash: KeyHash, key: &[u8], run: &[u8]) -> Result<(), Malformed> {
+        let place = self.find(hash, key).unwrap_or_else(|| {
+            self.index.insert(hash, self.pages.len());
+            self.pages.push(Buffer { key: key.into(), run: Vec::new(), settled: 0, reprieves: 0 });
+            self.bytes += size_of::<Buffer>() + 16;
+            self.pages.len() - 1
+        });
+        let buffer = &mut self.pages[place];
+        let before = buffer.run.capacity();
+        if erases(run) || (before <= SMALL_BUFFER && run.first().is_some_and(|head| head & 3 == ERASE)) {
+            buffer.clear(run, &mut self.scratch)?;
+        } else {
+            if buffer.is_full_for(run) {
+                buffer.make_room(run, &mut self.scratch)?;
+            }
+            buffer.run.extend_from_slice(run);
+        }
+        self.bytes = self.bytes + buffer.run.capacity() - before;
+        Ok(())
+    }
+
+    #[inline]
+    fn find(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
+        self.index.places(hash).find(|&place| same_key(&self.pages[place].key, key))
+    }
+
+    /// Each page's key and run, by key.
+    pub fn sorted(&self) -> Vec<(&[u8], &[u8])> {
+        let mut pages: Vec<_> = self.pages.iter().map(|buffer| (&buffer.key[..], &buffer.run[..])).collect();
+        pages.sort_unstable_by_key(|(key, _)| *key);
+        pages
     }
 
     /// The keys of the pages, in the order in which they were first written.
     pub(crate) fn keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.pages.iter().map(|page| &self.keys[page.key.clone()])
+        self.pages.iter().map(|buffer| &buffer.key[..])
     }
 
-    /// A page's runs, the newest first.
-    pub(crate) fn runs(&self, key: &[u8]) -> impl Iterator<Item = &[u8]> + use<'_> {
-        let page = self.index.places(KeyHash::of(key)).find(|&place| same_key(self.key(place as u32), key));
-        let (mut link, count) = page.map_or((0, 0), |place| (self.pages[place].last_link, self.pages[place].runs));
-        (0..count).map(move |_| {
-            let Link { run, previous, .. } = self.links[link as usize];
-            link = previous;
-            self.text(run)
-        })
+    pub(crate) fn free_one_by_one(self) -> impl Iterator<Item = ()> {
+        self.pages.into_iter().map(drop)
     }
 
-    #[inline]
-    fn key(&self, page: u32) -> &[u8] {
-        &self.keys[self.pages[page as usize].key.clone()]
+    /// A page's run, which is empty if the page has not changed.
+    pub fn run(&self, key: &[u8]) -> &[u8] {
+        self.find(KeyHash::of(key), key).map_or(&[], |place| &self.pages[place].run)
     }
 
-    #[inline]
-    fn text(&self, span: Span) -> &[u8] {
-        &self.text[span.start as usize..span.end as usize]
+    /// About how much memory this takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 }
 
-/// [`Writes`] by page, in the order of the pages' keys.
-#[derive(Debug, Default)]
-pub struct Sorted {
-    changes: Changes,
-    /// Each page, and where its runs end.
-    order: Vec<(u32, u32)>,
-    /// Unlike a chain of links, these can be fetched ahead.
-    runs: Vec<Span>,
-}
-
-impl Sorted {
-    fn new(mut changes: Changes, mut order: Vec<(u32, u32)>, mut runs: Vec<Span>) -> Self {
-        order.clear();
-        order.extend((0..changes.pages.len() as u32).map(|page| (page, 0)));
-        order.sort_unstable_by(|a, b| loom_pages::compare_keys(changes.key(a.0), changes.key(b.0)));
-        let mut total = 0;
-        for (page, end) in &mut order {
-            // The links are not followed again, so a page now keeps where its runs start in place of its last link.
-            let page = &mut changes.pages[*page as usize];
-            (page.last_link, total) = (total, total + page.runs);
-            *end = total;
-        }
-        runs.resize(total as usize, Span::default());
-        for link in changes.links.iter().rev() {
-            let page = &mut changes.pages[link.page as usize];
-            if page.runs > 0 {
-                page.runs -= 1;
-                runs[(page.last_link + page.runs) as usize] = link.run;
-            }
-        }
-        Self { changes, order, runs }
-    }
-
-    /// The key of the `nth` page, if there are so many.
+impl Buffer {
+    /// Fetches where `run` will go; or all of a small buffer that it will not fit, which is then squashed.
     #[inline]
-    pub fn key(&self, nth: usize) -> Option<&[u8]> {
-        self.order.get(nth).map(|&(page, _)| self.changes.key(page))
+    fn prefetch_for(&mut self, run: &[u8]) {
+        match self.run.spare_capacity_mut().get(..run.len()) {
+            Some(room) => prefetch(room),
+            None => prefetch(&self.run[..self.run.len().min(1024)]),
+        }
     }
 
-    /// Appends to `page` what the `nth` page becomes, if it was `stored`: a run of sorted puts, which may be empty.
-    pub fn fold(&self, nth: usize, stored: &[u8], page: &mut Vec<u8>) -> Result<(), Malformed> {
-        let start = nth.checked_sub(1).map_or(0, |before| self.order[before].1);
-        let runs = (start as usize..self.order[nth].1 as usize).map(|at| {
-            if let Some(later) = self.runs.get(at + GROUP).map(|&later| self.changes.text(later)) {
-                prefetch(&later[..later.len().min(256)]);
+    /// Whether it must be squashed or grown before it takes `run`.
+    #[inline]
+    fn is_full_for(&self, run: &[u8]) -> bool {
+        let length = self.run.len() + run.len();
+        length > self.run.capacity() || length - self.settled > LONGEST_SQUASH
+    }
+
+    fn make_room(&mut self, run: &[u8], scratch: &mut Vec<u8>) -> Result<(), Malformed> {
+        if self.run.len() <= LONGEST_SQUASH && self.run.len() - self.settled > self.settled / 2 + LEAST_ROOM {
+            self.settled = 0;
+        }
+        let before = self.run.len() - self.settled;
+        if self.reprieves > 0 {
+            self.reprieves -= 1;
+        } else {
+            self.squash(scratch)?;
+            if self.run.len() - self.settled == before && before > 2 * LEAST_ROOM {
+                self.reprieves = 6;
             }
-            self.changes.text(self.runs[at])
-        });
-        loom_pages::fold_onto(stored, runs, page)
+        }
+        let live = self.run.len() - self.settled;
+        if live + run.len() > LONGEST_SQUASH / 2 || (self.run.is_empty() && run.len() > 2 * LEAST_ROOM) {
+            self.settled = self.run.len() + run.len();
+        }
+        if self.run.capacity() - self.run.len() < run.len() + live / 2 {
+            let least = if self.settled > 0 { LEAST_ROOM } else { LEAST_ROOM.saturating_sub(run.len()) };
+            let ample = if self.run.len() > LONGEST_SQUASH { self.run.len() } else { live };
+            self.run.reserve_exact(run.len() + ample.max(least));
+        }
+        Ok(())
+    }
+
+    /// Appends a run that starts by removing many cells, and gives their room back.
+    fn clear(&mut self, run: &[u8], scratch: &mut Vec<u8>) -> Result<(), Malformed> {
+        (self.settled, self.reprieves) = (0, 0);
+        if erases(run) {
+            self.run = run.to_vec();
+            return Ok(());
+        }
+        self.run.extend_from_slice(run);
+        self.squash(scratch)?;
+        self.run = self.run.clone();
+        Ok(())
+    }
+
+    fn squash(&mut self, scratch: &mut Vec<u8>) -> Result<(), Malformed> {
+        scratch.clear();
+        loom_pages::squash(&self.run[self.settled..], scratch)?;
+        self.run.truncate(self.settled);
+        self.run.append(scratch);
+        scratch.shrink_to(1 << 20);
+        Ok(())
     }
 }
 
@@ -243,49 +202,27 @@ pub(crate) fn erases(run: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
-    use loom_pages::{Batch, Write, fold};
+    use loom_pages::{Write, fold};
     use loom_units::Random;
 
     use super::*;
 
     #[test]
-    fn gathering_and_sorting_keep_the_effect_of_every_run() {
-        let mut sorted = Sorted::default();
-        for (seed, pages, cells, entries) in [(1, 3, 5000, 900), (2, 700, 8, 300), (3, 40, 200, 1)] {
-            let (mut random, mut writes, mut all) = (Random(seed), Writes::default(), BTreeMap::<_, Vec<u8>>::new());
-            for _ in 0..entries {
-                let mut batch = Batch::default();
-                for _ in 0..random.below(60) {
-                    let (page, key) = (random.below(pages).to_string(), random.below(cells).to_le_bytes());
-                    let value = vec![7; random.below(90) as usize];
-                    let write = match random.below(500) {
-                        0 => Write::ERASE,
-                        1..5 => Write::Clear(&key[..1]),
-                        5..50 => Write::Remove(&key),
-                        _ => Write::Put(&key, &value),
-                    };
-                    batch.write(page.as_bytes(), write);
-                    write.encode(all.entry(page.into_bytes()).or_default());
+    fn a_buffer_has_the_effect_of_all_its_runs_however_long_it_gets() {
+        for (seed, cells, value_bytes, runs) in [(1, 8, 20, 3000), (2, 200, 700, 3000), (3, 5000, 600, 20_000)] {
+            let (mut random, mut changes, mut all) = (Random(seed), Changes::default(), Vec::new());
+            for _ in 0..runs {
+                let (key, mut run) = (random.below(cells).to_le_bytes(), Vec::new());
+                match random.below(100) {
+                    0 => Write::Clear(&key[..1]).encode(&mut run),
+                    1..10 => Write::Remove(&key).encode(&mut run),
+                    fill => Write::Put(&key, &vec![fill as u8; value_bytes]).encode(&mut run),
                 }
-                let batch = batch.take();
-                writes.push(payload::encode_writes(&batch, &mut Vec::new()), batch.len());
+                changes.add(b"page", &run).unwrap();
+                all.append(&mut run);
             }
-
-            let mut changes = Changes::default();
-            writes.entries.iter().for_each(|entry| changes.add(entry).unwrap());
-            sorted = writes.sort(sorted).unwrap();
-            let mut stored = Vec::new();
-            Write::Put(b"old", b"cell").encode(&mut stored);
-            for (nth, (key, run)) in all.iter().enumerate() {
-                let (mut runs, mut page): (Vec<_>, _) = (changes.runs(key).chain([&stored[..]]).collect(), Vec::new());
-                runs.reverse();
-                sorted.fold(nth, &stored, &mut page).unwrap();
-                assert_eq!((sorted.key(nth), &page), (Some(&key[..]), &fold(&[&stored, run]).unwrap()), "seed {seed}");
-                assert_eq!(fold(&runs).unwrap(), page, "seed {seed}");
-            }
-            assert_eq!(sorted.key(all.len()), None);
+            assert_eq!(fold(&[changes.run(b"page")]), fold(&[&all]), "seed {seed}");
+            assert!(changes.run(b"page").len() < all.len());
         }
     }
 }

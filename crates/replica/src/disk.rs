@@ -10,7 +10,7 @@ use bytes::Bytes;
 use loom_units::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::Writes;
+use crate::Changes;
 
 /// One lane's handle on its node's disk.
 ///
@@ -65,11 +65,11 @@ pub enum LogJob {
 /// A write to one shard's page store. It need not be atomic, and is flushed before it is reported done.
 #[derive(Clone, Debug)]
 pub enum PageJob {
-    /// Replaces each changed page with what [`crate::Sorted::fold`] makes of it, deleting it if that is empty, in as
-    /// many transactions as suit the disk.
+    /// Replaces each changed page with `loom_pages::fold(&[stored, run])`, deleting it if that is empty, in as many
+    /// transactions as suit the disk.
     Fold {
-        /// Sorting them by page is the disk's work, so that no lane waits for it.
-        writes: Arc<Writes>,
+        /// The runs.
+        changes: Arc<Changes>,
         /// The new [`SavedCopy::record`], if any. It must not become durable before all the pages are.
         record: Option<Bytes>,
         /// True for a checkpoint, which is spread over a few seconds so as not to delay the log's flushes. False for
@@ -109,7 +109,7 @@ pub enum Outcome {
     /// It failed, as on a full disk, and *stays open* at the head of its queue. The disk tries it again a few times a
     /// second, and reports [`Self::Done`] when it succeeds. This may be reported any number of times before that.
     Stalled(String),
-    /// A [`PageJob::Fold`] met a damaged page or write, and was given up without writing its record.
+    /// A [`PageJob::Fold`] met a damaged page, and was given up without writing its record.
     Damaged(String),
 }
 

@@ -1,12 +1,14 @@
 //! This crate's private decoders, for the fuzz targets. Each takes any bytes, and must not panic.
 
-use crate::payload;
+use crate::payload::{self, Payload};
 use crate::saved::{self, Checkpoint, State};
 
 /// A log entry's data. Returns the batch of writes that it holds, if it holds one.
 pub fn entry(data: &[u8]) -> Option<Vec<u8>> {
-    let mut batch = Vec::new();
-    payload::unpack_at(data, &mut batch, 0).ok().map(|_| batch)
+    match payload::decode(data, &mut Vec::new()) {
+        Ok(Payload::Writes(batch)) => Some(batch.to_vec()),
+        _ => None,
+    }
 }
 
 /// The data of the entry that holds this batch.

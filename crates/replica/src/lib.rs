@@ -19,7 +19,7 @@ mod saved;
 mod settings;
 mod view;
 
-pub use changes::{Sorted, Writes};
+pub use changes::Changes;
 pub use disk::{Completion, Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
 pub use message::Message;
 pub use pages::Pages;

@@ -48,8 +48,6 @@ impl Message {
             Body::Chunk(_) => "chunk",
             Body::WantChunk { .. } => "want-chunk",
             Body::Removed { .. } => "removed",
-            Body::Prepare => "prepare",
-            Body::Prepared => "prepared",
         }
     }
 }
@@ -94,9 +92,6 @@ pub(crate) enum Body {
     Removed {
         version: u64,
     },
-    /// The leader means to hand over to the receiver, which is to get its pages ready first.
-    Prepare,
-    Prepared,
 }
 
 /// New entries or, with none, a heartbeat.

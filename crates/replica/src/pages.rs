@@ -1,4 +1,4 @@
-//! A copy's committed pages: the page store, under the writes being checkpointed, under the newest writes.
+//! A copy's committed pages: the page store, under the changes being checkpointed, under the newest changes.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
@@ -7,18 +7,16 @@ use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use loom_pages::{Batch, Malformed};
+use loom_pages::{Batch, Malformed, Write};
 use loom_units::ShardId;
-use smallvec::SmallVec;
 
-use crate::changes::{Changes, erases};
-use crate::{Disk, DiskError, Host, Writes};
+use crate::changes::erases;
+use crate::{Changes, Disk, DiskError};
 
-/// Sorting the keys of a large shard would stop its lane for tens of milliseconds, so it is done a little at a time.
+/// Sorting the keys of a large shard, or freeing its buffers, would stop its lane for tens of milliseconds. So each is
+/// done a little at a time.
 const KEYS_SORTED_AT_ONCE: usize = 1024;
-/// What a glance gathers at most.
-const GLANCE_BYTES: usize = 4 << 20;
+const FREED_AT_ONCE: usize = 1024;
 
 /// A cheap handle on a copy's committed pages. Damage that a read finds makes the copy rebuild itself from the others.
 #[derive(Clone)]
@@ -30,46 +28,43 @@ struct Layers {
     /// False while the page store is damaged or being replaced.
     readable: bool,
     damage: Option<String>,
-    /// How large a layer is expected to get.
-    layer_bytes: usize,
-    frozen: Layer,
-    pending: Layer,
+    frozen: Arc<Changes>,
+    frozen_order: Order,
+    pending: Changes,
+    pending_order: Order,
+    /// Frees a piece of the last checkpoint's changes at each step.
+    spent: Option<Box<dyn Iterator<Item = ()>>>,
 }
 
-/// A stretch of the log.
+/// The keys of some [`Changes`]. They are sorted only when someone asks, which on a follower is hardly ever.
 #[derive(Default)]
-struct Layer {
-    writes: Arc<Writes>,
-    /// How many of its entries `changes` holds.
-    gathered: usize,
-    changes: Changes,
-    /// The keys of `changes`. They are sorted only when someone asks.
-    order: BTreeSet<Box<[u8]>>,
-}
+struct Order(BTreeSet<Box<[u8]>>);
 
-/// The runs that a page has had since it was stored, the newest first.
-type Runs<'a> = SmallVec<[&'a [u8]; 16]>;
+/// A page's stored, frozen and pending runs.
+type Runs<'a> = [&'a [u8]; 3];
 
 impl Pages {
-    /// The page as a run of sorted puts, which is empty if there is no such page. A follower must first gather all its
-    /// writes by page, which can take long.
+    /// The page as a run of sorted puts, which is empty if there is no such page.
     pub fn read(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        self.reading(usize::MAX, |layers| layers.read(key))
-    }
-
-    /// The same, but quick, and so at a busy follower each cell may be as old as its last checkpoint.
-    pub fn glance(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        self.reading(GLANCE_BYTES, |layers| layers.read(key))
+        self.reading(|layers| {
+            let (frozen, pending) = (layers.frozen.run(key), layers.pending.run(key));
+            let replaced = erases(frozen) || erases(pending);
+            let stored = if replaced { Vec::new() } else { layers.disk.read_page(layers.shard, key)? };
+            if frozen.is_empty() && pending.is_empty() {
+                return Ok(stored);
+            }
+            Ok(loom_pages::fold(&[&stored, frozen, pending])?)
+        })
     }
 
     /// In order, the first `limit` keys of pages that start with `prefix` and are greater than `after`.
     pub fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
-        self.list(prefix, after, limit, false)
+        self.list(prefix, after, limit, exists)
     }
 
     /// The same, but with pages that were lately emptied. Skipping those can take long, as after a subtree has left.
     pub fn possible_keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
-        self.list(prefix, after, limit, true)
+        self.list(prefix, after, limit, |_| Ok(true))
     }
 
     fn list(
@@ -77,16 +72,16 @@ impl Pages {
         prefix: &[u8],
         after: Option<&[u8]>,
         limit: usize,
-        with_emptied: bool,
+        counts: fn(Runs<'_>) -> Result<bool, Malformed>,
     ) -> Result<Vec<Vec<u8>>, DiskError> {
         let from = after.map(successor).filter(|from| from[..] > *prefix).unwrap_or_else(|| prefix.to_vec());
         let mut keys = Vec::new();
-        self.reading(usize::MAX, |layers| {
-            layers.walk(prefix, &from, |layers, key, stored| {
+        self.reading(|layers| {
+            layers.walk(prefix, &from, |key, runs| {
                 if keys.len() == limit || !key.starts_with(prefix) {
                     return Ok(false);
                 }
-                if with_emptied || !fold(stored, &layers.runs(key))?.is_empty() {
+                if counts(runs)? {
                     keys.push(key.to_vec());
                 }
                 Ok(true)
@@ -95,58 +90,59 @@ impl Pages {
         Ok(keys)
     }
 
-    pub(crate) fn new(host: &Host, shard: ShardId) -> Self {
+    pub(crate) fn new(disk: Rc<dyn Disk>, shard: ShardId) -> Self {
         Self(Rc::new(RefCell::new(Layers {
-            disk: host.disk.clone(),
+            disk,
             shard,
             readable: true,
             damage: None,
-            layer_bytes: host.settings.checkpoint_log_bytes,
-            frozen: Layer::default(),
-            pending: Layer::default(),
+            frozen: Arc::default(),
+            frozen_order: Order::default(),
+            pending: Changes::default(),
+            pending_order: Order::default(),
+            spent: None,
         })))
     }
 
     /// Forgets every change.
     pub(crate) fn reset(&self, readable: bool) {
+        self.freeze();
+        self.thaw();
+        let mut layers = self.0.borrow_mut();
+        layers.readable = readable;
+        layers.damage = None;
+    }
+
+    pub(crate) fn apply(&self, batch: &[u8]) -> Result<(), Malformed> {
+        self.0.borrow_mut().pending.add_batch(batch)
+    }
+
+    pub(crate) fn pending_bytes(&self) -> usize {
+        self.0.borrow().pending.bytes()
+    }
+
+    /// Sets the pending changes aside for a checkpoint. The previous one must have ended.
+    pub(crate) fn freeze(&self) -> Arc<Changes> {
         let layers = &mut *self.0.borrow_mut();
-        (layers.frozen, layers.pending) = Default::default();
-        (layers.readable, layers.damage) = (readable, None);
+        let fresh = Changes::sized_like(&layers.pending);
+        layers.frozen = Arc::new(std::mem::replace(&mut layers.pending, fresh));
+        layers.frozen_order = std::mem::take(&mut layers.pending_order);
+        layers.frozen.clone()
     }
 
-    /// Adds an entry whose batch is of this size.
-    pub(crate) fn apply(&self, entry: Bytes, bytes: usize) {
-        Arc::get_mut(&mut self.0.borrow_mut().pending.writes)
-            .expect("only frozen writes are shared")
-            .push(entry, bytes);
-    }
-
-    /// Gathers about `max_bytes` of the writes by page, and returns whether that is all there is to do.
-    pub(crate) fn gather(&self, max_bytes: usize) -> bool {
-        let is_gathered = |layers: &mut Layers| Ok(layers.pending.is_gathered() && layers.frozen.is_gathered());
-        // A failure is noted as damage, and reads fail until that has been dealt with.
-        self.reading(max_bytes, is_gathered).unwrap_or(true)
-    }
-
-    /// The size of the writes that have not been gathered.
-    pub(crate) fn ungathered_bytes(&self) -> usize {
-        let layers = self.0.borrow();
-        [&layers.frozen, &layers.pending]
-            .iter()
-            .map(|layer| layer.writes.bytes().saturating_sub(layer.changes.bytes()))
-            .sum()
-    }
-
-    /// Sets the pending writes aside for a checkpoint. The previous one must have ended.
-    pub(crate) fn freeze(&self) -> Arc<Writes> {
-        let layers = &mut *self.0.borrow_mut();
-        layers.frozen = std::mem::take(&mut layers.pending);
-        layers.frozen.writes.clone()
-    }
-
-    /// The page store now holds the frozen writes.
+    /// The page store now holds the frozen changes.
     pub(crate) fn thaw(&self) {
-        self.0.borrow_mut().frozen = Layer::default();
+        let mut layers = self.0.borrow_mut();
+        let (changes, order) = (std::mem::take(&mut layers.frozen), std::mem::take(&mut layers.frozen_order));
+        let buffers = Arc::into_inner(changes).into_iter().flat_map(Changes::free_one_by_one);
+        layers.spent = Some(Box::new(buffers.chain(order.0.into_iter().map(drop))));
+    }
+
+    /// Frees some of what the last checkpoint left, and returns whether there is more.
+    pub(crate) fn free_some(&self) -> bool {
+        let spent = &mut self.0.borrow_mut().spent;
+        spent.take_if(|pieces| pieces.take(FREED_AT_ONCE).count() < FREED_AT_ONCE);
+        spent.is_some()
     }
 
     pub(crate) fn take_damage(&self) -> Option<String> {
@@ -156,12 +152,12 @@ impl Pages {
     /// A batch that builds the pages from `from` on, closed at `max_bytes`; and where to go on, if any are left.
     pub(crate) fn export(&self, from: &[u8], max_bytes: usize) -> Result<(Vec<u8>, Option<Vec<u8>>), DiskError> {
         let (mut batch, mut next) = (Batch::default(), None);
-        self.reading(usize::MAX, |layers| {
-            layers.walk(&[], from, |layers, key, stored| {
-                if !batch.is_empty() && batch.len() >= max_bytes {
-                    next = Some(key.to_vec());
-                } else {
-                    batch.extend(key, &fold(stored, &layers.runs(key))?);
+        self.reading(|layers| {
+            layers.walk(&[], from, |key, runs| {
+                match runs {
+                    _ if !batch.is_empty() && batch.len() >= max_bytes => next = Some(key.to_vec()),
+                    [stored, [], []] => batch.extend(key, stored),
+                    _ => batch.extend(key, &loom_pages::fold(&runs)?),
                 }
                 Ok(next.is_none())
             })
@@ -169,20 +165,12 @@ impl Pages {
         Ok((batch.take(), next))
     }
 
-    /// Gathers up to about `max_bytes`, the oldest first, and then reads.
-    fn reading<T>(
-        &self,
-        max_bytes: usize,
-        read: impl FnOnce(&mut Layers) -> Result<T, DiskError>,
-    ) -> Result<T, DiskError> {
+    fn reading<T>(&self, read: impl FnOnce(&mut Layers) -> Result<T, DiskError>) -> Result<T, DiskError> {
         let layers = &mut *self.0.borrow_mut();
         if !layers.readable {
             return Err(DiskError::Unavailable("this copy is being rebuilt".into()));
         }
-        let left = layers.frozen.gather(max_bytes, layers.layer_bytes);
-        let gathered = left.and_then(|left| layers.pending.gather(left, layers.layer_bytes));
-        layers.readable = gathered.is_ok();
-        let result = gathered.map_err(DiskError::from).and_then(|_| read(layers));
+        let result = read(layers);
         if let Err(DiskError::Damaged(reason)) = &result {
             layers.damage = Some(reason.clone());
         }
@@ -191,29 +179,16 @@ impl Pages {
 }
 
 impl Layers {
-    fn runs(&self, key: &[u8]) -> Runs<'_> {
-        self.pending.changes.runs(key).chain(self.frozen.changes.runs(key)).collect()
-    }
-
-    fn read(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        let runs = self.runs(key);
-        let stored =
-            if runs.iter().any(|run| erases(run)) { Vec::new() } else { self.disk.read_page(self.shard, key)? };
-        Ok(if runs.is_empty() { stored } else { fold(&stored, &runs)? })
-    }
-
-    /// Visits, in order, each key from `from` on that any layer has, with its stored page, until `visit` returns false,
-    /// which it must at the first that does not start with `prefix`.
+    /// Visits, in order, each key from `from` on that any layer has, until `visit` returns false, which it
+    /// must at the first that does not start with `prefix`.
     fn walk(
         &mut self,
         prefix: &[u8],
         from: &[u8],
-        mut visit: impl FnMut(&Self, &[u8], &[u8]) -> Result<bool, Malformed>,
+        mut visit: impl FnMut(&[u8], Runs<'_>) -> Result<bool, Malformed>,
     ) -> Result<(), DiskError> {
-        self.frozen.sort_some();
-        self.pending.sort_some();
-        let mut frozen = self.frozen.keys_from(prefix, from).peekable();
-        let mut pending = self.pending.keys_from(prefix, from).peekable();
+        let mut frozen = self.frozen_order.keys_from(&self.frozen, prefix, from).peekable();
+        let mut pending = self.pending_order.keys_from(&self.pending, prefix, from).peekable();
         // Visits the changed pages before a stored one and then that one, or all that are left.
         let mut advance = |stored: Option<(&[u8], &[u8])>| loop {
             let heads = [frozen.peek().copied(), pending.peek().copied(), stored.map(|(key, _)| key)];
@@ -221,7 +196,7 @@ impl Layers {
             frozen.next_if(|next| *next == key);
             pending.next_if(|next| *next == key);
             let page = stored.and_then(|(stored_key, page)| (stored_key == key).then_some(page));
-            let more = visit(self, key, page.unwrap_or_default())?;
+            let more = visit(key, [page.unwrap_or_default(), self.frozen.run(key), self.pending.run(key)])?;
             if !more || page.is_some() {
                 return Ok(more);
             }
@@ -238,33 +213,20 @@ impl Layers {
     }
 }
 
-impl Layer {
-    fn is_gathered(&self) -> bool {
-        self.gathered == self.writes.entries.len()
-    }
-
-    /// Gathers entries until they come to `budget`, and returns what is left of that.
-    fn gather(&mut self, budget: usize, expected_bytes: usize) -> Result<usize, Malformed> {
-        let until = self.changes.bytes().saturating_add(budget);
-        while let Some(entry) = self.writes.entries.get(self.gathered).filter(|_| self.changes.bytes() < until) {
-            self.changes.reserve(self.writes.bytes(), expected_bytes);
-            self.changes.add(entry)?;
-            self.gathered += 1;
-        }
-        Ok(until.saturating_sub(self.changes.bytes()))
-    }
-
-    fn sort_some(&mut self) {
-        self.order.extend(self.changes.keys().skip(self.order.len()).take(KEYS_SORTED_AT_ONCE).map(Box::from));
-    }
-
+impl Order {
     /// In order, the keys from `from` on. Those that don't start with `prefix` may be left out.
-    fn keys_from<'a>(&'a self, prefix: &[u8], from: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        let unsorted = self.changes.keys().skip(self.order.len());
+    fn keys_from<'a>(
+        &'a mut self,
+        changes: &'a Changes,
+        prefix: &[u8],
+        from: &[u8],
+    ) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let mut unsorted = changes.keys().skip(self.0.len());
+        self.0.extend(unsorted.by_ref().take(KEYS_SORTED_AT_ONCE).map(Box::from));
         let mut heap: BinaryHeap<_> =
             unsorted.filter(|key| key.starts_with(prefix) && *key >= from).map(Reverse).collect();
         let mut sorted =
-            self.order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).map(|key| &key[..]).peekable();
+            self.0.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).map(|key| &key[..]).peekable();
         std::iter::from_fn(move || {
             let first = sorted.next_if(|key| heap.peek().is_none_or(|Reverse(other)| key < other));
             first.or_else(|| heap.pop().map(|Reverse(key)| key))
@@ -272,10 +234,13 @@ impl Layer {
     }
 }
 
-fn fold(stored: &[u8], runs: &Runs<'_>) -> Result<Vec<u8>, Malformed> {
-    let mut page = Vec::new();
-    loom_pages::fold_onto(stored, runs.iter().rev().copied(), &mut page)?;
-    Ok(page)
+fn exists(runs: Runs<'_>) -> Result<bool, Malformed> {
+    let newest = runs[1..].iter().rfind(|run| !run.is_empty());
+    match newest.and_then(|run| loom_pages::writes(run).last()).transpose()? {
+        None => Ok(!runs[0].is_empty()),
+        Some(Write::Put(..)) => Ok(true),
+        Some(_) => Ok(!loom_pages::fold(&runs)?.is_empty()),
+    }
 }
 
 fn successor(key: &[u8]) -> Vec<u8> {

@@ -15,9 +15,9 @@ const LEAST_COMPRESSED_BYTES: usize = 256;
 /// No LZ4 block expands by more, so a longer claim is not worth allocating for.
 const GREATEST_LZ4_RATIO: usize = 255;
 
-pub(crate) enum Payload {
-    /// An encoded `loom_pages::Batch` of this size, for [`unpack_at`].
-    Writes(usize),
+pub(crate) enum Payload<'a> {
+    /// An encoded `loom_pages::Batch`.
+    Writes(&'a [u8]),
     Members(Members),
 }
 
@@ -39,34 +39,28 @@ pub(crate) fn encode_members(members: &Members) -> Bytes {
     postcard::to_extend(members, vec![MEMBERS]).expect("a vector takes any value").into()
 }
 
-pub(crate) fn decode(data: &[u8]) -> Result<Payload, Malformed> {
-    match data {
-        [] => Ok(Payload::Writes(0)),
-        [PLAIN_WRITES, batch @ ..] => Ok(Payload::Writes(batch.len())),
-        [LZ4_WRITES, rest @ ..] => {
+pub(crate) fn decode<'a>(data: &'a [u8], scratch: &'a mut Vec<u8>) -> Result<Payload<'a>, Malformed> {
+    match data.split_first() {
+        None => Ok(Payload::Writes(&[])),
+        Some((&PLAIN_WRITES, batch)) => Ok(Payload::Writes(batch)),
+        Some((&LZ4_WRITES, rest)) => {
             let (length, block) = rest.split_first_chunk().ok_or(Malformed)?;
             let length = u32::from_le_bytes(*length) as usize;
-            (length <= block.len() * GREATEST_LZ4_RATIO).then_some(Payload::Writes(length)).ok_or(Malformed)
+            if length > block.len() * GREATEST_LZ4_RATIO {
+                return Err(Malformed);
+            }
+            let batch = grown(scratch, length);
+            match lz4_flex::block::decompress_into(block, batch) {
+                Ok(size) if size == length => Ok(Payload::Writes(batch)),
+                _ => Err(Malformed),
+            }
         }
-        [MEMBERS, members @ ..] => {
+        Some((&MEMBERS, members)) => {
             let members = postcard::from_bytes(members).ok().filter(|members: &Members| !members.voters.is_empty());
             members.map(Payload::Members).ok_or(Malformed)
         }
-        _ => Err(Malformed),
+        Some(_) => Err(Malformed),
     }
-}
-
-/// Writes an entry's batch into `text` from `at` on, and returns its length.
-pub(crate) fn unpack_at(data: &[u8], text: &mut Vec<u8>, at: usize) -> Result<usize, Malformed> {
-    let Payload::Writes(length) = decode(data)? else { return Err(Malformed) };
-    let batch = &mut grown(text, at + length)[at..];
-    match data {
-        [LZ4_WRITES, _, _, _, _, block @ ..] => {
-            lz4_flex::block::decompress_into(block, batch).ok().filter(|&size| size == length).ok_or(Malformed)?;
-        }
-        _ => batch.copy_from_slice(&data[data.len() - length..]),
-    }
-    Ok(length)
 }
 
 fn grown(scratch: &mut Vec<u8>, length: usize) -> &mut [u8] {

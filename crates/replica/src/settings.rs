@@ -27,13 +27,12 @@ pub struct Settings {
     pub election_timeout: Duration,
     /// When followers are sent new entries.
     pub replication: Replication,
-    /// A checkpoint starts when about this much has been applied since the last one, counted before compression; or
-    /// sooner, if the last one had few pages to rewrite. It bounds a copy's memory.
+    /// A checkpoint starts when about this much has been applied since the last one, counted before compression.
     pub checkpoint_log_bytes: usize,
-    /// Or when the oldest of that is about this old.
+    /// Or when changes not yet in the page store take about this much memory.
+    pub checkpoint_pending_bytes: usize,
+    /// Or when the oldest of them is about this old.
     pub checkpoint_age: Duration,
-    /// How much one poll gathers by page, at a copy that leads or is about to.
-    pub gather_bytes: usize,
     /// The most checkpointed log that a leader keeps for a lagging follower; for one that is sent a snapshot, four
     /// times the sum of this and the snapshot.
     pub retained_log_bytes: usize,
@@ -57,9 +56,9 @@ impl Default for Settings {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(500),
             replication: Replication::LAZY,
-            checkpoint_log_bytes: 256 << 20,
-            gather_bytes: 2 << 20,
-            checkpoint_age: Duration::from_secs(45),
+            checkpoint_log_bytes: 512 << 20,
+            checkpoint_pending_bytes: 192 << 20,
+            checkpoint_age: Duration::from_secs(60),
             retained_log_bytes: 1 << 30,
             backlog_bytes: 8 << 20,
             cache_bytes: 8 << 20,

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use loom_pages::Write;
-use loom_replica::{Completion, Disk, LogEntry, LogJob, Mark, PageJob, Writes};
+use loom_replica::{Changes, Completion, Disk, LogEntry, LogJob, Mark, PageJob};
 use loom_storage::{LaneDisk, Options, Storage};
 use loom_units::ShardId;
 
@@ -65,12 +65,12 @@ fn append(disk: &LaneDisk, index: u64) {
 
 /// Sets one cell of every page. Returns the number of jobs.
 fn checkpoint(disk: &LaneDisk, pages: usize, value_bytes: usize) -> usize {
-    let (mut run, mut batch) = (Vec::new(), loom_pages::Batch::default());
+    let (mut run, mut changes) = (Vec::new(), Changes::default());
     Write::Put(&value_bytes.to_le_bytes(), &vec![1; value_bytes]).encode(&mut run);
     for page in 0..pages / SHARDS.len() {
-        batch.extend(format!("/region:1/room:{}/player:{page}", page / 33).as_bytes(), &run);
+        changes.add(format!("/region:1/room:{}/player:{page}", page / 33).as_bytes(), &run).expect("a valid run");
     }
-    let job = PageJob::Fold { writes: Arc::new(Writes::of(&batch.take())), record: Some("record".into()), paced: true };
+    let job = PageJob::Fold { changes: Arc::new(changes), record: Some("record".into()), paced: true };
     SHARDS.iter().for_each(|&shard| disk.submit_pages(shard, job.clone()));
     SHARDS.len()
 }

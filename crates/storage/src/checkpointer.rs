@@ -1,8 +1,7 @@
-//! A thread that writes page stores, and recycles the log's files.
+//! The thread that writes the page stores, and recycles the log's files.
 //!
 //! Nobody waits for a checkpoint, while everybody waits for the log, and they share a disk. So this thread runs at a
-//! low priority, writes a little at a time, and rests after each transaction. Shards take turns; but
-//! sorted writes take much memory, so only one large job is under way at a time.
+//! low priority, writes a little at a time, and rests after each transaction. Shards take turns.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use loom_replica::{Completion, DiskError, Outcome, PageJob, Sorted};
+use loom_replica::{Completion, DiskError, Outcome, PageJob};
 use loom_units::ShardId;
 
 use crate::{RETRY_INTERVAL, Shared};
@@ -19,10 +18,6 @@ use crate::{RETRY_INTERVAL, Shared};
 const TRANSACTION_BYTES: usize = 1 << 20;
 /// A checkpoint that has run for this long gets no more rests, since changes pile up in memory behind it.
 const LEISURE: Duration = Duration::from_secs(4);
-/// A job with more writes than this is large. A chunk of a snapshot is not, and so waits for no checkpoint.
-const LARGE_JOB_BYTES: usize = 2 << 20;
-/// How long the memory of a large job is kept for the next.
-const SPARE_LASTS: Duration = Duration::from_secs(3);
 /// Added to the thread's niceness. On a saturated core it still gets about a quarter.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
@@ -38,8 +33,6 @@ pub(crate) struct Checkpointer {
     queues: VecDeque<Queue>,
     /// No paced transaction starts before this.
     rested: Instant,
-    /// What the last large job left, and until when that is kept.
-    spare: Option<(Sorted, Instant)>,
 }
 
 /// One shard's open jobs.
@@ -53,34 +46,30 @@ struct Queue {
 
 struct Progress {
     began: Instant,
-    changes: Sorted,
-    /// How many of the pages are folded.
-    done: usize,
+    /// The keys of the pages still to fold, the highest first.
+    keys: Vec<Box<[u8]>>,
 }
 
 impl Checkpointer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, queues: VecDeque::new(), rested: Instant::now(), spare: None }
+        Self { shared, queues: VecDeque::new(), rested: Instant::now() }
     }
 
     pub(crate) fn run(mut self, inbox: &Receiver<Request>) {
         lower_priority();
         loop {
             let now = Instant::now();
-            self.spare.take_if(|(_, until)| now >= *until);
-            let is_busy = self.queues.iter().any(|queue| queue.is_large() && queue.progress.is_some());
-            let may_run = |(_, queue): &(usize, &Queue)| !(is_busy && queue.is_large() && queue.progress.is_none());
-            let turns = self.queues.iter().enumerate().filter(may_run);
-            let next = turns.map(|(place, queue)| (queue.due(self.rested).max(now), place)).min();
-            let request = match next.map(|(due, _)| due).or(self.spare.as_ref().map(|(_, until)| *until)) {
-                Some(due) => inbox.recv_timeout(due - now),
+            let next =
+                self.queues.iter().map(|queue| queue.due(self.rested).max(now)).enumerate().min_by_key(|(_, due)| *due);
+            let request = match next {
+                Some((_, due)) => inbox.recv_timeout(due - now),
                 None => inbox.recv().map_err(RecvTimeoutError::from),
             };
-            match request {
+            match (request, next) {
                 _ if self.shared.is_stopping() => return,
-                Ok(request) => self.accept(request),
-                Err(RecvTimeoutError::Timeout) => next.into_iter().for_each(|(_, place)| self.take_turn(place)),
-                Err(RecvTimeoutError::Disconnected) => return,
+                (Ok(request), _) => self.accept(request),
+                (Err(RecvTimeoutError::Timeout), Some((place, _))) => self.take_turn(place),
+                (Err(_), _) => return,
             }
         }
     }
@@ -113,10 +102,8 @@ impl Checkpointer {
                 self.shared.counters.failed_writes.fetch_add(1, Ordering::Relaxed);
                 queue.retry_at = Instant::now() + RETRY_INTERVAL;
             } else {
-                if let Some(progress) = queue.progress.take().filter(|_| queue.is_large()) {
-                    self.spare = Some((progress.changes, Instant::now() + SPARE_LASTS));
-                }
                 queue.jobs.pop_front();
+                queue.progress = None;
             }
             (self.shared.report)(self.shared.lane_of(queue.shard), vec![Completion::Pages(queue.shard, outcome)]);
         }
@@ -127,31 +114,24 @@ impl Checkpointer {
 
     /// One transaction of the queue's first job. True if it was the last.
     fn step(&mut self, queue: &mut Queue) -> Result<bool, DiskError> {
-        let is_large = queue.is_large();
-        let PageJob::Fold { writes, record, .. } = &queue.jobs[0] else {
+        let PageJob::Fold { changes, record, .. } = &queue.jobs[0] else {
             return self.shared.stores.clear(queue.shard).map(|()| true);
         };
-        let Progress { changes, done, .. } = match &mut queue.progress {
-            Some(progress) => progress,
-            unbegun => {
-                let spare = self.spare.take_if(|_| is_large).map(|(spare, _)| spare).unwrap_or_default();
-                unbegun.insert(Progress { began: Instant::now(), changes: writes.sort(spare)?, done: 0 })
-            }
-        };
-        let (next, flushing) =
-            self.shared.stores.fold(queue.shard, (changes, *done), record.as_deref(), TRANSACTION_BYTES)?;
-        self.shared.counters.pages_folded.fetch_add((next - std::mem::replace(done, next)) as u64, Ordering::Relaxed);
+        let Progress { keys, .. } = queue.progress.get_or_insert_with(|| Progress {
+            began: Instant::now(),
+            keys: changes.sorted().into_iter().rev().map(|(key, _)| key.into()).collect(),
+        });
+        let runs = keys.iter().rev().map(|key| (&key[..], changes.run(key)));
+        let (taken, flushing) = self.shared.stores.fold(queue.shard, runs, record.as_deref(), TRANSACTION_BYTES)?;
+        keys.truncate(keys.len() - taken);
+        self.shared.counters.pages_folded.fetch_add(taken as u64, Ordering::Relaxed);
         // The disk is left to the log for at least as long as it was taken.
         self.rested = Instant::now() + flushing;
-        Ok(changes.key(next).is_none())
+        Ok(keys.is_empty())
     }
 }
 
 impl Queue {
-    fn is_large(&self) -> bool {
-        matches!(&self.jobs[0], PageJob::Fold { writes, .. } if writes.bytes() > LARGE_JOB_BYTES)
-    }
-
     fn due(&self, rested: Instant) -> Instant {
         let is_paced = matches!(self.jobs[0], PageJob::Fold { paced: true, .. });
         let is_late = self.progress.as_ref().is_some_and(|progress| progress.began.elapsed() > LEISURE);

@@ -9,20 +9,18 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use loom_replica::{DiskError, PageVisitor, Sorted};
+use loom_replica::{DiskError, PageVisitor};
 use loom_units::ShardId;
-use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition};
+use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::folder::flush_listing;
 use crate::guard::{classify, close, contain, seal, unseal};
-use crate::shelf::{BLOCKS, Key, PARTS, Shelf, Workbench};
+use crate::shelf::{Key, PAGES, PARTS, Shelf};
 
 const RECORDS: TableDefinition<Key, Key> = TableDefinition::new("records");
 const RECORD: &[u8] = b"record";
 /// For each file. Leaders keep their busy pages decoded, and the kernel caches the rest.
-const CACHE_BYTES: usize = 1 << 20;
-/// The least that `redb` writes for a row.
-const FILE_PAGE_BYTES: usize = 4 << 10;
+const CACHE_BYTES: usize = 4 << 20;
 
 pub(crate) struct Stores {
     folder: PathBuf,
@@ -64,31 +62,24 @@ impl Stores {
     }
 
     pub(crate) fn page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        self.read(shard, |transaction| Shelf::open(transaction)?.page(key))
+        self.read(shard, |transaction| Shelf::open(transaction)?.with_page(key, <[u8]>::to_vec))
     }
 
     pub(crate) fn scan(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {
         self.read(shard, |transaction| Shelf::open(transaction)?.scan(from, visit))
     }
 
-    /// Folds the changed pages from the `next` on, in one durable transaction that stops at about `max_bytes`. If it gets
-    /// through them all, it writes `record` too. Returns the page to go on from, and how long the commit took.
-    pub(crate) fn fold(
+    /// Folds the first of these runs into their pages, in one durable transaction that stops at about `max_bytes`.
+    /// If it gets through them all, it writes `record` too. Returns how many it took, and how long the commit took.
+    pub(crate) fn fold<'a>(
         &self,
         shard: ShardId,
-        (changes, mut next): (&Sorted, usize),
+        runs: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
         record: Option<&[u8]>,
         max_bytes: usize,
     ) -> Result<(usize, Duration), DiskError> {
         let store = self.for_writing(shard)?;
-        let rewrite = |shelf: &mut Shelf<Table<'_, Key, Key>>| {
-            let (mut bytes, mut bench) = (0, Workbench::default());
-            while bytes < max_bytes && changes.key(next).is_some() {
-                bytes += shelf.rewrite(changes, &mut next, &mut bench)?.max(FILE_PAGE_BYTES);
-            }
-            Ok(record.filter(|_| changes.key(next).is_none()))
-        };
-        let folded = contain(|| store.write(rewrite)).map(|flushing| (next, flushing));
+        let folded = contain(|| store.fold(&mut runs.into_iter().peekable(), record, max_bytes));
         drop(store);
         if let Err(error) = &folded {
             // After a failed write, `redb` refuses reads too, until the file is opened again.
@@ -159,7 +150,7 @@ impl Store {
             let store = Self(Some(Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(convert)?));
             if length == 0 {
                 // With its tables made at once, a store that lacks one is damaged.
-                store.write(|shelf| shelf.create().map(|()| None))?;
+                store.fold(&mut std::iter::empty().peekable(), None, 0)?;
             }
             Ok(Arc::new(store))
         })
@@ -169,24 +160,37 @@ impl Store {
         self.0.as_ref().expect("a store is open until it is dropped")
     }
 
-    /// One durable transaction, which also writes the record that `change` returns. Returns how long the commit took.
-    fn write<'r>(
+    fn fold<'a>(
         &self,
-        change: impl FnOnce(&mut Shelf<Table<'_, Key, Key>>) -> Result<Option<&'r [u8]>, DiskError>,
-    ) -> Result<Duration, DiskError> {
+        runs: &mut std::iter::Peekable<impl Iterator<Item = (&'a [u8], &'a [u8])>>,
+        record: Option<&[u8]>,
+        max_bytes: usize,
+    ) -> Result<(usize, Duration), DiskError> {
         let mut transaction = self.database().begin_write().map_err(convert)?;
         // Without this, the first start after a crash reads the whole file.
         transaction.set_quick_repair(true);
+        let (mut taken, mut bytes) = (0, 0);
         {
             let open = |table| transaction.open_table(table).map_err(convert);
-            let (mut shelf, mut records) = (Shelf { blocks: open(BLOCKS)?, parts: open(PARTS)? }, open(RECORDS)?);
-            if let Some(record) = change(&mut shelf)? {
+            let mut shelf = Shelf { pages: open(PAGES)?, parts: open(PARTS)? };
+            while let Some((key, run)) = runs.next_if(|_| bytes < max_bytes) {
+                let is_erased = matches!(loom_pages::writes(run).next(), Some(Ok(loom_pages::Write::ERASE)));
+                let fold = |stored: &[u8]| loom_pages::fold(&[stored, run]);
+                let page = if is_erased { fold(&[]) } else { shelf.with_page(key, fold)? };
+                let page = page.map_err(|error| DiskError::Damaged(error.to_string()))?;
+                // Scattered small pages each cost a whole block of the file, and neighbours share one.
+                bytes += page.len().max(512);
+                taken += 1;
+                shelf.put(key, page)?;
+            }
+            let mut records = transaction.open_table(RECORDS).map_err(convert)?;
+            if let (Some(record), None) = (record, runs.peek()) {
                 records.insert(RECORD, &seal(RECORD, record.to_vec())[..]).map_err(convert)?;
             }
         }
         let started = Instant::now();
         transaction.commit().map_err(convert)?;
-        Ok(started.elapsed())
+        Ok((taken, started.elapsed()))
     }
 }
 

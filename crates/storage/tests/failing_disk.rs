@@ -7,7 +7,7 @@ use std::sync::Arc;
 use loom_pages::Write;
 use loom_replica::{Disk, Outcome};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use support::{Machine, Running, SHARD, append, entry, fold_runs, key, noise, run};
+use support::{Machine, Running, SHARD, append, entry, fold, key, run};
 
 fn limit_files_to(bytes: Option<u64>) {
     setrlimit(Resource::Fsize, Rlimit { current: bytes, ..getrlimit(Resource::Fsize) }).unwrap();
@@ -22,11 +22,11 @@ fn wait_until_done(node: &Running) {
 fn a_full_disk_only_delays_writes() {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default()).unwrap();
     let unlimited = getrlimit(Resource::Fsize).current;
-    let big = |page: u32| (page, run(Write::Put(b"a", &noise(page.into(), 2000))));
+    let big = Write::Put(b"a", &[1; 2000]);
     let machine = Machine::new();
     let node = machine.start();
     node.log(append(1..=10, 1, 1));
-    node.pages(fold_runs((0..10).map(big), "first"));
+    node.pages(fold(0..10, big, "first"));
 
     limit_files_to(Some(100_000));
     assert!(matches!(node.log(append(11..=200, 1, 2)), Outcome::Stalled(_)));
@@ -35,7 +35,7 @@ fn a_full_disk_only_delays_writes() {
     wait_until_done(&node);
 
     limit_files_to(Some(2_000_000));
-    assert!(matches!(node.pages(fold_runs((0..2000).map(big), "second")), Outcome::Stalled(_)));
+    assert!(matches!(node.pages(fold(0..2000, big, "second")), Outcome::Stalled(_)));
     limit_files_to(unlimited);
     wait_until_done(&node);
     drop(node);
@@ -44,5 +44,5 @@ fn a_full_disk_only_delays_writes() {
     let copy = node.disk.saved_copies().unwrap().remove(0);
     assert_eq!((copy.entries, copy.record, copy.witness.unwrap().serial), (Some(1..=200), Some("second".into()), 2));
     assert_eq!(node.disk.read_entries(SHARD, 1..201, usize::MAX).unwrap().len(), 200);
-    assert_eq!(node.disk.read_page(SHARD, &key(1999)).unwrap(), big(1999).1);
+    assert_eq!(node.disk.read_page(SHARD, &key(1999)).unwrap(), run(big));
 }

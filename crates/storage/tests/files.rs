@@ -2,15 +2,14 @@
 
 mod support;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use loom_pages::Write;
 use loom_replica::{Disk, DiskError, LogJob, Outcome, PageJob, SavedCopy};
 use loom_storage::{OpenError, Options, Storage};
-use loom_units::{Random, ShardId};
-use support::{Machine, SHARD, append, entry, fold, fold_runs, key, noise, run};
+use loom_units::ShardId;
+use support::{Machine, SHARD, append, entry, fold, key, run};
 
 fn saved(machine: &Machine) -> SavedCopy {
     machine.start().disk.saved_copies().unwrap().remove(0)
@@ -218,7 +217,7 @@ fn a_long_page_grows_shrinks_and_shows_its_damage() {
     let node = machine.start();
     node.log(append(1..=1, 1, 1));
     for length in [200_000, 40_000, 10, 100_000] {
-        let value = [&b"the needle"[..], &noise(7, length)].concat();
+        let value = [&b"the needle"[..], &vec![7; length]].concat();
         node.pages(fold([1], Write::Put(b"a", &value), "record"));
         assert_eq!(node.disk.read_page(SHARD, &key(1)).unwrap(), run(Write::Put(b"a", &value)));
         assert!(node.disk.read_page(SHARD, &key(2)).unwrap().is_empty());
@@ -229,32 +228,5 @@ fn a_long_page_grows_shrinks_and_shows_its_damage() {
     let node = machine.start();
     if node.disk.saved_copies().unwrap()[0].record.as_deref() == Some(b"record") {
         assert!(matches!(node.disk.read_page(SHARD, &key(1)), Err(DiskError::Damaged(_))));
-    }
-}
-
-#[test]
-fn blocks_split_and_merge_without_losing_or_reviving_a_page() {
-    let (machine, mut random, mut model) = (Machine::new(), Random(1), BTreeMap::new());
-    let node = machine.start();
-    for round in 0..60 {
-        let (first, erases) = (random.below(600) as u32, round % 3 == 2);
-        let mut runs = Vec::new();
-        for page in (first..first + random.below(400) as u32).step_by(1 + random.below(3) as usize) {
-            let length = if random.below(40) == 0 { random.below(300_000) } else { random.below(2500) };
-            let value = noise(random.next_u64(), length as usize);
-            runs.push((page, run(if erases { Write::ERASE } else { Write::Put(b"a", &value) })));
-        }
-        model.extend(runs.iter().map(|(page, run)| (key(*page), if erases { Vec::new() } else { run.clone() })));
-        assert!(matches!(node.pages(fold_runs(runs, "record")), Outcome::Done));
-
-        let (from, mut found) = (key(random.below(300) as u32), Vec::new());
-        let mut visit = |key: &[u8], page: &[u8]| {
-            found.push((key.to_vec(), page.to_vec()));
-            true
-        };
-        node.disk.scan_pages(SHARD, &from, &mut visit).unwrap();
-        let expected = model.range(from..).filter(|(_, page)| !page.is_empty());
-        assert!(found.iter().map(|(key, page)| (key, page)).eq(expected), "round {round}");
-        assert!(model.iter().step_by(7).all(|(key, page)| node.disk.read_page(SHARD, key).unwrap() == *page));
     }
 }

@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use loom_pages::{Cells, Write};
+use loom_pages::Write;
 use loom_protocol::Path;
 use loom_units::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{MAP_PAGE, decode, encode};
-use super::{Committed, Damaged, Log};
+use super::{Committed, Damaged, Log, read_table};
 use crate::Route;
 
 pub(crate) struct Map {
@@ -46,15 +46,13 @@ impl Piece {
 }
 
 /// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
-pub fn read_map(read_page: impl FnOnce(&[u8]) -> Result<Vec<u8>, Damaged>) -> Result<Vec<Route>, Damaged> {
-    let cells = Cells::from_run(&read_page(MAP_PAGE)?).map_err(|_| Damaged)?;
-    cells.scan(&[]).map(|(_, route)| decode(route)).collect()
+pub fn read_map(committed: &dyn Committed) -> Result<Vec<Route>, Damaged> {
+    read_table(committed, MAP_PAGE)?.scan(&[]).map(|(_, route)| decode(route)).collect()
 }
 
 impl Map {
     pub(super) fn load(me: ShardId, committed: &dyn Committed) -> Result<Self, Damaged> {
-        let routes =
-            read_map(|page| committed.read(page))?.into_iter().map(|route| (route.prefix.clone(), route)).collect();
+        let routes = read_map(committed)?.into_iter().map(|route| (route.prefix.clone(), route)).collect();
         Ok(Self { me, routes, version: 0 })
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use loom_units::{Moment, Random};
 
@@ -10,20 +11,17 @@ use super::writer::PageTicket;
 use crate::log::ENTRY_OVERHEAD_BYTES;
 use crate::payload::{self, Payload};
 use crate::saved::{self, Checkpoint};
-use crate::{DiskError, LogEntry, LogJob, Members, PageJob, Writes};
+use crate::{Changes, DiskError, LogEntry, LogJob, Members, PageJob};
 
 /// One poll applies about this much, compressed, so that a long replay does not starve the lane's other shards.
 const APPLY_BYTES_PER_POLL: usize = 512 << 10;
-/// A checkpoint costs about the same for each page, however little has changed in it. So the next one waits for this much
-/// log for each page that the last one rewrote; but for at least this part of the limit.
-const LOG_BYTES_PER_PAGE: usize = 3 << 10;
-const LEAST_PART: usize = 8;
 /// Pending changes may grow to this many times their usual limit while a slow checkpoint runs. Then a follower stops
 /// applying, and a leader has no room.
-const PENDING_OVERDRAFT: usize = 2;
+const PENDING_OVERDRAFT: usize = 4;
 /// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
 /// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
 const SNAPSHOT_RETENTION: u64 = 4;
+const FREE_EVERY: Duration = Duration::from_millis(5);
 
 pub(super) struct Checkpoints {
     /// The last entry that the page store covers.
@@ -34,9 +32,6 @@ pub(super) struct Checkpoints {
     frozen_bytes: u64,
     /// `applied_bytes` at the log's floor.
     floor_bytes: u64,
-    /// How much the last one covered, and how many pages it rewrote.
-    last_bytes: usize,
-    last_pages: usize,
     first_change: Option<Moment>,
     /// The share of each limit, in percent, that starts the next one. It differs so that copies don't coincide.
     percent: u32,
@@ -47,8 +42,8 @@ pub(super) struct Checkpoints {
 
 struct Running {
     checkpoint: Checkpoint,
-    writes: Arc<Writes>,
-    is_submitted: bool,
+    /// Until they are submitted.
+    changes: Option<Arc<Changes>>,
     paced: bool,
 }
 
@@ -59,8 +54,6 @@ impl Checkpoints {
             applied_bytes: 0,
             frozen_bytes: 0,
             floor_bytes: 0,
-            last_bytes: 0,
-            last_pages: 0,
             first_change: None,
             percent: draw_percent(random),
             running: None,
@@ -90,10 +83,10 @@ impl Replica {
     }
 
     fn apply(&mut self, now: Moment, entry: &LogEntry) -> Result<(), DiskError> {
-        match payload::decode(&entry.data)? {
-            Payload::Writes(bytes) => {
-                self.pages.apply(entry.data.clone(), bytes);
-                self.checkpoints.applied_bytes += bytes as u64;
+        match payload::decode(&entry.data, &mut self.scratch)? {
+            Payload::Writes(batch) => {
+                self.pages.apply(batch)?;
+                self.checkpoints.applied_bytes += batch.len() as u64;
             }
             Payload::Members(members) => self.adopt_members(now, Members { version: entry.index, ..members }),
         }
@@ -102,16 +95,9 @@ impl Replica {
         Ok(())
     }
 
-    /// About the most that any copy has applied since its last checkpoint.
-    pub(super) fn usual_backlog(&self) -> usize {
-        let state = &self.checkpoints;
-        state.last_bytes.max((state.applied_bytes - state.frozen_bytes) as usize)
-    }
-
     pub(super) fn is_page_store_behind(&self) -> bool {
-        let state = &self.checkpoints;
-        let most = self.host.settings.checkpoint_log_bytes * PENDING_OVERDRAFT;
-        state.running.is_some() && state.applied_bytes - state.frozen_bytes > most as u64
+        self.checkpoints.running.is_some()
+            && self.pages.pending_bytes() > self.host.settings.checkpoint_pending_bytes * PENDING_OVERDRAFT
     }
 
     /// What a checkpoint or snapshot begun now would cover.
@@ -120,14 +106,16 @@ impl Replica {
     }
 
     pub(super) fn poll_checkpoints(&mut self, now: Moment) -> Moment {
-        let deadline = self.freeze_if_due(now);
+        let mut deadline = self.freeze_if_due(now);
+        if self.pages.free_some() {
+            deadline = deadline.min(now + FREE_EVERY);
+        }
         // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
         if let Some(running) = &mut self.checkpoints.running
             && running.checkpoint.position.index <= self.writer.flushed
-            && !std::mem::replace(&mut running.is_submitted, true)
+            && let Some(changes) = running.changes.take()
         {
-            let writes = running.writes.clone();
-            let job = PageJob::Fold { writes, record: Some(saved::encode(&running.checkpoint)), paced: running.paced };
+            let job = PageJob::Fold { changes, record: Some(saved::encode(&running.checkpoint)), paced: running.paced };
             self.submit_pages(job, PageTicket::Checkpoint);
         }
         self.trim(now);
@@ -141,17 +129,17 @@ impl Replica {
     fn freeze_if_due(&mut self, now: Moment) -> Moment {
         let (settings, state) = (&self.host.settings, &self.checkpoints);
         let (None, Some(first_change)) = (&state.running, state.first_change) else { return Moment::NEVER };
-        let most = settings.checkpoint_log_bytes;
-        let limit = (state.last_pages * LOG_BYTES_PER_PAGE).clamp(most / LEAST_PART, most);
-        let fullness = (state.applied_bytes - state.frozen_bytes) * 100 / limit.max(1) as u64;
+        let log_percent =
+            (state.applied_bytes - state.frozen_bytes) * 100 / settings.checkpoint_log_bytes.max(1) as u64;
+        let pending_percent = self.pages.pending_bytes() * 100 / settings.checkpoint_pending_bytes.max(1);
+        let fullness = log_percent.max(pending_percent as u64);
         let due = first_change + settings.checkpoint_age * state.percent / 100;
         if fullness < u64::from(state.percent) && now < due {
             return due;
         }
         // Well past the limit means that the last one was too slow.
         let paced = fullness < 150;
-        let running =
-            Running { checkpoint: self.applied_checkpoint(), writes: self.pages.freeze(), is_submitted: false, paced };
+        let running = Running { checkpoint: self.applied_checkpoint(), changes: Some(self.pages.freeze()), paced };
         let state = &mut self.checkpoints;
         state.running = Some(running);
         state.frozen_bytes = state.applied_bytes;
@@ -163,7 +151,6 @@ impl Replica {
     pub(super) fn finish_checkpoint(&mut self) {
         let state = &mut self.checkpoints;
         let Some(running) = state.running.take() else { return };
-        (state.last_bytes, state.last_pages) = (running.writes.bytes(), running.writes.pages());
         state.covered = running.checkpoint.position.index;
         state.untrimmed.push_back((state.covered, state.frozen_bytes));
         self.pages.thaw();

@@ -142,8 +142,7 @@ impl Replica {
 
     /// How long this copy lets others go first, when all learn at once that they need a leader.
     pub(super) fn stagger(&self) -> Duration {
-        let is_ahead = |&&node: &&NodeId| self.rank(node) < self.rank(self.host.node) && Some(node) != self.leader();
-        let ahead = self.members.voters.iter().filter(is_ahead);
+        let ahead = self.members.voters.iter().filter(|&&node| node < self.host.node && Some(node) != self.leader());
         self.host.settings.election_timeout / 50 * ahead.count() as u32
     }
 

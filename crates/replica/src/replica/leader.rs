@@ -21,7 +21,6 @@ const STUCK_DISK_TIMEOUTS: u32 = 6;
 pub(super) struct Lead {
     /// The first entry of the term.
     pub(super) first_index: u64,
-    pub(super) is_serving: bool,
     pub(super) peers: Vec<Peer>,
     /// The copies that the roll call named, this one too, until all of them hold the first entry.
     pub(super) named: Vec<NodeId>,
@@ -38,10 +37,6 @@ pub(super) struct Lead {
 }
 
 impl Lead {
-    pub(super) fn is_draining(&self) -> bool {
-        self.transfer.as_ref().is_some_and(|transfer| transfer.is_draining)
-    }
-
     pub(super) fn peer(&self, node: NodeId) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.node == node)
     }
@@ -69,7 +64,6 @@ impl Replica {
         }
         self.lead = Some(Lead {
             first_index,
-            is_serving: false,
             peers,
             named,
             change_index: 0,
@@ -80,7 +74,6 @@ impl Replica {
             laziness: Laziness::new(first_index),
             tick_at: self.next_tick(now),
         });
-        self.defer_to_heir(now);
     }
 
     pub(super) fn append_own(&mut self, data: Bytes) -> u64 {
@@ -187,7 +180,7 @@ impl Replica {
             lead.laziness.race(last_index);
             self.counters.early_releases += 1;
         }
-        let hold = if lead.is_draining() { Duration::ZERO } else { lead.laziness.hold(replication, committed) };
+        let hold = if lead.transfer.is_some() { Duration::ZERO } else { lead.laziness.hold(replication, committed) };
         let deadline = lead.tick_at.min(lead.laziness.late_at(replication, committed));
         let fed = lead.peers.iter_mut().try_fold(deadline, |due, peer| Ok(due.min(self.feed(now, peer, hold)?)));
         self.lead = Some(lead);

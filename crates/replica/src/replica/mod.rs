@@ -18,7 +18,6 @@ mod start;
 #[cfg(test)]
 mod tests;
 mod transfer;
-mod warmth;
 mod writer;
 
 use std::time::Duration;
@@ -31,7 +30,6 @@ use self::election::Campaign;
 use self::follower::Following;
 use self::leader::Lead;
 use self::rebuild::{Incoming, Life};
-use self::warmth::Warmth;
 use self::writer::Writer;
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body, Message};
@@ -53,7 +51,6 @@ pub struct Replica {
     post: Post,
     pages: Pages,
     checkpoints: Checkpoints,
-    warmth: Warmth,
     /// As of the last applied entry.
     members: Members,
     /// The last membership that all of its voters are known to hold.
@@ -70,7 +67,7 @@ pub struct Replica {
     incoming: Option<Incoming>,
     /// When any other copy was last heard from.
     heard: Moment,
-    /// Reused for compression.
+    /// Reused for compression, both ways.
     scratch: Vec<u8>,
     counters: Counters,
 }
@@ -103,8 +100,6 @@ impl Replica {
             Body::Mismatch { previous, hint } => self.handle_mismatch(now, from, previous, hint),
             Body::WantChunk { snapshot, number } => self.handle_want_chunk(now, from, snapshot, number),
             Body::Here => self.handle_here(now, from),
-            Body::Prepare => self.handle_prepare(now),
-            Body::Prepared => self.handle_prepared(now, from),
             Body::TakeOver { nonces } => self.handle_take_over(now, &nonces),
         }
     }
@@ -131,7 +126,6 @@ impl Replica {
         let mut deadline = self.poll_transfer(now);
         self.advance_commit(now);
         deadline = deadline.min(self.apply_committed(now));
-        deadline = deadline.min(self.poll_warmth(now));
         self.improve_standing();
         deadline = deadline.min(self.poll_campaign(now));
         self.steer_membership(now);
@@ -160,9 +154,9 @@ impl Replica {
         backlog.is_some_and(|bytes| bytes < self.host.settings.backlog_bytes) && !self.is_page_store_behind()
     }
 
-    /// The term, if this copy leads, has applied an entry of that term and has its pages at hand. Once it ends, a term never serves again.
+    /// The term, if this copy leads and has applied an entry of that term. Once it ends, a term never serves again.
     pub fn serving_term(&self) -> Option<u64> {
-        self.lead.as_ref().filter(|lead| lead.is_serving).map(|_| self.raft.term)
+        self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| self.raft.term)
     }
 
     /// The last entry that [`Self::pages`] reflects. At a leader it rises only in [`Self::poll`].

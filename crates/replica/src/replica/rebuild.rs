@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use loom_pages::Malformed;
 use loom_units::{Moment, NodeId};
 
 use super::writer::{LogTicket, PageTicket};
@@ -15,7 +16,7 @@ use crate::message::{Body, Chunk};
 use crate::payload::{self, Payload};
 use crate::post::Post;
 use crate::saved::{self, Checkpoint, Contents};
-use crate::{LogJob, Members, PageJob, Standing, Writes};
+use crate::{Changes, LogJob, Members, PageJob, Standing};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Life {
@@ -128,14 +129,12 @@ impl Replica {
     }
 
     fn store_chunk(&mut self, now: Moment, chunk: &Chunk) {
-        let (Ok(Payload::Writes(bytes)), Some(incoming)) = (payload::decode(&chunk.pages), &mut self.incoming) else {
+        let (Ok(changes), Some(incoming)) = (unpack(chunk, &mut self.scratch), &mut self.incoming) else {
             return self.clear(now);
         };
         incoming.storing = Some(chunk.is_last);
         let record = chunk.is_last.then(|| saved::encode(&incoming.base));
-        let mut writes = Writes::default();
-        writes.push(chunk.pages.clone(), bytes);
-        self.submit_pages(PageJob::Fold { writes: Arc::new(writes), record, paced: false }, PageTicket::Chunk);
+        self.submit_pages(PageJob::Fold { changes: Arc::new(changes), record, paced: false }, PageTicket::Chunk);
     }
 
     pub(super) fn finish_chunk(&mut self, now: Moment) {
@@ -158,4 +157,14 @@ impl Replica {
             self.following.agreed = position.index;
         }
     }
+}
+
+fn unpack(chunk: &Chunk, scratch: &mut Vec<u8>) -> Result<Changes, Malformed> {
+    let Payload::Writes(batch) = payload::decode(&chunk.pages, scratch)? else { return Err(Malformed) };
+    let mut changes = Changes::default();
+    for run in loom_pages::runs(batch) {
+        let (key, run) = run?;
+        changes.add(key, run)?;
+    }
+    Ok(changes)
 }

@@ -3,7 +3,7 @@
 use loom_units::{Moment, NodeId, Random, ShardId};
 use raft::Raft;
 
-use super::{Campaign, Checkpoints, Following, Life, Replica, Warmth, Writer};
+use super::{Campaign, Checkpoints, Following, Life, Replica, Writer};
 use crate::log::{Log, Position};
 use crate::post::Post;
 use crate::saved::{self, Checkpoint, Contents, Promises, State};
@@ -53,9 +53,8 @@ impl Replica {
             raft: new_raft(host.node, Log::new(host.disk.clone(), shard, Position::default())),
             writer: Writer::new(Mark { lineage: random.next_u64(), serial: 0 }),
             post: Post::new(random.next_u64()),
-            pages: Pages::new(&host, shard),
+            pages: Pages::new(host.disk.clone(), shard),
             checkpoints: Checkpoints::new(0, &mut random),
-            warmth: Warmth::default(),
             members: Members::default(),
             standing: Promises::NONE.standing,
             contents: Promises::NONE.contents,

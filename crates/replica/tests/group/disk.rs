@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use loom_replica::{Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy, Sorted};
+use loom_replica::{Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
 use loom_units::ShardId;
 
 use crate::world::SHARD;
@@ -63,17 +63,16 @@ impl MemoryDisk {
     pub(crate) fn do_page_job(&self, most_pages: usize) -> Outcome {
         let folder = &mut *self.folder.borrow_mut();
         match self.page_jobs.borrow_mut().pop_front() {
-            Some(PageJob::Fold { writes, record, .. }) => {
-                let changes = writes.sort(Sorted::default()).unwrap();
-                for (nth, key) in (0..most_pages).map_while(|nth| Some((nth, changes.key(nth)?))) {
+            Some(PageJob::Fold { changes, record, .. }) => {
+                let changes = changes.sorted();
+                for &(key, run) in changes.iter().take(most_pages) {
                     if folder.rotten_pages.contains(key) {
                         return Outcome::Damaged("a rotten page".into());
                     }
-                    let mut page = Vec::new();
-                    changes.fold(nth, &folder.pages.remove(key).unwrap_or_default(), &mut page).unwrap();
+                    let page = loom_pages::fold(&[&folder.pages.remove(key).unwrap_or_default(), run]).unwrap();
                     folder.pages.extend((!page.is_empty()).then(|| (key.to_vec(), page)));
                 }
-                if changes.key(most_pages).is_none() && record.is_some() {
+                if changes.len() <= most_pages && record.is_some() {
                     folder.record = record;
                 }
             }

@@ -68,6 +68,7 @@ pub(crate) struct World {
 pub(crate) fn small_settings() -> Settings {
     Settings {
         checkpoint_log_bytes: 8000,
+        checkpoint_pending_bytes: 8000,
         checkpoint_age: Duration::from_secs(3),
         retained_log_bytes: 8000,
         backlog_bytes: 8000,

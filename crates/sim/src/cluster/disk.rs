@@ -6,9 +6,7 @@ use std::ops::{Bound, Range};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use loom_replica::{
-    Completion, Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy, Sorted,
-};
+use loom_replica::{Completion, Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
 use loom_units::{Random, ShardId};
 
 use crate::dice::Dice;
@@ -115,13 +113,13 @@ impl Platter {
                 *store = Store::default();
                 Outcome::Done
             }
-            PageJob::Fold { writes, record, .. } => {
-                let changes = writes.sort(Sorted::default()).expect("a copy submits only well-formed writes");
-                let taken = *done..*done + 1 + random.index(24);
-                *done = taken.end;
-                match store.fold(&changes, taken) {
+            PageJob::Fold { changes, record, .. } => {
+                let runs = &changes.sorted()[*done..];
+                let taken = runs.len().min(1 + random.index(24));
+                *done += taken;
+                match store.fold(&runs[..taken]) {
                     Err(error) => Outcome::Damaged(error.to_string()),
-                    Ok(()) if changes.key(*done).is_some() => return None,
+                    Ok(()) if taken < runs.len() => return None,
                     Ok(()) => {
                         store.record = record.clone().or(store.record.take());
                         Outcome::Done
@@ -249,15 +247,14 @@ impl Store {
         }
     }
 
-    fn fold(&mut self, changes: &Sorted, taken: Range<usize>) -> Result<(), DiskError> {
+    fn fold(&mut self, runs: &[(&[u8], &[u8])]) -> Result<(), DiskError> {
         if self.is_broken {
             return Err(damaged("the store can't be opened"));
         }
-        for (nth, key) in taken.map_while(|nth| Some((nth, changes.key(nth)?))) {
-            let mut page = Vec::new();
-            changes.fold(nth, self.page(key)?, &mut page).expect("a copy submits only well-formed runs");
+        for (key, run) in runs {
+            let page = loom_pages::fold(&[self.page(key)?, run]).expect("a copy submits only well-formed runs");
             if page.is_empty() {
-                self.pages.remove(key);
+                self.pages.remove(*key);
             } else {
                 self.pages.insert(Bytes::copy_from_slice(key), Some(page.into()));
             }

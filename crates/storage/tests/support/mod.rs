@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
 use loom_pages::Write;
-use loom_replica::{Completion, Disk, LogEntry, LogJob, Mark, Outcome, PageJob, Writes};
+use loom_replica::{Changes, Completion, Disk, LogEntry, LogJob, Mark, Outcome, PageJob};
 use loom_storage::{LaneDisk, Options, Storage};
 use loom_units::ShardId;
 
@@ -84,21 +84,11 @@ pub(crate) fn run(write: Write<'_>) -> Vec<u8> {
     run
 }
 
-/// Bytes that don't compress, and so take their full size on disk.
-pub(crate) fn noise(seed: u64, length: usize) -> Vec<u8> {
-    let mut random = loom_units::Random(seed);
-    (0..length).map(|_| random.next_u64() as u8).collect()
-}
-
 /// A checkpoint that makes the same write to each of these pages.
 pub(crate) fn fold(pages: impl IntoIterator<Item = u32>, write: Write<'_>, record: &'static str) -> PageJob {
-    fold_runs(pages.into_iter().map(|page| (page, run(write))), record)
-}
-
-pub(crate) fn fold_runs(runs: impl IntoIterator<Item = (u32, Vec<u8>)>, record: &'static str) -> PageJob {
-    let mut batch = loom_pages::Batch::default();
-    for (page, run) in runs {
-        batch.extend(&key(page), &run);
+    let mut changes = Changes::default();
+    for page in pages {
+        changes.add(&key(page), &run(write)).unwrap();
     }
-    PageJob::Fold { writes: Arc::new(Writes::of(&batch.take())), record: Some(Bytes::from(record)), paced: true }
+    PageJob::Fold { changes: Arc::new(changes), record: Some(Bytes::from(record)), paced: true }
 }
