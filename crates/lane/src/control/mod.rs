@@ -252,13 +252,7 @@ impl Lane {
             // A founding may also be forgotten, if every node stops before it has saved the record.
             let record = directory.shard(shard);
             if record.is_none_or(|record| record.is_abandoned()) {
-                // The home may have forgotten that it gave up, so the others stay while it could still succeed.
-                let view = replica.view(now);
-                let is_stuck = view.roll_call.is_some_and(|roll_call| !roll_call.awaited.is_empty());
-                // A copy that knows of no commit but the founding holds nothing that an engine wrote.
-                if view.committed == 1 && (is_stuck || record.is_some_and(|record| record.home == self.host.node)) {
-                    replica.destroy();
-                }
+                replica.abandon_founding(now, record.is_some_and(|record| record.home == self.host.node));
                 *next_reminder = now + REMINDER;
             }
         }

@@ -62,6 +62,26 @@ impl Replica {
         self.campaign.accepts_loss |= self.roll_call_view(now).is_some_and(|roll_call| roll_call.needs_salvage);
     }
 
+    /// Nobody is known to want this shard founded any more. That may be wrong, so the copy erases itself only if it
+    /// knows of no commit but the founding, and so holds no write, *and* the group can't miss it.
+    ///
+    /// A first leader commits once every copy holds its entry, which is before they hear of it. So a copy that holds
+    /// that entry may belong to a shard in use, and its erasure would be one more lost disk.
+    pub fn abandon_founding(&mut self, now: Moment, is_founder: bool) {
+        if self.committed() != FOUNDING.index {
+            return;
+        }
+        let census = self.census(now);
+        let declared = census.absent.iter().filter(|node| self.campaign.lost.contains(node)).count();
+        let is_waiting = self.leader().is_none() && self.needs_roll_call(&census) && !census.absent.is_empty();
+        // The founder may forget that it gave up, so the others stay while it could still succeed.
+        let counts_as_lost = self.standing == Standing::KnownStale && (is_waiting || is_founder);
+        let is_hopeless = is_waiting && declared > 0 && declared + census.stale.len() > self.members.tolerance();
+        if counts_as_lost || is_hopeless {
+            self.destroy_at(now);
+        }
+    }
+
     pub(super) fn announce(&mut self, asks: bool) {
         for node in self.members.clone().all() {
             if node != self.host.node {

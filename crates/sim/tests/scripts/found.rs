@@ -1,7 +1,7 @@
 //! Bugs that a seed found, each reduced to a script. `journal/simulator-bugs.md` tells their stories.
 
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{Harm, Shape, Simulation, Violation, node_name};
+use loom_sim::{Harm, Packet, Shape, Simulation, Violation, node_name};
 use serde_json::json;
 
 use crate::stage::*;
@@ -96,6 +96,29 @@ fn a_shard_whose_founder_gives_up_leaves_no_copies() -> Verdict {
     stage.destroy(member);
     stage.run_for(ms(8000))?;
     stage.cluster.stop_holding();
+    stage.finish()
+}
+
+#[test]
+fn a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit() -> Verdict {
+    let mut stage = stage()?;
+    stage.run_for(ms(5000))?;
+    // A second lane founds a shard, of whose record and first commit no other node hears.
+    stage.cluster.kill(SPARE);
+    stage.cluster.set_lanes(SPARE, 2);
+    stage.cluster.start(SPARE);
+    let tells_commit = |packet: &Packet| packet.mentions("committed: 2,") && packet.mentions("admission: Some(2)");
+    let mut is_founding = false;
+    stage.cluster.hold(move |packet| {
+        is_founding |= packet.mentions("term: 0, counter: 1");
+        is_founding && packet.from == SPARE && packet.to != SPARE && (packet.mentions("Gossip") || tells_commit(packet))
+    });
+    stage.run_until("the first commit", |stage| stage.cluster.held().iter().any(tells_commit))?;
+    stage.run_for(ms(20))?;
+    (0..7).for_each(|node| stage.cluster.power_off(node));
+    stage.cluster.stop_holding();
+    (0..7).filter(|&node| node != SPARE).for_each(|node| stage.cluster.start(node));
+    stage.run_for(ms(3000))?;
     stage.finish()
 }
 
