@@ -128,7 +128,7 @@ impl Engine {
             agenda: Agenda::load(&state)?,
             jobs: Jobs::new(&mut random),
             heat: Heat::new(now.moment),
-            sweep: Sweep::new(now),
+            sweep: Sweep::load(&state, now.moment)?,
             outputs: Outputs::new(now.moment),
             #[cfg(feature = "planted")]
             opening_clock: state.totals.clock,

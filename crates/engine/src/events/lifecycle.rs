@@ -15,7 +15,7 @@ use crate::{Engine, Failure, Message, Mode, Response, Verdict};
 const TURN_BUDGET: usize = 1024;
 /// No job runs while the open batch is this large. A batch is one entry and an entry one packet, so one that no link
 /// carries would stop the shard for good.
-const FULL_BATCH_BYTES: usize = 16 << 20;
+pub(crate) const FULL_BATCH_BYTES: usize = 16 << 20;
 
 /// Why a job is not run.
 pub(crate) enum Stop {

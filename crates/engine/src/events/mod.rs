@@ -13,5 +13,5 @@ pub use heat::Sample;
 pub(crate) use intake::Intake;
 pub use intake::overloaded;
 pub(crate) use job::{Asker, BranchOrigin, CallOrigin, Job, Jobs, Origin};
-pub(crate) use lifecycle::Stop;
+pub(crate) use lifecycle::{FULL_BATCH_BYTES, Stop};
 pub use waiting::Wait;

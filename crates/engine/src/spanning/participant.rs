@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::caller::{IDLE_PATIENCE, TRIAL_PERIOD, patience};
-use crate::events::{BranchOrigin, Job, Origin};
+use crate::events::{BranchOrigin, FULL_BATCH_BYTES, Job, Origin};
 use crate::run::Lent;
 use crate::state::layout::{INTENTS_PAGE, Key, VOICE, decode, encode};
 use crate::state::{Access, Blocker, Holder, Kind, Piece, Slot, State, read_table};
@@ -193,6 +193,14 @@ impl Engine {
     }
 
     pub(crate) fn take_resolution(&mut self, Resolution { attempt, stamp, apply }: &Resolution) {
+        if !apply.is_empty()
+            && self.state.log.bytes() >= FULL_BATCH_BYTES
+            && let Some(prepared) = self.intents.0.get_mut(attempt)
+        {
+            // Its writes must wait for another entry. The coordinator keeps its decision, and tells it when asked.
+            prepared.ask_at = self.now.moment;
+            return;
+        }
         let (attempt, mut beyond) = (*attempt, Vec::new());
         let branches: Vec<u64> =
             self.jobs.of_attempt(attempt).filter(|job| job.is_branch()).map(|job| job.id).collect();

@@ -1,13 +1,16 @@
 //! Input that is too large or too odd for the simulator's workloads to make.
 
 use loom_pages::{Cells, Write};
-use loom_protocol::{CallError, Role};
+use loom_protocol::{CallError, Role, Stamp};
 
 use super::*;
 use crate::state::layout::{self, EXISTS};
-use crate::{Failure, Placement, Scope, Undelivered, limits};
+use crate::{
+    AttemptId, Branch, CallRef, EventFacts, Failure, FieldId, Mode, Placement, Resolution, Scope, Undelivered, limits,
+};
 
-/// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel.
+/// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel. `store` sets
+/// a cell to a megabyte, and `clear` removes all those.
 struct Obliging;
 
 impl Application for Obliging {
@@ -23,6 +26,14 @@ impl Application for Obliging {
         scope.begin(false);
         Ok(match method {
             "attach" => vec![scope.attach_child("kind", "name", &layout::decode(&args.bytes).unwrap()).into()],
+            "store" => {
+                scope.put(FieldId::of("field"), &args.bytes, &vec![0; 1 << 20]);
+                Vec::new()
+            }
+            "clear" => {
+                scope.clear(FieldId::of("field"));
+                Vec::new()
+            }
             _ => vec![0; layout::decode(&args.bytes).unwrap()],
         })
     }
@@ -83,6 +94,51 @@ fn a_burst_of_large_results_is_spread_over_entries_in_order() {
 }
 
 #[test]
+fn a_burst_of_large_resolutions_is_spread_over_entries() {
+    let (mut world, coordinator) = (world(), ShardId(0x200));
+    let attempts = (0..40).map(|number| AttemptId { shard: coordinator, term: 1, number });
+    for attempt in attempts.clone() {
+        let branch = Branch {
+            call: CallRef { attempt, job: 0, index: 0 },
+            mode: Mode::Real,
+            age: Stamp::default(),
+            timeouts: 0,
+            read_only: false,
+            event: EventFacts { caller: player(), time_ms: 0, seed: 0, voice: 0, upgrades: false },
+            to: Path::root(),
+            method: "store".into(),
+            args: args(&attempt.number),
+            earlier: Vec::new(),
+        };
+        world.engine.handle(world.now, Address::Shard(coordinator), Message::Branch(Box::new(branch)));
+        world.settle();
+    }
+    let intents = crate::state::read_table(&world.pages, layout::INTENTS_PAGE).unwrap();
+    let numbers: Vec<_> = intents.scan(&[]).map(|(key, _)| u64::from_be_bytes(key.try_into().unwrap())).collect();
+    assert_eq!(numbers.len(), 40);
+    // A coordinator repeats its resolution until that is confirmed.
+    for _ in 0..3 {
+        for (attempt, &number) in attempts.clone().zip(&numbers) {
+            let resolution = Resolution { attempt, stamp: Some(Stamp::default()), apply: vec![number] };
+            world.engine.handle(world.now, Address::Shard(coordinator), Message::Resolve(Box::new(resolution)));
+        }
+        assert!(world.engine.unsealed().unwrap() < 32 << 20);
+        world.settle();
+    }
+    assert!(world.engine.is_settled());
+    assert!(world.pages.read(&layout::page_key(&Path::root())).unwrap().len() > 40 << 20);
+}
+
+#[test]
+fn more_may_be_cleared_than_one_event_may_write() {
+    let mut world = world();
+    for key in 0..=limits::EVENT_BYTES >> 20 {
+        world.call(&player(), &Path::root(), "store", args(&key));
+    }
+    assert!(matches!(world.call(&player(), &Path::root(), "clear", args(&0)), Outcome::Ok(..)));
+}
+
+#[test]
 fn a_result_that_would_not_fit_an_entry_is_rejected() {
     let outcome = world().call(&player(), &Path::root(), "reply", args(&(limits::EVENT_BYTES + 1)));
     assert!(matches!(outcome, Outcome::Rejected(_, why) if why.message.contains("EVENT_BYTES")));
@@ -106,7 +162,29 @@ fn the_sweep_keeps_up_with_addresses_where_no_context_lives() {
         world.call(&player(), &format!("/gone:{number:05}").parse().unwrap(), "reply", args(&0));
         world.advance(Duration::from_millis(number % 2));
     }
-    let pages = world.pages.0.borrow();
-    let left = pages.values().filter(|page| !loom_pages::fold(&[page]).unwrap().is_empty()).count() as u64;
+    let left = pages_left(&world);
     assert!(left < 8 * a_second, "{left} pages are left");
+}
+
+#[test]
+fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
+    let (mut world, window, a_second) = (world(), Duration::from_secs(40), 100);
+    for second in 0..400 {
+        if second % 5 == 0 {
+            let old = &world.engine.settings;
+            let (application, beacon, routes) = (old.application.clone(), old.beacon.clone(), old.routes.clone());
+            let settings = Settings { term: old.term + 1, retry_window: window, application, beacon, routes, ..*old };
+            world.engine = Engine::open(world.now, settings, Box::new(world.pages.clone())).unwrap();
+        }
+        for number in 0..a_second {
+            world.call(&player(), &format!("/gone:{number}-{second}").parse().unwrap(), "reply", args(&0));
+        }
+        world.advance(Duration::from_secs(1));
+    }
+    let left = pages_left(&world);
+    assert!((40 * a_second..160 * a_second).contains(&left), "{left} pages are left");
+}
+
+fn pages_left(world: &Standalone) -> u64 {
+    world.pages.0.borrow().values().filter(|page| !loom_pages::fold(&[page]).unwrap().is_empty()).count() as u64
 }

@@ -43,6 +43,8 @@ struct Step {
     sum: Range<usize>,
     /// The cell's earlier value; for `Clear`, a run of the cells that were removed.
     old: Option<Range<usize>>,
+    /// The bytes of the keys and values of this step and all before it.
+    written: usize,
 }
 
 /// One effect of a [`Draft`].
@@ -61,8 +63,9 @@ impl Draft {
         self.steps.len()
     }
 
+    /// The bytes that it would log. What it keeps in order to undo itself does not count.
     pub(crate) fn bytes(&self) -> usize {
-        self.bytes.len()
+        self.steps.last().map_or(0, |step| step.written)
     }
 
     pub(crate) fn since(&self, mark: usize) -> impl DoubleEndedIterator<Item = Effect<'_>> {
@@ -99,7 +102,9 @@ impl State {
     pub(crate) fn apply(&mut self, slot: Slot, kind: Kind, key: &[u8], value: &[u8]) {
         self.preserve(slot);
         let (draft, cells) = (&mut self.draft, &mut self.pages[slot].cells);
-        let mut step = Step { slot, kind, key: draft.keep(key), value: draft.keep(value), sum: 0..0, old: None };
+        let written = draft.bytes() + key.len() + value.len();
+        let mut step =
+            Step { slot, kind, key: draft.keep(key), value: draft.keep(value), sum: 0..0, old: None, written };
         match kind {
             Kind::Put => cells.put(key, value, |old| step.old = Some(draft.keep(old))),
             Kind::Add => {

@@ -20,6 +20,7 @@ pub(crate) const MAP_PAGE: &[u8] = b"!map";
 pub(crate) const INTENTS_PAGE: &[u8] = b"!intents";
 pub(crate) const DECISIONS_PAGE: &[u8] = b"!decisions";
 pub(crate) const ARRIVALS_PAGE: &[u8] = b"!arrivals";
+pub(crate) const SWEEP_PAGE: &[u8] = b"!sweep";
 pub(crate) const AGENDA_PAGES: &[u8] = b"!agenda";
 
 /// The cells of the context itself, which go with it to a new owner. Fields follow with their top bit set.

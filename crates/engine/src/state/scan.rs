@@ -22,6 +22,11 @@ impl Scan {
         Self { prefix, after_batch, listed: Vec::new(), last_listed: None, listed_all: false }
     }
 
+    /// Leaves out the keys up to this one.
+    pub(crate) fn after(self, key: Vec<u8>) -> Self {
+        Self { last_listed: Some(key), ..self }
+    }
+
     pub(crate) fn is_ready(&self, state: &State) -> bool {
         state.log.committed >= self.after_batch
     }

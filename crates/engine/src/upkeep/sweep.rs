@@ -2,20 +2,23 @@
 //! fell silent, and pages that a move left behind. This is what bounds the disk under endless load.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use loom_pages::Write;
 use loom_protocol::Path;
-use loom_units::{Moment, Now};
+use loom_units::Moment;
 use serde::{Deserialize, Serialize};
 
-use crate::Engine;
 use crate::events::records;
-use crate::state::Scan;
-use crate::state::layout::{FORWARDING, decode, page_key, parse_page_key};
+use crate::state::layout::{FORWARDING, SWEEP_PAGE, decode, encode, page_key, parse_page_key};
+use crate::state::{Scan, State, read_table};
+use crate::{Damaged, Engine};
 
 /// The bounds of how many pages are looked at in one tick.
 const MIN_PAGES: u64 = 32;
 const MAX_PAGES: u64 = 1024;
+/// How often a busy shard logs the sweep's progress.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a context went when it changed owner.
 #[derive(Serialize, Deserialize)]
@@ -25,26 +28,35 @@ pub(crate) struct Forwarding {
 }
 
 pub(crate) struct Sweep {
+    progress: Progress,
     pass: Option<Scan>,
-    pass_began: Moment,
-    /// How many pages the last pass met, and this one so far. Addresses where no context lives have pages too.
-    met: (u64, u64),
+    /// When `progress.led` was last brought up to date.
     swept_at: Moment,
     last_activity: Moment,
-    /// Readings of both clocks over the last window, so that a wall clock that jumps ahead forgets nothing early.
-    readings: VecDeque<Now>,
+    saved_at: Moment,
+}
+
+/// What one leader leaves to the next, so that the sweep goes on however short their terms are. Its clock is the time
+/// for which the shard has been led: that never jumps, and never runs ahead of real time.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    led: Duration,
+    pass_began: Duration,
+    /// The last page that was looked at, while a pass is under way.
+    place: Option<Vec<u8>>,
+    /// How many pages the last pass met, and this one so far. Addresses where no context lives have pages too.
+    met: (u64, u64),
+    /// Readings of that clock and of Unix ms over the last window, so that a wall clock that jumps ahead forgets
+    /// nothing early.
+    readings: VecDeque<(Duration, u64)>,
 }
 
 impl Sweep {
-    pub(crate) fn new(now: Now) -> Self {
-        Self {
-            pass: None,
-            pass_began: now.moment,
-            met: (0, 0),
-            swept_at: now.moment,
-            last_activity: now.moment,
-            readings: [now].into(),
-        }
+    pub(crate) fn load(state: &State, now: Moment) -> Result<Self, Damaged> {
+        let saved = read_table(&*state.committed, SWEEP_PAGE)?;
+        let progress: Progress = saved.get(&[]).map(decode).transpose()?.unwrap_or_default();
+        let pass = progress.place.clone().map(|place| Scan::new(state, page_key(&Path::root())).after(place));
+        Ok(Self { progress, pass, swept_at: now, last_activity: now, saved_at: now })
     }
 
     #[inline]
@@ -53,35 +65,51 @@ impl Sweep {
     }
 }
 
+impl Progress {
+    /// Takes a reading, and returns the Unix ms before which both clocks say that a window has passed.
+    fn cutoff(&mut self, unix_ms: u64, window: Duration) -> u64 {
+        let age = |&(then, _): &(Duration, u64)| self.led.saturating_sub(then);
+        if self.readings.back().is_none_or(|last| age(last) >= window / 16) {
+            self.readings.push_back((self.led, unix_ms));
+        }
+        while self.readings.get(1).is_some_and(|second| age(second) >= window) {
+            self.readings.pop_front();
+        }
+        let old_enough = self.readings.front().filter(|first| age(first) >= window);
+        old_enough.map_or(0, |&(_, then_ms)| then_ms.min(unix_ms.saturating_sub(window.as_millis() as u64)))
+    }
+}
+
 impl Engine {
     /// Returns whether a pass is under way. One starts every half window, until the shard has long been idle.
     pub(crate) fn sweep_some(&mut self) -> bool {
         let (now, window, sweep) = (self.now, self.settings.retry_window, &mut self.sweep);
-        if sweep.readings.back().is_none_or(|last| now.moment - last.moment >= window / 16) {
-            sweep.readings.push_back(now);
-        }
-        while sweep.readings.get(1).is_some_and(|second| now.moment - second.moment >= window) {
-            sweep.readings.pop_front();
-        }
-        let old_enough = sweep.readings.front().filter(|first| now.moment - first.moment >= window);
-        let cutoff =
-            old_enough.map_or(0, |first| first.unix_ms.min(now.unix_ms.saturating_sub(window.as_millis() as u64)));
-
+        let (progress, elapsed) =
+            (&mut sweep.progress, now.moment - std::mem::replace(&mut sweep.swept_at, now.moment));
+        progress.led += elapsed;
+        let cutoff = progress.cutoff(now.unix_ms, window);
+        let since_pass_began = progress.led.saturating_sub(progress.pass_began);
         if sweep.pass.is_none()
-            && now.moment - sweep.pass_began >= window / 2
-            && sweep.pass_began - sweep.last_activity < window * 2
+            && since_pass_began >= window / 2
+            && now.moment - sweep.last_activity < since_pass_began + window * 2
         {
-            (sweep.pass, sweep.pass_began) = (Some(Scan::new(&self.state, page_key(&Path::root()))), now.moment);
-            sweep.met = (sweep.met.1, 0);
+            sweep.pass = Some(Scan::new(&self.state, page_key(&Path::root())));
+            (progress.pass_began, progress.met) = (progress.led, (progress.met.1, 0));
         }
-        let elapsed = now.moment - std::mem::replace(&mut sweep.swept_at, now.moment);
+        // An idle shard writes nothing. It does not grow either.
+        if sweep.last_activity > sweep.saved_at && now.moment - sweep.saved_at >= SAVE_INTERVAL {
+            sweep.saved_at = now.moment;
+            self.state.log.write_table(SWEEP_PAGE, Write::Put(&[], &encode(progress)));
+        }
         let Some(mut pass) = sweep.pass.take() else { return false };
         let share = 4.0 * elapsed.as_secs_f64() / window.as_secs_f64();
-        let pages = self.state.totals.contexts.max(sweep.met.0).max(sweep.met.1);
+        let pages = self.state.totals.contexts.max(progress.met.0).max(progress.met.1);
         for _ in 0..((pages as f64 * share) as u64).clamp(MIN_PAGES, MAX_PAGES) {
+            self.sweep.progress.place = None;
             let Some(key) = pass.next(&mut self.state) else { return false };
             self.sweep_page(&key, cutoff);
-            self.sweep.met.1 += 1;
+            self.sweep.progress.met.1 += 1;
+            self.sweep.progress.place = Some(key);
         }
         self.sweep.pass = Some(pass);
         true
