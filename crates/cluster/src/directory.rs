@@ -9,7 +9,7 @@ use crate::{Charter, NodeRecord, Record, RuleRecord, ShardRecord};
 
 /// The newest known record of each node and shard. Merging is commutative and idempotent, so records may arrive in
 /// any order, any number of times.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Directory {
     charter: Option<Charter>,
     nodes: BTreeMap<NodeId, NodeEntry>,
@@ -18,14 +18,28 @@ pub struct Directory {
     /// Each record's latest change, oldest first. It is as long as the directory, however much changes.
     changes: BTreeMap<Cursor, Key>,
     cursor: Cursor,
+    news: u64,
     shape: u64,
+    roster: u64,
+}
+
+/// How much a change matters, least first. Whatever follows one kind also follows those after it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Import {
+    Load,
+    /// Which copies are healthy.
+    News,
+    /// Who holds, leads and is home to a shard; and the rules.
+    Shape,
+    /// Which nodes there are, and how they are.
+    Roster,
 }
 
 /// A place in one directory's history of changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cursor(u64);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Key {
     Charter,
     Node(NodeId),
@@ -33,14 +47,14 @@ enum Key {
     Rule(String),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct NodeEntry {
     record: NodeRecord,
     changed: Cursor,
     steady_since: Moment,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct ShardEntry {
     record: ShardRecord,
     changed: Cursor,
@@ -108,10 +122,20 @@ impl Directory {
         self.shards.get(&id).map(|entry| entry.known_since)
     }
 
-    /// A number that grows with every change other than one of load, so that what is derived from the directory
-    /// need not be worked out again each time a figure moves.
+    /// A number that grows with every change other than one of load, or of which copies are healthy. Those come all
+    /// the time in a large cluster, and what is derived from the directory need not be worked out again for them.
     pub fn shape(&self) -> u64 {
         self.shape
+    }
+
+    /// The same for every change that others should hear of at once.
+    pub(crate) fn news(&self) -> u64 {
+        self.news
+    }
+
+    /// The same for changes of nodes alone.
+    pub(crate) fn roster(&self) -> u64 {
+        self.roster
     }
 
     /// Takes in a record, and returns whether it was news.
@@ -147,7 +171,7 @@ impl Directory {
             return false;
         }
         self.charter = Some(charter);
-        self.note_change(Key::Charter, None, true);
+        self.note_change(Key::Charter, None, Import::Roster);
         true
     }
 
@@ -161,7 +185,8 @@ impl Directory {
         let same_shape =
             steady.is_some_and(|old| old.record.draining == record.draining && old.record.adopting == record.adopting);
         let steady_since = steady.map_or(now, |old| old.steady_since);
-        let changed = self.note_change(Key::Node(id), old.map(|old| old.changed), !same_shape);
+        let import = if same_shape { Import::Load } else { Import::Roster };
+        let changed = self.note_change(Key::Node(id), old.map(|old| old.changed), import);
         self.nodes.insert(id, NodeEntry { record, changed, steady_since });
         true
     }
@@ -171,12 +196,17 @@ impl Directory {
         if old.is_some_and(|old| old.record.rank() >= record.rank()) {
             return false;
         }
-        let same_shape = old.is_some_and(|ShardEntry { record: old, .. }| {
-            (old.term, old.home, old.orphaned, old.learner, &old.members, &old.healthy)
-                == (record.term, record.home, record.orphaned, record.learner, &record.members, &record.healthy)
+        let same_shape = old.map(|old| &old.record).filter(|old| {
+            (old.term, old.home, old.orphaned, old.learner, &old.members)
+                == (record.term, record.home, record.orphaned, record.learner, &record.members)
         });
+        let import = match same_shape {
+            None => Import::Shape,
+            Some(old) if old.healthy != record.healthy => Import::News,
+            Some(_) => Import::Load,
+        };
         let known_since = old.map_or(now, |old| old.known_since);
-        let changed = self.note_change(Key::Shard(record.id), old.map(|old| old.changed), !same_shape);
+        let changed = self.note_change(Key::Shard(record.id), old.map(|old| old.changed), import);
         self.shards.insert(record.id, ShardEntry { record, changed, known_since });
         true
     }
@@ -186,16 +216,19 @@ impl Directory {
         if old.is_some_and(|(old, _)| old.rank() >= record.rank()) {
             return false;
         }
-        let changed = self.note_change(Key::Rule(record.target.clone()), old.map(|&(_, changed)| changed), true);
+        let changed =
+            self.note_change(Key::Rule(record.target.clone()), old.map(|&(_, changed)| changed), Import::Shape);
         self.rules.insert(record.target.clone(), (record, changed));
         true
     }
 
-    fn note_change(&mut self, key: Key, previous: Option<Cursor>, reshapes: bool) -> Cursor {
+    fn note_change(&mut self, key: Key, previous: Option<Cursor>, import: Import) -> Cursor {
         if let Some(previous) = previous {
             self.changes.remove(&previous);
         }
-        self.shape += u64::from(reshapes);
+        self.news += u64::from(import >= Import::News);
+        self.shape += u64::from(import >= Import::Shape);
+        self.roster += u64::from(import >= Import::Roster);
         self.cursor.0 += 1;
         self.changes.insert(self.cursor, key);
         self.cursor

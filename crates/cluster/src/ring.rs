@@ -44,9 +44,28 @@ pub(crate) struct Spread<'a> {
     per_zone: usize,
 }
 
+/// How many copies a zone may hold, as of one [`Directory::roster`].
+#[derive(Debug, Default)]
+pub(crate) struct ZoneLimit {
+    roster: u64,
+    per_zone: Option<usize>,
+}
+
 impl<'a> Spread<'a> {
     /// The rules for a shard of `copies` copies.
     pub(crate) fn new(directory: &'a Directory, copies: usize) -> Self {
+        Self::remembering(directory, copies, &mut ZoneLimit::default())
+    }
+
+    /// The same, for a caller that asks often. Working the limit out means looking at every node.
+    pub(crate) fn remembering(directory: &'a Directory, copies: usize, limit: &mut ZoneLimit) -> Self {
+        if limit.roster != directory.roster() {
+            *limit = ZoneLimit { roster: directory.roster(), per_zone: Self::per_zone(directory, copies) };
+        }
+        Self { directory, copies, per_zone: limit.per_zone.unwrap_or(copies) }
+    }
+
+    fn per_zone(directory: &Directory, copies: usize) -> Option<usize> {
         // Nodes that are down count: a zone's outage must not push its copies into the zones that remain.
         let mut zones: BTreeMap<Option<&str>, Vec<&str>> = BTreeMap::new();
         for (_, node) in directory.nodes().filter(|(_, node)| node.health != Health::Lost) {
@@ -56,8 +75,7 @@ impl<'a> Spread<'a> {
             }
         }
         let has_room = |cap: &usize| zones.values().map(|machines| machines.len().min(*cap)).sum::<usize>() >= copies;
-        let per_zone = if zones.len() < 3 { None } else { ((copies / 2).max(1)..copies).find(has_room) };
-        Self { directory, copies, per_zone: per_zone.unwrap_or(copies) }
+        if zones.len() < 3 { None } else { ((copies / 2).max(1)..copies).find(has_room) }
     }
 
     /// Whether `node` may hold a copy beside `others`.

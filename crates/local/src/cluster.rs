@@ -19,6 +19,9 @@ use crate::{Operator, Options, Placement, Status, Usage};
 const PATIENCE: Duration = Duration::from_secs(120);
 /// How long one node gets to answer a question, before another try.
 pub(crate) const ANSWER_TIME: Duration = Duration::from_secs(5);
+/// How often what is waited for is looked at. The `status` of a large cluster is work for the node that is asked.
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+const LOOK_INTERVAL_PER_NODE: Duration = Duration::from_micros(250);
 const SEEDS: usize = 5;
 const LOG_LINES_SHOWN: usize = 15;
 
@@ -53,7 +56,7 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Starts the nodes, and returns once each answers `status`.
+    /// Starts the nodes, and returns once each answers.
     pub fn start_unfounded(options: Options) -> Result<Self> {
         ensure!(options.nodes > 0, "a cluster needs at least one node");
         crate::allow_many_sockets();
@@ -257,7 +260,10 @@ impl LocalCluster {
     }
 
     pub(crate) fn await_answer(&mut self, node: usize) -> Result<()> {
-        self.await_that(&format!("{} to answer", self.name(node)), |cluster| cluster.status_at(node).map(drop))
+        // Like `status` it needs a running lane, but it does not grow with the cluster.
+        self.await_that(&format!("{} to answer", self.name(node)), |cluster| {
+            cluster.operator.within(ANSWER_TIME).get::<serde_json::Value>(&cluster.address(node), "/v1/rules").map(drop)
+        })
     }
 
     /// Tries `check` until it passes. A node that ends meanwhile is an error, with the end of its log.
@@ -271,7 +277,7 @@ impl LocalCluster {
             if start.elapsed() > PATIENCE {
                 return Err(error.context(format!("gave up waiting for {what}")));
             }
-            std::thread::sleep(Duration::from_millis(20));
+            std::thread::sleep(LOOK_INTERVAL.max(LOOK_INTERVAL_PER_NODE * self.nodes.len() as u32));
         }
     }
 

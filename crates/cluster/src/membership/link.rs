@@ -35,7 +35,7 @@ pub(super) struct Link {
     told: Cursor,
     /// How far we have looked for news. Past `told`, there was none.
     scanned: Cursor,
-    scanned_shape: u64,
+    scanned_news: u64,
     /// Stretches of our history that came from this peer.
     learnt: Vec<(Cursor, Cursor)>,
     owes_answer: bool,
@@ -79,7 +79,7 @@ impl Link {
             heartbeat
         } else if self.must_speak(settled) {
             NEWS_INTERVAL
-        } else if self.scanned_shape != directory.shape() {
+        } else if self.scanned_news != directory.news() {
             self.news_interval.max(NEWS_INTERVAL)
         } else if self.scanned < directory.cursor() {
             LOAD_INTERVAL
@@ -102,7 +102,7 @@ impl Link {
         }
         let mut records = Vec::new();
         let mut told_all = false;
-        let has_news = self.scanned_shape != directory.shape();
+        let has_news = self.scanned_news != directory.news();
         if self.is_responsive(now) {
             let is_echo = |at| self.learnt.iter().any(|&(after, last)| after < at && at <= last);
             let mut news = directory.changes_since(self.scanned).filter(|&(at, _)| !is_echo(at));
@@ -113,7 +113,7 @@ impl Link {
             told_all = news.next().is_none();
             drop(news);
             if told_all {
-                (self.scanned, self.scanned_shape) = (directory.cursor(), directory.shape());
+                (self.scanned, self.scanned_news) = (directory.cursor(), directory.news());
                 self.learnt.clear();
             }
             let heartbeat_due = self.last_sent.is_none_or(|last| now >= last + heartbeat);

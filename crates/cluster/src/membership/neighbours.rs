@@ -31,7 +31,7 @@ const CHOICE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 #[derive(Debug, Default)]
 pub(super) struct Neighbours {
     peers: BTreeMap<NodeId, Peer>,
-    chosen_for_shape: u64,
+    chosen_for_roster: u64,
     next_choice: Moment,
     last_turn: Moment,
 }
@@ -104,13 +104,13 @@ impl Neighbours {
     }
 
     fn choose(&mut self, now: Moment, state: &State) -> Moment {
-        if self.chosen_for_shape == state.directory.shape() {
+        if self.chosen_for_roster == state.directory.roster() {
             return Moment::NEVER;
         } else if now < self.next_choice {
             return self.next_choice;
         }
         let interval = CHOICE_INTERVAL.max(CHOICE_INTERVAL_PER_NODE * state.directory.nodes().len() as u32);
-        (self.chosen_for_shape, self.next_choice) = (state.directory.shape(), now + interval);
+        (self.chosen_for_roster, self.next_choice) = (state.directory.roster(), now + interval);
         let chosen = ring::neighbours(&state.directory, state.id);
         self.peers.iter_mut().for_each(|(id, peer)| peer.on_ring &= chosen.contains(id));
         for id in chosen {

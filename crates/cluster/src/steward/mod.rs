@@ -10,7 +10,7 @@ use std::time::Duration;
 use loom_replica::View;
 use loom_units::{Moment, NodeId, ShardId};
 
-use crate::ring::Spread;
+use crate::ring::{Spread, ZoneLimit};
 use crate::{Directory, Load, NodeRecord, ShardRecord};
 use watch::Watch;
 
@@ -55,6 +55,7 @@ pub struct Steward {
     reported: Moment,
     last_handover: Moment,
     watch: Watch,
+    zone_limit: ZoneLimit,
 }
 
 impl Steward {
@@ -64,7 +65,8 @@ impl Steward {
         let home_lost_lead = last.is_founded() && last.leader == last.home && leader != last.home;
         let strikes = last.strikes.saturating_add(u8::from(home_lost_lead)).min(MAX_STRIKES);
         let record = ShardRecord { term, counter: 0, leader, strikes, ..last };
-        Self { record, since: now, reported: now, last_handover: now, watch: Watch::default() }
+        let (watch, zone_limit) = Default::default();
+        Self { record, since: now, reported: now, last_handover: now, watch, zone_limit }
     }
 
     /// Takes a look at the shard, and returns a record to publish if there is news.
@@ -172,7 +174,7 @@ impl Steward {
         let grace = if is_urgent { SHORT_GRACE } else { GRACE };
         let is_gone = |id| self.watch.is_gone(now, id, grace, directory);
         let is_proven = |id| directory.steady_since(id).is_some_and(|since| now - since >= PROBATION);
-        let spread = Spread::new(directory, copies);
+        let spread = Spread::remembering(directory, copies, &mut self.zone_limit);
         let wanted = spread.choose(*home, |id, node| match members.contains(&id) {
             true => !node.draining && !is_gone(id),
             false => node.takes_work() && is_proven(id) && !self.watch.shuns(id),

@@ -24,7 +24,7 @@ use crate::{Driver, Lane, NodeSettings, OperatorRequest, OperatorResponse, Reque
 use care::Care;
 use census::Census;
 use desk::Desk;
-use survey::{Finding, Question, Survey};
+use survey::{Finding, Question};
 
 /// The name of the note in which the membership keeps what it knows.
 const NOTE: &str = "cluster";
@@ -62,12 +62,16 @@ impl Message {
 }
 
 /// What the desk wants done in the next turn.
-#[derive(Debug)]
 enum Effect {
     Answer(RequestId, OperatorResponse),
-    Report(RequestId, Survey),
+    /// An answer that grows with the cluster, and so is written off the lane.
+    Report(RequestId, Box<dyn FnOnce() -> serde_json::Value + Send>),
     Send(NodeId, LaneKey, Message),
-    Errand { ticket: u64, context: Path, errand: Errand },
+    Errand {
+        ticket: u64,
+        context: Path,
+        errand: Errand,
+    },
 }
 
 pub(crate) struct Control {
@@ -201,10 +205,8 @@ impl Lane {
         for effect in std::mem::take(&mut control.effects) {
             match effect {
                 Effect::Answer(id, response) => driver.answer_operator(id, response),
-                Effect::Report(id, survey) => driver.answer_operator_at_length(
-                    id,
-                    Box::new(move || OperatorResponse { status: 200, body: survey.report() }),
-                ),
+                Effect::Report(id, write) => driver
+                    .answer_operator_at_length(id, Box::new(move || OperatorResponse { status: 200, body: write() })),
                 Effect::Send(node, lane, message) => {
                     self.router.post.send(Peer(node, lane), Letter::Control(Box::new(message)))
                 }

@@ -131,7 +131,7 @@ impl Desk {
                 |task: &Task| matches!(&task.job, Job::Survey(survey) if survey.is_complete() || now >= task.deadline);
             for (_, task) in self.tasks.extract_if(.., |_, task| is_surveyed(task)) {
                 if let Job::Survey(survey) = task.job {
-                    effects.push(Effect::Report(task.request, survey));
+                    effects.push(Effect::Report(task.request, Box::new(move || survey.report())));
                 }
             }
             self.tasks.retain(|&ticket, task| {
@@ -153,7 +153,11 @@ impl Desk {
         let directory = membership.directory();
         let ticket = self.next_ticket;
         let (job, limit) = match request {
-            Request::Status => return Ok(Some(status::status(directory, self.me, membership.is_isolated(now)))),
+            Request::Status => {
+                let (directory, me, isolated) = (directory.clone(), self.me, membership.is_isolated(now));
+                effects.push(Effect::Report(id, Box::new(move || status::status(&directory, me, isolated))));
+                return Ok(None);
+            }
             _ if self.tasks.len() >= MAX_TASKS => {
                 return Err(Refusal::new(429, "overloaded", "too many operators' requests are open at this node"));
             }
