@@ -24,18 +24,19 @@ proof. Each finding below has a test that failed before its fix; none was reprod
 The entry's bound could have gone into the intake's budgets. But branches, timers and woken jobs each have their own
 way in, and all pass through `clear_to_run`; so a full batch is one more thing that a job can wait for.
 
+## Fixed later
+
+| finding | fix | its test, before the fix |
+| --- | --- | --- |
+| Resolutions did not wait for a fresh batch, so several large ones could make an entry that no link carries | One that meets a full batch is dropped, and asked for again at the next tick. A queue would have been one more thing to bound, and the coordinator keeps its decision anyway. | 40 of 1 MiB made one entry |
+| With `tolerate` 0, one failed read stopped the shard until a restart, since a term gets only one engine | The only voter resigns, and wins a new term within 800 ms. | see `the_only_copy_of_a_shard_serves_again_after_a_failed_read` |
+| A context with over 64 MiB of state could not be cleared or deleted | What is kept only to undo a run no longer counts against `EVENT_BYTES`. | clearing 65 MiB was rejected |
+| A leader forgot nothing until it had led for a whole window, and began each pass from the first page | The sweep's clock is now the time for which the shard has been led. A busy shard logs that, its readings and its place once a second. Readings kept by the lane would have been simpler, but would not survive restarts or carry the place. | with terms of 5 s and a window of 40 s, all 40,000 pages were left after 400 s |
+
 ## Not fixed
 
-- Resolutions don't wait for a fresh batch. Four or more intents of nearly 64 MiB each, resolved on one shard in one
-  turn, could still make an entry that is too long.
 - Retry records are bounded by time alone. A client that never acknowledges large results makes its home's page as large
   as ten minutes of them, and a page is loaded and checkpointed whole.
-- With `tolerate` 0, one failed read drops the engine, and there is no other copy to hand over to. The shard then waits
-  for a restart.
-- Clearing cells counts their old bytes against `EVENT_BYTES`, so a context with over 64 MiB of state must be shrunk
-  before it can be deleted.
-- A new leader forgets nothing until it has led for a whole window. A shard that changes leader more often than that
-  keeps its retry records meanwhile.
 - The time before which ids are `expired` is one for each shard, and a move raises the destination's to the source's.
   That can refuse calls after most clocks were wrong, and never applies one twice.
 

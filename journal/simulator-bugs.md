@@ -48,18 +48,23 @@ Tests: the two `a_shard_whose_founder_…`. The forgotten record has none; its s
 We had thought of a founder that succeeds after all, and judged it too rare; it came within 15,000 seeds. Members now
 drop theirs only while the founding waits for an absent member. This one has no script.
 
+**10. Our fix for 8 did so again** (seeds 32202, 48285, 70212, 73574, 83746, 92679, 95342, 102841 and 123442, of 100,000 at
+ded1f94). In all nine, most of a shard's machines stopped 15 to 165 ms after its founding roll call was won. The leader had
+committed its first entry, the followers would have heard of that with the next heartbeat, and they had not saved the
+shard's record. Back first, they saw a founding that nobody knew of and that waited for an absent member, and erased
+themselves. The leader came back to too many stale copies. In 73574 two disks were also wiped, which is within the promise.
+
+We had argued that such a copy holds no write, which is true. We had missed that it holds a *vote*: the first leader commits
+once every copy has its entry, so having that entry is a promise, as in two-phase commit. Now a copy that knows of no later
+commit goes in two cases only. Either it is known stale, so that every roll call counts it as lost already. Or the stale and
+the *declared* lost are more than the group tolerates, so that no roll call can be held. Absence alone proves nothing.
+The other way out was to let any roll call go ahead whose best log has no write. That would restart a shard empty if its
+three current disks were wiped, so it was not built. All nine seeds pass with this change alone.
+What is left: copies wait, at five messages a second each, for a founder that is gone before any node has saved its name,
+since `loom lost` knows only saved names.
+Test: `a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit`.
+
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
-
-## Still open
-
-At ded1f94, seeds 30000..130000 gave 99,991 passes, no wrong answer and no lost event. Nine ended with a shard that had no
-leader: 32202, 48285, 70212, 83746, 92679, 95342 and 102841 (`leftovers`), and 73574 and 123442 (`progress`).
-
-In the seven `leftovers`, no copy had committed more than the first leader's empty entry. In the one that was traced, all
-five machines lost power just after the shard was founded, before they had saved its record. The copies that had not heard
-of the first commit then seem to have dropped themselves as a forgotten founding (the fix for 8), and those that had were
-left with too few fellows. Such a shard owns nothing. The two `progress` failures were not traced. Their `status` asks for
-`loom salvage`, which is what the same thing would look like once the record has spread.
 
 ## Bugs in the simulator
 
@@ -67,3 +72,5 @@ left with too few fellows. Such a shard owns nothing. The two `progress` failure
   third disk, which nothing promises to survive (seed 1945). It now goes by the shards that were ever served.
 - A script that holds back a decision failed when the next leader happened to be on the coordinator's own lane, where no
   packet passes. It now also holds back that node's candidacy; its assertions are unchanged.
+- When storms were made denser, the share of seeds that judge `waits` fell from one in five to one in eight, unnoticed. It
+  is one in five again.

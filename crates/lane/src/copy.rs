@@ -117,8 +117,8 @@ impl Copy {
         let is_fresh = std::mem::replace(&mut self.spent_term, term) < term;
         let engine = is_fresh.then(|| Engine::open(now, settings(term), Box::new(Store(self.replica.pages()))));
         let Some(Ok(mut engine)) = engine else {
-            // Its pages can't be read. This is tried again at every turn until another copy has taken over.
-            self.replica.transfer_leadership(now.moment, None).ok();
+            // Its pages can't be read. This is tried again at every turn until the term has ended.
+            self.replica.give_up_term(now.moment);
             return false;
         };
         std::mem::take(&mut self.early).into_iter().for_each(|(from, message)| engine.handle(now, from, message));

@@ -17,6 +17,8 @@ pub struct Shape {
     pub lanes: Vec<usize>,
     /// About how long a packet takes.
     pub latency: Duration,
+    /// How many machines may be lost.
+    pub tolerate: u8,
     /// Every node's.
     pub tuning: Tuning,
 }
@@ -27,7 +29,7 @@ impl Shape {
         let mut tuning = Tuning { resident_bytes: 16 << 10, ..Tuning::default() };
         tuning.copies.checkpoint_log_bytes = 1 << 10;
         tuning.copies.retained_log_bytes = 2 << 10;
-        Self { lanes: vec![1; nodes], latency: micros(300), tuning }
+        Self { lanes: vec![1; nodes], latency: micros(300), tolerate: 2, tuning }
     }
 
     fn draw(random: &mut Random) -> Self {
@@ -51,7 +53,7 @@ impl Shape {
             copies.replication = loom_replica::Replication::Eager;
         }
         let lanes = (0..nodes).map(|_| 1 + random.index(most_lanes)).collect();
-        Self { lanes, latency: random.between(micros(100), ms(3)), tuning }
+        Self { lanes, latency: random.between(micros(100), ms(3)), tolerate: 2, tuning }
     }
 }
 
@@ -113,7 +115,7 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub(crate) fn draw(random: &mut Random) -> Self {
-        let is_gentle = random.one_in(8);
+        let is_gentle = random.one_in(5);
         let mut faults = Vec::new();
         for &fault in GENTLE.iter().chain(if is_gentle { &[][..] } else { &WILD }) {
             let is_rare = matches!(fault, Fault::Destroy | Fault::Join | Fault::Drain | Fault::Blackout);

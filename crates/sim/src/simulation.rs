@@ -71,7 +71,8 @@ impl<W: Workload> Simulation<W> {
             random,
         };
         simulation.run_for(ms(300))?;
-        simulation.insist("init", json!({}), |answer| answer.status == 200 || answer.status == 409)?;
+        let init = json!({"tolerate": shape.tolerate});
+        simulation.insist("init", init, |answer| answer.status == 200 || answer.status == 409)?;
         simulation.await_readiness()?;
         let client = simulation.add_client(None);
         for event in simulation.workload.set_up() {

@@ -29,6 +29,8 @@ pub(super) struct Care {
     map: BTreeMap<Path, ShardId>,
     sampled: Moment,
     next_review: Moment,
+    /// How many copies the last turn found healthy.
+    healthy: usize,
 }
 
 /// A shard's part of the tree, as its balancer is shown it.
@@ -80,7 +82,8 @@ impl Control {
 }
 
 impl Lane {
-    /// The part that can't wait for a sample: a term that begins or ends, and a move that makes room for the next.
+    /// The part that can't wait for a sample: a term that begins or ends, a copy that fails, and a move that makes
+    /// room for the next.
     pub(super) fn follow_engines(&mut self, now: Now) {
         let (control, me) = (&mut self.control, self.host.node);
         let term_of = |shard| self.copies.get(shard)?.leading.as_ref().map(|leading| leading.term);
@@ -98,6 +101,9 @@ impl Lane {
                 control.wake().begin_term(now, shard, me, *term, self.random.next_u64());
             }
             let Some(care) = control.cared_for.get_mut(&shard) else { continue };
+            if std::mem::replace(&mut care.healthy, copy.replica.healthy_copies()) > care.healthy {
+                (care.next_review, control.due) = (now.moment, now.moment);
+            }
             for moved in engine.take_moves() {
                 care.balancer.handle_move_end(now.moment, &moved.context, moved.pause.is_ok());
                 if let (Ok(pause), Some(to)) = (moved.pause, control.membership.directory().shard(moved.to)) {
@@ -203,8 +209,8 @@ impl Control {
         }
         let steward = Steward::new(moment, shard, me, term, directory);
         let balancer = Balancer::new(moment, shard, me, seed);
-        let care =
-            Care { term, since: moment, steward, balancer, map: BTreeMap::new(), sampled: moment, next_review: moment };
+        let (map, healthy) = Default::default();
+        let care = Care { term, since: moment, steward, balancer, map, sampled: moment, next_review: moment, healthy };
         self.cared_for.insert(shard, care);
     }
 }

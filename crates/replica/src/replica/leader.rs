@@ -32,6 +32,8 @@ pub(super) struct Lead {
     /// What was committed at the last tick but one, and at the last. A follower that holds the former keeps up.
     pub(super) recent_commits: [u64; 2],
     pub(super) snapshots_begun: u64,
+    /// How many copies were healthy at the last tick.
+    pub(super) healthy: usize,
     laziness: Laziness,
     tick_at: Moment,
 }
@@ -71,6 +73,7 @@ impl Replica {
             transfer: None,
             recent_commits: [first_index; 2],
             snapshots_begun: 0,
+            healthy: 0,
             laziness: Laziness::new(first_index),
             tick_at: self.next_tick(now),
         });
@@ -196,8 +199,9 @@ impl Replica {
     fn tick(&mut self, now: Moment) {
         let (tick_at, committed, timeout) =
             (self.next_tick(now), self.committed(), self.host.settings.election_timeout);
+        let healthy = self.members.all().filter(|node| self.is_healthy(now, *node)).count();
         let Some(lead) = &mut self.lead else { return };
-        lead.tick_at = tick_at;
+        (lead.tick_at, lead.healthy) = (tick_at, healthy);
         lead.recent_commits = [lead.recent_commits[1], committed];
         for peer in &mut lead.peers {
             peer.owes_heartbeat |= !std::mem::take(&mut peer.was_fed);

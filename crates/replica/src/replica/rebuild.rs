@@ -39,11 +39,6 @@ pub(super) struct Incoming {
 }
 
 impl Replica {
-    /// Erases this copy, as it does by itself on learning that it was removed from the group.
-    pub fn destroy(&mut self) {
-        self.destroy_at(self.heard);
-    }
-
     /// Whether this copy has been erased from the disk. The lane then drops it.
     pub fn is_destroyed(&self) -> bool {
         self.life == Life::Destroyed

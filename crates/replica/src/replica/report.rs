@@ -5,7 +5,16 @@ use loom_units::{Moment, NodeId};
 use super::Replica;
 use crate::{CopyView, Standing, View};
 
+/// A follower that has not answered for this many heartbeats is not healthy. One that is well answers at least every
+/// third. It must be well short of the time after which a leader resigns, since only a leader's word is passed on.
+const HEARTBEATS_MISSED: f32 = 3.5;
+
 impl Replica {
+    /// How many copies were healthy at the leader's last heartbeat. Unlike [`Self::view`], it costs nothing.
+    pub fn healthy_copies(&self) -> usize {
+        self.lead.as_ref().map_or(0, |lead| lead.healthy)
+    }
+
     /// What this copy knows of its group.
     pub fn view(&self, now: Moment) -> View {
         View {
@@ -45,7 +54,9 @@ impl Replica {
         let reachable = self.post.contact(node).and_then(|contact| contact.heard).is_some_and(is_recent);
         let peer = self.lead.as_ref().and_then(|lead| lead.peer(node));
         let keeps_up = self.lead.as_ref().zip(peer).is_none_or(|(lead, peer)| {
-            is_recent(peer.answered) && peer.snapshot.is_none() && peer.matched >= lead.recent_commits[0]
+            now - peer.answered < self.host.settings.heartbeat.mul_f32(HEARTBEATS_MISSED)
+                && peer.snapshot.is_none()
+                && peer.matched >= lead.recent_commits[0]
         });
         CopyView {
             node,

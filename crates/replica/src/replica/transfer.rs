@@ -36,6 +36,15 @@ impl Replica {
         Ok(())
     }
 
+    /// Ends a term that can't be served: by a transfer, or if there is no other voter, by standing again in a while.
+    pub fn give_up_term(&mut self, now: Moment) {
+        if self.members.voters == [self.host.node] {
+            self.resign(now);
+        } else {
+            self.transfer_leadership(now, None).ok();
+        }
+    }
+
     /// Whether a transfer is under way.
     pub fn is_transferring(&self) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.transfer.is_some())

@@ -70,6 +70,7 @@ pub(crate) struct Platter {
     /// Each shard's open jobs, and how many pages of the first are done.
     page_jobs: BTreeMap<ShardId, (VecDeque<PageJob>, usize)>,
     pub(crate) is_full: bool,
+    pub(crate) fails_reads: bool,
 }
 
 /// A completion, and the lane that asked for it if it is a note's.
@@ -312,7 +313,11 @@ impl Disk for LaneDisk {
     }
 
     fn read_page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        self.platter.borrow().image.stores.get(&shard).map_or(Ok(Vec::new()), |store| store.page(key).map(Vec::from))
+        let platter = self.platter.borrow();
+        if platter.fails_reads {
+            return Err(DiskError::Unavailable("the disk does not answer".to_owned()));
+        }
+        platter.image.stores.get(&shard).map_or(Ok(Vec::new()), |store| store.page(key).map(Vec::from))
     }
 
     fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {

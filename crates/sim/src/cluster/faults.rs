@@ -87,6 +87,12 @@ impl Cluster {
         self.machines[node].disk.borrow_mut().is_full = is_full;
     }
 
+    /// Makes every read of a page fail, or succeed again.
+    pub fn fail_reads(&mut self, node: usize, fails: bool) {
+        trace!("n{node}'s reads {}", if fails { "fail" } else { "succeed" });
+        self.machines[node].disk.borrow_mut().fails_reads = fails;
+    }
+
     /// Sets how far the node's wall clock is ahead.
     pub fn skew_clock(&mut self, node: usize, skew_ms: i64) {
         trace!("n{node}'s clock is {skew_ms} ms ahead");

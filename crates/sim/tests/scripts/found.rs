@@ -123,6 +123,19 @@ fn a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit()
 }
 
 #[test]
+fn the_only_copy_of_a_shard_serves_again_after_a_failed_read() -> Verdict {
+    let mut grove = Simulation::<Grove>::found(&Shape { tolerate: 0, ..Shape::of(5) }, 1)?;
+    (0..5).for_each(|node| grove.cluster.fail_reads(node, true));
+    let client = grove.add_client(None);
+    let event = grove.submit(client, GroveEvent::Survey(path("/branch:a/branch:unheard")));
+    grove.run_for(ms(2000))?;
+    assert!(grove.outcome(event).is_none());
+    (0..5).for_each(|node| grove.cluster.fail_reads(node, false));
+    grove.reply(event)?;
+    grove.finish()
+}
+
+#[test]
 fn a_snapshot_that_takes_longer_than_the_log_is_usually_kept_still_ends() -> Verdict {
     let mut shape = Shape::of(5);
     let copies = &mut shape.tuning.copies;

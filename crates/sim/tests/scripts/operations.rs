@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loom_sim::{Shape, Violation, node_name};
+use loom_sim::{Harm, Shape, Violation, node_name};
 use serde_json::{Value, json};
 
 use crate::stage::*;
@@ -56,6 +56,45 @@ fn two_lost_machines_are_made_up_for_and_newcomers_adopt_their_shards() -> Verdi
         shards.len() == 8 && shards.iter().all(|shard| shard["leader"] == shard["home"] && shard["state"] == "serving")
     })?;
     stage.finish()
+}
+
+/// How long after `fault` the gateway's node still says that two machines may be lost, at worst over a second's phases.
+fn longest_overstatement(fault: impl Fn(&mut Stage)) -> Result<Duration, Violation> {
+    let mut longest = Duration::ZERO;
+    for phase in 0..8 {
+        let mut stage = roomy_stage(7)?;
+        stage.run_for(ms(5000 + 130 * phase))?;
+        await_status(&mut stage, |status| status["tolerates"] == 2)?;
+        stage.cluster.back_up(SPARE);
+        stage.call(walk(0, 0))?;
+        fault(&mut stage);
+        let began = stage.cluster.time();
+        stage.run_for(ms(5))?;
+        loop {
+            let request = stage.ask(GATEWAY, "status", json!({}));
+            stage.run_until("the status", |stage| stage.answer(request).is_some())?;
+            if stage.answer(request).unwrap().body["tolerates"] != 2 || stage.cluster.time() - began > ms(5000) {
+                break;
+            }
+        }
+        longest = longest.max(stage.cluster.time() - began);
+    }
+    Ok(longest)
+}
+
+#[test]
+fn tolerates_falls_as_soon_as_a_failure_can_be_known() -> Verdict {
+    let killed = longest_overstatement(|stage| stage.cluster.kill(SPARE))?;
+    let silent = longest_overstatement(|stage| stage.cluster.power_off(SPARE))?;
+    let cut_off = longest_overstatement(|stage| stage.cluster.set_isolated(GATEWAY, true))?;
+    let rewound = longest_overstatement(|stage| {
+        stage.cluster.power_off(SPARE);
+        stage.cluster.harm(SPARE, Harm::Rewind);
+        stage.cluster.start(SPARE);
+    })?;
+    let all = [killed, rewound, silent, cut_off];
+    assert!(killed.max(rewound) < ms(100) && silent.max(cut_off) < ms(500), "{all:?}");
+    Ok(())
 }
 
 #[test]
