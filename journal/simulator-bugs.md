@@ -64,6 +64,12 @@ What is left: copies wait, at five messages a second each, for a founder that is
 since `loom lost` knows only saved names.
 Test: `a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit`.
 
+**11. Two shards were never repaired** (found by the script `two_lost_machines_are_made_up_for_…`, once failures were noticed
+sooner). Both had lost their homes, and one lane led them. After 10 s both handed over to the same idle lane, just before the
+10 s of grace for their dead copies ran out; the new leaders began both waits again, for ever. Such a handover now waits longer
+than the grace period, and the shards of a lane go one after another.
+Test, in `loom-cluster`: `a_leader_whose_lane_is_crowded_replaces_a_lost_copy_before_it_hands_over`.
+
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
 ## Bugs in the simulator

@@ -144,7 +144,10 @@ impl Steward {
             return (well_for >= PROBATION * (1 << strikes.saturating_sub(1))).then_some(home);
         }
         let other = self.successor(directory, false)?;
-        let is_steady = self.watch.healthy_for(now, other) >= Some(GRACE);
+        // A new leader starts its grace periods afresh, so repair must come first. And shards that leave a lane at the
+        // same moment would all crowd the next.
+        let ahead = self.led_by(leader, directory).filter(|it| it.home != leader && it.id < self.record.id).count();
+        let is_steady = self.watch.healthy_for(now, other) >= Some(GRACE + HANDOVER_INTERVAL * (1 + ahead as u32));
         (is_steady && self.burden(other, directory).0 + 1 < self.burden(leader, directory).0).then_some(other)
     }
 
@@ -159,11 +162,13 @@ impl Steward {
 
     /// How many shards the node leads on the lane that would run ours, and that lane's use of its core in percent.
     fn burden(&self, node: NodeId, directory: &Directory) -> (usize, u32) {
+        self.led_by(node, directory).fold((0, 0), |(count, _), shard| (count + 1, (shard.load.cpu * 100.0) as u32))
+    }
+
+    fn led_by<'a>(&self, node: NodeId, directory: &'a Directory) -> impl Iterator<Item = &'a ShardRecord> {
         let lanes = directory.node(node).map_or(1, |node| node.lanes);
         let lane = self.record.id.lane().index(lanes);
-        let led = directory.shards().filter(|shard| shard.leader == node && shard.id.lane().index(lanes) == lane);
-        led.filter(|shard| shard.is_founded())
-            .fold((0, 0), |(count, _), shard| (count + 1, (shard.load.cpu * 100.0) as u32))
+        directory.shards().filter(move |it| it.leader == node && it.id.lane().index(lanes) == lane && it.is_founded())
     }
 
     fn next_change(&mut self, now: Moment, directory: &Directory) -> Option<Order> {

@@ -118,6 +118,20 @@ impl Group {
 }
 
 #[test]
+fn a_leader_whose_lane_is_crowded_replaces_a_lost_copy_before_it_hands_over() {
+    let mut group = Group::plain(8);
+    group.kill(0);
+    for id in [ShardId(512), ShardId(768)] {
+        let record = ShardRecord { id, leader: group.leader, ..group.record().clone() };
+        group.directory.merge(group.now, Record::Shard(record));
+    }
+    group.run(11);
+    assert_eq!(group.places(), (1..6).collect());
+    group.run(15);
+    assert_ne!(group.leader, group.ring[1]);
+}
+
+#[test]
 fn a_lost_copy_is_replaced_after_the_grace_period_and_comes_back_with_its_node() {
     let mut group = Group::plain(8);
     assert_eq!(group.tolerates(), 2);

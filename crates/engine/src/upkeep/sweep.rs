@@ -83,6 +83,17 @@ impl Progress {
 impl Engine {
     /// Returns whether a pass is under way. One starts every half window, until the shard has long been idle.
     pub(crate) fn sweep_some(&mut self) -> bool {
+        let is_under_way = self.advance_pass();
+        let (now, sweep) = (self.now, &mut self.sweep);
+        // An idle shard writes nothing. It does not grow either.
+        if sweep.last_activity > sweep.saved_at && now.moment - sweep.saved_at >= SAVE_INTERVAL {
+            sweep.saved_at = now.moment;
+            self.state.log.write_table(SWEEP_PAGE, Write::Put(&[], &encode(&sweep.progress)));
+        }
+        is_under_way
+    }
+
+    fn advance_pass(&mut self) -> bool {
         let (now, window, sweep) = (self.now, self.settings.retry_window, &mut self.sweep);
         let (progress, elapsed) =
             (&mut sweep.progress, now.moment - std::mem::replace(&mut sweep.swept_at, now.moment));
@@ -95,11 +106,6 @@ impl Engine {
         {
             sweep.pass = Some(Scan::new(&self.state, page_key(&Path::root())));
             (progress.pass_began, progress.met) = (progress.led, (progress.met.1, 0));
-        }
-        // An idle shard writes nothing. It does not grow either.
-        if sweep.last_activity > sweep.saved_at && now.moment - sweep.saved_at >= SAVE_INTERVAL {
-            sweep.saved_at = now.moment;
-            self.state.log.write_table(SWEEP_PAGE, Write::Put(&[], &encode(progress)));
         }
         let Some(mut pass) = sweep.pass.take() else { return false };
         let share = 4.0 * elapsed.as_secs_f64() / window.as_secs_f64();
