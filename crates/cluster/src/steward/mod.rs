@@ -10,7 +10,7 @@ use std::time::Duration;
 use loom_replica::View;
 use loom_units::{Moment, NodeId, ShardId};
 
-use crate::ring::Spread;
+use crate::ring::{Spread, ZoneLimit};
 use crate::{Directory, Load, NodeRecord, ShardRecord};
 use watch::Watch;
 
@@ -55,6 +55,7 @@ pub struct Steward {
     reported: Moment,
     last_handover: Moment,
     watch: Watch,
+    zone_limit: ZoneLimit,
 }
 
 impl Steward {
@@ -64,7 +65,8 @@ impl Steward {
         let home_lost_lead = last.is_founded() && last.leader == last.home && leader != last.home;
         let strikes = last.strikes.saturating_add(u8::from(home_lost_lead)).min(MAX_STRIKES);
         let record = ShardRecord { term, counter: 0, leader, strikes, ..last };
-        Self { record, since: now, reported: now, last_handover: now, watch: Watch::default() }
+        let (watch, zone_limit) = Default::default();
+        Self { record, since: now, reported: now, last_handover: now, watch, zone_limit }
     }
 
     /// Takes a look at the shard, and returns a record to publish if there is news.
@@ -142,7 +144,10 @@ impl Steward {
             return (well_for >= PROBATION * (1 << strikes.saturating_sub(1))).then_some(home);
         }
         let other = self.successor(directory, false)?;
-        let is_steady = self.watch.healthy_for(now, other) >= Some(GRACE);
+        // A new leader starts its grace periods afresh, so repair must come first. And shards that leave a lane at the
+        // same moment would all crowd the next.
+        let ahead = self.led_by(leader, directory).filter(|it| it.home != leader && it.id < self.record.id).count();
+        let is_steady = self.watch.healthy_for(now, other) >= Some(GRACE + HANDOVER_INTERVAL * (1 + ahead as u32));
         (is_steady && self.burden(other, directory).0 + 1 < self.burden(leader, directory).0).then_some(other)
     }
 
@@ -157,11 +162,13 @@ impl Steward {
 
     /// How many shards the node leads on the lane that would run ours, and that lane's use of its core in percent.
     fn burden(&self, node: NodeId, directory: &Directory) -> (usize, u32) {
+        self.led_by(node, directory).fold((0, 0), |(count, _), shard| (count + 1, (shard.load.cpu * 100.0) as u32))
+    }
+
+    fn led_by<'a>(&self, node: NodeId, directory: &'a Directory) -> impl Iterator<Item = &'a ShardRecord> {
         let lanes = directory.node(node).map_or(1, |node| node.lanes);
         let lane = self.record.id.lane().index(lanes);
-        let led = directory.shards().filter(|shard| shard.leader == node && shard.id.lane().index(lanes) == lane);
-        led.filter(|shard| shard.is_founded())
-            .fold((0, 0), |(count, _), shard| (count + 1, (shard.load.cpu * 100.0) as u32))
+        directory.shards().filter(move |it| it.leader == node && it.id.lane().index(lanes) == lane && it.is_founded())
     }
 
     fn next_change(&mut self, now: Moment, directory: &Directory) -> Option<Order> {
@@ -172,7 +179,7 @@ impl Steward {
         let grace = if is_urgent { SHORT_GRACE } else { GRACE };
         let is_gone = |id| self.watch.is_gone(now, id, grace, directory);
         let is_proven = |id| directory.steady_since(id).is_some_and(|since| now - since >= PROBATION);
-        let spread = Spread::new(directory, copies);
+        let spread = Spread::remembering(directory, copies, &mut self.zone_limit);
         let wanted = spread.choose(*home, |id, node| match members.contains(&id) {
             true => !node.draining && !is_gone(id),
             false => node.takes_work() && is_proven(id) && !self.watch.shuns(id),
