@@ -7,9 +7,10 @@ use std::time::Duration;
 use loom_units::{HashMap, HashSet};
 use rayon::prelude::*;
 
+use super::periods::{Periods, PeriodsBy};
 use super::{Index, Run, sorted_by};
 use crate::history::LONGEST_WAIT;
-use crate::parts::{Marks, Part};
+use crate::parts::Part;
 use crate::{Client, Event, Fault, Move, Name, Record, Time};
 
 /// What a client loses when it was connected to the failed node: a second of silence, and as much to reconnect.
@@ -29,8 +30,6 @@ pub(super) struct Disturbance {
     contexts: HashSet<Part>,
     /// Contexts that are hit with all they own.
     subtrees: HashSet<Part>,
-    /// All of those, and their owners.
-    reach: HashSet<Part>,
 }
 
 impl Disturbance {
@@ -43,7 +42,7 @@ impl Disturbance {
             .filter(|moved| moved.began <= fault.from.plus(LISTING) && fault.from <= moved.ended.plus(LISTING));
         let subtrees =
             moving.map(|moved| Part::at(&moved.context)).chain(fault.hosted.is_none().then_some(Part::World)).collect();
-        Self::new(fault.from, to, Some(fault.node), contexts, subtrees)
+        Self { from: fault.from, to, node: Some(fault.node), contexts, subtrees }
     }
 
     pub(super) fn of_move(moved: &Move) -> Self {
@@ -51,36 +50,71 @@ impl Disturbance {
     }
 
     pub(super) fn of_subtree(part: Part, from: Time, to: Time) -> Self {
-        Self::new(from, to, None, HashSet::default(), [part].into_iter().collect())
-    }
-
-    fn new(from: Time, to: Time, node: Option<Name>, contexts: HashSet<Part>, subtrees: HashSet<Part>) -> Self {
-        let reach = contexts.iter().chain(&subtrees).flat_map(|part| part.lineage()).collect();
-        Self { from, to, node, contexts, subtrees, reach }
+        Self { from, to, node: None, contexts: HashSet::default(), subtrees: [part].into_iter().collect() }
     }
 
     pub(super) fn meets(&self, from: Time, to: Time) -> bool {
         self.from <= to && from <= self.to
     }
 
-    /// Whether the event needs a context that is hit.
-    fn hits(&self, event: &Event) -> bool {
-        let covered = |part: Part| part.lineage().any(|outer| self.subtrees.contains(&outer));
-        event.parts().any(|part| self.reach.contains(&part) || covered(part))
-            || event.passes().any(|context| self.contexts.contains(&context) || covered(context))
+    fn blows(&self) -> impl Iterator<Item = Blow> {
+        let hit = self.contexts.iter().chain(&self.subtrees);
+        let within: HashSet<Part> = hit.flat_map(|part| part.lineage()).collect();
+        (within.into_iter().map(Blow::Within))
+            .chain(self.contexts.iter().copied().map(Blow::Context))
+            .chain(self.subtrees.iter().copied().map(Blow::Subtree))
     }
 }
 
-/// A run's events by time, and all that disturbed them.
+/// How a part of the world is hit by a disturbance, or held by an event that waits for one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Blow {
+    /// The context itself, though not always what it owns.
+    Context(Part),
+    Subtree(Part),
+    /// Something at or beneath it.
+    Within(Part),
+}
+
+impl Blow {
+    /// Those that stop an event which needs all of `part`.
+    fn to_part(part: Part) -> impl Iterator<Item = Self> {
+        [Self::Within(part)].into_iter().chain(part.lineage().map(Self::Subtree))
+    }
+
+    /// Those that stop `event`.
+    fn to_event(event: &Event) -> impl Iterator<Item = Self> {
+        let to_context = |part: Part| [Self::Context(part)].into_iter().chain(part.lineage().map(Self::Subtree));
+        event.parts().flat_map(Self::to_part).chain(event.passes().flat_map(to_context))
+    }
+
+    /// Those of an event that holds `part`.
+    fn of_holding(part: Part) -> impl Iterator<Item = Self> {
+        [Self::Subtree(part)].into_iter().chain(part.lineage().map(Self::Within))
+    }
+}
+
+/// A run's events by time, and all that disturbed them. Thousands of moves can't each look at millions of events, so
+/// whatever a judgement asks for is indexed.
 pub(super) struct Timeline<'a> {
     run: &'a Run<'a>,
     by_time: Vec<Index>,
-    /// The few of those that waited long enough to bear on any limit. Hundreds of moves can't each look at all events.
+    /// Those that waited long enough to bear on any limit.
     slow: Vec<Index>,
-    /// Those of the slow that needed a context while it was hit.
-    slow_and_hit: Vec<Index>,
+    /// Those of the slow that no disturbance explains, and those so long that the one which does may be far away.
+    unexplained: Vec<Index>,
+    /// Those that took longer than the least limit.
+    late: Periods<Index>,
+    /// All events of the clients that had a late one, first sent first.
+    by_client: HashMap<Client, Vec<Index>>,
+    /// Those of the slow that needed a context while it was hit, by what they may have held meanwhile.
+    holding: PeriodsBy<Blow, Index>,
     /// The world is built in bulk, so until then events wait for each other and say nothing about disturbances.
     play_began: Time,
+    /// Every disturbance, and the failed node of each fault.
+    all: Periods<()>,
+    faults: Periods<Name>,
+    blows: PeriodsBy<Blow, ()>,
     pub(super) disturbances: Vec<Disturbance>,
 }
 
@@ -102,101 +136,179 @@ impl<'a> Timeline<'a> {
             sorted_by(run.records, |record| (record.sent, record.seq))
         };
         let first_of_play = by_time.iter().map(|&index| run.record(index)).find(|record| !builds(&record.event));
-        let slow: Vec<Index> =
-            by_time.iter().copied().filter(|&index| run.record(index).wait() > least_limit / 4).collect();
-        let is_hit = |record: &Record| {
-            let (from, to) = (record.sent.minus(run.margin), record.ended.plus(run.margin));
-            disturbances.iter().any(|other| other.meets(from, to) && other.hits(&record.event))
-        };
-        let slow_and_hit = slow.par_iter().copied().filter(|&index| is_hit(run.record(index))).collect();
+        let all: Periods<()> = disturbances.iter().map(|it| (it.from, it.to, ())).collect();
+        let blows: PeriodsBy<Blow, ()> =
+            disturbances.iter().flat_map(|it| it.blows().map(|blow| (blow, it.from, it.to, ()))).collect();
+
+        let span = |record: &Record| (record.sent.minus(run.margin), record.ended.plus(run.margin));
+        let slow = select(run, &by_time, |record| record.wait() > least_limit / 4);
+        let unexplained = select(run, &slow, |record| {
+            let (from, to) = span(record);
+            let is_unexplained = all.meeting(from, to).next().is_none() || record.wait() + run.margin >= LONGEST_WAIT;
+            record.wait() > least_limit / 2 && is_unexplained
+        });
+        let late = select(run, &slow, |record| record.wait() > least_limit);
+        let mut by_client: HashMap<Client, Vec<Index>> =
+            late.iter().map(|&index| (run.record(index).client, Vec::new())).collect();
+        for index in select(run, &by_time, |record| by_client.contains_key(&record.client)) {
+            by_client.entry(run.record(index).client).or_default().push(index);
+        }
+        let hit = select(run, &slow, |record| is_hit(&blows, &record.event, span(record)));
+        let holding = hit.into_iter().flat_map(|index| {
+            let ((from, to), parts) = (span(run.record(index)), run.record(index).event.parts());
+            parts.flat_map(Blow::of_holding).map(move |blow| (blow, from, to, index))
+        });
         Self {
+            late: late.into_iter().map(|index| (run.record(index).sent, run.record(index).ended, index)).collect(),
+            holding: holding.collect(),
+            play_began: first_of_play.map_or(Time::NEVER, |record| record.sent),
+            faults: disturbances.iter().filter_map(|it| Some((it.from, it.to, it.node?))).collect(),
             run,
             by_time,
+            by_client,
             slow,
-            slow_and_hit,
-            play_began: first_of_play.map_or(Time::NEVER, |record| record.sent),
+            unexplained,
+            all,
+            blows,
             disturbances,
         }
     }
 
-    pub(super) fn sent_between(&self, from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
-        self.among(&self.by_time, from, to)
+    /// The events of each of these parts that need nothing outside it, first sent first.
+    pub(super) fn confined_to(&self, parts: &HashSet<Part>) -> HashMap<Part, Vec<Index>> {
+        let homes = self.by_time.par_iter().flat_map_iter(|&index| {
+            let event = &self.run.record(index).event;
+            let first = event.parts().next().filter(|_| event.passes().next().is_none());
+            let is_home = |home: &Part| {
+                parts.contains(home) && event.parts().all(|part| part.lineage().any(|outer| outer == *home))
+            };
+            first.into_iter().flat_map(Part::lineage).filter(is_home).map(move |home| (home, index))
+        });
+        let mut confined: HashMap<Part, Vec<Index>> = HashMap::default();
+        for (home, index) in homes.collect_vec_list().into_iter().flatten() {
+            confined.entry(home).or_default().push(index);
+        }
+        confined
     }
 
-    fn among(&self, by_time: &[Index], from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
+    /// Those of a list by time that were sent from `from` on, and before `to`.
+    pub(super) fn among(&self, by_time: &[Index], from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
         let place = |time| by_time.partition_point(|&index| self.run.record(index).sent < time);
         by_time[place(from)..place(to.max(from))].iter().map(|&index| self.run.record(index))
     }
 
     /// Judges the events that were under way during `subject`, but that neither it nor any other disturbance excuses.
     pub(super) fn bystanders(&self, subject: &Disturbance, least_limit: Duration) -> Bystanders<'a> {
-        self.judge(subject, least_limit, |_| true)
-    }
-
-    /// The same as [`Bystanders::stalled`], found by looking only at the clients that had a long wait.
-    pub(super) fn stalled(&self, subject: &Disturbance, least_limit: Duration) -> Vec<&'a Record> {
-        let slow = self.among(&self.slow, subject.from.minus(LONGEST_WAIT), subject.to);
-        let late = slow.filter(|record| record.wait() > least_limit && record.ended >= subject.from);
-        let clients: HashSet<Client> = late.map(|record| record.client).collect();
-        if clients.is_empty() {
-            return Vec::new();
-        }
-        self.judge(subject, least_limit, |client| clients.contains(client)).stalled
-    }
-
-    fn judge(
-        &self,
-        subject: &Disturbance,
-        least_limit: Duration,
-        is_judged: impl Fn(&Client) -> bool,
-    ) -> Bystanders<'a> {
-        let (margin, earliest) = (self.run.margin, subject.from.minus(LONGEST_WAIT));
-        let latest = subject.to.plus(LONGEST_WAIT);
-        let nearby: Vec<_> = self.disturbances.iter().filter(|other| other.meets(earliest, latest)).collect();
-        let during = |record: &Record| {
-            let (from, to) = (record.sent.minus(margin), record.ended.plus(margin));
-            nearby.iter().filter(move |other| other.meets(from, to))
-        };
-
-        // A cluster that was slow before is not slow because of this.
-        let usual = self.among(&self.slow, earliest.max(self.play_began), subject.from).filter(|record| {
-            record.wait() > least_limit / 2 && !builds(&record.event) && during(record).next().is_none()
-        });
-        let limit = least_limit.max(2 * usual.map(Record::wait).max().unwrap_or_default());
-
-        let faulty = |record: &Record| during(record).any(|other| other.node.is_some());
-        let needy = |record: &Record| during(record).any(|other| other.hits(&record.event));
-        let mut held = Marks::default();
-        for record in
-            self.among(&self.slow_and_hit, earliest, latest).filter(|record| record.wait() > limit / 4 && needy(record))
-        {
-            record
-                .event
-                .parts()
-                .for_each(|part| held.mark(part, record.sent.minus(margin)..=record.ended.plus(margin)));
-        }
-
-        let mut found = Bystanders { waits: BTreeMap::new(), limit, stalled: Vec::new() };
+        let trial = Trial::new(self, subject, least_limit);
+        let mut found = Bystanders { waits: BTreeMap::new(), limit: trial.limit, stalled: Vec::new() };
         let mut excused_until: HashMap<Client, Time> = HashMap::default();
-        for record in self.sent_between(earliest, subject.to).filter(|record| is_judged(&record.client)) {
-            let excused = needy(record)
-                || during(record).any(|other| other.node.is_some() && other.node == record.node)
-                || held.touch(&record.event, record.sent..=record.ended)
-                || excused_until.get(&record.client).is_some_and(|&until| record.sent <= until);
-            if excused {
+        for record in self.among(&self.by_time, trial.earliest, subject.to) {
+            if excused_until.get(&record.client).is_some_and(|&until| record.sent <= until) || trial.excuses(record) {
                 let until = excused_until.entry(record.client).or_default();
                 *until = record.ended.max(*until);
             } else if record.ended >= subject.from && record.sent >= self.play_began {
                 found.waits.entry(record.sent.since(subject.from).as_secs()).or_default().push(record.wait());
-                let allowance = if record.node.is_none() && faulty(record) { LEAVING_A_NODE } else { Duration::ZERO };
-                if record.wait() > limit + allowance {
-                    found.stalled.push(record);
-                }
+                found.stalled.extend(trial.is_too_slow(record).then_some(record));
             }
         }
         found.waits.values_mut().for_each(|waits| waits.sort_unstable());
         found
     }
+
+    /// The same as [`Bystanders::stalled`], found one by one among the few events that were late.
+    pub(super) fn stalled(&self, subject: &Disturbance, least_limit: Duration) -> impl Iterator<Item = &'a Record> {
+        let trial = Trial::new(self, subject, least_limit);
+        let judged = trial.earliest.max(self.play_began)..subject.to;
+        let stalled = self.late.meeting(subject.from, subject.to).filter(move |&&index| {
+            let record = self.run.record(index);
+            judged.contains(&record.sent)
+                && trial.is_too_slow(record)
+                && !trial.excuses(record)
+                && !trial.excuses_a_predecessor(index)
+        });
+        stalled.map(|&index| self.run.record(index))
+    }
+}
+
+/// The terms on which the bystanders of one disturbance are judged.
+struct Trial<'t, 'a> {
+    timeline: &'t Timeline<'a>,
+    /// What is further away than the longest wait has no bearing.
+    earliest: Time,
+    latest: Time,
+    limit: Duration,
+}
+
+impl<'t, 'a> Trial<'t, 'a> {
+    fn new(timeline: &'t Timeline<'a>, subject: &Disturbance, limit: Duration) -> Self {
+        let (earliest, latest) = (subject.from.minus(LONGEST_WAIT), subject.to.plus(LONGEST_WAIT));
+        let trial = Self { timeline, earliest, latest, limit };
+
+        // A cluster that was slow before is not slow because of this. What explains the very first may be too early.
+        let (from, edge) = (earliest.max(timeline.play_began), earliest.plus(timeline.run.margin).min(subject.from));
+        let before =
+            timeline.among(&timeline.unexplained, from, subject.from).chain(timeline.among(&timeline.slow, from, edge));
+        let is_usual = |record: &Record| {
+            let (from, to) = trial.span(record);
+            !builds(&record.event) && timeline.all.meeting(from, to).next().is_none()
+        };
+        let raise = |limit, record: &Record| {
+            if 2 * record.wait() > limit && is_usual(record) { 2 * record.wait() } else { limit }
+        };
+        Self { limit: before.fold(limit, raise), ..trial }
+    }
+
+    /// When a disturbance must have been under way to bear on an event.
+    fn span(&self, record: &Record) -> (Time, Time) {
+        let margin = self.timeline.run.margin;
+        (record.sent.minus(margin).max(self.earliest), record.ended.plus(margin).min(self.latest))
+    }
+
+    fn failed_nodes(&self, record: &Record) -> impl Iterator<Item = &Name> {
+        let (from, to) = self.span(record);
+        self.timeline.faults.meeting(from, to)
+    }
+
+    fn is_too_slow(&self, record: &Record) -> bool {
+        let may_have_left = record.node.is_none() && self.failed_nodes(record).next().is_some();
+        record.wait() > self.limit + if may_have_left { LEAVING_A_NODE } else { Duration::ZERO }
+    }
+
+    /// Whether the event needed what was hit, came through a failed node, or met a slow event that needed what was hit.
+    fn excuses(&self, record: &Record) -> bool {
+        let Timeline { run, holding, blows, .. } = self.timeline;
+        let is_needy = |record: &Record| is_hit(blows, &record.event, self.span(record));
+        let counts = |holder: &Record| {
+            (self.earliest..self.latest).contains(&holder.sent) && holder.wait() > self.limit / 4 && is_needy(holder)
+        };
+        let is_held = |blow| holding.meeting(blow, record.sent, record.ended).any(|&index| counts(run.record(index)));
+        is_needy(record)
+            || self.failed_nodes(record).any(|&node| Some(node) == record.node)
+            || record.event.parts().flat_map(Blow::to_part).any(is_held)
+    }
+
+    /// Whether its client had an excused event open when it sent this one, or one that had, and so on.
+    fn excuses_a_predecessor(&self, index: Index) -> bool {
+        let (run, record) = (self.timeline.run, self.timeline.run.record(index));
+        let own = &self.timeline.by_client[&record.client];
+        let order = |index: Index| (run.record(index).sent, run.record(index).seq, index);
+        let earlier = own[..own.partition_point(|&other| order(other) < order(index))].iter().rev();
+        let mut waiting_since = record.sent;
+        earlier.map(|&other| run.record(other)).take_while(|other| other.sent >= self.earliest).any(|other| {
+            let was_open = other.ended >= waiting_since;
+            waiting_since = if was_open { other.sent } else { waiting_since };
+            was_open && self.excuses(other)
+        })
+    }
+}
+
+fn select(run: &Run<'_>, among: &[Index], wanted: impl Fn(&Record) -> bool + Sync) -> Vec<Index> {
+    among.par_iter().copied().filter(|&index| wanted(run.record(index))).collect()
+}
+
+/// Whether the event needs a context that is hit at some time of the span.
+fn is_hit(blows: &PeriodsBy<Blow, ()>, event: &Event, (from, to): (Time, Time)) -> bool {
+    Blow::to_event(event).any(|blow| blows.meeting(blow, from, to).next().is_some())
 }
 
 /// Whether the event is of a kind that sets the world up.

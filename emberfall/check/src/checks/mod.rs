@@ -4,6 +4,7 @@ mod conflicts;
 mod disturbance;
 mod order;
 mod outputs;
+mod periods;
 mod replay;
 mod retries;
 mod waits;

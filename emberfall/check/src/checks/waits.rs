@@ -6,10 +6,10 @@ use loom_units::HashSet;
 use rayon::prelude::*;
 
 use super::disturbance::{Disturbance, Timeline};
-use super::{Patience, Run};
+use super::{Index, Patience, Run};
 use crate::history::LONGEST_WAIT;
 use crate::parts::Part;
-use crate::{Check, Event, Fault, Move, Time};
+use crate::{Check, Fault, Move, Time};
 
 /// "A move pauses its context for under 300 ms at p99."
 const LONGEST_PAUSE: Duration = Duration::from_millis(300);
@@ -88,9 +88,12 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
     let (faults, rest) = timeline.disturbances.split_at(faults);
     let undisturbed =
         |(_, subject): &(&Move, &Disturbance)| !faults.iter().any(|fault| fault.meets(subject.from, subject.to));
+    let confined = timeline.confined_to(&moves.iter().map(|moved| Part::at(&moved.context)).collect());
+    let stalled = |subject| timeline.stalled(subject, patience.beside_a_move);
     let mut judged: Vec<_> = (moves.par_iter().zip(rest).filter(undisturbed))
         .map(|(moved, subject)| {
-            (moved, longest_silence(timeline, moved), timeline.stalled(subject, patience.beside_a_move))
+            let events = confined.get(&Part::at(&moved.context)).map_or(&[][..], Vec::as_slice);
+            (moved, longest_silence(timeline, moved, events), stalled(subject).next().map(|first| (subject, first)))
         })
         .collect();
     check.examined = judged.len() as u64;
@@ -110,35 +113,33 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
             });
         }
     }
-    let stalls = judged.iter().filter_map(|(moved, _, others)| Some((moved, others.first()?, others.len())));
-    for (Move { context, began, .. }, first, count) in stalls.skip(spared) {
-        check.violate(|| format!("moving {context} at {began:?} held up {count} events elsewhere\n  {first}"));
+    let stalls = judged.iter().filter_map(|&(moved, _, stall)| Some((moved, stall?)));
+    for (Move { context, began, .. }, (subject, first)) in stalls.skip(spared) {
+        check.violate(|| {
+            let count = stalled(subject).count();
+            format!("moving {context} at {began:?} held up {count} events elsewhere\n  {first}")
+        });
     }
     check
 }
 
-/// The longest time during a move that its context had events waiting and answered none.
-fn longest_silence(timeline: &Timeline<'_>, moved: &Move) -> Duration {
+/// The longest time during a move that its context had events waiting and answered none. `events` are its own.
+fn longest_silence(timeline: &Timeline<'_>, moved: &Move, events: &[Index]) -> Duration {
     if moved.context.segments().count() > 2 {
         // A player: events are only told apart by room.
         return Duration::ZERO;
     }
-    let context = Part::at(&moved.context);
-    let within = |event: &Event| {
-        event.passes().next().is_none() && event.parts().all(|part| part.lineage().any(|outer| outer == context))
-    };
     let mut changes: Vec<(Time, bool)> = Vec::new();
     // Nothing that is sent after the first reply that follows the move can lengthen a silence.
     let mut first_reply_after = Time::NEVER;
-    for record in timeline.sent_between(moved.began.minus(LONGEST_PAUSE), moved.ended.plus(LONGEST_WAIT)) {
+    for record in timeline.among(events, moved.began.minus(LONGEST_PAUSE), moved.ended.plus(LONGEST_WAIT)) {
         if record.sent > first_reply_after {
             break;
-        } else if within(&record.event) {
-            let ended = record.ended.max(record.sent);
-            changes.extend([(record.sent, false), (ended, true)]);
-            if ended > moved.ended {
-                first_reply_after = first_reply_after.min(ended);
-            }
+        }
+        let ended = record.ended.max(record.sent);
+        changes.extend([(record.sent, false), (ended, true)]);
+        if ended > moved.ended {
+            first_reply_after = first_reply_after.min(ended);
         }
     }
     changes.sort_unstable();
