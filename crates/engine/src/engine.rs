@@ -209,6 +209,7 @@ impl Engine {
             self.tick();
         }
         self.intake.set_budget(log_has_room);
+        self.hand_over_decided();
         let mut more = false;
         if log_has_room {
             more |= self.fire_timers();

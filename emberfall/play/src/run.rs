@@ -57,8 +57,7 @@ fn run(args: &PlayArgs) -> Result<bool> {
         socket_per_player: args.clients.socket_per_player,
         focus: (!args.no_check).then(|| plan.focus()),
     };
-    let crew =
-        Crew::set_up(plan.clone(), settings, || stage.await_placement()).map_err(|error| stage.with_crashes(error))?;
+    let crew = Crew::set_up(plan.clone(), settings).map_err(|error| stage.with_crashes(error))?;
     eprintln!("Set up in {:.1?}.", clock::now().since(began));
 
     let start =

@@ -26,8 +26,8 @@ const SPARE: f32 = 0.3;
 const AVERAGED_OVER: f32 = 4.0;
 /// An owner that sheds again this soon after taking contexts back took them too early.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
-/// Each relapse triples its wait, up to this many.
-const MAX_RELAPSES: u32 = 4;
+/// Each relapse makes its wait five times as long, up to this many.
+const MAX_RELAPSES: u32 = 3;
 /// It need not wait once its events are below this share of what made it shed.
 const ALL_CLEAR: f32 = 0.25;
 /// The budget for one review.
@@ -77,7 +77,7 @@ impl Lent {
     pub(super) fn takes_back(&mut self, now: Moment, events_per_s: f32) -> bool {
         let Some((then, hot_at)) = self.shed else { return true };
         let is_clear = now - then > CALM && events_per_s < hot_at * ALL_CLEAR;
-        let takes = is_clear || now - then > CALM * 3u32.pow(self.relapses);
+        let takes = is_clear || now - then > CALM * 5u32.pow(self.relapses);
         self.took_back = takes.then_some(now).or(self.took_back);
         takes
     }

@@ -36,11 +36,14 @@ impl HeatLog {
         self.samples.back().into_iter().flat_map(|(_, calls)| calls)
     }
 
-    /// Forgets the calls whose home has moved away.
-    pub(super) fn retain(&mut self, stays: impl Fn(&Path) -> bool) {
+    /// Forgets the calls whose home has moved away, and returns their share of all.
+    pub(super) fn retain(&mut self, stays: impl Fn(&Path) -> bool) -> f32 {
+        let (mut gone, mut all) = (0.0, 0.0);
         for (_, calls) in &mut self.samples {
-            calls.retain(|(home, _)| stays(home));
+            all += calls.iter().map(|(_, calls)| calls).sum::<f32>();
+            gone += calls.extract_if(.., |(home, _)| !stays(home)).map(|(_, calls)| calls).sum::<f32>();
         }
+        gone / all.max(1.0)
     }
 
     /// Every context with a call at or beneath it. Calls count up to the nearest owner that `is_root`.

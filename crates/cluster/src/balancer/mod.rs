@@ -23,11 +23,11 @@ pub use heat::Heat;
 use crate::{Directory, Load, NodeRecord, Place};
 use fold::{Borrowed, Lent};
 use heat::{HeatLog, overlap, owner_of};
-use neighbourhood::Neighbourhood;
+use neighbourhood::{Neighbourhood, mean_load};
 use pressure::{COOL, FULL, HOT, Pressure, ROOMY};
 
-/// The most moves that a shard runs at once.
-const MAX_RUNNING: usize = 8;
+/// The most moves that a shard runs at once. A move is mostly waiting, for seven messages in a row.
+const MAX_RUNNING: usize = 32;
 /// Bounds the plan. A context that finds it full is noticed again when it next has calls.
 const MAX_PLANNED: usize = 4096;
 /// Bounds the memory of arrivals. Beyond it, they may move on sooner.
@@ -87,7 +87,7 @@ pub struct Offer {
     pub why: Why,
     /// The share of a core that the subtree is thought to take.
     pub cpu: f32,
-    /// The load that the source will be left with. A move for load's sake must leave the destination with less.
+    /// The load that the source expects. A move for load's sake must leave the destination with less.
     pub source: Load,
 }
 
@@ -227,7 +227,7 @@ impl Balancer {
     /// Takes in a sample, and plans.
     pub fn observe(&mut self, now: Moment, sample: Sample, directory: &Directory, holdings: &dyn Holdings) {
         let scene = Scene { now, directory, holdings };
-        self.pressure.observe(&sample);
+        self.pressure.observe(now, &sample, || mean_load(directory));
         self.heat.push(sample.elapsed, sample.calls);
         self.neighbourhood.forget_the_old(now);
         self.holds.retain(|_, &mut until| now < until);
@@ -270,7 +270,8 @@ impl Balancer {
         if moved {
             let roots_beneath = self.roots.keys().filter(|root| *root != context && context.contains(root));
             let staying: Vec<_> = roots_beneath.collect();
-            self.heat.retain(|home| !context.contains(home) || staying.iter().any(|root| root.contains(home)));
+            let stays = |home: &Path| !context.contains(home) || staying.iter().any(|root| root.contains(home));
+            self.pressure.relieve(self.heat.retain(stays));
             self.kept.remove(context);
             self.holds.remove(context);
         }
@@ -279,7 +280,6 @@ impl Balancer {
                 if ended.offer.why == Why::Hot {
                     self.lent.handle_shedding(now, ended.offer.source.events_per_s);
                 }
-                self.pressure.relieve(ended.events_per_s / self.load().events_per_s.max(1.0));
                 self.borrowed.handle_move(now, ended.offer.why);
             }
             Some(failed) => {
@@ -306,7 +306,7 @@ impl Balancer {
         }
         let is_better = match offer.why {
             Why::Operator | Why::Pinned | Why::WithOwner => true,
-            Why::Hot => cpu_after < offer.source.cpu.max(HOT),
+            Why::Hot => self.pressure.has_room_for(offer.cpu, &offer.source),
             Why::Memory | Why::Spread => cpu_after < HOT,
             Why::Fold => cpu_after < COOL && self.lent.takes_back(now, load.events_per_s),
             // A source that names no count is placing a new context, which must go somewhere.

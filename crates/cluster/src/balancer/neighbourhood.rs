@@ -72,3 +72,11 @@ impl Neighbourhood {
         self.avoided.insert(shard, now + AVOIDED_FOR);
     }
 }
+
+/// The CPU and the events of the cluster's average lane.
+pub(super) fn mean_load(directory: &Directory) -> Load {
+    let at_home = || directory.shards().filter(|shard| shard.leader == shard.home).map(|shard| shard.load);
+    let count = at_home().count().max(1) as f32;
+    let mean = |figure: fn(Load) -> f32| at_home().map(figure).sum::<f32>() / count;
+    Load { cpu: mean(|load| load.cpu), events_per_s: mean(|load| load.events_per_s), ..Load::default() }
+}

@@ -1,4 +1,8 @@
 //! How busy a shard's lane is and is about to be, and how much more it can take.
+//!
+//! Two things call for shedding. A *surge* is events that climb from sample to sample: by the time that it showed in the
+//! lane's CPU, moves would be too slow to catch up with it. *Strain* is heat times the time it has lasted, so that a
+//! checkpoint or a passing visitor moves nothing, and a saturated lane waits less than a second.
 
 use std::time::Duration;
 
@@ -9,6 +13,11 @@ use crate::Load;
 
 /// Above this share of a core, queues begin to show in the p99, so a shard sheds load.
 pub(super) const HOT: f32 = 0.62;
+/// A shard whose events have long been steady bears this much. Else noise would some day push every warm one over.
+const HOT_WHEN_STEADY: f32 = 0.78;
+/// Where the whole cluster is warm, a shard is hot only this far above the mean, or when it is nearly saturated.
+const ABOVE_THE_MEAN: f32 = 0.15;
+const SATURATED: f32 = 0.9;
 /// It sheds down to this, and fills no other beyond it while there is a choice.
 pub(super) const COMFORTABLE: f32 = 0.48;
 /// It takes back contexts that have cooled up to this. On a slow machine, merely leading a shard takes almost as much.
@@ -18,17 +27,32 @@ pub(super) const FULL: f32 = 0.9;
 /// It takes contexts that merely want room only below this.
 pub(super) const ROOMY: f32 = 0.6;
 
-/// The time constants of the two averages whose difference is the trend.
+/// The time constants of the averages, in seconds.
 const QUICK: f32 = 0.4;
 const SLOW: f32 = 2.0;
-/// The slow average of events falls more slowly still, so that getting over a stall is not taken for a rise.
-const SLOW_FALL: f32 = 20.0;
-/// How long the averages take to catch up with a step, in seconds.
-const CATCHING_UP: f32 = 2.0 * SLOW;
-/// Events must be this far above their slow average to be rising, rather than noisy.
-const RISING: f32 = 1.15;
-/// The most that a trend may add to the measured share of the core, as a factor.
-const MAX_PROJECTION: f32 = 1.3;
+const LASTING: f32 = 12.0;
+/// How long the quick average takes to catch up with a step.
+const CATCHING_UP: Duration = Duration::from_millis(1500);
+/// Events are steady while their slow average is no further above the lasting one.
+const STEADY: f32 = 1.15;
+/// They are rising while every recent sample is this far above the slow average.
+const RISING: f32 = 1.03;
+/// They may be surging once they are this far above the slow average, and above the cluster's mean.
+const SURGING: f32 = 1.5;
+/// A step in the load shows as two rises at most, so a surge needs three.
+const SAMPLES_OF_A_SURGE: usize = 4;
+/// How many seconds of a surge are planned for, the most that it may multiply events by, and how soon it is forgotten.
+const HORIZON: f32 = 2.0;
+const MAX_GROWTH: f32 = 4.0;
+const SURGE_FADES: f32 = 1.0;
+/// Less growth than this is left to strain.
+const LEAST_GROWTH: f32 = 1.25;
+/// The strain that calls for shedding, in seconds of a core. A warm cluster has less to gain, and noisier figures.
+const STRAINED: f32 = 0.35;
+const STRAINED_WHEN_RISING: f32 = 0.04;
+const STRAINED_WHEN_ALL_ARE_WARM: f32 = 1.0;
+/// What is left of it after a round, so that one which did not help is soon followed by another.
+const STRAIN_AFTER_A_ROUND: f32 = 0.2;
 /// How long admitted load takes to show in the measurements.
 const ADMISSION_SHOWS: f32 = 1.0;
 
@@ -37,18 +61,26 @@ pub(super) struct Pressure {
     pub(super) load: Load,
     slow_cpu: f32,
     slow_events_per_s: f32,
+    lasting_events_per_s: f32,
+    /// The events a second of the last samples, newest last.
+    recent: [f32; SAMPLES_OF_A_SURGE],
+    /// What a surge will add to the events within the horizon, as a share of them.
+    surge: f32,
+    strain: f32,
+    /// The mean load of the cluster's shards, as of the last time that it mattered.
+    mean: Load,
     /// The share of a core that moves admitted lately will take, and that is not measured yet.
-    pub(super) admitted: f32,
-    /// Until then, a rise in events is the doing of an arrival or a failover, and no trend.
+    admitted: f32,
+    /// Until then, a rise in events is the doing of an arrival or a failover, and no surge.
     level_until: Moment,
 }
 
 impl Pressure {
     pub(super) fn new(now: Moment) -> Self {
-        Self { level_until: now + Duration::from_secs_f32(CATCHING_UP), ..Self::default() }
+        Self { level_until: now + CATCHING_UP, ..Self::default() }
     }
 
-    pub(super) fn observe(&mut self, sample: &Sample) {
+    pub(super) fn observe(&mut self, now: Moment, sample: &Sample, mean: impl FnOnce() -> Load) {
         let seconds = sample.elapsed.as_secs_f32().max(1e-3);
         let blend = |old: f32, new: f32, span: f32| old + (new - old) * seconds / (seconds + span);
         let rate = sample.events as f32 / seconds;
@@ -62,41 +94,100 @@ impl Pressure {
             apart: self.load.apart,
         };
         self.slow_cpu = blend(self.slow_cpu, sample.cpu, SLOW);
-        self.slow_events_per_s = blend(
-            self.slow_events_per_s,
-            events_per_s,
-            if events_per_s < self.slow_events_per_s { SLOW_FALL } else { SLOW },
-        );
+        self.lasting_events_per_s = blend(self.lasting_events_per_s, rate, LASTING);
+        self.slow_events_per_s = match now >= self.level_until {
+            true => blend(self.slow_events_per_s, rate, SLOW),
+            false => events_per_s.max(rate),
+        };
         self.admitted = blend(self.admitted, 0.0, ADMISSION_SHOWS);
+
+        self.recent.rotate_left(1);
+        self.recent[SAMPLES_OF_A_SURGE - 1] = rate;
+        self.surge = blend(self.surge, 0.0, SURGE_FADES);
+        if now >= self.level_until && rate > self.slow_events_per_s.max(self.lasting_events_per_s) * SURGING {
+            // Getting back to the usual after a stall is no rise.
+            let rises = self.recent.windows(2).map(|pair| pair[1] - pair[0].max(self.lasting_events_per_s));
+            let slope = rises.fold(f32::MAX, f32::min) / seconds;
+            self.surge = self.surge.max(slope * HORIZON / rate).min(MAX_GROWTH - 1.0);
+        }
+
+        if self.outlook().cpu > COMFORTABLE {
+            self.mean = mean();
+            if rate < self.mean.events_per_s * SURGING {
+                self.surge = 0.0;
+            }
+        }
+        self.strain = (self.strain + (sample.cpu - self.limit()) * seconds).clamp(0.0, STRAINED_WHEN_ALL_ARE_WARM);
     }
 
     pub(super) fn admit(&mut self, now: Moment, cpu: f32) {
         self.admitted += cpu;
-        self.level_until = now + Duration::from_secs_f32(CATCHING_UP);
+        self.level_until = now + CATCHING_UP;
     }
 
     /// Takes a share of the load out of the averages, which would otherwise go on calling for moves.
     pub(super) fn relieve(&mut self, share: f32) {
         let rest = (1.0 - share).clamp(0.0, 1.0);
-        for figure in [&mut self.load.cpu, &mut self.load.events_per_s, &mut self.slow_cpu, &mut self.slow_events_per_s]
-        {
-            *figure *= rest;
-        }
+        let figures = [
+            &mut self.load.cpu,
+            &mut self.load.events_per_s,
+            &mut self.slow_cpu,
+            &mut self.slow_events_per_s,
+            &mut self.lasting_events_per_s,
+        ];
+        figures.into_iter().chain(&mut self.recent).for_each(|figure| *figure *= rest);
     }
 
-    /// The share of the core to plan for. While events are rising it is what the next seconds will bring. Otherwise
-    /// it must have lasted, so that a checkpoint or a snapshot moves nothing.
-    pub(super) fn outlook(&self, now: Moment) -> f32 {
-        let rise = self.load.events_per_s / self.slow_events_per_s.max(1.0);
-        match (rise > RISING, now >= self.level_until) {
-            (true, true) => self.load.cpu * rise.min(MAX_PROJECTION),
-            (true, false) => self.load.cpu.min(self.slow_cpu * MAX_PROJECTION),
-            (false, _) => self.load.cpu.min(self.slow_cpu),
+    /// The load to plan for: what the next seconds of a surge will bring, or else the present one.
+    pub(super) fn outlook(&self) -> Load {
+        if !self.is_surging() {
+            // Catching up after a stall is not load.
+            return Load { events_per_s: self.load.events_per_s.min(self.slow_events_per_s * STEADY), ..self.load };
         }
+        let events_per_s = self.recent[SAMPLES_OF_A_SURGE - 1] * (1.0 + self.surge);
+        // Much of a lane's work is for each batch and not for each event, so its CPU grows like a square root.
+        let growth = (events_per_s / self.load.events_per_s.max(1.0)).max(1.0);
+        Load { cpu: self.load.cpu * growth.sqrt(), events_per_s, ..self.load }
+    }
+
+    /// If the shard should shed now, the share of a core to come down to.
+    pub(super) fn call_for_shedding(&mut self) -> Option<f32> {
+        let is_rising = !self.is_steady() && self.recent.iter().all(|&rate| rate > self.slow_events_per_s * RISING);
+        let is_like_all = self.mean.cpu > COOL && self.slow_events_per_s < self.mean.events_per_s * SURGING;
+        let needed = match (is_like_all, is_rising) {
+            (true, _) => STRAINED_WHEN_ALL_ARE_WARM,
+            (false, false) => STRAINED,
+            (false, true) => STRAINED_WHEN_RISING,
+        };
+        let is_hot = self.outlook().cpu > self.limit() && (self.is_surging() || self.strain >= needed);
+        is_hot.then(|| {
+            self.strain = STRAIN_AFTER_A_ROUND;
+            COMFORTABLE.max(self.mean.cpu)
+        })
     }
 
     /// The share of the core that is taken or promised.
     pub(super) fn committed(&self) -> f32 {
-        self.load.cpu + self.admitted
+        self.outlook().cpu + self.admitted
+    }
+
+    /// Whether the shard has clearly less to do than one with this load, and not just for a moment, as in a stall.
+    pub(super) fn has_room_for(&self, cpu: f32, source: &Load) -> bool {
+        let cpu_after = self.committed().max(self.slow_cpu) + cpu;
+        cpu_after < source.cpu.clamp(HOT, HOT_WHEN_STEADY)
+            && (cpu_after < COMFORTABLE || self.lasting_events_per_s.max(self.load.events_per_s) < source.events_per_s)
+    }
+
+    fn is_surging(&self) -> bool {
+        1.0 + self.surge >= LEAST_GROWTH
+    }
+
+    fn is_steady(&self) -> bool {
+        self.slow_events_per_s <= self.lasting_events_per_s * STEADY && !self.is_surging()
+    }
+
+    /// The share of a core above which the shard is hot.
+    fn limit(&self) -> f32 {
+        (self.mean.cpu + ABOVE_THE_MEAN).clamp(if self.is_steady() { HOT_WHEN_STEADY } else { HOT }, SATURATED)
     }
 }

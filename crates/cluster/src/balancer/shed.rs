@@ -7,19 +7,27 @@ use std::time::Duration;
 
 use loom_units::ShardId;
 
-use super::heat::{overlap, owner_of};
-use super::pressure::{COMFORTABLE, FULL, HOT, ROOMY};
+use super::heat::owner_of;
+use super::pressure::{COMFORTABLE, FULL, ROOMY};
 use super::{Balancer, Move, Offer, Scene, Why};
 use crate::{Load, Place};
 
 /// The budget: so many moves in a round at most, and this long between rounds for the figures to follow.
-const MOVES_PER_ROUND: usize = 48;
+const MOVES_PER_ROUND: usize = 96;
 const ROUND_INTERVAL: Duration = Duration::from_millis(450);
 /// Memory and newcomers are in no hurry, and their figures follow slowly.
 const SLOW_ROUND_INTERVAL: Duration = Duration::from_secs(5);
 /// A destination is the best of this many drawn at random, so that hot shards don't all pick the same one.
 const CHOICES: usize = 4;
-const DESTINATIONS_PER_ROUND: usize = 3;
+const DESTINATIONS_PER_ROUND: usize = 8;
+/// A round uses enough destinations to give each this share of what the source keeps. A crowd that is still growing
+/// would otherwise have to move again.
+const SHARE_OF_WHAT_IS_KEPT: f32 = 0.6;
+/// Events must fall faster than the CPU is to, since much of that is spent for each batch. This is the exponent.
+const EVENTS_BY_CPU: f32 = 1.5;
+const MOST_GIVEN_IN_A_ROUND: f32 = 0.75;
+/// A lone piece that is larger than we would like must be under this share of the gap to its destination.
+const CLEARLY_NARROWER: f32 = 0.75;
 /// A destination must be this much cooler, in shares of a core, to be worth a move.
 const WORTHWHILE_GAP: f32 = 0.2;
 /// One that is busy itself must run less than this share of the events. When every lane is hot, their CPU differs mostly
@@ -45,54 +53,64 @@ struct Piece {
 
 impl Balancer {
     pub(super) fn shed(&mut self, scene: &Scene) {
-        let (outlook, own) = (self.pressure.outlook(scene.now), self.load());
+        let own = self.load();
         if own.events_per_s < 1.0 {
             return;
         }
-        if outlook > HOT {
+        if let Some(target) = self.pressure.call_for_shedding() {
             self.next_shedding = scene.now + ROUND_INTERVAL;
-            self.shed_heat(scene, outlook);
+            self.shed_heat(scene, target);
         } else if own.memory > FULL {
             self.next_shedding = scene.now + SLOW_ROUND_INTERVAL;
-            if let Some((to, _)) = self.draw_destination(scene, |load| load.memory < ROOMY && load.cpu < COMFORTABLE) {
-                self.give(scene, &mut self.pieces(scene), to, SHARE_FOR_MEMORY, Why::Memory, own);
+            if let Some(&(to, _)) =
+                self.draw_destinations(scene, 1, |load| load.memory < ROOMY && load.cpu < COMFORTABLE).first()
+            {
+                self.give(scene, to, SHARE_FOR_MEMORY, Why::Memory);
             }
         } else if let Some(to) = self.idle_newcomer(scene) {
             self.next_shedding = scene.now + SLOW_ROUND_INTERVAL;
-            self.give(scene, &mut self.pieces(scene), to, 1.0 / 3.0, Why::Spread, own);
+            self.give(scene, to, 1.0 / 3.0, Why::Spread);
         }
     }
 
-    fn shed_heat(&mut self, scene: &Scene, outlook: f32) {
-        let own = Load { cpu: outlook, ..self.load() };
-        let mut pieces = None;
-        let mut kept = 1.0;
-        for _ in 0..DESTINATIONS_PER_ROUND {
-            let (cpu, events_per_s) = (own.cpu * kept, own.events_per_s * kept);
-            let is_cooler = |load: &Load| {
-                let fewer = events_per_s * if load.cpu < COMFORTABLE { 1.0 } else { CLEARLY_FEWER };
-                load.cpu + WORTHWHILE_GAP < cpu && load.events_per_s < fewer && load.memory < FULL
-            };
-            let Some((to, theirs)) = self.draw_destination(scene, is_cooler).filter(|_| cpu > COMFORTABLE) else {
-                return;
-            };
-            let by_cpu = f32::min(cpu - COMFORTABLE, (cpu - theirs.cpu) / 2.0) / own.cpu;
-            let by_events = (events_per_s - theirs.events_per_s) / 2.0 / own.events_per_s;
-            let pieces = pieces.get_or_insert_with(|| self.pieces(scene));
-            let mut given = self.give(scene, pieces, to, by_cpu.min(by_events), Why::Hot, Load { cpu, ..own });
-            if given == 0.0 && kept == 1.0 {
-                // Nothing is as small as we would like. The smallest piece will do, if it clearly narrows the gap.
-                let limit = f32::min((cpu - theirs.cpu) / own.cpu, by_events * 2.0) * 0.75;
-                if let Some(share) = pieces.last().map(|piece| piece.share).filter(|&share| share < limit) {
-                    given = self.give(scene, pieces, to, share, Why::Hot, Load { cpu, ..own });
-                }
+    /// Deals the pieces out, each to the destination that has the fewest events by then, so that all are busy taking
+    /// them in at once. A context too hot to fit stays, and so its neighbours go.
+    fn shed_heat(&mut self, scene: &Scene, target: f32) {
+        let own = self.pressure.outlook();
+        let to_keep = (target / own.cpu).powf(EVENTS_BY_CPU).max(1.0 - MOST_GIVEN_IN_A_ROUND);
+        let count = ((1.0 - to_keep) / (to_keep * SHARE_OF_WHAT_IS_KEPT)).ceil() as usize;
+        let mut destinations = self.draw_destinations(scene, count.min(DESTINATIONS_PER_ROUND), |load| {
+            let fewer = own.events_per_s * if load.cpu < COMFORTABLE { 1.0 } else { CLEARLY_FEWER };
+            load.cpu + WORTHWHILE_GAP < own.cpu.min(1.0) && load.events_per_s < fewer && load.memory < FULL
+        });
+        if destinations.is_empty() {
+            return;
+        }
+        let (pieces, leaving) = self.pieces(scene);
+        let mut kept = 1.0 - leaving;
+        for piece in &pieces {
+            let (cpu, events_per_s) = (own.cpu * piece.share, own.events_per_s * piece.share);
+            let coolest = destinations.iter_mut().min_by(|a, b| a.1.events_per_s.total_cmp(&b.1.events_per_s));
+            let Some((to, theirs)) = coolest.filter(|_| self.planned.len() < MOVES_PER_ROUND) else { break };
+            let rest = kept - piece.share;
+            let fits = theirs.events_per_s + events_per_s <= own.events_per_s * rest
+                && theirs.cpu + cpu <= target.max(own.cpu * rest);
+            if rest >= to_keep && fits && !self.is_spoken_for(&piece.path) {
+                (kept, theirs.cpu, theirs.events_per_s) = (rest, theirs.cpu + cpu, theirs.events_per_s + events_per_s);
+                self.plan_piece(scene, piece, *to, Why::Hot, own);
             }
-            kept -= given;
+        }
+        // Nothing is as small as we would like. The smallest piece will do, if it clearly narrows the gap.
+        let (to, theirs) = destinations[0];
+        let gap = 1.0 - f32::max(theirs.cpu / own.cpu, theirs.events_per_s / own.events_per_s);
+        if let Some(piece) = pieces.last().filter(|piece| kept == 1.0 && piece.share < gap * CLEARLY_NARROWER) {
+            self.plan_piece(scene, piece, to, Why::Hot, own);
         }
     }
 
-    /// The subtrees that may move, largest first, so that whole ones are preferred to their parts.
-    fn pieces(&self, scene: &Scene) -> Vec<Piece> {
+    /// The subtrees that may move, largest first, so that whole ones are preferred to their parts. And the share
+    /// of those that are moving already.
+    fn pieces(&self, scene: &Scene) -> (Vec<Piece>, f32) {
         let heat = self.heat();
         let total: f32 = heat.values().map(|heat| heat.own).sum();
         let is_bound = |path: &str| {
@@ -109,33 +127,40 @@ impl Balancer {
         let mut pieces: Vec<_> =
             free.map(|(&path, heat)| Piece { path: path.into(), share: heat.subtree / total }).collect();
         pieces.sort_by(|a, b| b.share.total_cmp(&a.share));
-        pieces
+        let leaving = self.running.iter().filter_map(|running| heat.get(running.context.as_str()));
+        (pieces, leaving.map(|heat| heat.subtree / total).sum())
     }
 
-    /// Plans to move pieces that come to at most `share` of the shard's calls, and returns what they come to. A
-    /// context too hot to fit stays, and so its neighbours go.
-    fn give(&mut self, scene: &Scene, pieces: &mut Vec<Piece>, to: ShardId, share: f32, why: Why, own: Load) -> f32 {
-        let (mut given, events_per_s) = (0.0, self.load().events_per_s);
-        let whole_cpu = own.cpu.max(self.pressure.outlook(scene.now));
-        while self.planned.len() < MOVES_PER_ROUND && given < share * 0.9 {
-            let Some(at) = pieces.iter().position(|piece| given + piece.share <= share) else { break };
-            let piece = pieces.remove(at);
-            pieces.retain(|other| !overlap(&other.path, &piece.path));
-            given += piece.share;
-            let offer = Offer { why, cpu: whole_cpu * piece.share, source: own };
-            if let Ok(context) = piece.path.parse() {
-                self.plan(scene, Move { context, to, offer, events_per_s: events_per_s * piece.share });
+    /// Plans to move pieces that come to at most `share` of the shard's calls.
+    fn give(&mut self, scene: &Scene, to: ShardId, share: f32, why: Why) {
+        let mut given = 0.0;
+        for piece in self.pieces(scene).0 {
+            let is_wanted = self.planned.len() < MOVES_PER_ROUND && given < share * 0.9;
+            if is_wanted && given + piece.share <= share && !self.is_spoken_for(&piece.path) {
+                given += piece.share;
+                self.plan_piece(scene, &piece, to, why, self.load());
             }
         }
-        given
     }
 
-    fn draw_destination(&mut self, scene: &Scene, fits: impl Fn(&Load) -> bool) -> Option<(ShardId, Load)> {
+    fn plan_piece(&mut self, scene: &Scene, piece: &Piece, to: ShardId, why: Why, source: Load) {
+        let offer = Offer { why, cpu: source.cpu * piece.share, source };
+        if let Ok(context) = piece.path.parse() {
+            self.plan(scene, Move { context, to, offer, events_per_s: source.events_per_s * piece.share });
+        }
+    }
+
+    fn draw_destinations(&mut self, scene: &Scene, count: usize, fits: impl Fn(&Load) -> bool) -> Vec<(ShardId, Load)> {
         let others = self.neighbourhood.others((self.shard, self.node), scene.directory);
-        let fitting: Vec<_> =
+        let mut fitting: Vec<_> =
             others.map(|shard| (shard.id, self.neighbourhood.load(shard))).filter(|(_, load)| fits(load)).collect();
-        let drawn = (0..CHOICES).filter_map(|_| fitting.get(self.random.below(fitting.len() as u64) as usize));
-        drawn.min_by(|a, b| a.1.cpu.total_cmp(&b.1.cpu)).copied()
+        let draw = |_| {
+            let drawn = (0..CHOICES).map(|_| self.random.below(fitting.len() as u64) as usize);
+            let best =
+                drawn.filter(|&at| at < fitting.len()).min_by(|&a, &b| fitting[a].1.cpu.total_cmp(&fitting[b].1.cpu));
+            best.map(|at| fitting.swap_remove(at))
+        };
+        (0..count).map_while(draw).collect()
     }
 
     /// A new node's shard that is still empty, if ours is the busiest of all and so the one to share with it.

@@ -20,6 +20,8 @@ struct World {
     /// The calls a second at each home.
     rates: BTreeMap<Path, f32>,
     moves: Vec<Move>,
+    /// Whether lanes take checkpoints: every so often, two seconds at full CPU with half of the events put off.
+    has_checkpoints: bool,
 }
 
 struct Part<'a>(&'a BTreeMap<Path, usize>, usize);
@@ -53,9 +55,10 @@ impl Holdings for Part<'_> {
 
 impl World {
     fn new(shards: usize, regions: usize) -> Self {
-        let (directory, balancers, rates, moves) = Default::default();
+        let (directory, balancers, rates, moves, has_checkpoints) = Default::default();
         let map = [(Path::root(), 0)].into();
-        let mut world = Self { now: Moment(1), random: Random(1), directory, balancers, map, rates, moves };
+        let mut world =
+            Self { now: Moment(1), random: Random(1), directory, balancers, map, rates, moves, has_checkpoints };
         (0..shards).for_each(|_| world.join());
         for region in 0..regions {
             let region = path(&format!("/region:{region}"));
@@ -124,13 +127,19 @@ impl World {
         let mut random = Random(self.random.next_u64());
         let homes = self.homes(shard);
         let total: f32 = homes.iter().map(|(_, rate)| rate).sum();
-        let events = total * TICK.as_secs_f32();
+        let second = (self.now.0 / 1_000_000_000 + 7 * shard as u64) % 19;
+        let (extra_cpu, pace) = match second {
+            0..2 if self.has_checkpoints => (1.0, 0.5),
+            2 if self.has_checkpoints => (1.0, 2.0),
+            _ => (0.0, 1.0),
+        };
+        let events = total * pace * TICK.as_secs_f32();
         let mut calls = Vec::new();
         for &(home, rate) in &homes {
             let draws = (rate / total * DRAWS + random.below(1000) as f32 / 1000.0).floor();
             calls.extend((draws > 0.0).then(|| (home.clone(), draws * events / DRAWS)));
         }
-        let cpu = (self.cpu(shard) * (0.9 + random.below(200) as f32 / 1000.0)).min(1.0);
+        let cpu = (self.cpu(shard) * (0.9 + random.below(200) as f32 / 1000.0) + extra_cpu).min(1.0);
         Sample { elapsed: TICK, cpu, contexts: homes.len() as u64, events: events as u64, calls, ..Sample::default() }
     }
 
@@ -148,19 +157,21 @@ impl World {
     }
 
     fn run(&mut self, seconds: u32) {
-        for _ in 0..seconds * 4 {
-            self.now = self.now + TICK;
-            for shard in 0..self.balancers.len() {
-                let sample = self.sample(shard);
-                self.balancers[shard].observe(self.now, sample, &self.directory, &Part(&self.map, shard));
-                while let Some(next) = self.balancers[shard].next_move() {
-                    if self.relocate(&next.context, (next.to.0 >> 8) as usize - 1, &next.offer) {
-                        self.moves.push(next);
-                    }
+        (0..seconds * 4).for_each(|_| self.run_a_tick());
+    }
+
+    fn run_a_tick(&mut self) {
+        self.now = self.now + TICK;
+        for shard in 0..self.balancers.len() {
+            let sample = self.sample(shard);
+            self.balancers[shard].observe(self.now, sample, &self.directory, &Part(&self.map, shard));
+            while let Some(next) = self.balancers[shard].next_move() {
+                if self.relocate(&next.context, (next.to.0 >> 8) as usize - 1, &next.offer) {
+                    self.moves.push(next);
                 }
             }
-            (0..self.balancers.len()).for_each(|shard| self.publish(shard));
         }
+        (0..self.balancers.len()).for_each(|shard| self.publish(shard));
     }
 
     fn shards_of_region(&self, region: usize) -> BTreeSet<usize> {
@@ -268,4 +279,46 @@ fn a_load_that_keeps_coming_back_is_not_chased_for_ever() {
         moves_per_wave.push(std::mem::take(&mut world.moves).len());
     }
     assert!(moves_per_wave[0] > 0 && moves_per_wave[4..] == [0; 4], "{moves_per_wave:?}");
+}
+
+#[test]
+fn a_surge_is_spread_before_any_lane_is_saturated() {
+    let mut world = World::new(16, 1);
+    world.load_region(0, 5000.0);
+    world.run(10);
+    for tick in 1..=20 {
+        world.load_region(0, 5000.0 + 20_000.0 * tick as f32);
+        assert!(world.hottest() < 1.0, "{} after {tick} ticks", world.hottest());
+        world.run_a_tick();
+    }
+}
+
+#[test]
+fn a_cluster_that_is_warm_everywhere_settles_and_stays_still() {
+    for mean_cpu in [0.6, 0.7, 0.8] {
+        let mut world = World::new(6, 28);
+        world.has_checkpoints = true;
+        world.moves.clear();
+        (0..28).for_each(|region| world.load_region(region, (mean_cpu - 0.1) * 1e5 * 6.0 / 28.0));
+        world.run(20);
+        let settling = std::mem::take(&mut world.moves).len();
+        assert!(settling < 50, "{settling} moves at {mean_cpu}");
+        world.run(60);
+        assert_eq!(world.moves.len(), 0, "at {mean_cpu}");
+    }
+}
+
+#[test]
+fn a_hot_room_that_is_passed_around_scatters_nothing() {
+    let mut world = World::new(4, 4);
+    (0..4).for_each(|region| world.load_region(region, 15_000.0));
+    world.load_room(0, 0, 45_000.0);
+    world.moves.clear();
+    let hot = path("/region:0/room:0");
+    for _ in 0..20 {
+        let next = (shard_of(&world.map, &hot) + 1) % 4;
+        assert!(world.relocate(&hot, next, &Offer::by_operator()));
+        world.run(3);
+    }
+    assert_eq!(world.moves.len(), 0);
 }

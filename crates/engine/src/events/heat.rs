@@ -13,7 +13,7 @@ const MAX_NOTED: usize = 65_536;
 pub(crate) struct Heat {
     since: Moment,
     calls: HashMap<Path, u32>,
-    created: Vec<(Path, Placement)>,
+    created: Vec<Path>,
 }
 
 /// The shard's load since the last sample.
@@ -21,10 +21,6 @@ pub(crate) struct Heat {
 pub struct Sample {
     /// Calls a second, by home. A context that stays with its owner is counted with that owner.
     pub busiest: Vec<(Path, f32)>,
-    /// New contexts that their author wants somewhere in particular.
-    pub created: Vec<(Path, Placement)>,
-    /// The shard's map: the roots of what it owns, and where it has sent the rest.
-    pub map: Vec<Route>,
 }
 
 impl Heat {
@@ -45,12 +41,22 @@ impl Heat {
     pub(super) fn note_creation(&mut self, path: &Path, application: &dyn Application) {
         let placement = path.last().map_or(Placement::Free, |(kind, _)| application.placement(kind));
         if matches!(placement, Placement::Apart | Placement::Pinned(_)) && self.created.len() < MAX_NOTED {
-            self.created.push((path.clone(), placement));
+            self.created.push(path.clone());
         }
     }
 }
 
 impl Engine {
+    /// The contexts created since the last call that their author wants somewhere in particular.
+    pub fn take_created(&mut self) -> Vec<Path> {
+        std::mem::take(&mut self.heat.created)
+    }
+
+    /// The shard's map: the roots of what it owns, and where it has sent the rest.
+    pub fn map(&self) -> impl Iterator<Item = &Route> {
+        self.state.map.routes()
+    }
+
     /// The shard's load since the last call.
     pub fn sample(&mut self, now: Moment) -> Sample {
         let seconds = (now - std::mem::replace(&mut self.heat.since, now)).as_secs_f32().max(0.001);
@@ -66,10 +72,6 @@ impl Engine {
                 None => drop(rates.insert(unit.parse().expect("the owner of a path is a path"), rate)),
             }
         }
-        Sample {
-            busiest: rates.into_iter().filter(|(path, _)| self.state.map.owns(path)).collect(),
-            created: std::mem::take(&mut self.heat.created),
-            map: self.state.map.routes().cloned().collect(),
-        }
+        Sample { busiest: rates.into_iter().filter(|(path, _)| self.state.map.owns(path)).collect() }
     }
 }

@@ -17,6 +17,7 @@ use loom_units::{HashMap, Moment};
 use smallvec::smallvec;
 
 use super::{Asker, CallOrigin, Origin, records};
+use crate::state::Piece;
 use crate::{Address, Engine, Message, Purpose, Request, Response};
 
 /// Calls run on arrival between two turns. A flood's neighbours wait a few turns, so these must be short.
@@ -225,6 +226,16 @@ impl Engine {
             self.start(from, request);
         }
         limit
+    }
+
+    /// Redirects what is queued for a piece that has moved away, which would else wait its turn only to be told so.
+    pub(crate) fn send_queued_calls_on(&mut self, piece: &Piece) {
+        let gone: Vec<Path> = self.intake.rotation.iter().filter(|home| piece.covers(home.as_str())).cloned().collect();
+        for home in gone {
+            while let Some((from, request)) = self.intake.take_front(&home, |_, _| true) {
+                self.start(from, request);
+            }
+        }
     }
 
     fn refuse(&mut self, from: Address, request: &Request, error: CallError) {

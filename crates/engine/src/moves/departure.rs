@@ -13,7 +13,7 @@ use crate::state::layout::{Key, page_key, parse_page_key};
 use crate::state::{Barrier, Piece, Scan, Stops, Tap};
 use crate::{Address, Age, AttemptId, Chunk, Engine, Message, Offer, Response, Route, Seal};
 
-const MAX_DEPARTURES: usize = 16;
+const MAX_DEPARTURES: usize = 48;
 /// Chunks copied in one turn, over all departures.
 const CHUNKS_PER_TURN: usize = 2;
 const CHUNK_BYTES: usize = 128 << 10;
@@ -27,6 +27,11 @@ const MAX_SILENCE: Duration = Duration::from_secs(2);
 /// How long new intents are kept out while the open ones finish, and then how long they are let in again.
 const MAX_DRAIN: Duration = Duration::from_millis(100);
 const MAX_DRAINS: u32 = 10;
+/// The pause is about three round trips to the destination's log, so the subtree is frozen only after a quick one. Each
+/// slow one lets the next take a little longer, since a saturated source has no other way out.
+const QUICK_TRIP: Duration = Duration::from_millis(50);
+const SLOWER_TRIP: Duration = Duration::from_millis(15);
+const MAX_SLOW_TRIPS: u32 = 14;
 const MAX_FREEZE: Duration = Duration::from_millis(250);
 
 pub(super) struct Departure {
@@ -41,6 +46,7 @@ pub(super) struct Departure {
     last_sent: Moment,
     last_heard: Moment,
     drains: u32,
+    slow_trips: u32,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a shard has only a few moves at once")]
@@ -48,7 +54,7 @@ enum Phase {
     Offered,
     /// With the page that is partly copied, and its first cell that is not.
     Copying(Scan, Option<(Path, Key)>),
-    /// Until the destination has this many chunks, and it is this late.
+    /// Until the destination has this many chunks, and it is this late. A round trip is timed from then.
     CatchingUp(u64, Moment),
     Draining(Moment),
     Frozen(Moment),
@@ -111,6 +117,7 @@ impl Engine {
             last_sent: now,
             last_heard: now,
             drains: 0,
+            slow_trips: 0,
         };
         self.moves.departures.insert(attempt, departure);
         Ok(())
@@ -165,13 +172,19 @@ impl Engine {
         for attempt in self.moves.departures.keys().copied().collect::<Vec<_>>() {
             let Some(mut departure) = self.moves.departures.remove(&attempt) else { continue };
             more |= self.advance_departure(attempt, &mut departure, &mut copies);
-            let committed = matches!(departure.phase, Phase::Decided(_, batch) if batch <= self.state.log.committed);
             self.moves.departures.insert(attempt, departure);
-            if committed {
-                self.hand_over(attempt);
-            }
         }
         more
+    }
+
+    /// Ends the pauses of the moves whose decisions have committed. That needs no room in the log.
+    pub(crate) fn hand_over_decided(&mut self) {
+        let is_committed =
+            |it: &Departure| matches!(it.phase, Phase::Decided(_, batch) if batch <= self.state.log.committed);
+        let decided = self.moves.departures.iter().filter(|(_, departure)| is_committed(departure));
+        for attempt in decided.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+            self.hand_over(attempt);
+        }
     }
 
     fn advance_departure(&mut self, attempt: AttemptId, departure: &mut Departure, copies: &mut usize) -> bool {
@@ -183,12 +196,17 @@ impl Engine {
                 *copies = copies.saturating_sub(1);
             }
             Phase::Copying(..) => {}
-            Phase::CatchingUp(chunks, from) if departure.stored >= chunks && now >= from => {
+            Phase::CatchingUp(chunks, from) if departure.stored < chunks || now < from => {}
+            Phase::CatchingUp(_, from) if now - from > QUICK_TRIP + SLOWER_TRIP * departure.slow_trips => {
+                self.send_chunk(attempt, departure, None);
+                (departure.phase, departure.slow_trips) =
+                    (Phase::CatchingUp(departure.sent, now), departure.slow_trips + 1);
+            }
+            Phase::CatchingUp(..) => {
                 let (piece, stops) = (departure.piece.clone(), Stops::NewIntents);
                 self.state.barriers.push(Barrier { owner: attempt, piece, age: Age::default(), stops });
                 (departure.phase, more) = (Phase::Draining(now), true);
             }
-            Phase::CatchingUp(..) => {}
             Phase::Draining(since) => {
                 if self.intents.within(&departure.piece, false).next().is_none()
                     && !self.holds.pin(&departure.piece.prefix)
@@ -311,6 +329,7 @@ impl Engine {
         route.iter().for_each(|route| self.settings.routes.borrow_mut().learn(route.clone()));
         self.outputs.send_watchers_on(&piece, route, &mut self.mail);
         self.lift_barrier(attempt);
+        self.send_queued_calls_on(&piece);
     }
 
     pub(super) fn time_out_departures(&mut self) {
@@ -321,6 +340,7 @@ impl Engine {
             Phase::Offered => now - departure.last_heard > MAX_SILENCE,
             _ => {
                 departure.drains >= MAX_DRAINS
+                    || departure.slow_trips > MAX_SLOW_TRIPS
                     || (departure.stored < departure.sent && now - departure.last_heard > MAX_SILENCE)
             }
         };

@@ -2,7 +2,7 @@
 //!
 //! 1. It *offers* the subtree. The destination erases what an earlier stay may have left, and *welcomes* it.
 //! 2. It copies the pages while events run on, and with them every write that those events make.
-//! 3. It keeps new intents out, lets the open ones finish, and *freezes* the subtree.
+//! 3. Once the destination is quick to commit, it keeps new intents out, lets the open ones finish, and *freezes* the subtree.
 //! 4. The last chunk *seals* the copy. Once committed, that is the destination's intent.
 //! 5. One decision, with the change to the map, commits the move. It is resolved like any event across shards.
 //!

@@ -61,6 +61,10 @@ impl Holdings for Part<'_> {
     }
 }
 
+fn map_of(engine: &Engine) -> BTreeMap<Path, ShardId> {
+    engine.map().map(|route| (route.prefix.clone(), route.shard)).collect()
+}
+
 fn roots(map: &BTreeMap<Path, ShardId>, shard: ShardId) -> impl Iterator<Item = &Path> {
     map.iter().filter(move |&(_, &owner)| owner == shard).map(|(root, _)| root)
 }
@@ -82,8 +86,8 @@ impl Control {
 }
 
 impl Lane {
-    /// The part that can't wait for a sample: a term that begins or ends, a copy that fails, and a move that makes
-    /// room for the next.
+    /// The part that can't wait for a sample: a term that begins or ends, a copy that fails, a new context, and a
+    /// move that makes room for the next.
     pub(super) fn follow_engines(&mut self, now: Now) {
         let (control, me) = (&mut self.control, self.host.node);
         let term_of = |shard| self.copies.get(shard)?.leading.as_ref().map(|leading| leading.term);
@@ -115,6 +119,7 @@ impl Lane {
                     self.counted.moves += 1;
                 }
             }
+            care.place_new_contexts(now.moment, shard, engine, control.membership.directory(), &*self.application);
             care.start_moves(now.moment, engine);
         }
     }
@@ -228,7 +233,7 @@ impl Care {
     ) {
         let taken = leading.engine.sample(now);
         let elapsed = now - std::mem::replace(&mut self.sampled, now);
-        self.map = taken.map.into_iter().map(|route| (route.prefix, route.shard)).collect();
+        self.map = map_of(&leading.engine);
         let sample = Sample {
             elapsed,
             resident_bytes: leading.engine.resident_bytes() as u64,
@@ -239,8 +244,22 @@ impl Care {
         };
         let part = Part { shard, map: &self.map, engine: &leading.engine, application };
         self.balancer.observe(now, sample, directory, &part);
-        for (context, _) in &taken.created {
-            self.balancer.handle_creation(now, context, directory, &part);
+    }
+
+    /// A new context is placed at once, while it is small: whoever created it may be about to fill it.
+    fn place_new_contexts(
+        &mut self,
+        now: Moment,
+        shard: ShardId,
+        engine: &mut Engine,
+        directory: &Directory,
+        application: &dyn Application,
+    ) {
+        let created = engine.take_created();
+        if !created.is_empty() {
+            self.map = map_of(engine);
+            let part = Part { shard, map: &self.map, engine, application };
+            created.iter().for_each(|context| self.balancer.handle_creation(now, context, directory, &part));
         }
     }
 

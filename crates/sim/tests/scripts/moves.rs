@@ -127,3 +127,21 @@ fn outputs_keep_their_numbers_when_feeds_are_lost_to_moves_and_failovers() -> Ve
     stage.call(say("after"))?;
     stage.finish()
 }
+
+#[test]
+fn a_context_is_not_frozen_for_a_destination_that_is_slow_to_commit() -> Verdict {
+    let mut stage = stage()?;
+    stage.hold_all("Stored(");
+    let request = ask_to_move(&mut stage, GATEWAY, 0, SPARE);
+    for _ in 0..4 {
+        let step = stage.send(walk(0, 0));
+        stage.run_for(ms(150))?;
+        assert!(stage.outcome(step).is_some(), "the room was paused");
+        stage.release_all();
+        stage.hold_all("Stored(");
+    }
+    stage.release_all();
+    stage.run_until("the move", |stage| stage.answer(request).is_some())?;
+    assert_eq!(stage.answer(request).map(|answer| answer.status), Some(200));
+    stage.finish()
+}

@@ -326,3 +326,6 @@ impl Bystanders<'_> {
         self.waits.values().map(|waits| waits[(waits.len() * percent).div_ceil(100) - 1]).max().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests;

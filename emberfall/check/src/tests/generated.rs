@@ -5,7 +5,7 @@ use loom_units::Random;
 use super::*;
 use crate::model::{Cell, Mode, Model};
 
-fn draw(random: &mut Random) -> Event {
+pub(crate) fn draw(random: &mut Random) -> Event {
     let mut below = |bound| random.below(bound) as u32;
     let [room, to] = [(); 2].map(|()| Room::new(below(2), below(2)));
     let [player, buyer] = [(); 2].map(|()| Name::number(below(3)));

@@ -1,6 +1,6 @@
 //! For each check, histories that break it and no other, and look-alikes that break nothing.
 
-mod generated;
+pub(crate) mod generated;
 mod payloads;
 mod safety;
 mod timing;

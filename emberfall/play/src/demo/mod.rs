@@ -78,7 +78,7 @@ fn run() -> Result<()> {
     let tick = Duration::from_millis(1);
     let settings =
         Settings { addresses: cluster.addresses(), dialer, tick, max_open: 16, socket_per_player: false, focus: None };
-    let crew = Crew::set_up(plan, settings, || ())?;
+    let crew = Crew::set_up(plan, settings)?;
     crew.shared().restart_stream(FESTIVAL_STREAM, FESTIVAL_LASTS.as_secs_f64());
 
     let buttons = buttons::Server::bind()?;

@@ -109,9 +109,8 @@ pub(crate) struct Crew {
 }
 
 impl Crew {
-    /// Starts the threads, and sets up this machine's part of the world. `between` runs once the regions are open, and
-    /// before they are filled.
-    pub(crate) fn set_up(plan: Arc<Plan>, settings: Settings, between: impl FnOnce()) -> Result<Self> {
+    /// Starts the threads, and sets up this machine's part of the world.
+    pub(crate) fn set_up(plan: Arc<Plan>, settings: Settings) -> Result<Self> {
         let (notices, inboxes): (Vec<_>, Vec<_>) = (0..plan.threads).map(|_| channel()).unzip();
         let client_prefix = format!("{:06x}.", RandomState::new().hash_one(plan.part.index) >> 40);
         let shared =
@@ -127,7 +126,6 @@ impl Crew {
         let regions = (0..plan.regions).filter(|&region| plan.own_rooms(Place::Region(region)).next().is_some());
         let treasury = plan.scenario.world.treasury;
         crew.do_chores(regions.map(|region| Event::OpenRegion { region: region.into(), treasury }).collect())?;
-        between();
         crew.all(|| Task::Populate)?;
         Ok(crew)
     }

@@ -25,9 +25,6 @@ use crate::scenario::Scenario;
 /// How long one node gets to answer a question, before another is asked.
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 const NODES_ASKED: usize = 3;
-/// Longer than a shard takes to notice a new context and move it.
-const PLACEMENT_QUIET: Duration = Duration::from_millis(600);
-const MAX_PLACEMENT_LOOKS: usize = 50;
 
 /// What was seen of the cluster, and done to it. Times are seconds of the run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -128,22 +125,6 @@ impl Stage {
 
     pub(crate) fn addresses(&self) -> Vec<String> {
         self.state().roster.values().cloned().collect()
-    }
-
-    /// Waits until the cluster has stopped moving things. New regions start on the world's core, which could not hold
-    /// a large world, so they must have left it before they are filled.
-    pub(crate) fn await_placement(&self) {
-        let latest_move = || {
-            let listed: serde_json::Value = self.ask("/v1/moves?all=true").ok()?;
-            listed["moves"].as_array()?.iter().filter_map(|moved| moved["at"].as_u64()).max()
-        };
-        let mut latest = None;
-        for _ in 0..MAX_PLACEMENT_LOOKS {
-            std::thread::sleep(PLACEMENT_QUIET);
-            if std::mem::replace(&mut latest, latest_move()) == latest {
-                return;
-            }
-        }
     }
 
     /// Something that the reader of the report should know.
