@@ -52,6 +52,8 @@ pub struct Sample {
     pub resident_bytes: u64,
     /// How many contexts the shard has.
     pub contexts: u64,
+    /// Whether a subtree is on its way to it.
+    pub is_receiving: bool,
     /// How many events it ran.
     pub events: u64,
     /// The homes of an even sample of those, each with how many calls it stands for.

@@ -93,6 +93,9 @@ impl Pressure {
             memory: sample.memory,
             apart: self.load.apart,
         };
+        if sample.is_receiving {
+            self.level_until = now + CATCHING_UP;
+        }
         self.slow_cpu = blend(self.slow_cpu, sample.cpu, SLOW);
         self.lasting_events_per_s = blend(self.lasting_events_per_s, rate, LASTING);
         self.slow_events_per_s = match now >= self.level_until {

@@ -1,13 +1,13 @@
-//! The destination's side of a move. Pages go straight into the log, and are loaded like any others afterwards. Only
-//! the top one is built as it comes: it lists every child and nearly every event needs it, so loading it would make the
-//! pause depend on the size.
+//! The destination's side of a move. Pages go straight into the log. Those of a subtree that is not large are also built
+//! as they come, since the calls that waited out the pause would else have to load them all at once. Of a large one, the
+//! rest is loaded like any other page.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_pages::{Cells, Write, runs, writes};
-use loom_protocol::Stamp;
-use loom_units::Moment;
+use loom_protocol::{Path, Stamp};
+use loom_units::{HashMap, Moment};
 
 use super::{ERASE_BUDGET, Refusal, erase};
 use crate::state::layout::{ARRIVALS_PAGE, decode, encode, page_key, parse_page_key};
@@ -18,15 +18,37 @@ const MAX_ARRIVALS: usize = 32;
 /// So many arrivals are copied at once, not counting those that have taken this long. When a festival ends, dozens of shards send
 /// their rooms back at once, and together they would fill the log that the shard's own events need.
 const STARTS: (usize, Duration) = (3, Duration::from_millis(100));
+/// Bounds the pages that are built for one arrival, and so the turn that makes them resident.
+const MAX_BUILT_PAGES: usize = 4096;
+const MAX_BUILT_BYTES: usize = 8 << 20;
 const MAX_EARLY_CHUNKS: usize = 64;
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) struct Arrival {
     pub(super) piece: Piece,
     phase: Phase,
-    /// The page at the piece's prefix, so far. A later leader has none.
-    top: Option<Cells>,
+    built: Built,
     ask_at: Moment,
+}
+
+/// Pages as far as they have come. A later leader has none.
+#[derive(Default)]
+struct Built {
+    pages: HashMap<Path, Cells>,
+    /// All that was applied to them. It never falls, so no page is begun after its first writes were passed over.
+    bytes: usize,
+}
+
+impl Built {
+    /// The top page is built whatever the size: it lists every child and nearly every event needs it.
+    fn apply(&mut self, path: &Path, is_top: bool, run: &[u8]) -> Option<()> {
+        let has_room = self.pages.len() < MAX_BUILT_PAGES && self.bytes < MAX_BUILT_BYTES;
+        if is_top || has_room || self.pages.contains_key(path) {
+            self.bytes += run.len();
+            self.pages.entry_ref(path).or_default().apply_run(run).ok()?;
+        }
+        Some(())
+    }
 }
 
 enum Phase {
@@ -47,7 +69,7 @@ pub(super) fn load(state: &mut State, now: Moment) -> Result<BTreeMap<AttemptId,
     for (key, value) in read_table(&*state.committed, ARRIVALS_PAGE)?.scan(&[]) {
         let (attempt, (piece, seal)): (AttemptId, (Piece, Seal)) = (decode(key)?, decode(value)?);
         state.barriers.push(barrier(attempt, &piece));
-        arrivals.insert(attempt, Arrival { piece, phase: Phase::Sealed(seal), top: None, ask_at: now });
+        arrivals.insert(attempt, Arrival { piece, phase: Phase::Sealed(seal), built: Built::default(), ask_at: now });
     }
     Ok(arrivals)
 }
@@ -75,8 +97,8 @@ impl Engine {
         }
         let phase = Phase::Clearing(Scan::new(&self.state, page_key(&offer.prefix)));
         let piece = Piece { prefix: offer.prefix, holes: offer.holes };
-        let (top, ask_at) = (Some(Cells::default()), self.now.moment + ASK_EVERY);
-        self.moves.arrivals.insert(offer.attempt, Arrival { piece, phase, top, ask_at });
+        let (built, ask_at) = (Built::default(), self.now.moment + ASK_EVERY);
+        self.moves.arrivals.insert(offer.attempt, Arrival { piece, phase, built, ask_at });
     }
 
     /// Returns whether there is more to clear at once.
@@ -117,7 +139,7 @@ impl Engine {
             early.insert(chunk.number, chunk);
             let mut seal = None;
             while let Some(chunk) = early.remove(next) {
-                if self.log_chunk(&arrival.piece, &mut arrival.top, &chunk.batch).is_none() {
+                if self.log_chunk(&arrival.piece, &mut arrival.built, &chunk.batch).is_none() {
                     return self.lift_barrier(attempt);
                 }
                 (*next, seal) = (*next + 1, chunk.seal);
@@ -137,7 +159,7 @@ impl Engine {
     }
 
     /// None if the chunk is malformed, or has a page that this shard owns, as one from a deposed leader may.
-    fn log_chunk(&mut self, piece: &Piece, top: &mut Option<Cells>, batch: &[u8]) -> Option<()> {
+    fn log_chunk(&mut self, piece: &Piece, built: &mut Built, batch: &[u8]) -> Option<()> {
         for run in runs(batch) {
             let (key, run) = run.ok()?;
             let (path, chunk) = parse_page_key(key)?;
@@ -147,8 +169,8 @@ impl Engine {
                     self.agenda.note_arrival(&path, cell, value, &mut self.state.log);
                 }
             }
-            if let Some(top) = top.as_mut().filter(|_| chunk.is_none() && path == piece.prefix) {
-                top.apply_run(run).ok()?;
+            if chunk.is_none() {
+                built.apply(&path, path == piece.prefix, run)?;
             }
             self.state.write_unowned(&path, key, run);
         }
@@ -156,7 +178,7 @@ impl Engine {
     }
 
     pub(crate) fn resolve_arrival(&mut self, attempt: AttemptId, stamp: Option<Stamp>) {
-        let Some(Arrival { piece, phase, top, .. }) = self.moves.arrivals.remove(&attempt) else { return };
+        let Some(Arrival { piece, phase, built, .. }) = self.moves.arrivals.remove(&attempt) else { return };
         self.lift_barrier(attempt);
         self.sweep.note_activity(self.now.moment);
         let Phase::Sealed(seal) = phase else { return };
@@ -164,8 +186,10 @@ impl Engine {
         state.log.write_table(ARRIVALS_PAGE, Write::Remove(&encode(&attempt)));
         let Some(stamp) = stamp else { return };
         state.map.take(&piece, stamp.clock, &mut state.log);
-        if let Some(top) = top.filter(|_| state.resident(piece.prefix.as_str()).is_none()) {
-            state.admit(&piece.prefix, top);
+        for (path, cells) in built.pages {
+            if state.resident(path.as_str()).is_none() {
+                state.admit(&path, cells);
+            }
         }
         state.totals.expired_before = state.totals.expired_before.max(seal.expired_before);
         state.totals.contexts += seal.contexts;

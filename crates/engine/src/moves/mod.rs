@@ -91,6 +91,11 @@ impl Engine {
         std::mem::take(&mut self.moves.ended)
     }
 
+    /// Whether a subtree is on its way here.
+    pub fn is_receiving(&self) -> bool {
+        !self.moves.arrivals.is_empty()
+    }
+
     /// Returns whether there is more to do at once.
     pub(crate) fn advance_moves(&mut self) -> bool {
         if self.moves.is_empty() {

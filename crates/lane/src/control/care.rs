@@ -238,6 +238,7 @@ impl Care {
             elapsed,
             resident_bytes: leading.engine.resident_bytes() as u64,
             contexts: leading.engine.contexts(),
+            is_receiving: leading.engine.is_receiving(),
             events: std::mem::take(&mut leading.events),
             calls: taken.busiest.into_iter().map(|(home, rate)| (home, rate * elapsed.as_secs_f32())).collect(),
             ..lane

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use emberfall_check::Event;
+use emberfall_check::{Event, Room};
 use loom_sim::{Harm, Shape, node_name};
 use loom_units::ShardId;
 use serde_json::json;
@@ -143,5 +143,19 @@ fn a_context_is_not_frozen_for_a_destination_that_is_slow_to_commit() -> Verdict
     stage.release_all();
     stage.run_until("the move", |stage| stage.answer(request).is_some())?;
     assert_eq!(stage.answer(request).map(|answer| answer.status), Some(200));
+    stage.finish()
+}
+
+#[test]
+fn new_regions_leave_the_worlds_shard_before_they_can_be_filled() -> Verdict {
+    let mut stage = stage()?;
+    let open = |region| Event::OpenRegion { region: name(region), treasury: 0 };
+    let world = stamp(&stage.call(open(10))?).shard;
+    for region in 11..13 {
+        stage.call(open(region))?;
+        stage.run_for(ms(80))?;
+        let opened = stage.call(Event::OpenRoom { room: Room::new(name(region), name(0)) })?;
+        assert_ne!(stamp(&opened).shard, world);
+    }
     stage.finish()
 }
