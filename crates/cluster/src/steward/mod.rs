@@ -53,6 +53,7 @@ pub struct Steward {
     record: ShardRecord,
     since: Moment,
     reported: Moment,
+    next_recovery: Moment,
     last_handover: Moment,
     watch: Watch,
     zone_limit: ZoneLimit,
@@ -66,7 +67,7 @@ impl Steward {
         let strikes = last.strikes.saturating_add(u8::from(home_lost_lead)).min(MAX_STRIKES);
         let record = ShardRecord { term, counter: 0, leader, strikes, ..last };
         let (watch, zone_limit) = Default::default();
-        Self { record, since: now, reported: now, last_handover: now, watch, zone_limit }
+        Self { record, since: now, reported: now, next_recovery: now, last_handover: now, watch, zone_limit }
     }
 
     /// Takes a look at the shard, and returns a record to publish if there is news.
@@ -86,12 +87,17 @@ impl Steward {
         if record.leader == record.home && now - self.since > FORGIVEN_AFTER {
             record.strikes = 0;
         }
-        let load_is_due = now - self.reported >= REPORT_INTERVAL_PER_SHARD * directory.shards().len() as u32;
-        // A copy that is well again is no more urgent than load. So one that flaps can't flood a large cluster.
+        let interval = REPORT_INTERVAL_PER_SHARD * directory.shards().len() as u32;
+        let load_is_due = now - self.reported >= interval;
+        // That copies are well again is told no more often than load. So one that flaps can't flood a large cluster.
         let has_only_recovered = self.record.healthy.len() * 2 > self.record.members.len()
             && self.record.healthy.iter().all(|copy| record.healthy.contains(copy));
-        if has_only_recovered && !load_is_due && record.counter > 0 {
-            record.healthy.clone_from(&self.record.healthy);
+        if has_only_recovered && record.healthy != self.record.healthy && record.counter > 0 {
+            if now < self.next_recovery {
+                record.healthy.clone_from(&self.record.healthy);
+            } else {
+                self.next_recovery = now + interval;
+            }
         }
         if record.counter > 0 && record == self.record && !(load_is_due && is_news(&record.load, &load)) {
             return None;

@@ -167,6 +167,23 @@ fn copies_keep_to_separate_machines_and_to_two_in_a_zone() {
 }
 
 #[test]
+fn a_large_cluster_hears_at_once_that_a_copy_is_well_again_unless_it_flaps() {
+    let mut group = Group::plain(5);
+    for id in 2..800 {
+        let record = ShardRecord { id: ShardId(id << 8), ..group.record().clone() };
+        group.directory.merge(group.now, Record::Shard(record));
+    }
+    let vouched_for = [(); 2].map(|()| {
+        group.kill(1);
+        group.run(1);
+        group.restart(1);
+        group.run(2);
+        group.record().healthy.len()
+    });
+    assert_eq!(vouched_for, [5, 4]);
+}
+
+#[test]
 fn a_flapping_home_waits_longer_each_time_for_the_lead() {
     let mut group = Group::plain(5);
     let mut waits = Vec::new();
