@@ -18,6 +18,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Two eager followers, two lazy ones](lazy-replication.md): five copies for about half the messages.
 - [One shard for each core](shards-per-core.md): four were built and measured, and cost more than they gave.
 - [Trusting a disk after a restart](rejoining.md): old and empty disks, and the arguments that lost writes in tests.
+- [Scrubbing](scrubbing.md): finding damage to pages that nobody reads.
 - [The disk](storage.md): one log for the node, one page store for each copy.
 
 ## Nodes and the cluster

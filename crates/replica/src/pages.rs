@@ -165,6 +165,20 @@ impl Pages {
         Ok((batch.take(), next))
     }
 
+    /// Has the disk check about `max_bytes` of stored pages, from `from` on. Returns how much that was, and where to go
+    /// on if any are left.
+    pub(crate) fn check_stored(&self, from: &[u8], max_bytes: usize) -> Result<(usize, Option<Vec<u8>>), DiskError> {
+        let (mut bytes, mut next) = (0, None);
+        self.reading(|layers| {
+            layers.disk.scan_pages(layers.shard, from, &mut |key, page| {
+                bytes += key.len() + page.len();
+                next = (bytes >= max_bytes).then(|| successor(key));
+                next.is_none()
+            })
+        })?;
+        Ok((bytes, next))
+    }
+
     fn reading<T>(&self, read: impl FnOnce(&mut Layers) -> Result<T, DiskError>) -> Result<T, DiskError> {
         let layers = &mut *self.0.borrow_mut();
         if !layers.readable {

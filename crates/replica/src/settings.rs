@@ -46,6 +46,10 @@ pub struct Settings {
     pub window_bytes: usize,
     /// The pace of one snapshot, counted before compression.
     pub snapshot_bytes_per_second: usize,
+    /// The pace at which stored pages are read only to check them.
+    pub scrub_bytes_per_second: usize,
+    /// The pause after all have been read.
+    pub scrub_rest: Duration,
     /// A copy that holds nothing, and hears from nobody for this long, removes itself.
     pub orphan_timeout: Duration,
 }
@@ -65,6 +69,8 @@ impl Default for Settings {
             message_bytes: 256 << 10,
             window_bytes: 2 << 20,
             snapshot_bytes_per_second: 32 << 20,
+            scrub_bytes_per_second: 32 << 10,
+            scrub_rest: Duration::from_secs(3600),
             orphan_timeout: Duration::from_secs(60),
         }
     }

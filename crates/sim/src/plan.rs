@@ -43,6 +43,7 @@ impl Shape {
         let copies = &mut tuning.copies;
         copies.checkpoint_log_bytes = random.pick(&[200, 2 << 10, 16 << 10]);
         copies.checkpoint_age = ms(random.pick(&[300, 3000, 60_000]));
+        copies.scrub_rest = copies.checkpoint_age;
         copies.retained_log_bytes = random.pick(&[500, 8 << 10, 1 << 20]);
         copies.backlog_bytes = random.pick(&[2 << 10, 1 << 20]);
         copies.cache_bytes = random.pick(&[200, 1 << 20]);

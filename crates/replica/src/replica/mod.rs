@@ -13,6 +13,7 @@ mod peer;
 mod rebuild;
 mod report;
 mod roll_call;
+mod scrub;
 mod snapshot;
 mod start;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use self::election::Campaign;
 use self::follower::Following;
 use self::leader::Lead;
 use self::rebuild::{Incoming, Life};
+use self::scrub::Scrub;
 use self::writer::Writer;
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body, Message};
@@ -51,6 +53,7 @@ pub struct Replica {
     post: Post,
     pages: Pages,
     checkpoints: Checkpoints,
+    scrub: Scrub,
     /// As of the last applied entry.
     members: Members,
     /// The last membership that all of its voters are known to hold.
@@ -133,6 +136,7 @@ impl Replica {
         self.poll_follower(now);
         self.write(now);
         deadline = deadline.min(self.poll_checkpoints(now));
+        self.poll_scrub(now);
         self.post.deliver(self.standing, out);
         if self.is_drained() { now } else { deadline }
     }

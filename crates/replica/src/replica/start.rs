@@ -3,7 +3,7 @@
 use loom_units::{Moment, NodeId, Random, ShardId};
 use raft::Raft;
 
-use super::{Campaign, Checkpoints, Following, Life, Replica, Writer};
+use super::{Campaign, Checkpoints, Following, Life, Replica, Scrub, Writer};
 use crate::log::{Log, Position};
 use crate::post::Post;
 use crate::saved::{self, Checkpoint, Contents, Promises, State};
@@ -55,6 +55,7 @@ impl Replica {
             post: Post::new(random.next_u64()),
             pages: Pages::new(host.disk.clone(), shard),
             checkpoints: Checkpoints::new(0, &mut random),
+            scrub: Scrub::default(),
             members: Members::default(),
             standing: Promises::NONE.standing,
             contents: Promises::NONE.contents,

@@ -69,6 +69,20 @@ fn a_leader_that_reads_a_damaged_page_is_rebuilt() {
 }
 
 #[test]
+fn damage_to_a_page_that_nobody_reads_is_found_and_repaired() {
+    let mut world = World::five();
+    world.write(200);
+    world.run(5000);
+    for node in [0, 3] {
+        let (key, _) = world.folder(node).pages.pop_last().unwrap();
+        world.nodes[node].disk.folder.borrow_mut().rotten_pages.insert(key);
+    }
+    world.run(20_000);
+    assert!([0, 3].iter().all(|&node| world.view(node).counters.snapshots_installed == 1));
+    world.settle();
+}
+
+#[test]
 fn a_damaged_copy_keeps_its_files_while_the_others_are_away() {
     let mut world = World::five();
     world.write(200);

@@ -76,6 +76,7 @@ pub(crate) fn small_settings() -> Settings {
         message_bytes: 1000,
         window_bytes: 4000,
         snapshot_bytes_per_second: 200_000,
+        scrub_rest: Duration::from_secs(10),
         orphan_timeout: Duration::from_secs(5),
         ..Settings::default()
     }
