@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{BadHandshake, Hello, Purpose};
+use super::retransmission;
 use crate::logging::Throttle;
 use crate::mailbox::Mail;
 use crate::node::Node;
@@ -60,6 +61,7 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
 }
 
 async fn answer(node: &Node, socket: TcpStream) -> Result<(), BadHandshake> {
+    retransmission::hasten(&socket);
     let mut stream = stream::accept(socket, node.tls().map(|tls| &tls.for_peers)).await?;
     let hello = match Hello::read(&mut stream).await {
         Err(refusal @ BadHandshake::Version(_)) => {
@@ -153,6 +155,7 @@ async fn open(node: &Node, address: &str, purpose: Purpose) -> Result<(Stream, H
         let _ = socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO));
         return Err(DialFailure::Refused);
     }
+    retransmission::hasten(&socket);
     let handshake = async {
         let mut stream = stream::connect(socket, node.tls().map(|tls| &tls.to_peers)).await?;
         own_hello(node, purpose).write(&mut stream).await?;

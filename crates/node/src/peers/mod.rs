@@ -10,6 +10,7 @@ pub(crate) mod frame;
 pub(crate) mod handshake;
 mod link;
 mod links;
+mod retransmission;
 
 pub(crate) use dialling::{DialFailure, Established, greet, serve, spread_verdict};
 pub(crate) use faults::Faults;

@@ -1,0 +1,29 @@
+//! Has TCP repeat a lost packet sooner on links between nodes.
+//!
+//! Its usual wait is at least 200 ms and doubles with each further loss. That suits the Internet, but here it is as long
+//! as an event may hold its locks, or a move its context, so on a lossy link most of them would fail and start over.
+
+use tokio::net::TcpStream;
+
+/// Does what the kernel allows. Without it a link only recovers more slowly.
+#[cfg(target_os = "linux")]
+pub(super) fn hasten(socket: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    /// From Linux 6.15 on. It also shortens the delay of acknowledgements to match.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// The kernel adds the link's round trip to it.
+    const SHORTEST_WAIT_US: libc::c_int = 20_000;
+
+    // The wait does not double while few packets are in flight.
+    let _unsupported = socket2::SockRef::from(socket).set_tcp_thin_linear_timeouts(true);
+    let (wait, length) = (SHORTEST_WAIT_US, size_of::<libc::c_int>() as libc::socklen_t);
+    #[expect(unsafe_code, reason = "no library offers this option yet")]
+    // SAFETY: the socket is open, and the kernel only reads `length` bytes of `wait` during the call.
+    let _unsupported = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const wait).cast(), length)
+    };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn hasten(_: &TcpStream) {}
