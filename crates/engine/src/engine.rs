@@ -12,7 +12,7 @@ use loom_units::{HashMap, Moment, Now, Random, ShardId};
 use crate::events::{Heat, Intake, Jobs};
 use crate::moves::Moves;
 use crate::run::{Lent, Runner};
-use crate::spanning::{Decisions, Holds, Intents};
+use crate::spanning::{Decisions, Holds, Intents, Pace};
 use crate::state::{Blocker, Piece, State};
 use crate::upkeep::{Agenda, Couriers, Outputs, Sweep};
 use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Routes, Verdict};
@@ -47,6 +47,7 @@ pub struct Engine {
     pub(crate) intents: Intents,
     pub(crate) decisions: Decisions,
     pub(crate) holds: Holds,
+    pub(crate) pace: Pace,
     pub(crate) moves: Moves,
     pub(crate) outputs: Outputs,
     pub(crate) agenda: Agenda,
@@ -139,6 +140,7 @@ impl Engine {
             verdicts: HashMap::default(),
             intake: Intake::default(),
             holds: Holds::default(),
+            pace: Pace::default(),
             couriers: Couriers::default(),
             next_tick: now.moment,
             settings,
@@ -192,6 +194,12 @@ impl Engine {
         self.next_tick = now.moment;
     }
 
+    /// `shard` is silent, and its copies have told the lane's routes what it has given away.
+    pub fn handle_new_routes(&mut self, now: Now, shard: ShardId) {
+        self.set_time(now);
+        self.reroute_calls_to(shard);
+    }
+
     /// A watchdog's verdict on calls with this fingerprint.
     pub fn handle_verdict(&mut self, now: Now, fingerprint: u64, verdict: Verdict) {
         if self.verdicts.get(&fingerprint).is_none_or(|known| known.0 != Verdict::Guilty) {
@@ -206,14 +214,14 @@ impl Engine {
         self.set_time(now);
         self.take_gathered_requests();
         if now.moment >= self.next_tick {
-            self.tick();
+            self.tick(log_has_room);
         }
         self.intake.set_budget(log_has_room);
         self.hand_over_decided();
         let mut more = false;
         if log_has_room {
             more |= self.fire_timers();
-            more |= self.run_woken_jobs();
+            self.run_woken_jobs();
             more |= self.drain_intake();
             more |= self.advance_moves();
             self.deliver_follow_ups();
@@ -239,13 +247,13 @@ impl Engine {
             || self.state.resident_bytes > self.settings.resident_bytes
     }
 
-    fn tick(&mut self) {
+    fn tick(&mut self, log_has_room: bool) {
         let (now, verdicts) = (self.now.moment, self.verdicts.len());
         self.verdicts.retain(|_, &mut (_, until)| now < until);
         if self.verdicts.len() < verdicts {
             self.jobs.wake(Blocker::Suspicion);
         }
-        self.time_out_jobs();
+        self.time_out_jobs(log_has_room);
         self.ask_about_intents();
         self.resend_decisions();
         self.time_out_holds();
@@ -273,6 +281,7 @@ impl Engine {
     pub fn seal(&mut self) -> Vec<u8> {
         assert!(!self.state.damaged, "a batch that may rest on a misread page must not be proposed");
         self.feed_watchers();
+        self.pace.note_seal(self.now.moment);
         self.jobs.wake(Blocker::Batch);
         let fresh = self.mail.spare.pop().unwrap_or_default();
         self.mail.held.push_back(std::mem::replace(&mut self.mail.holding, fresh));
@@ -290,6 +299,7 @@ impl Engine {
             self.mail.spare.push(letters);
         }
         self.state.log.committed += 1;
+        self.pace.note_commit(self.now.moment);
     }
 
     /// The messages to send. The caller empties it.

@@ -194,8 +194,11 @@ impl Lane {
     fn poll_gateway(&mut self, now: Now) -> Moment {
         let mut changed = std::mem::take(&mut self.router.changed);
         changed.dedup();
-        for &(shard, _) in changed.iter().filter(|(_, change)| *change == Change::Leader) {
-            self.copies.values_mut().filter_map(Copy::engine).for_each(|engine| engine.handle_new_leader(now, shard));
+        for &(shard, change) in &changed {
+            self.copies.values_mut().filter_map(Copy::engine).for_each(|engine| match change {
+                Change::Leader => engine.handle_new_leader(now, shard),
+                Change::Routes => engine.handle_new_routes(now, shard),
+            });
         }
         let (calls, subscriptions, mut desk) = self.gateway(now.moment);
         for (shard, change) in changed {

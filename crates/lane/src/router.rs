@@ -21,6 +21,8 @@ const SILENCE: Duration = Duration::from_millis(100);
 /// Copies that have not answered by the time that they are asked this often are out of reach. Rounds are counted, and
 /// not time, so that a pause of this process is not held against them.
 const ROUNDS_TO_ANSWER: u32 = 4;
+/// A busy shard is often silent for one round, and seldom for this many.
+const ROUNDS_TO_WORRY: u32 = 2;
 /// A shard that nothing has been sent to for this long is no longer searched for.
 const INTEREST_LASTS: Duration = Duration::from_secs(2);
 /// A redirect has the shard's whole map fetched, at most this often, so that its other routes are known beforehand.
@@ -214,7 +216,8 @@ impl Router {
                 nodes.sort_unstable();
                 nodes.dedup();
                 (silence.rounds, silence.asked) = (silence.rounds + 1, nodes.len());
-                let with_map = now >= contact.copies_map_at;
+                // A map that was fetched for a short silence a moment ago lacks what has moved since.
+                let with_map = now >= contact.copies_map_at || silence.rounds == ROUNDS_TO_WORRY;
                 if with_map {
                     contact.copies_map_at = now + MAP_EVERY;
                 }

@@ -1,15 +1,19 @@
 //! Takes calls in fairly.
 //!
 //! A call normally runs the moment it arrives. When the turn's budget is spent, or its home has too much under way,
-//! it joins that home's own queue. Half of the service goes round the queues, so a flooded context fills its own and is
-//! refused, while its neighbours hardly wait. The other half goes to the oldest calls, so a context that is merely
-//! popular does not starve when the whole shard is overloaded.
+//! it joins that home's own queue. A third of the service goes round the queues, so a flooded context fills its own,
+//! while its neighbours hardly wait. The rest goes to the oldest calls, so a context that is merely popular does not
+//! starve when the whole shard is overloaded.
 //!
-//! A call that follows a queued call of its client joins the same queue. In any other it might come up first, and would
-//! have to be bounced.
+//! A call is as old as its first sending. One that was redirected, refused, or held back behind its client's previous
+//! call has done its waiting, and would otherwise do it again at every try.
+//!
+//! A call that follows a queued call of its client joins the same queue, behind it. Anywhere else it might come up
+//! first, and would have to be bounced.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
+use std::ops::Bound;
 use std::time::Duration;
 
 use loom_protocol::{CallError, ErrorCode, Path};
@@ -20,25 +24,38 @@ use super::{Asker, CallOrigin, Origin, records};
 use crate::state::Piece;
 use crate::{Address, Engine, Message, Purpose, Request, Response};
 
-/// Calls run on arrival between two turns. A flood's neighbours wait a few turns, so these must be short.
+/// Calls run on arrival between two turns.
 const ARRIVALS_PER_TURN: u32 = 512;
+/// While calls are queued, turns are kept much shorter. A commit takes several turns, and a lock is held for two commits,
+/// so long turns would make a busy shard's events wait for each other's locks on top of waiting for the core.
+const ARRIVALS_PAST_QUEUES: u32 = 96;
 /// Calls taken from queues in one turn. It is less than a node reads in one, so that a flood ends up in its own queue and
-/// not in a socket that it shares; and not much less, or a lane could spend all its time on refusals.
-const QUEUED_PER_TURN: usize = 384;
+/// not in a socket that it shares.
+const QUEUED_PER_TURN: usize = 144;
+const OLDEST_PER_TURN: usize = 96;
 /// Calls taken from one queue before the next has its turn.
 const QUANTUM: usize = 16;
 const GROUP: usize = 16;
-/// A call that has been queued this long is refused: its gateway would give up before it could be answered. Until then
-/// waiting is better, since it costs nothing, while a refused call comes back with all that its client has sent since.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
-/// A long queue is fine if it is a burst, as after a failover. If it is also this slow it is a flood, and is kept that
-/// short until it has run empty, so that it leaves the memory for queues to its neighbours.
+/// Calls of one home that were sent this close together are served together.
+const SAME_AGE: Duration = Duration::from_millis(20);
+/// A call's age rests on its `at`, which its client chooses. This is the most that a false one can gain.
+const MAX_AGE: Duration = Duration::from_secs(10);
+/// A call that has been queued this long is refused, since its gateway has given up. Until then waiting is better: it
+/// costs nothing, while a refused call comes back with all that its client has sent since.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
+/// If its home has no room for it, it is refused while its gateway can still pass the reason on.
+const MAX_DELAY_WITHOUT_ROOM: Duration = Duration::from_secs(3);
+/// A long queue is fine if it is a burst, as after a failover. If it is also this slow it is a flood, until it runs empty.
 const LONG_QUEUE: usize = 32_768;
 const FLOOD_DELAY: Duration = Duration::from_millis(400);
-/// A refused client is asked to wait between one and three times this.
+/// A flooded home refuses calls that were sent this much later than those that it is serving, and has them come back
+/// when their turn is half as far off. So a call is refused about once, and loses nothing by it.
+const FLOOD_HORIZON: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// A client that is refused for lack of memory is asked to wait between one and three times this.
 const COME_BACK_AFTER_MS: u32 = 1200;
-/// Long queues refuse calls once all queues together take half of this, and short ones at all of it.
-const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// Long queues refuse calls once all queues together take two thirds of this, and short ones at all of it.
+const MAX_QUEUED_BYTES: usize = 96 << 20;
 const MAX_WAITING_AT_HOME: u32 = 32_768;
 const MAX_WAITING: usize = 131_072;
 /// Real attempts across shards, under way from one home.
@@ -51,8 +68,9 @@ pub(crate) struct Intake {
     /// Only homes that have something queued or waiting.
     homes: HashMap<Path, Home>,
     rotation: VecDeque<Path>,
-    /// When calls joined which queue. The rotation may have served them since.
-    by_age: VecDeque<(Path, Moment)>,
+    /// The first call of each queue.
+    fronts: BTreeMap<Place, Path>,
+    last_serial: u64,
     /// The clients that have calls queued.
     lines: HashMap<u64, Line>,
     queued_bytes: usize,
@@ -61,17 +79,28 @@ pub(crate) struct Intake {
     budget: u32,
 }
 
-/// Where a client's latest queued call is, and its `seq`.
+/// A call's place in the one order of all queues: when it will reach [`MAX_AGE`], and a serial number.
+type Place = (Moment, u64);
+
+/// Where a client's latest queued call is.
 struct Line {
     queue: Path,
-    last: u64,
+    last: Place,
+}
+
+struct Queued {
+    from: Address,
+    request: Box<Request>,
+    joined: Moment,
 }
 
 #[derive(Default)]
 pub(crate) struct Home {
-    queue: VecDeque<(Address, Request, Moment)>,
+    queue: BTreeMap<Place, Queued>,
     in_rotation: bool,
     is_flooded: bool,
+    /// The latest place that has been served.
+    served: Moment,
     pub(crate) waiting: u32,
     pub(crate) attempts: u32,
 }
@@ -88,7 +117,11 @@ impl Home {
 
 impl Intake {
     pub(crate) fn set_budget(&mut self, log_has_room: bool) {
-        self.budget = if log_has_room { ARRIVALS_PER_TURN } else { 0 };
+        self.budget = match log_has_room {
+            false => 0,
+            true if self.fronts.is_empty() => ARRIVALS_PER_TURN,
+            true => ARRIVALS_PAST_QUEUES,
+        };
     }
 
     pub(crate) fn update(&mut self, path: &Path, change: impl FnOnce(&mut Home)) {
@@ -99,16 +132,42 @@ impl Intake {
         }
     }
 
-    /// The next call in a home's queue, if `is_due` holds of the home and of when the call joined it.
-    fn take_front(&mut self, path: &Path, is_due: impl Fn(&Home, Moment) -> bool) -> Option<(Address, Request)> {
-        let home = self.homes.get_mut(path).filter(|home| home.queue.front().is_some_and(|it| is_due(home, it.2)))?;
-        let (from, request, _) = home.queue.pop_front()?;
-        self.queued_bytes -= size(&request);
-        let key = line_key(&request);
-        if self.lines.get(&key).is_some_and(|line| line.last == request.call.seq) {
+    fn enqueue(&mut self, path: Path, due: Moment, call: Queued) {
+        self.last_serial += 1;
+        let (place, now) = ((due, self.last_serial), call.joined);
+        self.queued_bytes += size(&call.request);
+        let home = self.homes.entry_ref(&path).or_default();
+        if !std::mem::replace(&mut home.in_rotation, true) {
+            self.rotation.push_back(path.clone());
+        }
+        let front = home.queue.first_key_value().map(|(&front, call)| (front, now - call.joined));
+        if home.queue.is_empty() {
+            home.served = due;
+        }
+        home.is_flooded |= home.queue.len() >= LONG_QUEUE && front.is_some_and(|(_, delay)| delay > FLOOD_DELAY);
+        if front.is_none_or(|(front, _)| place < front) {
+            front.and_then(|(front, _)| self.fronts.remove(&front));
+            self.fronts.insert(place, path.clone());
+        }
+        self.lines.insert(line_key(&call.request), Line { queue: path, last: place });
+        home.queue.insert(place, call);
+    }
+
+    /// The first call in a home's queue, if it is `wanted`.
+    fn take_front(&mut self, path: &Path, wanted: impl Fn(&Home, Place, &Queued) -> bool) -> Option<Queued> {
+        let home = self.homes.get_mut(path)?;
+        home.queue.first_key_value().filter(|&(&place, call)| wanted(home, place, call))?;
+        let (place, call) = home.queue.pop_first()?;
+        home.served = home.served.max(place.0);
+        if let (Some(path), Some(&next)) = (self.fronts.remove(&place), home.queue.keys().next()) {
+            self.fronts.insert(next, path);
+        }
+        self.queued_bytes -= size(&call.request);
+        let key = line_key(&call.request);
+        if self.lines.get(&key).is_some_and(|line| line.last == place) {
             self.lines.remove(&key);
         }
-        Some((from, request))
+        Some(call)
     }
 }
 
@@ -142,12 +201,12 @@ impl Engine {
         if !self.intake.gathered.is_empty() {
             let mut gathered = std::mem::take(&mut self.intake.gathered);
             self.state.prefetch_all(gathered.iter().map(|(_, request)| request.home()));
-            gathered.drain(..).for_each(|(from, request)| self.take_request(from, *request));
+            gathered.drain(..).for_each(|(from, request)| self.take_request(from, request));
             self.intake.gathered = gathered;
         }
     }
 
-    fn take_request(&mut self, from: Address, request: Request) {
+    fn take_request(&mut self, from: Address, request: Box<Request>) {
         let intake = &mut self.intake;
         let follows = request.after.is_some() && !intake.lines.is_empty();
         let line = if follows { intake.lines.get(&line_key(&request)) } else { None };
@@ -156,42 +215,39 @@ impl Engine {
         let has_room = home.is_none_or(|home| home.queue.is_empty() && home.has_room());
         if has_room && intake.budget > 0 && self.jobs.parked.len() < MAX_WAITING {
             intake.budget -= 1;
-            return self.start(from, request);
+            return self.start(from, *request);
         }
-        let length = home.map_or(0, |home| home.queue.len());
-        let is_flooded = length >= LONG_QUEUE && home.is_some_and(|home| home.is_flooded);
-        if is_flooded || intake.queued_bytes > MAX_QUEUED_BYTES >> u32::from(length > QUANTUM) {
+        let age = Duration::from_millis(self.now.unix_ms.saturating_sub(request.call.at));
+        let due = (self.now.moment + MAX_AGE.saturating_sub(age)).max(line.map_or(Moment(0), |line| line.last.0));
+        let ahead = home.filter(|home| home.is_flooded).map_or(Duration::ZERO, |home| due - home.served);
+        if ahead > FLOOD_HORIZON {
+            let after_ms = Some((ahead - FLOOD_HORIZON / 2).min(LONGEST_PAUSE).as_millis() as u32);
+            let error = CallError::new(ErrorCode::Overloaded, "the context is flooded");
+            return self.refuse(from, &request, CallError { after_ms, ..error });
+        }
+        let is_long = home.is_some_and(|home| home.queue.len() > QUANTUM);
+        if intake.queued_bytes > if is_long { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES } {
             let error = overloaded("the context's queue is full", self.random.next_u64());
             return self.refuse(from, &request, error);
         }
         let path = path.clone();
-        intake.queued_bytes += size(&request);
-        let home = intake.homes.entry_ref(&path).or_default();
-        if !std::mem::replace(&mut home.in_rotation, true) {
-            intake.rotation.push_back(path.clone());
-        }
-        if home.queue.back().is_none_or(|&(.., since)| since < self.now.moment) {
-            intake.by_age.push_back((path.clone(), self.now.moment));
-        }
-        intake.lines.insert(line_key(&request), Line { queue: path, last: request.call.seq });
-        home.queue.push_back((from, request, self.now.moment));
-        home.is_flooded |= length >= LONG_QUEUE && self.now.moment - home.queue[0].2 > FLOOD_DELAY;
+        intake.enqueue(path, due, Queued { from, request, joined: self.now.moment });
     }
 
     /// Returns whether it stopped only because the turn is over.
     pub(crate) fn drain_intake(&mut self) -> bool {
-        let served = self.serve_oldest(QUEUED_PER_TURN / 2);
-        served + self.serve_in_rotation(QUEUED_PER_TURN - served) >= QUEUED_PER_TURN || !self.intake.by_age.is_empty()
+        let served = self.serve_oldest(OLDEST_PER_TURN);
+        served + self.serve_in_rotation(QUEUED_PER_TURN - served) >= QUEUED_PER_TURN
     }
 
     fn serve_oldest(&mut self, budget: usize) -> usize {
-        let mut served = 0;
-        while let Some((path, until)) = self.intake.by_age.pop_front() {
-            served += self.serve(&path, until, budget - served);
-            if served == budget {
-                self.intake.by_age.push_front((path, until));
-                break;
-            }
+        let (mut served, mut after) = (0, Bound::Unbounded);
+        while served < budget
+            && self.jobs.parked.len() < MAX_WAITING
+            && let Some((&place, path)) = self.intake.fronts.range((after, Bound::Unbounded)).next()
+        {
+            served += self.serve(&path.clone(), place.0 + SAME_AGE, budget - served);
+            after = Bound::Excluded(place);
         }
         served
     }
@@ -212,28 +268,32 @@ impl Engine {
         served
     }
 
-    /// Starts at most `limit` of the calls that joined a home's queue `until` then, and returns how many.
+    /// Starts at most `limit` of a home's calls, none with a place after `until`, and returns how many.
     fn serve(&mut self, path: &Path, until: Moment, limit: usize) -> usize {
-        let now = self.now.moment;
-        while let Some((from, request)) = self.intake.take_front(path, |_, since| now - since > MAX_QUEUE_DELAY) {
+        let (now, mut served) = (self.now.moment, 0);
+        let is_stale = |home: &Home, _, call: &Queued| {
+            now - call.joined > if home.has_room() { MAX_QUEUE_DELAY } else { MAX_DELAY_WITHOUT_ROOM }
+        };
+        while let Some(Queued { from, request, .. }) = self.intake.take_front(path, is_stale) {
             // It has waited long enough not to need a pause as well.
             self.refuse(from, &request, CallError::new(ErrorCode::Overloaded, "the context's queue is too slow"));
         }
-        for served in 0..limit {
-            let has_room = self.jobs.parked.len() < MAX_WAITING;
-            let next = self.intake.take_front(path, |home, since| has_room && home.has_room() && since <= until);
-            let Some((from, request)) = next else { return served };
-            self.start(from, request);
+        while served < limit
+            && self.jobs.parked.len() < MAX_WAITING
+            && let Some(call) = self.intake.take_front(path, |home, (due, _), _| home.has_room() && due <= until)
+        {
+            self.start(call.from, *call.request);
+            served += 1;
         }
-        limit
+        served
     }
 
     /// Redirects what is queued for a piece that has moved away, which would else wait its turn only to be told so.
     pub(crate) fn send_queued_calls_on(&mut self, piece: &Piece) {
         let gone: Vec<Path> = self.intake.rotation.iter().filter(|home| piece.covers(home.as_str())).cloned().collect();
         for home in gone {
-            while let Some((from, request)) = self.intake.take_front(&home, |_, _| true) {
-                self.start(from, request);
+            while let Some(call) = self.intake.take_front(&home, |_, _, _| true) {
+                self.start(call.from, *call.request);
             }
         }
     }

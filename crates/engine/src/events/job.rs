@@ -1,6 +1,7 @@
 //! Jobs, and the table of those that are waiting.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 
 use compact_str::CompactString;
 use loom_protocol::{Path, Payload};
@@ -55,7 +56,7 @@ pub(crate) struct Job {
     pub(crate) firm: bool,
     /// Whether it counts against its home's limit of attempts.
     pub(crate) counted_attempt: bool,
-    woken: bool,
+    pub(super) woken: bool,
 }
 
 pub(crate) enum Origin {
@@ -167,6 +168,8 @@ pub(crate) struct Jobs {
     by_attempt: HashMap<AttemptId, Vec<u64>>,
     waiters: HashMap<Blocker, Vec<u64>>,
     woken: VecDeque<u64>,
+    /// Woken by the end of their clients' previous events. They hold nothing yet, and can be a long backlog.
+    next_in_line: BinaryHeap<Reverse<(Age, u64)>>,
     last_id: u64,
 }
 
@@ -179,6 +182,7 @@ impl Jobs {
             by_attempt: HashMap::default(),
             waiters: HashMap::default(),
             woken: VecDeque::new(),
+            next_in_line: BinaryHeap::new(),
             last_id: random.next_u64(),
         }
     }
@@ -188,7 +192,7 @@ impl Jobs {
     }
 
     pub(crate) fn any_woken(&self) -> bool {
-        !self.woken.is_empty()
+        !self.woken.is_empty() || !self.next_in_line.is_empty()
     }
 
     pub(crate) fn put_back(&mut self, job: Lent<Job>) {
@@ -207,13 +211,23 @@ impl Jobs {
     }
 
     pub(crate) fn wake_job(&mut self, id: u64) {
-        if self.parked.get_mut(&id).is_some_and(|job| !std::mem::replace(&mut job.woken, true)) {
-            self.woken.push_back(id);
+        let Some(job) = self.parked.get_mut(&id).filter(|job| !job.woken) else { return };
+        job.woken = true;
+        match job.blocked {
+            Some((Blocker::Predecessor(_), _)) => self.next_in_line.push(Reverse((job.age, id))),
+            _ => self.woken.push_back(id),
         }
     }
 
     pub(super) fn next_woken(&mut self) -> Option<Lent<Job>> {
         let mut job = std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| self.parked.remove(&id))?;
+        job.woken = false;
+        Some(job)
+    }
+
+    pub(super) fn oldest_next_in_line(&mut self) -> Option<Lent<Job>> {
+        let mut ids = std::iter::from_fn(|| self.next_in_line.pop()).map(|Reverse((_, id))| id);
+        let mut job = ids.find_map(|id| self.parked.remove(&id))?;
         job.woken = false;
         Some(job)
     }

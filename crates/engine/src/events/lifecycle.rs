@@ -11,8 +11,10 @@ use crate::run::{Ending, Handlers, Lent, fingerprint};
 use crate::state::{Blocker, Slot, Stops};
 use crate::{Engine, Failure, Message, Mode, Response, Verdict};
 
-/// Woken jobs that are run in one turn.
-const TURN_BUDGET: usize = 1024;
+/// Jobs that have waited for a lock or an answer, run in one turn. Others may be waiting for them, so they go first.
+const WOKEN_PER_TURN: usize = 1024;
+/// Jobs that have waited for their clients' previous events, run in one turn.
+const NEXT_IN_LINE_PER_TURN: usize = 96;
 /// No job runs while the open batch is this large. A batch is one entry and an entry one packet, so one that no link
 /// carries would stop the shard for good.
 pub(crate) const FULL_BATCH_BYTES: usize = 16 << 20;
@@ -27,13 +29,15 @@ pub(crate) enum Stop {
 }
 
 impl Engine {
-    /// Returns whether more are woken.
-    pub(crate) fn run_woken_jobs(&mut self) -> bool {
-        for _ in 0..TURN_BUDGET {
-            let Some(job) = self.jobs.next_woken() else { return false };
+    pub(crate) fn run_woken_jobs(&mut self) {
+        for _ in 0..WOKEN_PER_TURN {
+            let Some(job) = self.jobs.next_woken() else { break };
             self.advance(job);
         }
-        true
+        for _ in 0..NEXT_IN_LINE_PER_TURN {
+            let Some(job) = self.jobs.oldest_next_in_line() else { break };
+            self.advance(job);
+        }
     }
 
     pub(crate) fn advance(&mut self, mut job: Lent<Job>) {

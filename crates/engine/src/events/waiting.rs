@@ -7,17 +7,14 @@ use loom_units::{Moment, ShardId};
 
 use super::{Job, Origin};
 use crate::run::Lent;
+use crate::spanning::Pace;
 use crate::state::{Blocker, Holder};
 use crate::{Engine, Mode};
 
 /// A job that holds nothing can't be part of a deadlock by itself, so it first gives the holder time to finish.
 const WOUND_AFTER: Duration = Duration::from_millis(20);
-/// A holder that has taken this long probably needs a silent shard, and that wait must not spread through queues.
-/// It doubles each time that a job has had to let others pass, or it would starve where every holder takes that long.
-const CLAIMS_LAST: Duration = Duration::from_millis(100);
+/// See [`Job::claims_last`].
 const MAX_DOUBLINGS: u32 = 4;
-/// On one page. A crowd of local events that waits for one thing gets through when the first of them does.
-const MAX_LOCAL_CLAIMS: usize = 32;
 
 /// An event that is stuck, for an operator.
 #[derive(Clone, Debug)]
@@ -35,8 +32,10 @@ pub struct Wait {
 }
 
 impl Job {
-    fn claims_last(&self) -> Duration {
-        CLAIMS_LAST * (1 << self.lapses.min(MAX_DOUBLINGS))
+    /// A holder that has taken this long probably needs a silent shard, and that wait must not spread through queues.
+    /// It doubles each time that a job has had to let others pass, or it would starve where every holder takes that long.
+    fn claims_last(&self, pace: &Pace) -> Duration {
+        pace.allowance(self.lapses.min(MAX_DOUBLINGS))
     }
 }
 
@@ -49,7 +48,8 @@ impl Engine {
                 self.jobs.by_event.insert((call.client.clone(), call.seq), job.id);
             }
         }
-        let since = job.blocked.map_or(self.now.moment, |(_, since)| since);
+        let earlier = job.blocked.filter(|(blocker, _)| !matches!(blocker, Blocker::Predecessor(_)));
+        let since = earlier.map_or(self.now.moment, |(_, since)| since);
         job.blocked = blocker.map(|blocker| (blocker, since));
         if let Some(blocker) = blocker {
             self.jobs.wait_for(blocker, job.id);
@@ -73,7 +73,7 @@ impl Engine {
     pub(super) fn stake_claims(&mut self, job: &mut Job, blocker: Option<Blocker>) {
         let queues = match blocker {
             Some(Blocker::Intent(holder)) => {
-                let is_young = self.now.moment - self.intents.since(holder) < job.claims_last();
+                let is_young = self.now.moment - self.intents.last_active(holder) < job.claims_last(&self.pace);
                 job.lapses += u32::from(!is_young);
                 is_young
             }
@@ -84,18 +84,17 @@ impl Engine {
         if !queues || job.mode != Mode::Real {
             return self.drop_claims(job);
         }
-        let had_claims = !job.claims.is_empty();
         self.remove_claims(job);
         let accesses = &mut self.runner.trace.accesses;
         accesses.sort_unstable();
         accesses.dedup();
         let local = job.attempt.is_none();
         let holder = Holder::Claim { job: job.id, age: job.age, firm: job.firm, local };
-        for on_page in accesses.chunk_by(|a, b| a.0 == b.0) {
-            let locks = &mut self.state.pages[on_page[0].0].locks;
-            if had_claims || !local || locks.local_claims() < MAX_LOCAL_CLAIMS {
-                on_page.iter().for_each(|(_, access)| locks.add(access, holder));
-                job.claims.extend(on_page.iter().map(|(slot, access)| (*slot, access.clone(), holder)));
+        for (slot, access) in accesses {
+            let locks = &mut self.state.pages[*slot].locks;
+            if !local || !locks.is_claimed_for(access, job.age) {
+                locks.add(access, holder);
+                job.claims.push((*slot, access.clone(), holder));
             }
         }
     }
@@ -114,15 +113,18 @@ impl Engine {
         }
     }
 
-    pub(crate) fn time_out_jobs(&mut self) {
+    pub(crate) fn time_out_jobs(&mut self, can_run: bool) {
         let now = self.now.moment;
         let blocked_for = |job: &Job| job.blocked.map_or(Duration::ZERO, |(_, since)| now - since);
+        // One that has all its answers, and is about to run, would be sooner done than undone.
+        let is_late = |job: &Job| now >= job.deadline && !(job.woken && can_run && job.calls.unanswered == 0);
         let is_due = |job: &Job| {
             let may_wound = matches!(job.blocked, Some((Blocker::Intent(_) | Blocker::Barrier(_), _)));
-            now >= job.expires.min(job.deadline)
+            now >= job.expires
+                || is_late(job)
                 || (may_wound
                     && blocked_for(job) >= WOUND_AFTER
-                    && (blocked_for(job) < CLAIMS_LAST || !job.claims.is_empty()))
+                    && (blocked_for(job) < self.pace.allowance(0) || !job.claims.is_empty()))
         };
         let mut due: Vec<_> =
             self.jobs.parked.values().filter(|job| is_due(job)).map(|job| (job.age, job.id)).collect();
@@ -131,13 +133,13 @@ impl Engine {
             let Some(mut job) = self.jobs.parked.remove(&id) else { continue };
             if now >= job.expires {
                 self.retire(job);
-            } else if now >= job.deadline {
+            } else if is_late(&job) {
                 self.lose_patience(job);
             } else {
                 if let (Some((blocker, _)), Mode::Real) = (job.blocked, job.mode) {
                     self.wound(blocker, job.age);
                     if let Blocker::Intent(holder) = blocker
-                        && now - self.intents.since(holder) >= job.claims_last()
+                        && now - self.intents.last_active(holder) >= job.claims_last(&self.pace)
                     {
                         job.lapses += u32::from(!job.claims.is_empty());
                         self.drop_claims(&mut job);

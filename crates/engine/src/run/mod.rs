@@ -332,7 +332,8 @@ impl Run {
                         counts.then_some(Blocker::Intent(attempt))
                     }
                     Holder::Claim { job: other, age, firm, .. } => {
-                        (age < job.age && (makes_intent || (firm && real))).then_some(Blocker::Claim(other))
+                        let would_spoil = firm && real && !usage.is_read();
+                        (age < job.age && (makes_intent || would_spoil)).then_some(Blocker::Claim(other))
                     }
                 }
             })

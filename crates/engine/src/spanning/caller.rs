@@ -9,10 +9,7 @@ use crate::events::Job;
 use crate::run::{Calls, Lent};
 use crate::{Address, Answer, Branch, CallRef, Engine, EventFacts, Message, Mode, Said};
 
-/// How long a first attempt may hold locks. It doubles with each one that runs out of time.
-const PATIENCE: Duration = Duration::from_millis(100);
-const MAX_DOUBLINGS: u32 = 5;
-/// How long an attempt that holds nothing waits for its first answer.
+/// How long an attempt that holds nothing waits for its first answer, unless commits are slow.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
 /// How often a trial repeats its unanswered calls.
 pub(super) const TRIAL_PERIOD: Duration = Duration::from_millis(150);
@@ -23,10 +20,6 @@ const WIDE_HEAD_START_NS: u64 = 100_000_000;
 /// Redirects that a call follows at once. More mean that the map is changing, and a timeout will try again.
 const MAX_REDIRECTS: u32 = 16;
 
-pub(super) fn patience(timeouts: u32) -> Duration {
-    PATIENCE * (1 << timeouts.min(MAX_DOUBLINGS))
-}
-
 impl Engine {
     /// Sends the calls that the job's last run added.
     pub(crate) fn send_calls(&mut self, job: &mut Job) {
@@ -36,7 +29,7 @@ impl Engine {
         if job.attempt.is_none() {
             self.begin_attempt(job, self.runner.trace.wide);
         } else if job.mode == Mode::Real && job.deadline == Moment::NEVER {
-            job.deadline = self.now.moment + patience(job.timeouts);
+            job.deadline = self.now.moment + self.pace.allowance(job.timeouts);
         }
         job.firm |= self.runner.trace.used.len() < job.calls.list.len();
         for index in std::mem::replace(&mut job.calls.sent, job.calls.list.len())..job.calls.list.len() {
@@ -54,7 +47,7 @@ impl Engine {
         if job.mode == Mode::Trial {
             job.deadline = self.now.moment + TRIAL_PERIOD;
         } else {
-            job.deadline = self.now.moment + patience(job.timeouts);
+            job.deadline = self.now.moment + self.pace.allowance(job.timeouts);
             job.counted_attempt = true;
             self.intake.update(job.home(), |home| home.attempts += 1);
         }
@@ -95,7 +88,7 @@ impl Engine {
                 self.state.witness(returned.clock);
                 call.answer = Some(returned);
                 if job.mode == Mode::Real && job.calls.unanswered == job.calls.list.len() && !job.firm {
-                    job.deadline = self.now.moment + patience(job.timeouts);
+                    job.deadline = self.now.moment + self.pace.allowance(job.timeouts);
                 }
                 job.calls.unanswered -= 1;
             }
@@ -126,6 +119,24 @@ impl Engine {
         }
     }
 
+    /// Sends those calls again that went to `shard` only because of a stale route.
+    pub(crate) fn reroute_calls_to(&mut self, shard: ShardId) {
+        let mut astray = Vec::new();
+        for job in self.jobs.parked.values().filter(|job| job.calls.unanswered > 0) {
+            for (index, call) in job.calls.list.iter().enumerate() {
+                if call.answer.is_none() && call.sent_to == Some(shard) && self.likely_owner(&call.to) != shard {
+                    astray.push((job.id, index));
+                }
+            }
+        }
+        for (id, index) in astray {
+            if let Some(mut job) = self.jobs.parked.remove(&id) {
+                self.send_call(&mut job, index);
+                self.jobs.put_back(job);
+            }
+        }
+    }
+
     fn resend(&mut self, job: &mut Job, only_to: Option<ShardId>) {
         self.resend_holds(job, only_to);
         for index in 0..job.calls.sent {
@@ -143,14 +154,15 @@ impl Engine {
     /// It repeats its calls ever more rarely, since an answer is lost if it is sent to a leader that has just stopped.
     pub(crate) fn lose_patience(&mut self, mut job: Lent<Job>) {
         let holds_nothing = job.calls.unanswered == job.calls.list.len() && job.claims.is_empty() && job.cut.is_none();
+        let max_silence = MAX_SILENCE.max(3 * self.pace.allowance(0));
         if job.mode == Mode::Trial {
             job.deadline = self.now.moment + TRIAL_PERIOD;
             self.resend(&mut job, None);
             self.jobs.put_back(job);
-        } else if job.mode == Mode::Real && holds_nothing && self.now.moment - job.attempt_began < MAX_SILENCE {
+        } else if job.mode == Mode::Real && holds_nothing && self.now.moment - job.attempt_began < max_silence {
             let waited = self.now.moment - job.attempt_began;
-            job.deadline = (self.now.moment + waited).min(job.attempt_began + MAX_SILENCE);
-            if waited >= 2 * PATIENCE {
+            job.deadline = (self.now.moment + waited).min(job.attempt_began + max_silence);
+            if waited >= 2 * self.pace.allowance(0) {
                 self.resend(&mut job, None);
             }
             self.uncount_attempt(&mut job);

@@ -15,7 +15,8 @@ use std::time::Duration;
 use loom_protocol::{Path, Stamp};
 use loom_units::{Moment, ShardId};
 
-use super::caller::{IDLE_PATIENCE, patience};
+use super::Pace;
+use super::caller::IDLE_PATIENCE;
 use crate::events::{Job, Stop};
 use crate::run::Lent;
 use crate::state::{Barrier, Blocker, Piece, Stops};
@@ -30,8 +31,8 @@ const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
 
 /// A read that runs out of time although its trials get through has shards that are alive and slow, as on a link that
 /// loses packets. It would starve unless it were given longer. A silent shard never lets a trial through.
-fn hold_limit(timeouts: u32) -> Duration {
-    patience(timeouts).clamp(USUAL_HOLD, MAX_HOLD)
+fn hold_limit(pace: &Pace, timeouts: u32) -> Duration {
+    pace.allowance(timeouts).clamp(USUAL_HOLD, MAX_HOLD)
 }
 
 /// The coordinator's side: each shard that was asked to hold.
@@ -114,7 +115,7 @@ impl Engine {
     pub(crate) fn gather_holds(&mut self, mut job: Lent<Job>) {
         if job.attempt.is_none() {
             self.begin_attempt(&mut job, true);
-            job.deadline = job.deadline.min(self.now.moment + hold_limit(job.timeouts));
+            job.deadline = job.deadline.min(self.now.moment + hold_limit(&self.pace, job.timeouts));
             let step = if job.mode == Mode::Trial { Step::Trial } else { Step::Drain };
             job.cut = Some(Box::new(Cut { parts: BTreeMap::new(), step }));
             // The target may be above the home, and so on another shard.
@@ -206,7 +207,7 @@ impl Engine {
         if step != Step::Trial {
             self.state.barriers.push(Barrier { owner: attempt, piece: piece.clone(), age, stops: Stops::NewIntents });
         }
-        let (since, limit) = (self.now.moment, hold_limit(timeouts));
+        let (since, limit) = (self.now.moment, hold_limit(&self.pace, timeouts));
         self.holds.0.insert(attempt, Held { piece, age, since, limit, phase: Phase::Waiting(step) });
     }
 

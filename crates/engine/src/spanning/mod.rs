@@ -8,8 +8,10 @@
 mod caller;
 mod coordinator;
 mod cut;
+mod pace;
 mod participant;
 
 pub(crate) use coordinator::Decisions;
 pub(crate) use cut::{Cut, Holds};
+pub(crate) use pace::Pace;
 pub(crate) use participant::Intents;

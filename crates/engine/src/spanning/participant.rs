@@ -11,7 +11,7 @@ use loom_units::{HashMap, Moment, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::caller::{IDLE_PATIENCE, TRIAL_PERIOD, patience};
+use super::caller::{IDLE_PATIENCE, TRIAL_PERIOD};
 use crate::events::{BranchOrigin, FULL_BATCH_BYTES, Job, Origin};
 use crate::run::Lent;
 use crate::state::layout::{INTENTS_PAGE, Key, VOICE, decode, encode};
@@ -32,6 +32,7 @@ struct Prepared {
     age: Age,
     intents: Vec<Intent>,
     since: Moment,
+    last_active: Moment,
     ask_at: Moment,
     wound_at: Moment,
 }
@@ -72,6 +73,11 @@ impl Intents {
         self.0.is_empty()
     }
 
+    /// When the attempt made its latest intent here.
+    pub(crate) fn last_active(&self, attempt: AttemptId) -> Moment {
+        self.0.get(&attempt).map_or(Moment::NEVER, |prepared| prepared.last_active)
+    }
+
     /// When the attempt made its first intent here.
     pub(crate) fn since(&self, attempt: AttemptId) -> Moment {
         self.0.get(&attempt).map_or(Moment::NEVER, |prepared| prepared.since)
@@ -94,9 +100,16 @@ impl Intents {
     fn add(&mut self, intent: Intent, state: &mut State, now: Moment) -> &mut Prepared {
         let holder = Holder::Intent { number: intent.number, attempt: intent.attempt };
         intent.locks.iter().for_each(|(page, access)| state.pages[intent.slots[*page]].locks.add(access, holder));
-        let fresh =
-            Prepared { age: intent.age, intents: Vec::new(), since: now, ask_at: now + ASK_AFTER, wound_at: now };
+        let fresh = Prepared {
+            age: intent.age,
+            intents: Vec::new(),
+            since: now,
+            last_active: now,
+            ask_at: now + ASK_AFTER,
+            wound_at: now,
+        };
         let prepared = self.0.entry(intent.attempt).or_insert(fresh);
+        prepared.last_active = now;
         prepared.intents.push(intent);
         prepared
     }
@@ -109,7 +122,7 @@ impl Intents {
 impl Engine {
     pub(crate) fn take_branch(&mut self, from: ShardId, branch: Branch) {
         let Branch { call, mode, age, timeouts, read_only, event, to, method, args, earlier } = branch;
-        let expires = self.now.moment + IDLE_PATIENCE.max(2 * patience(timeouts));
+        let expires = self.now.moment + IDLE_PATIENCE.max(2 * self.pace.allowance(timeouts));
         let is_same = |job: &&Job| matches!(&job.origin, Origin::Branch(other) if other.call == call);
         let repeated = self.jobs.of_attempt(call.attempt).find(is_same).map(|job| job.id);
         if let Some(job) = repeated.and_then(|id| self.jobs.parked.get_mut(&id)) {

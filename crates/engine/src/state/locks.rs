@@ -11,6 +11,9 @@ use super::Piece;
 use super::layout::Key;
 use crate::{Age, AttemptId};
 
+/// Claims of local events, on one page.
+const CROWD_OF_CLAIMS: usize = 32;
+
 /// How a run uses a cell, or all the cells with a prefix.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Access {
@@ -65,8 +68,17 @@ impl Locks {
         self.0.is_none()
     }
 
-    pub(crate) fn local_claims(&self) -> usize {
-        self.0.as_ref().map_or(0, |table| table.local_claims)
+    /// Whether a local event of this age can do without a claim. Every access looks through a cell's claims, so on a
+    /// crowded page an event leaves it to an older one that waits for the same thing, and gets through when that does.
+    pub(crate) fn is_claimed_for(&self, access: &Access, age: Age) -> bool {
+        let Some(table) = self.0.as_ref().filter(|table| table.local_claims >= CROWD_OF_CLAIMS) else { return false };
+        let is_older =
+            |holder: &Holder| matches!(holder, Holder::Claim { age: other, local: true, .. } if *other < age);
+        if access.usage.is_range() {
+            table.ranges.iter().any(|(held, holder)| held == access && is_older(holder))
+        } else {
+            table.cells.get(&access.key).is_some_and(|by_usage| by_usage[access.usage as usize].iter().any(is_older))
+        }
     }
 
     pub(crate) fn add(&mut self, access: &Access, holder: Holder) {
@@ -120,7 +132,7 @@ pub(crate) enum Holder {
     /// Stops every other attempt. `number` is the shard's clock when the intent was made.
     Intent { number: u64, attempt: AttemptId },
     /// A waiting job's place in the queue. It stops younger jobs from making intents. If `firm`, it also stops younger
-    /// local events, which otherwise pass: they hold nothing, so they can't keep anybody waiting.
+    /// local events from writing. They otherwise pass: they hold nothing, so they can't keep anybody waiting.
     Claim { job: u64, age: Age, firm: bool, local: bool },
 }
 
@@ -153,4 +165,23 @@ pub(crate) enum Blocker {
     Suspicion,
     /// The sealing of a batch that is full.
     Batch,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_crowded_page_only_an_older_claim_to_the_same_thing_stands_in_for_ones_own() {
+        let read = |key: &[u8]| Access { key: key.into(), usage: Usage::Read };
+        let age = |clock| Age { clock, shard: 1 };
+        let mut locks = Locks::default();
+        for job in 100..100 + CROWD_OF_CLAIMS as u64 {
+            assert!(!locks.is_claimed_for(&read(b"wealth"), age(job)));
+            locks.add(&read(b"wealth"), Holder::Claim { job, age: age(job), firm: false, local: true });
+        }
+        assert!(locks.is_claimed_for(&read(b"wealth"), age(500)));
+        assert!(!locks.is_claimed_for(&read(b"wealth"), age(50)));
+        assert!(!locks.is_claimed_for(&read(b"tax"), age(500)));
+    }
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_engine::{Message, Predecessor, Purpose, Request, Response, limits};
-use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Path, Reply};
+use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Reply};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Desk;
+use super::floods::Floods;
 use crate::ConnectionId;
 use crate::packet::Letter;
 use crate::router::Change;
@@ -34,8 +35,6 @@ const ERRAND_WITHIN: Duration = Duration::from_secs(60);
 const MAX_SILENCE: Duration = Duration::from_millis(1200);
 /// Redirects that are followed at once; later ones wait for the next scan.
 const MAX_HOPS: u8 = 12;
-/// After a home has refused a call, its calls are refused here for this long, at half the cost. Its queue lasts longer.
-const FLOOD_PAUSE: Duration = Duration::from_millis(25);
 const MAX_OPEN: usize = 1 << 18;
 const MAX_OPEN_BYTES: usize = 256 << 20;
 const MAX_IN_LINE: usize = 16_384;
@@ -55,8 +54,7 @@ pub(crate) struct Calls {
     connections: HashMap<ConnectionId, HashSet<CompactString>>,
     /// The connections that the lane is to close.
     pub(crate) unruly: HashSet<ConnectionId>,
-    /// Homes that have just refused a call, and until when their calls are refused here. Each scan clears it out.
-    flooded: HashMap<Path, Moment>,
+    floods: Floods,
     serial: u64,
     scan_at: Moment,
     /// The place at which the scan goes on.
@@ -130,7 +128,7 @@ impl Open {
 
 impl Calls {
     pub(crate) fn new(seed: u64) -> Self {
-        let (lines, connections, unruly, flooded) = Default::default();
+        let (lines, connections, unruly, floods) = Default::default();
         let (scan_at, slowest) = (Moment::NEVER, Duration::ZERO);
         Self {
             open: Slab::new(),
@@ -138,7 +136,7 @@ impl Calls {
             lines,
             connections,
             unruly,
-            flooded,
+            floods,
             serial: seed,
             scan_at,
             scanned: 0,
@@ -169,9 +167,8 @@ impl Calls {
             out_of_turn()
         } else if desk.directory.root_shard().is_none() {
             CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet")
-        } else if !self.flooded.is_empty() && self.flooded.get(request.home()).is_some_and(|&until| desk.now < until) {
-            self.serial = self.serial.wrapping_add(1);
-            loom_engine::overloaded("the context's queue is full", self.serial)
+        } else if let Some(refusal) = self.floods.refusal(desk.now, &request) {
+            refusal
         } else {
             match line.calls.binary_search_by_key(&call.seq, |&(seq, _)| seq) {
                 Ok(at) => return self.open[line.calls[at].1].copies += 1,
@@ -264,9 +261,9 @@ impl Calls {
                 // its refusal says little of how things are now.
                 if open.request().after.is_none()
                     && open.sent.is_some_and(|(_, sent)| desk.now - sent < RESEND_AFTER)
-                    && matches!(&error, Outcome::Error(error) if error.code == ErrorCode::Overloaded)
+                    && let Outcome::Error(error) = &error
                 {
-                    self.flooded.insert(open.request().home().clone(), desk.now + FLOOD_PAUSE);
+                    self.floods.note(desk.now, open.request(), error);
                 }
                 self.finish(desk, place, error, via(desk, from))
             }
@@ -355,7 +352,7 @@ impl Calls {
         if now < self.scan_at {
             return self.scan_at;
         }
-        self.flooded.retain(|_, &mut until| now < until);
+        self.floods.forget_old(now);
         let places = self.scanned..self.open.capacity().min(self.scanned + SCAN_PART);
         let (out_of_reach, patience) = (desk.router.out_of_reach(), RESEND_AFTER.max(2 * self.slowest));
         let mut lost = Vec::new();

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use emberfall_check::{Event, Scope};
+use loom_units::Random;
 
 use crate::stage::*;
 
@@ -88,4 +89,111 @@ fn a_read_does_not_starve_behind_a_stream_of_slow_intents() -> Verdict {
     }
     assert!(stage.outcome(reader.unwrap()).is_some());
     stage.finish()
+}
+
+#[test]
+fn a_traveller_that_protects_what_it_read_holds_up_no_reader() -> Verdict {
+    let mut stage = stage()?;
+    stage.call(travel(12, 0, 1))?;
+    stage.hold_all("Answer(");
+    let journey = stage.send(travel(0, 0, 1));
+    stage.await_held()?;
+    // The traveller's gold changes, so it has to call again, and from then on it keeps others from changing it.
+    let sale = stage.send(trade(0, 6, 0));
+    stage.reply(sale)?;
+    stage.release_all();
+    stage.hold_all("Answer(");
+    stage.await_held()?;
+    let (reader, writer) = (stage.send(look(0)), stage.send(trade(0, 6, 0)));
+    stage.run_for(ms(30))?;
+    assert!(stage.outcome(reader).is_some() && stage.outcome(writer).is_none());
+    stage.release_all();
+    assert!(committed(&stage.reply(journey)?));
+    stage.finish()
+}
+
+#[test]
+fn where_every_commit_is_slow_a_late_answer_aborts_nothing() -> Verdict {
+    let mut stage = stage()?;
+    (0..stage.cluster.size()).for_each(|node| stage.cluster.slow_disk(node, Some(ms(80))));
+    for _ in 0..100 {
+        stage.send(walk(2, 2));
+        stage.run_for(ms(20))?;
+    }
+    stage.cluster.hold(|packet| packet.from == SECOND && carries(packet, "Answer(") || packet.mentions("stamp: None"));
+    let decree = stage.send(Event::SetTax { region: name(0), percent: 7 });
+    stage.run_for(ms(400))?;
+    assert!(!stage.cluster.held().iter().any(|packet| packet.mentions("stamp: None")));
+    stage.release_all();
+    assert!(committed(&stage.reply(decree)?));
+    stage.finish()
+}
+
+#[test]
+fn a_call_that_has_waited_elsewhere_passes_younger_ones_in_a_queue() -> Verdict {
+    let mut stage = stage()?;
+    let elder = stage.add_client(Some(SPARE));
+    for warm_up in [stage.submit(elder, walk(0, 0)), stage.send(walk(0, 0))] {
+        stage.reply(warm_up)?;
+    }
+    stage.cluster.hold(|packet| packet.from == SPARE && packet.mentions("Request("));
+    let delayed = stage.submit(elder, walk(0, 0));
+    stage.run_for(ms(40))?;
+    // All reach the shard in one turn when its node wakes, the oldest last.
+    stage.cluster.set_paused(FIRST, true);
+    let mut younger = Vec::new();
+    for _ in 0..8 {
+        let client = stage.add_client(Some(GATEWAY));
+        younger.extend((0..200).map(|_| stage.submit(client, walk(0, 0))));
+    }
+    stage.run_for(ms(20))?;
+    stage.release_all();
+    stage.run_for(ms(5))?;
+    stage.cluster.set_paused(FIRST, false);
+    stage.run_for(ms(200))?;
+    let stamp_of = |ticket| stamp(stage.outcome(ticket).unwrap());
+    let passed = younger.iter().filter(|&&ticket| stamp_of(ticket) > stamp_of(delayed)).count();
+    assert!(passed > 1000, "{passed}");
+    stage.finish()
+}
+
+/// Rooms move about while every node learns routes now and then, and each shard is sometimes slow to answer.
+#[test]
+fn stale_routes_through_a_machine_that_dies_cost_its_bystanders_little() -> Verdict {
+    for seed in 0..24 {
+        let (mut stage, mut random) = (stage()?, Random(seed));
+        let nodes = stage.cluster.size();
+        let mut any = |count: usize| random.below(count as u64) as usize;
+        let mut hosts = [FIRST, SECOND];
+        let victim = any(nodes);
+        for _ in 0..6 {
+            let room = any(2);
+            stage.cluster.set_paused(victim, true);
+            for _ in 0..4 {
+                let client = stage.add_client(Some(any(nodes)));
+                stage.submit(client, look(any(2) as u32));
+            }
+            stage.run_for(ms(any(150) as u64))?;
+            stage.cluster.set_paused(victim, false);
+            hosts[room] = if hosts[room] != victim && any(2) == 0 { victim } else { any(nodes) };
+            stage.place(&room_path(room as u32), hosts[room])?;
+        }
+        stage.run_for(ms(20))?;
+        stage.cluster.power_off(victim);
+        let mut bystanders = Vec::new();
+        for gateway in (0..nodes).filter(|&node| node != victim) {
+            let mut events: Vec<_> = (0..2).filter(|&room| hosts[room as usize] != victim).map(look).collect();
+            events.extend((events.len() == 2).then(|| travel(0, 0, 1)));
+            for event in events {
+                let client = stage.add_client(Some(gateway));
+                bystanders.push((gateway, stage.submit(client, event.clone()), event));
+            }
+        }
+        stage.run_for(ms(350))?;
+        bystanders.retain(|(_, ticket, _)| stage.outcome(*ticket).is_none());
+        assert!(bystanders.is_empty(), "seed {seed}: n{victim} died, with the rooms at {hosts:?}: {bystanders:?}");
+        stage.cluster.start(victim);
+        stage.finish()?;
+    }
+    Ok(())
 }
