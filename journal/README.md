@@ -23,6 +23,7 @@ Entries tell what was known when they were written, so their figures are of that
 
 ## Nodes and the cluster
 - [Membership without a registry](no-registry.md): gossip along fixed rings, placing copies, and founding.
+- [800 nodes on one machine](eight-hundred-nodes.md): why the first try timed out, and what grew with the cluster.
 - [How true `tolerates` is](how-true-tolerates-is.md): how long it overstates after each kind of failure.
 - [Balancing without a planner](balancing.md): what counts as hot, and why moves come to an end.
 - [A node that is cut off](cut-off-nodes.md): how it knows to send its clients away.

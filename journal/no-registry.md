@@ -45,7 +45,7 @@ a load average of 80 to 100. For one idle node, the median (and the most):
 
 Gossip is 8 of those packets, and the rest are Raft's heartbeats. The 43 MB is over the goal of 40.
 
-**800 nodes failed**, in the one try. The load average was 140 before it began and rose to 970, and the command gave up
+**800 nodes failed**, in the first try ([later ones ran](eight-hundred-nodes.md)). The load average was 140 before it began and rose to 970, and the command gave up
 after five minutes; its error message was not kept. 800 idle nodes need about 6 cores, and other runs at that time got 1
 to 4, so starvation is the likely cause, but it is not proven. 300 nodes that got about 2.5 cores were serving 14 s after
 `init`. In a second run they got about 1.2, and were not fully serving after 35 s.

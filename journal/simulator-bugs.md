@@ -61,7 +61,7 @@ the *declared* lost are more than the group tolerates, so that no roll call can 
 The other way out was to let any roll call go ahead whose best log has no write. That would restart a shard empty if its
 three current disks were wiped, so it was not built. All nine seeds pass with this change alone.
 What is left: copies wait, at five messages a second each, for a founder that is gone before any node has saved its name,
-since `loom lost` knows only saved names.
+since `loom lost` knows only saved names. An empty node of that name would end the wait.
 Test: `a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit`.
 
 **11. Two shards were never repaired** (found by the script `two_lost_machines_are_made_up_for_…`, once failures were noticed

@@ -38,4 +38,6 @@ took 124 s at a load of 170.
 We meant to run 100,000, and the machine did not allow it. Two runs covered seeds 0 to 19,999 and 0 to 22,499, at
 successive commits, and each had four failures, all in `simulator-bugs.md`. After the last fix, seeds 0 to 4,999 passed.
 At one failure in 5,000, more are waiting: `cargo run --release -p loom-sim -- 0..100000` takes about four core-hours.
+Later, 100,000 seeds had nine failures, all of them bug 10. With that fixed and `waits` judged in one seed of five, seeds
+200000..220000 passed at bc152c5, and 300000..313000 at 6c1bf07.
 In 3 to 4% of runs an event expires with its outcome unknown, and the replay proves less.
