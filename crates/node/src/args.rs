@@ -1,5 +1,6 @@
 //! The `node` command line. Each setting comes from a flag, or else the environment, or else the TOML file.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -82,6 +83,9 @@ pub struct NodeArgs {
     /// How much memory resident contexts may take, in MiB [default: 1024 for each core]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
+    /// How much memory each copy's writes may take before a checkpoint, in MiB. Less costs more CPU [default: 192]
+    #[arg(long, env = "LOOM_PENDING_MIB", value_name = "MIB")]
+    pub pending_mib: Option<NonZeroUsize>,
     /// How long an event's id is remembered, in seconds [default: 600]
     #[arg(long, env = "LOOM_RETRY_WINDOW", value_name = "SECONDS")]
     pub retry_window: Option<u64>,
@@ -126,6 +130,7 @@ impl NodeArgs {
             batch_us: self.batch_us.or(file.batch_us),
             eager_replication: self.eager_replication || file.eager_replication,
             resident_mib: self.resident_mib.or(file.resident_mib),
+            pending_mib: self.pending_mib.or(file.pending_mib),
             retry_window: self.retry_window.or(file.retry_window),
             log: self.log.or(file.log),
             log_json: self.log_json || file.log_json,

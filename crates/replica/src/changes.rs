@@ -9,6 +9,10 @@ const LEAST_ROOM: usize = 256;
 const SMALL_BUFFER: usize = 8 << 10;
 /// No more than this is squashed at once, which takes a millisecond or two. A checkpoint does the rest.
 const LONGEST_SQUASH: usize = 1 << 20;
+/// Each squash reads the live writes again. So the few pages that are squashed this often between two checkpoints get
+/// this many times the usual spare room.
+const BUSY_SQUASHES: u8 = 6;
+const BUSY_SLACK: usize = 4;
 /// Runs whose lookups go forward together. A core can wait for about this many cache lines at once.
 const GROUP: usize = 16;
 /// `Write::ERASE`, encoded. Every other `Write::Clear` starts with the same two low bits.
@@ -34,6 +38,7 @@ struct Buffer {
     settled: usize,
     /// How many more times it grows without a squash, because the last gained nothing. Some pages are only added to.
     reprieves: u8,
+    squashes: u8,
 }
 
 impl Changes {
@@ -80,7 +85,7 @@ impl Changes {
     fn add_hashed(&mut self, hash: KeyHash, key: &[u8], run: &[u8]) -> Result<(), Malformed> {
         let place = self.find(hash, key).unwrap_or_else(|| {
             self.index.insert(hash, self.pages.len());
-            self.pages.push(Buffer { key: key.into(), run: Vec::new(), settled: 0, reprieves: 0 });
+            self.pages.push(Buffer { key: key.into(), run: Vec::new(), settled: 0, reprieves: 0, squashes: 0 });
             self.bytes += size_of::<Buffer>() + 16;
             self.pages.len() - 1
         });
@@ -156,6 +161,7 @@ impl Buffer {
             self.reprieves -= 1;
         } else {
             self.squash(scratch)?;
+            self.squashes = self.squashes.saturating_add(1);
             if self.run.len() - self.settled == before && before > 2 * LEAST_ROOM {
                 self.reprieves = 6;
             }
@@ -164,9 +170,10 @@ impl Buffer {
         if live + run.len() > LONGEST_SQUASH / 2 || (self.run.is_empty() && run.len() > 2 * LEAST_ROOM) {
             self.settled = self.run.len() + run.len();
         }
-        if self.run.capacity() - self.run.len() < run.len() + live / 2 {
+        let slack = if self.squashes >= BUSY_SQUASHES { BUSY_SLACK * live } else { live };
+        if self.run.capacity() - self.run.len() < run.len() + slack / 2 {
             let least = if self.settled > 0 { LEAST_ROOM } else { LEAST_ROOM.saturating_sub(run.len()) };
-            let ample = if self.run.len() > LONGEST_SQUASH { self.run.len() } else { live };
+            let ample = if self.run.len() > LONGEST_SQUASH { self.run.len() } else { slack };
             self.run.reserve_exact(run.len() + ample.max(least));
         }
         Ok(())
