@@ -216,7 +216,7 @@ impl Engine {
         if now.moment >= self.next_tick {
             self.tick(log_has_room);
         }
-        self.intake.set_budget(log_has_room);
+        self.intake.begin_turn(self.now.moment, log_has_room);
         self.hand_over_decided();
         let mut more = false;
         if log_has_room {

@@ -24,15 +24,14 @@ use super::{Asker, CallOrigin, Origin, records};
 use crate::state::Piece;
 use crate::{Address, Engine, Message, Purpose, Request, Response};
 
-/// Calls run on arrival between two turns.
-const ARRIVALS_PER_TURN: u32 = 512;
-/// While calls are queued, turns are kept much shorter. A commit takes several turns, and a lock is held for two commits,
-/// so long turns would make a busy shard's events wait for each other's locks on top of waiting for the core.
-const ARRIVALS_PAST_QUEUES: u32 = 96;
-/// Calls taken from queues in one turn. It is less than a node reads in one, so that a flood ends up in its own queue and
-/// not in a socket that it shares.
-const QUEUED_PER_TURN: usize = 144;
-const OLDEST_PER_TURN: usize = 96;
+/// A turn takes fewer calls from queues than a node reads in one, so that a flood ends up in its own queue and not in a
+/// socket that it shares.
+const USUAL_TURN: Budget = Budget { arrivals: 512, oldest: 256, queued: 384 };
+/// A commit takes several turns, and a lock is held for two commits. So if a shard that is always behind took long
+/// turns, its events would wait for each other's locks on top of waiting for the core.
+const SHORT_TURN: Budget = Budget { arrivals: 96, oldest: 96, queued: 144 };
+/// Until queues have lasted this long they may be a burst, which long turns get through more cheaply.
+const SHORT_TURNS_AFTER: Duration = Duration::from_millis(100);
 /// Calls taken from one queue before the next has its turn.
 const QUANTUM: usize = 16;
 const GROUP: usize = 16;
@@ -76,7 +75,18 @@ pub(crate) struct Intake {
     queued_bytes: usize,
     /// Calls that have just come, whose pages are to be fetched into the cache together.
     gathered: Vec<(Address, Box<Request>)>,
-    budget: u32,
+    /// Since when the queues have never all been empty.
+    queued_since: Option<Moment>,
+    budget: Budget,
+}
+
+/// How many calls may start in one turn.
+#[derive(Clone, Copy, Default)]
+struct Budget {
+    arrivals: usize,
+    /// Of those that are taken from queues, the ones that are chosen by age.
+    oldest: usize,
+    queued: usize,
 }
 
 /// A call's place in the one order of all queues: when it will reach [`MAX_AGE`], and a serial number.
@@ -86,6 +96,7 @@ type Place = (Moment, u64);
 struct Line {
     queue: Path,
     last: Place,
+    seq: u64,
 }
 
 struct Queued {
@@ -116,11 +127,13 @@ impl Home {
 }
 
 impl Intake {
-    pub(crate) fn set_budget(&mut self, log_has_room: bool) {
-        self.budget = match log_has_room {
-            false => 0,
-            true if self.fronts.is_empty() => ARRIVALS_PER_TURN,
-            true => ARRIVALS_PAST_QUEUES,
+    pub(crate) fn begin_turn(&mut self, now: Moment, log_has_room: bool) {
+        self.queued_since = (!self.fronts.is_empty()).then(|| self.queued_since.unwrap_or(now));
+        let is_behind = self.queued_since.is_some_and(|since| now - since > SHORT_TURNS_AFTER);
+        self.budget = match (log_has_room, is_behind) {
+            (false, _) => Budget::default(),
+            (true, false) => USUAL_TURN,
+            (true, true) => SHORT_TURN,
         };
     }
 
@@ -149,7 +162,7 @@ impl Intake {
             front.and_then(|(front, _)| self.fronts.remove(&front));
             self.fronts.insert(place, path.clone());
         }
-        self.lines.insert(line_key(&call.request), Line { queue: path, last: place });
+        self.lines.insert(line_key(&call.request), Line { queue: path, last: place, seq: call.request.call.seq });
         home.queue.insert(place, call);
     }
 
@@ -208,13 +221,14 @@ impl Engine {
 
     fn take_request(&mut self, from: Address, request: Box<Request>) {
         let intake = &mut self.intake;
-        let follows = request.after.is_some() && !intake.lines.is_empty();
-        let line = if follows { intake.lines.get(&line_key(&request)) } else { None };
+        let after = request.after.as_ref().filter(|_| !intake.lines.is_empty());
+        // A call that is sent again does not go behind the first copies of its client's later ones.
+        let line = after.and_then(|after| intake.lines.get(&line_key(&request)).filter(|line| line.seq <= after.seq));
         let path = line.map_or(request.home(), |line| &line.queue);
         let home = if intake.homes.is_empty() { None } else { intake.homes.get(path) };
         let has_room = home.is_none_or(|home| home.queue.is_empty() && home.has_room());
-        if has_room && intake.budget > 0 && self.jobs.parked.len() < MAX_WAITING {
-            intake.budget -= 1;
+        if has_room && intake.budget.arrivals > 0 && self.jobs.parked.len() < MAX_WAITING {
+            intake.budget.arrivals -= 1;
             return self.start(from, *request);
         }
         let age = Duration::from_millis(self.now.unix_ms.saturating_sub(request.call.at));
@@ -236,8 +250,9 @@ impl Engine {
 
     /// Returns whether it stopped only because the turn is over.
     pub(crate) fn drain_intake(&mut self) -> bool {
-        let served = self.serve_oldest(OLDEST_PER_TURN);
-        served + self.serve_in_rotation(QUEUED_PER_TURN - served) >= QUEUED_PER_TURN
+        let Budget { oldest, queued, .. } = self.intake.budget;
+        let served = self.serve_oldest(oldest);
+        served + self.serve_in_rotation(queued - served) >= queued
     }
 
     fn serve_oldest(&mut self, budget: usize) -> usize {
