@@ -42,8 +42,9 @@ mod transport;
 
 pub use client::Client;
 pub use error::Error;
+pub use loom_protocol::operator::{NodeStatus, Placement, Status};
 pub use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Output, Path, Payload, Rejection, Stamp};
-pub use operator::{Move, NodeStatus, Operator, Placement, Status};
+pub use operator::{Move, Operator};
 pub use outbox::{Outbox, Sending};
 pub use session::{Answer, Committed, MAX_OPEN_CALLS, Session};
 pub use settings::Settings;

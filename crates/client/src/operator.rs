@@ -1,5 +1,5 @@
-//! The operator's calls, over HTTP. `docs/operator-api.md` has every field; the types here have those of
-//! `docs/protocol.md`.
+//! The operator's calls, over HTTP. [`Operator::get`] and [`Operator::post`] reach those of `docs/operator-api.md`
+//! that have no method here.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,6 +10,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use loom_protocol::Path;
+use loom_protocol::operator::{Placement, Status};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -29,43 +30,6 @@ pub struct Operator {
     transport: Arc<Transport>,
     /// The position of the address that last answered.
     preferred: Arc<AtomicUsize>,
-}
-
-/// The answer to [`Operator::status`].
-#[derive(Clone, Debug, Deserialize)]
-pub struct Status {
-    /// Whether the cluster is founded and every context is served.
-    pub ready: bool,
-    /// How many more machines may be lost right now.
-    pub tolerates: i64,
-    /// Every node that is known.
-    pub nodes: Vec<NodeStatus>,
-}
-
-/// One node in a [`Status`].
-#[derive(Clone, Debug, Deserialize)]
-pub struct NodeStatus {
-    /// Its name.
-    pub name: String,
-    /// The `host:port` that clients dial.
-    pub address: String,
-    /// `up`, `down` or `draining`.
-    pub state: String,
-    /// How many contexts it hosts.
-    pub contexts: u64,
-    /// Its present load.
-    pub events_per_s: f64,
-}
-
-/// Where a context lives.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Placement {
-    /// The node that runs its events.
-    pub node: String,
-    /// That node's `host:port`.
-    pub address: String,
-    /// The nodes that hold its copies.
-    pub copies: Vec<String>,
 }
 
 /// A move that has happened.

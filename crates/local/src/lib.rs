@@ -27,6 +27,7 @@ mod process;
 pub use cluster::LocalCluster;
 pub use dev::{DevArgs, dev};
 pub use faults::DiskCopy;
-pub use operator::{Access, NodeStatus, Operator, Placement, Status};
+pub use loom_protocol::operator::{NodeStatus, Placement, Status};
+pub use operator::{Access, Operator};
 pub use options::{CpuList, Options};
 pub use process::{Usage, allow_many_sockets};

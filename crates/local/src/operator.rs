@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use loom_protocol::operator::{Placement, Status};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -22,49 +22,6 @@ impl std::fmt::Debug for Access {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Access").finish_non_exhaustive()
     }
-}
-
-/// The answer to `GET /v1/status`.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(default)]
-pub struct Status {
-    /// Whether the cluster is founded.
-    pub ready: bool,
-    /// How many more machines may be lost.
-    pub tolerates: i64,
-    /// Every node that the answering one knows.
-    pub nodes: Vec<NodeStatus>,
-}
-
-/// One node, in a [`Status`].
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(default)]
-pub struct NodeStatus {
-    /// Its name.
-    pub name: String,
-    /// Where clients reach it.
-    pub address: String,
-    /// `up`, `down` or `draining`.
-    pub state: String,
-    /// How many contexts it hosts.
-    pub contexts: u64,
-    /// Its load.
-    pub events_per_s: f64,
-    /// How many cores it has.
-    pub cores: u64,
-    /// The share of them that it uses, 0 to 1.
-    pub cpu: f64,
-}
-
-/// The answer to `GET /v1/where`.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Placement {
-    /// The node that hosts the context.
-    pub node: String,
-    /// Where clients reach that node.
-    pub address: String,
-    /// The nodes with a copy, the host among them.
-    pub copies: Vec<String>,
 }
 
 /// Makes HTTP calls to nodes. Cheap to clone.

@@ -6,6 +6,7 @@ mod frame;
 mod http;
 mod json;
 mod message;
+pub mod operator;
 mod path;
 mod payload;
 mod refusal;

@@ -215,7 +215,7 @@ impl Task {
                 is_done.then(|| json!({ "ready": overview.ready, "tolerates": overview.tolerates }))
             }
             Job::Where(context, trip) => {
-                travel(trip, context, Errand::Locate)?.and_then(|(shard, _)| status::whereabouts(directory, shard))
+                travel(trip, context, Errand::Locate)?.and_then(|(shard, _)| status::placement(directory, shard))
             }
             Job::Inspect(context, trip) => travel(trip, context, Errand::Inspect)?.map(|(shard, fields)| {
                 let node = directory.shard(shard).map(|shard| name_of(directory, shard.leader));

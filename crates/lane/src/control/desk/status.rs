@@ -1,6 +1,7 @@
 //! The answers that come from the directory alone.
 
 use loom_cluster::{Advice, Directory, Health, NodeRecord, Overview, Place, ShardState, ShardSummary};
+use loom_protocol::operator::{NodeStatus, Placement};
 use loom_units::{NodeId, ShardId};
 use serde_json::{Value, json};
 
@@ -15,22 +16,29 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool) -> Value
     let nodes = nodes.into_iter().map(|(id, node)| {
         let work = &overview.nodes[&id];
         let is_down = !node.is_up() || (isolated && id != me);
-        json!({
-            "name": node.name,
-            "address": node.client_address,
-            "state": if is_down { "down" } else if node.draining { "draining" } else { "up" },
-            "contexts": work.contexts,
-            "events_per_s": rounded(work.events_per_s, 1),
-            "machine": node.machine,
-            "zone": node.zone,
-            "cores": node.lanes,
-            "cpu": rounded(work.cpu, 3),
-            "resident_bytes": work.resident_bytes,
-            "memory": rounded(work.memory, 3),
-            "leads": work.leads,
-            "copies": work.copies,
-            "lost": node.health == Health::Lost,
-        })
+        NodeStatus {
+            name: node.name.clone(),
+            address: node.client_address.clone(),
+            state: if is_down {
+                "down"
+            } else if node.draining {
+                "draining"
+            } else {
+                "up"
+            }
+            .into(),
+            contexts: work.contexts,
+            events_per_s: rounded(work.events_per_s, 1),
+            machine: node.machine.clone(),
+            zone: node.zone.clone(),
+            cores: node.lanes as u64,
+            cpu: rounded(work.cpu, 3),
+            resident_bytes: work.resident_bytes,
+            memory: rounded(work.memory, 3),
+            leads: work.leads as u64,
+            copies: work.copies as u64,
+            lost: node.health == Health::Lost,
+        }
     });
     let awaited: Vec<_> = overview.awaited.iter().filter_map(|&id| directory.node(id)).collect();
     let capacity = overview.capacity;
@@ -109,14 +117,14 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
 }
 
 /// The answer to `where`, if the directory knows who leads the shard.
-pub(super) fn whereabouts(directory: &Directory, shard: ShardId) -> Option<Value> {
+pub(super) fn placement(directory: &Directory, shard: ShardId) -> Option<Value> {
     let shard = directory.shard(shard)?;
     let leader = directory.node(shard.leader).filter(|leader| leader.is_up())?;
-    Some(json!({
-        "node": leader.name,
-        "address": leader.client_address,
-        "copies": names(directory, &shard.members),
-        "shard": format!("{:016x}", shard.id.0),
+    Some(json!(Placement {
+        node: leader.name.clone(),
+        address: leader.client_address.clone(),
+        copies: names(directory, &shard.members),
+        shard: format!("{:016x}", shard.id.0),
     }))
 }
 

@@ -1,0 +1,72 @@
+//! The answers to the operator's calls that both nodes and their callers have types for.
+//!
+//! The fields that `docs/protocol.md` fixes must be present. Those that `docs/operator-api.md` adds have defaults.
+
+use serde::{Deserialize, Serialize};
+
+/// The fixed part of the answer to `GET /v1/status`: the cluster as one node sees it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    /// Whether the cluster is founded and every context is served.
+    pub ready: bool,
+    /// How many more machines may be lost right now.
+    pub tolerates: i64,
+    /// Every node that is known.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// One node in a [`Status`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Its name.
+    pub name: String,
+    /// The `host:port` that clients dial.
+    pub address: String,
+    /// `up`, `down` or `draining`.
+    pub state: String,
+    /// How many contexts it hosts.
+    pub contexts: u64,
+    /// Its present load.
+    pub events_per_s: f64,
+    /// The unit of failure that it runs on.
+    #[serde(default)]
+    pub machine: String,
+    /// A larger unit of failure.
+    #[serde(default)]
+    pub zone: Option<String>,
+    /// How many cores it has.
+    #[serde(default)]
+    pub cores: u64,
+    /// The share of them that it uses, 0 to 1.
+    #[serde(default)]
+    pub cpu: f64,
+    /// How much state the shards that it leads hold in memory.
+    #[serde(default)]
+    pub resident_bytes: u64,
+    /// The share of the memory allowed for that state which is taken, 0 to 1.
+    #[serde(default)]
+    pub memory: f64,
+    /// How many shards it leads.
+    #[serde(default)]
+    pub leads: u64,
+    /// How many shards it has a copy of.
+    #[serde(default)]
+    pub copies: u64,
+    /// Whether it has been given up for good.
+    #[serde(default)]
+    pub lost: bool,
+}
+
+/// The answer to `GET /v1/where`: where a context lives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placement {
+    /// The node that runs its events.
+    pub node: String,
+    /// That node's `host:port`.
+    pub address: String,
+    /// The nodes that hold its copies, that one among them.
+    pub copies: Vec<String>,
+    /// The shard that owns it.
+    #[serde(default)]
+    pub shard: String,
+}
