@@ -31,44 +31,12 @@ pub fn play(args: &PlayArgs) -> ExitCode {
 
 fn run(args: &PlayArgs) -> Result<bool> {
     let part = args.running.part.unwrap_or(Part::WHOLE);
-    let scenario = read_scenario(args)?;
-    let for_sockets = || (scenario.world.players.get_ref() / part.count).div_ceil(SOCKETS_PER_THREAD) as usize;
-    let threads = args.clients.threads.map(usize::from).or_else(|| args.clients.socket_per_player.then(for_sockets));
-    let plan = Arc::new(Plan::new(scenario, part, threads));
-    let (allowed, own_players) =
-        (loom_local::allow_many_sockets(), plan.own_rooms(Place::World).flat_map(|room| plan.starters(room)));
-    if args.clients.socket_per_player {
-        let needed = own_players.count() as u64 + SPARE_FILES;
-        ensure!(
-            needed <= allowed,
-            "a socket for each player needs {needed} open files, and `ulimit -Hn` allows {allowed}"
-        );
-    }
+    let plan = Arc::new(plan(args, part)?);
     let stage = Stage::open(args, &plan.scenario)?;
     args.clients.load_cpus.iter().try_for_each(pin_this_thread)?;
 
-    let began = clock::now();
-    eprintln!("Setting up {} regions and {} players, with {} load threads…", plan.regions, plan.players, plan.threads);
-    let settings = Settings {
-        addresses: stage.addresses(),
-        dialer: Dialer::new(args.clients.encoding, stage.access.as_ref())?,
-        tick: Duration::from_micros(args.clients.tick_us),
-        max_open: args.clients.max_open,
-        socket_per_player: args.clients.socket_per_player,
-        focus: (!args.no_check).then(|| plan.focus()),
-    };
-    let crew = Crew::set_up(plan.clone(), settings).map_err(|error| stage.with_crashes(error))?;
-    eprintln!("Set up in {:.1?}.", clock::now().since(began));
-
-    let start =
-        args.running.start_at.map_or(clock::after(clock::now(), LEAD_TIME), |time| Time(u64::from(time) * SECOND));
-    if start < clock::now() {
-        stage.notice(format!(
-            "part {} started {:.1?} late: give `--start-at` more time",
-            part.index,
-            clock::now().since(start)
-        ));
-    }
+    let crew = set_up(args, &plan, &stage)?;
+    let start = start_time(args, part, &stage);
     let (load, own_cpu) = (crew.shared(), Usage::of(std::process::id()).cpu);
     std::thread::scope(|scope| {
         scope.spawn(|| show_progress(&load, start, plan.scenario.seconds));
@@ -103,6 +71,50 @@ fn run(args: &PlayArgs) -> Result<bool> {
     // One part's history has holes where the others acted, so it is checked only after the merge.
     let verdict = history.filter(|_| part.count == 1).map(|mut history| check(&mut history, about.tolerates));
     report::publish(&Measurements { about, tally, observations, verdict }, &args.outputs)
+}
+
+fn plan(args: &PlayArgs, part: Part) -> Result<Plan> {
+    let scenario = read_scenario(args)?;
+    let for_sockets = || (scenario.world.players.get_ref() / part.count).div_ceil(SOCKETS_PER_THREAD) as usize;
+    let threads = args.clients.threads.map(usize::from).or_else(|| args.clients.socket_per_player.then(for_sockets));
+    let plan = Plan::new(scenario, part, threads);
+    let allowed = loom_local::allow_many_sockets();
+    if args.clients.socket_per_player {
+        let own_players = plan.own_rooms(Place::World).flat_map(|room| plan.starters(room));
+        let needed = own_players.count() as u64 + SPARE_FILES;
+        ensure!(
+            needed <= allowed,
+            "a socket for each player needs {needed} open files, and `ulimit -Hn` allows {allowed}"
+        );
+    }
+    Ok(plan)
+}
+
+fn set_up(args: &PlayArgs, plan: &Arc<Plan>, stage: &Stage) -> Result<Crew> {
+    let began = clock::now();
+    eprintln!("Setting up {} regions and {} players, with {} load threads…", plan.regions, plan.players, plan.threads);
+    let settings = Settings {
+        addresses: stage.addresses(),
+        dialer: Dialer::new(args.clients.encoding, stage.access.as_ref())?,
+        tick: Duration::from_micros(args.clients.tick_us),
+        max_open: args.clients.max_open,
+        socket_per_player: args.clients.socket_per_player,
+        focus: (!args.no_check).then(|| plan.focus()),
+    };
+    let crew = Crew::set_up(plan.clone(), settings).map_err(|error| stage.with_crashes(error))?;
+    eprintln!("Set up in {:.1?}.", clock::now().since(began));
+    Ok(crew)
+}
+
+/// When the first event is due. The report says so if that has passed already.
+fn start_time(args: &PlayArgs, part: Part, stage: &Stage) -> Time {
+    let start =
+        args.running.start_at.map_or(clock::after(clock::now(), LEAD_TIME), |time| Time(u64::from(time) * SECOND));
+    if start < clock::now() {
+        let late = clock::now().since(start);
+        stage.notice(format!("part {} started {late:.1?} late: give `--start-at` more time", part.index));
+    }
+    start
 }
 
 pub(crate) fn check(history: &mut emberfall_check::History, tolerates: usize) -> emberfall_check::Report {

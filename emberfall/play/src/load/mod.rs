@@ -51,8 +51,7 @@ enum Task {
     Play {
         start: Time,
     },
-    /// Hand in the history so far.
-    Hand,
+    HandInHistory,
     Finish {
         complete_to: Time,
     },
@@ -144,7 +143,7 @@ impl Crew {
         let complete_to = clock::now();
         let mut history = self.shared.settings.focus.clone().map(History::new);
         if let Some(history) = &mut history {
-            self.all(|| Task::Hand)?
+            self.all(|| Task::HandInHistory)?
                 .into_iter()
                 .flat_map(|handed| handed.history)
                 .for_each(|piece| history.merge(piece));

@@ -153,12 +153,7 @@ impl Summary {
         let answered = |range: &Range<usize>| part(&tally.answered, range).iter().sum::<u64>() as f64;
         let cpu =
             |range: &Range<usize>| nodes().flat_map(|node| part(node, range)).map(|second| second.cpu).sum::<f64>();
-        let memory = |second| {
-            nodes()
-                .filter_map(|node| node.get(second))
-                .map(|second: &crate::stage::NodeSecond| second.memory_bytes)
-                .sum()
-        };
+        let memory = |second: usize| nodes().filter_map(|node| node.get(second)).map(|used| used.memory_bytes).sum();
         let windows = (0..seconds).step_by(WINDOW_SECONDS).zip(by_window.chunks(1)).map(|(from_second, window)| {
             let range = from_second..seconds.min(from_second + WINDOW_SECONDS);
             Window {
@@ -171,7 +166,7 @@ impl Summary {
         let steady = if seconds >= 2 * WINDOW_SECONDS { WINDOW_SECONDS..seconds } else { 0..seconds };
         let total = Figures::of(&by_window, seconds);
         let (passed, verdict) = judge(raw);
-        let lag_allowed = raw.about.tick_us as f64 / 1000.0 + LAG_ALLOWED_MS;
+        let moves = raw.observations.moves.iter().filter(|seen| seen.ended >= 0.0);
         Self {
             passed,
             verdict,
@@ -184,23 +179,22 @@ impl Summary {
             windows: windows.collect(),
             seconds: by_second.iter().map(Latency::from).collect(),
             faults: raw.observations.marks.iter().map(|mark| FaultFigures::of(mark, raw)).collect(),
-            moves: raw
-                .observations
-                .moves
-                .iter()
-                .filter(|seen| seen.ended >= 0.0)
-                .map(|seen| MoveFigures::of(seen, raw))
-                .collect(),
+            moves: moves.map(|seen| MoveFigures::of(seen, raw)).collect(),
             output_lag: (&tally.output_lag).into(),
-            runner: Runner {
-                lag: (&tally.own_lag.iter().collect::<Histogram>()).into(),
-                lagged_seconds: (0..tally.own_lag.len())
-                    .filter(|&second| tally.own_lag[second].quantile_ms(0.99) > lag_allowed)
-                    .collect(),
-                cpu_us_per_event: ratio(raw.about.runner_cpu_s * 1e6, total.latency.count as f64),
-            },
+            runner: Runner::of(raw, total.latency.count),
             notices: raw.observations.notices.len(),
             total,
+        }
+    }
+}
+
+impl Runner {
+    fn of(raw: &Measurements, events: u64) -> Self {
+        let (lag, allowed) = (&raw.tally.own_lag, raw.about.tick_us as f64 / 1000.0 + LAG_ALLOWED_MS);
+        Self {
+            lag: (&lag.iter().collect::<Histogram>()).into(),
+            lagged_seconds: (0..lag.len()).filter(|&second| lag[second].quantile_ms(0.99) > allowed).collect(),
+            cpu_us_per_event: ratio(raw.about.runner_cpu_s * 1e6, events as f64),
         }
     }
 }

@@ -13,6 +13,7 @@ pub(crate) use values::{Action, Amount, Kind, Mix, Place, Rate, Target};
 const MAX_ROOMS: u64 = 10_000_000;
 const MAX_PLAYERS: u32 = 500_000_000;
 const MAX_TEXT_BYTES: usize = 1024;
+const NOWHERE: &str = "the world has no such place";
 
 /// A world, streams of traffic, and things that happen.
 #[derive(Clone, Debug, Deserialize)]
@@ -111,6 +112,19 @@ impl Stream {
     pub(crate) fn towards(&self) -> Option<Place> {
         self.towards.as_ref().map(|place| *place.get_ref())
     }
+
+    fn validate(&self, world: &World) -> Result<(), Mistake> {
+        for place in std::iter::once(&self.within).chain(&self.towards) {
+            require(place, |&place| world.has(place), NOWHERE)?;
+        }
+        if let Some(burst) = &self.burst {
+            require(burst, |events| (1..=1000).contains(events), "a burst is 1 to 1,000 events")?;
+        }
+        if let Some(bytes) = &self.text_bytes {
+            require(bytes, |&bytes| bytes <= MAX_TEXT_BYTES, "a text has at most 1,024 bytes")?;
+        }
+        Ok(())
+    }
 }
 
 impl Clients {
@@ -138,68 +152,55 @@ impl Scenario {
     }
 
     fn validate(&self) -> Result<(), Mistake> {
-        const NOWHERE: &str = "the world has no such place";
-        let world = &self.world;
-        let (regions, rooms) = (*world.regions.get_ref(), *world.rooms_per_region.get_ref());
-        let exists = |place: &Place| match *place {
-            Place::World => true,
-            Place::Region(region) => region < regions,
-            Place::Room(region, room) => region < regions && room < rooms,
-        };
-        require(&world.regions, |&count| count > 0, "a world needs a region")?;
-        let room_count = u64::from(regions) * u64::from(rooms);
-        require(
-            &world.rooms_per_region,
-            |_| (1..=MAX_ROOMS).contains(&room_count),
-            "a world has 1 to 10,000,000 rooms",
-        )?;
-        require(&world.players, |&count| count <= MAX_PLAYERS, "a world has at most 500,000,000 players")?;
-        require(&world.item_kinds, |count| (1..=10_000).contains(count), "there are 1 to 10,000 item kinds")?;
-        let mut crowded = 0;
-        for (place, count) in &world.crowd {
-            crowded += u64::from(*count.get_ref());
-            require(
-                count,
-                |_| matches!(place, Place::Room(..)) && exists(place),
-                "a crowd needs a room of this world",
-            )?;
-            require(
-                count,
-                |_| crowded <= (*world.players.get_ref()).into(),
-                "the crowds outnumber the world's players",
-            )?;
-        }
+        self.world.validate()?;
         for (index, stream) in self.streams.iter().enumerate() {
             let unique = |name: &String| self.streams[..index].iter().all(|other| other.name.get_ref() != name);
             require(&stream.name, unique, "another stream has this name")?;
-            require(&stream.within, exists, NOWHERE)?;
-            stream.towards.iter().try_for_each(|place| require(place, exists, NOWHERE))?;
-            stream
-                .burst
-                .iter()
-                .try_for_each(|burst| require(burst, |n| (1..=1000).contains(n), "a burst is 1 to 1,000 events"))?;
-            stream
-                .text_bytes
-                .iter()
-                .try_for_each(|bytes| require(bytes, |&n| n <= MAX_TEXT_BYTES, "a text has at most 1,024 bytes"))?;
+            stream.validate(&self.world)?;
         }
-        self.clients
-            .duplicate
-            .iter()
-            .try_for_each(|share| require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1"))?;
-        for happening in &self.happenings {
-            let action = &happening.action;
-            require(action, |&action| action == Action::Join || !happening.on.is_empty(), "this needs `on`")?;
-            require(
-                action,
-                |_| happening.every.0 == 0.0 || happening.every.0 >= 0.01,
-                "`every` is 0, or at least 0.01",
-            )?;
-            for target in &happening.on {
-                require(target, |target| target.place().is_none_or(|place| exists(&place)), NOWHERE)?;
-                let movable = |target: &Target| *action.get_ref() != Action::Move || matches!(target, Target::Host(_));
-                require(target, movable, "only a path can be moved")?;
-            }
+        if let Some(share) = &self.clients.duplicate {
+            require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1")?;
+        }
+        self.happenings.iter().try_for_each(|happening| happening.validate(&self.world))
+    }
+}
+
+impl World {
+    fn has(&self, place: Place) -> bool {
+        let (regions, rooms) = (*self.regions.get_ref(), *self.rooms_per_region.get_ref());
+        match place {
+            Place::World => true,
+            Place::Region(region) => region < regions,
+            Place::Room(region, room) => region < regions && room < rooms,
+        }
+    }
+
+    fn validate(&self) -> Result<(), Mistake> {
+        require(&self.regions, |&count| count > 0, "a world needs a region")?;
+        let rooms = u64::from(*self.regions.get_ref()) * u64::from(*self.rooms_per_region.get_ref());
+        require(&self.rooms_per_region, |_| (1..=MAX_ROOMS).contains(&rooms), "a world has 1 to 10,000,000 rooms")?;
+        require(&self.players, |&count| count <= MAX_PLAYERS, "a world has at most 500,000,000 players")?;
+        require(&self.item_kinds, |count| (1..=10_000).contains(count), "there are 1 to 10,000 item kinds")?;
+        let (players, mut crowded) = (u64::from(*self.players.get_ref()), 0);
+        for (&place, count) in &self.crowd {
+            crowded += u64::from(*count.get_ref());
+            let is_a_room = matches!(place, Place::Room(..)) && self.has(place);
+            require(count, |_| is_a_room, "a crowd needs a room of this world")?;
+            require(count, |_| crowded <= players, "the crowds outnumber the world's players")?;
+        }
+        Ok(())
+    }
+}
+
+impl Happening {
+    fn validate(&self, world: &World) -> Result<(), Mistake> {
+        let action = &self.action;
+        require(action, |&action| action == Action::Join || !self.on.is_empty(), "this needs `on`")?;
+        require(action, |_| self.every.0 == 0.0 || self.every.0 >= 0.01, "`every` is 0, or at least 0.01")?;
+        for target in &self.on {
+            require(target, |target| target.place().is_none_or(|place| world.has(place)), NOWHERE)?;
+            let movable = |target: &Target| *action.get_ref() != Action::Move || matches!(target, Target::Host(_));
+            require(target, movable, "only a path can be moved")?;
         }
         Ok(())
     }

@@ -1,16 +1,18 @@
 //! One load thread. At every tick it sends what has become due; between ticks it reads replies as they come.
 
+mod replies;
+mod set_up;
+
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use emberfall_check::{Event, Time};
-use loom_protocol::{NodeMessage, Outcome, Reply};
-use rand::RngExt;
+use loom_protocol::NodeMessage;
 
 use super::arrivals::Source;
-use super::calls::{Answer, Calls, Open, Purpose};
+use super::calls::{Calls, Purpose};
 use super::network::{LinkId, Network};
 use super::players::{Deed, Players};
 use super::recorder::Recorder;
@@ -18,15 +20,10 @@ use super::servers::Servers;
 use super::watch::Watchers;
 use super::{Notice, Shared, Task, Yield};
 use crate::clock;
-use crate::plan::{Plan, Rng, RoomId, number_of};
-use crate::scenario::Place;
+use crate::plan::{Plan, Rng, RoomId};
 
 /// With no reply for this long, open calls are given up. It is past the longest wait that Loom allows.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// How long all nodes get to answer at the start, before one is enough.
-const CONNECT_TIME: Duration = Duration::from_secs(3);
-/// Between the set-up and the start of play, so that the one's work is not charged to the other.
-const PLACEMENT_TIME: Duration = Duration::from_secs(1);
 /// Subscribers stop when they have heard nothing for this long after the last reply.
 const OUTPUTS_QUIET: Duration = Duration::from_secs(1);
 /// A thread that has fallen behind catches up in steps of this length, and reads replies in between.
@@ -35,8 +32,6 @@ const MAX_STEP_SECONDS: f64 = 0.02;
 const MAX_OVERTIME: Duration = Duration::from_secs(5);
 /// Beyond this, a thread's events are counted as unsent.
 const MAX_OPEN_CALLS: usize = 1_000_000;
-/// Players' own sockets are dialled so many at a time, to stay within a node's listen backlog.
-const DIAL_BATCH: usize = 100;
 /// With a socket for each player, what one in so many sees is recorded.
 const RECORDED_SUBSCRIBERS: u32 = 64;
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
@@ -115,7 +110,7 @@ impl Worker {
             Task::Chores(events) => self.do_chores(events)?,
             Task::Populate => self.populate()?,
             Task::Play { start } => self.play(start)?,
-            Task::Hand => result.history = self.recorder.take_history(),
+            Task::HandInHistory => result.history = self.recorder.take_history(),
             Task::Finish { complete_to } => {
                 self.tick_until(|worker, now| now.since(worker.watchers.last_output.max(complete_to)) > OUTPUTS_QUIET)?;
                 self.watchers.finish(complete_to, clock::now(), &mut self.recorder);
@@ -126,57 +121,9 @@ impl Worker {
         Ok(result)
     }
 
-    fn connect(&mut self) -> Result<()> {
-        let start = clock::now();
-        let reached = self.tick_until(|worker, now| {
-            let (reached, all) = worker.network.reach();
-            reached == all || (reached > 0 && now.since(start) > CONNECT_TIME)
-        })?;
-        ensure!(reached, "no node can be reached: {}", self.network.last_failure.take().unwrap_or_default());
-        Ok(())
-    }
-
     fn do_chores(&mut self, events: Vec<Event>) -> Result<()> {
         self.servers.chores.extend(events);
         self.settle(Time(u64::MAX))
-    }
-
-    fn populate(&mut self) -> Result<()> {
-        let (plan, thread) = (self.plan.clone(), Some(self.thread));
-        let rooms: Vec<RoomId> = plan.rooms_in(Place::World).filter(|&room| plan.thread_of(room) == thread).collect();
-        let starters = || rooms.iter().flat_map(|&room| plan.starters(room).map(move |player| (room, player)));
-        self.do_chores(rooms.iter().map(|&room| Event::OpenRoom { room: plan.name_of(room) }).collect())?;
-        self.expect_no_complaint()?;
-        self.do_chores(starters().map(|(room, player)| self.players.spawn(room, player)).collect())?;
-        self.expect_no_complaint()?;
-        // New regions are placed a moment after they are made, so what `via` said during the spawns may be stale.
-        let spawned = clock::now();
-        self.tick_until(|_, now| now.since(spawned) > PLACEMENT_TIME)?;
-        self.do_chores(rooms.iter().map(|&room| Event::Look { room: plan.name_of(room) }).collect())?;
-        for room in plan.watched().into_iter().filter(|&room| plan.thread_of(room) == thread) {
-            let name = self.name_subscriber();
-            self.watchers.add(plan.name_of(room), Some(name), None, &mut self.network);
-        }
-        for (count, (room, player)) in starters().enumerate() {
-            self.welcome(player, 1, room);
-            if self.shared.settings.socket_per_player && count.is_multiple_of(DIAL_BATCH) {
-                self.await_subscriptions()?;
-            }
-        }
-        self.await_subscriptions()
-    }
-
-    fn await_subscriptions(&mut self) -> Result<()> {
-        if !self.tick_until(|worker, _| worker.watchers.unconfirmed() == 0)? {
-            self.expect_no_complaint()?;
-            let why = self.network.last_failure.take().unwrap_or_else(|| "no connection failed".to_owned());
-            bail!("{} subscriptions were never confirmed ({why})", self.watchers.unconfirmed());
-        }
-        Ok(())
-    }
-
-    fn expect_no_complaint(&mut self) -> Result<()> {
-        self.complaint.take().map_or(Ok(()), |complaint| bail!("the world could not be set up: {complaint}"))
     }
 
     fn play(&mut self, start: Time) -> Result<()> {
@@ -308,89 +255,6 @@ impl Worker {
                     .for_each(|source| source.origin = origin);
             }
         }
-    }
-
-    fn handle_message(&mut self, link: LinkId, message: &NodeMessage, now: Time) {
-        match message {
-            NodeMessage::Reply(reply) => self.handle_reply(link, reply, now),
-            NodeMessage::Error { context: Some(context), error } if error.code.is_retryable() => {
-                self.recorder.tally.note("subscription resumed at another node", 1);
-                self.watchers.handle_interruption(link, context, &mut self.calls.routes, &mut self.network);
-            }
-            NodeMessage::Error { error, .. } => {
-                self.recorder.tally.note(&format!("refused: {error}"), 1);
-                self.complaint.get_or_insert_with(|| error.to_string());
-            }
-            _ => self.watchers.handle_message(link, message, now, &mut self.recorder),
-        }
-    }
-
-    fn handle_reply(&mut self, link: LinkId, reply: &Reply, now: Time) {
-        match self.calls.handle_reply(link, reply, now, &mut self.network) {
-            Answer::Final(call) => self.handle_final(call, &reply.outcome, now),
-            Answer::Repeat(call, may_expire) => self.recorder.repeated(&call, &reply.outcome, may_expire),
-            Answer::Nothing => {
-                if let Outcome::Error(error) = &reply.outcome
-                    && error.code.is_retryable()
-                {
-                    self.recorder.tally.note(&["retried: ", &error.message].concat(), 1);
-                }
-            }
-        }
-    }
-
-    fn handle_final(&mut self, call: Open, outcome: &Outcome, now: Time) {
-        self.last_reply = now;
-        let is_chore = matches!(call.purpose, Purpose::Chore);
-        match (&call.event, outcome) {
-            (Event::Trade { room, .. } | Event::Say { room, .. }, Outcome::Ok(stamp, _)) => {
-                self.watchers.expect_output(*room, *stamp, now)
-            }
-            (_, Outcome::Ok(..)) => {}
-            (&Event::Travel { player, from, to, .. }, _) => {
-                self.players.turn_back(number_of(player), self.plan.id_of(from), self.plan.id_of(to));
-            }
-            // Load machines that share a region each try to open it.
-            (Event::OpenRegion { .. }, Outcome::Rejected(..)) => {}
-            (event, Outcome::Rejected(_, why)) if is_chore => {
-                self.complaint.get_or_insert_with(|| {
-                    format!("`{}` got `{}`; a scenario needs a new cluster", event.name(), why.code)
-                });
-            }
-            (event, Outcome::Error(error)) if is_chore => {
-                _ = self.complaint.get_or_insert_with(|| format!("`{}` got {error}", event.name()))
-            }
-            _ => {}
-        }
-        if !is_chore
-            && !matches!(outcome, Outcome::Error(_))
-            && self.random.random_bool(self.plan.scenario.clients.duplicate())
-        {
-            self.calls.duplicate(&call, now, &mut self.network);
-        }
-        let client = call.client;
-        self.recorder.ended(call, Some(outcome), now, &self.calls, &self.network);
-        if self.calls.count_open(client) > 0 {
-            return;
-        }
-        if client >= self.plan.players {
-            self.servers.dismiss(client);
-        } else if let Some((left, room)) = self.players.take_returned(client) {
-            self.hand_over(client, left, room);
-        }
-    }
-
-    /// Passes a player who has nothing open to the thread that plays its new room.
-    fn hand_over(&mut self, player: u32, left: RoomId, room: RoomId) {
-        let (Some((next_seq, own_link)), Some(thread)) = (self.calls.release(player), self.plan.thread_of(room)) else {
-            return;
-        };
-        if let Some(link) = own_link {
-            self.watchers.remove(link, self.plan.name_of(left));
-            self.network.close_own(link);
-        }
-        // A thread stops listening only when the run is over.
-        let _ = self.shared.notices[thread].send(Notice::Traveller { player, next_seq, room });
     }
 
     fn welcome(&mut self, player: u32, next_seq: u64, room: RoomId) {

@@ -1,0 +1,96 @@
+//! What a load thread does with each message from a node, and with a traveller whose last reply has come.
+
+use emberfall_check::{Event, Time};
+use loom_protocol::{NodeMessage, Outcome, Reply};
+use rand::RngExt;
+
+use super::Worker;
+use crate::load::Notice;
+use crate::load::calls::{Answer, Open, Purpose};
+use crate::load::network::LinkId;
+use crate::plan::{RoomId, number_of};
+
+impl Worker {
+    pub(super) fn handle_message(&mut self, link: LinkId, message: &NodeMessage, now: Time) {
+        match message {
+            NodeMessage::Reply(reply) => self.handle_reply(link, reply, now),
+            NodeMessage::Error { context: Some(context), error } if error.code.is_retryable() => {
+                self.recorder.tally.note("subscription resumed at another node", 1);
+                self.watchers.handle_interruption(link, context, &mut self.calls.routes, &mut self.network);
+            }
+            NodeMessage::Error { error, .. } => {
+                self.recorder.tally.note(&format!("refused: {error}"), 1);
+                self.complaint.get_or_insert_with(|| error.to_string());
+            }
+            _ => self.watchers.handle_message(link, message, now, &mut self.recorder),
+        }
+    }
+
+    fn handle_reply(&mut self, link: LinkId, reply: &Reply, now: Time) {
+        match self.calls.handle_reply(link, reply, now, &mut self.network) {
+            Answer::Final(call) => self.handle_final(call, &reply.outcome, now),
+            Answer::Repeat(call, may_expire) => self.recorder.repeated(&call, &reply.outcome, may_expire),
+            Answer::Nothing => {
+                if let Outcome::Error(error) = &reply.outcome
+                    && error.code.is_retryable()
+                {
+                    self.recorder.tally.note(&["retried: ", &error.message].concat(), 1);
+                }
+            }
+        }
+    }
+
+    fn handle_final(&mut self, call: Open, outcome: &Outcome, now: Time) {
+        self.last_reply = now;
+        let is_chore = matches!(call.purpose, Purpose::Chore);
+        match (&call.event, outcome) {
+            (Event::Trade { room, .. } | Event::Say { room, .. }, Outcome::Ok(stamp, _)) => {
+                self.watchers.expect_output(*room, *stamp, now)
+            }
+            (_, Outcome::Ok(..)) => {}
+            (&Event::Travel { player, from, to, .. }, _) => {
+                self.players.turn_back(number_of(player), self.plan.id_of(from), self.plan.id_of(to));
+            }
+            // Load machines that share a region each try to open it.
+            (Event::OpenRegion { .. }, Outcome::Rejected(..)) => {}
+            (event, Outcome::Rejected(_, why)) if is_chore => {
+                self.complaint.get_or_insert_with(|| {
+                    format!("`{}` got `{}`; a scenario needs a new cluster", event.name(), why.code)
+                });
+            }
+            (event, Outcome::Error(error)) if is_chore => {
+                _ = self.complaint.get_or_insert_with(|| format!("`{}` got {error}", event.name()))
+            }
+            _ => {}
+        }
+        if !is_chore
+            && !matches!(outcome, Outcome::Error(_))
+            && self.random.random_bool(self.plan.scenario.clients.duplicate())
+        {
+            self.calls.duplicate(&call, now, &mut self.network);
+        }
+        let client = call.client;
+        self.recorder.ended(call, Some(outcome), now, &self.calls, &self.network);
+        if self.calls.count_open(client) > 0 {
+            return;
+        }
+        if client >= self.plan.players {
+            self.servers.dismiss(client);
+        } else if let Some((left, room)) = self.players.take_returned(client) {
+            self.hand_over(client, left, room);
+        }
+    }
+
+    /// Passes a player who has nothing open to the thread that plays its new room.
+    fn hand_over(&mut self, player: u32, left: RoomId, room: RoomId) {
+        let (Some((next_seq, own_link)), Some(thread)) = (self.calls.release(player), self.plan.thread_of(room)) else {
+            return;
+        };
+        if let Some(link) = own_link {
+            self.watchers.remove(link, self.plan.name_of(left));
+            self.network.close_own(link);
+        }
+        // A thread stops listening only when the run is over.
+        let _ = self.shared.notices[thread].send(Notice::Traveller { player, next_seq, room });
+    }
+}
