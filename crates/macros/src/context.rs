@@ -55,12 +55,7 @@ impl Options {
 pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStream> {
     let options = Options::parse(options)?;
     let (name, visibility) = (&item.ident, &item.vis);
-    if !item.generics.params.is_empty() {
-        return Err(Error::new_spanned(&item.generics, "a context can't be generic: its kind must name one type"));
-    }
-    if matches!(item.fields, Fields::Unnamed(_)) {
-        return Err(Error::new_spanned(&item.fields, "a context's fields need names, under which they are stored"));
-    }
+    check_shape(&item)?;
     let kind = kind(&options, name)?;
     let description = crate::description(&item.attrs);
     let owners: Vec<Type> = options.owners.iter().map(|owner| without_self(owner, name)).collect();
@@ -146,6 +141,16 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
             fn calls<P>(post: P) -> Self::Calls<P> { #calls(post) }
         }
     })
+}
+
+fn check_shape(item: &ItemStruct) -> Result<()> {
+    if !item.generics.params.is_empty() {
+        return Err(Error::new_spanned(&item.generics, "a context can't be generic: its kind must name one type"));
+    }
+    if matches!(item.fields, Fields::Unnamed(_)) {
+        return Err(Error::new_spanned(&item.fields, "a context's fields need names, under which they are stored"));
+    }
+    Ok(())
 }
 
 fn kind(options: &Options, name: &Ident) -> Result<String> {

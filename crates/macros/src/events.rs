@@ -16,16 +16,7 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
     let misplaced = "`#[loom::events]` goes on a plain `impl Room` block, beside the struct";
     let context = &context.ok_or_else(|| Error::new_spanned(&block.self_ty, misplaced))?;
 
-    // A faulty method is left out of the tables, so that its mistake is the only one reported.
-    let (mut methods, mut errors) = (Vec::new(), TokenStream::new());
-    for item in &mut block.items {
-        if let ImplItem::Fn(function) = item {
-            match Method::take(function, context) {
-                Ok(method) => methods.extend(method),
-                Err(error) => errors.extend(error.into_compile_error()),
-            }
-        }
-    }
+    let (methods, mut errors) = take_methods(&mut block, context);
     let upgrades: Vec<&Method> = methods.iter().filter(|method| matches!(method.role, Role::Upgrade)).collect();
     if let Some(second) = upgrades.get(1) {
         errors.extend(
@@ -44,16 +35,7 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
     let references = each(&|method| callable(method).then(|| reference(context, method)));
     let calls = each(&|method| callable(method).then(|| call(method)));
     let reports = reports(context, &methods);
-    let upgrade = upgrades.first().map(|method| {
-        let (from, call) = (method.arguments().map(|from| &from.ident), method.call(context, &quote!(self), false));
-        let conditions = &method.conditions;
-        quote! {
-            #conditions
-            const UPGRADES: bool = true;
-            #conditions
-            fn upgrade_from(&self, __scope: &::loom::generated::Scope, #(#from)*: u32) { #call }
-        }
-    });
+    let upgrade = upgrades.first().map(|method| upgrade(context, method));
     let (reference_type, calls_type) = (format_ident!("{context}Ref"), format_ident!("{context}Calls"));
 
     Ok(quote! {
@@ -109,6 +91,31 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
             impl<__P: ::loom::generated::Post> #calls_type<__P> { #(#calls)* }
         };
     })
+}
+
+/// The sound methods, and the mistakes of the rest. Those are left out of the tables, so that no further errors follow.
+fn take_methods(block: &mut ItemImpl, context: &Ident) -> (Vec<Method>, TokenStream) {
+    let (mut methods, mut errors) = (Vec::new(), TokenStream::new());
+    for item in &mut block.items {
+        if let ImplItem::Fn(function) = item {
+            match Method::take(function, context) {
+                Ok(method) => methods.extend(method),
+                Err(error) => errors.extend(error.into_compile_error()),
+            }
+        }
+    }
+    (methods, errors)
+}
+
+fn upgrade(context: &Ident, method: &Method) -> TokenStream {
+    let (from, call) = (method.arguments().map(|from| &from.ident), method.call(context, &quote!(self), false));
+    let conditions = &method.conditions;
+    quote! {
+        #conditions
+        const UPGRADES: bool = true;
+        #conditions
+        fn upgrade_from(&self, __scope: &::loom::generated::Scope, #(#from)*: u32) { #call }
+    }
 }
 
 fn returns(method: &Method) -> TokenStream {

@@ -52,7 +52,7 @@ pub(crate) struct Argument {
 }
 
 impl Method {
-    /// Takes Loom's attributes off `function`. `None` for a plain helper.
+    /// Takes Loom's attributes off `function`. `None` for an ordinary method.
     pub(crate) fn take(function: &mut ImplItemFn, context: &Ident) -> Result<Option<Self>> {
         let mut marks = take_attributes(&mut function.attrs, &["event", "internal", "on_rejected", "upgrade"]);
         let Some(mark) = marks.pop() else { return Ok(None) };
