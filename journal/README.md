@@ -44,6 +44,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [What an event costs](cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
+- [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.
 - [What a reading found](review-findings.md): input that the simulator never makes.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [What separate machines showed](separate-machines.md): filling new regions, a checker that was too slow, and a restless balancer.
