@@ -4,7 +4,11 @@ import { render } from "preact";
 import { useState } from "preact/hooks";
 import { api, Refusal } from "./data/api";
 import { usePoll } from "./data/poll";
-import "./style.css";
+import "./styles/base.css";
+import "./styles/controls.css";
+import "./styles/parts.css";
+import "./styles/top.css";
+import "./styles/panels.css";
 import { Cluster } from "./views/Cluster";
 import { SignIn } from "./views/SignIn";
 
