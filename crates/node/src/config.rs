@@ -60,12 +60,13 @@ impl Config {
         let keys = keys(&args)?;
         let limits = limits(&args);
         ensure!(args.insecure || !args.allow_faults, "--allow-faults is for tests, and needs --insecure");
-        let name = required(args.name, "name")?;
+        let name = required(args.name.clone(), "name")?;
         ensure!(loom_protocol::is_name(&name), "a node's name is 1 to 64 of `A-Z a-z 0-9 _ . -`");
-        let data = required(args.data, "data")?;
+        let data = required(args.data.clone(), "data")?;
         let available = std::thread::available_parallelism().map_or(1, usize::from);
         let lanes = args.cores.unwrap_or(available.min(MAX_LANES));
         ensure!((1..=MAX_LANES).contains(&lanes), "--cores must be from 1 to {MAX_LANES}");
+        let tuning = tuning(&args, lanes);
         for seed in &args.seeds {
             let port = seed.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
             ensure!(port.is_some(), "the seed `{seed}` is not HOST:PORT");
@@ -83,16 +84,6 @@ impl Config {
             }
         }
 
-        let mut tuning = Tuning::default();
-        tuning.retry_window = args.retry_window.map_or(tuning.retry_window, Duration::from_secs);
-        tuning.resident_bytes = args.resident_mib.unwrap_or(1024 * lanes).saturating_mul(1 << 20);
-        if let Some(mib) = args.pending_mib {
-            tuning.copies.checkpoint_pending_bytes = mib.get().saturating_mul(1 << 20);
-        }
-        tuning.longest_window = args.batch_us.map_or(tuning.longest_window, Duration::from_micros);
-        if args.eager_replication {
-            tuning.copies.replication = Replication::Eager;
-        }
         let identity = Identity {
             name,
             client_address,
@@ -132,6 +123,20 @@ fn keys(args: &NodeArgs) -> anyhow::Result<Option<Keys>> {
     };
     let rules = TokenRules { issuer: args.token_issuer.clone(), audience: args.token_audience.clone() };
     Ok(Some(Keys { tls: Tls::load(folder)?, tokens: TokenChecker::load(folder, &rules)? }))
+}
+
+fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
+    let mut tuning = Tuning::default();
+    tuning.retry_window = args.retry_window.map_or(tuning.retry_window, Duration::from_secs);
+    tuning.resident_bytes = args.resident_mib.unwrap_or(1024 * lanes).saturating_mul(1 << 20);
+    if let Some(mib) = args.pending_mib {
+        tuning.copies.checkpoint_pending_bytes = mib.get().saturating_mul(1 << 20);
+    }
+    tuning.longest_window = args.batch_us.map_or(tuning.longest_window, Duration::from_micros);
+    if args.eager_replication {
+        tuning.copies.replication = Replication::Eager;
+    }
+    tuning
 }
 
 fn limits(args: &NodeArgs) -> Limits {

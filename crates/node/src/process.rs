@@ -60,18 +60,7 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
     }
     spawn(&node, "watchdog".into(), |node| watchdog::run(&node))?;
     open_front(&node, ports)?;
-    let settings = &node.config.settings;
-    let (clients, peers, secure) =
-        (&settings.identity.client_address, &settings.identity.peer_address, node.config.keys.is_some());
-    tracing::info!(
-        node = settings.identity.name,
-        clients,
-        peers,
-        lanes,
-        secure,
-        version = env!("CARGO_PKG_VERSION"),
-        "started"
-    );
+    log_start(&node.config);
 
     let outcome = supervise(&node, &notices);
     thread::sleep(LAST_WORDS);
@@ -81,6 +70,19 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
         std::mem::forget(storage);
     }
     outcome
+}
+
+fn log_start(config: &Config) {
+    let identity = &config.settings.identity;
+    tracing::info!(
+        node = identity.name,
+        clients = identity.client_address,
+        peers = identity.peer_address,
+        lanes = identity.lanes,
+        secure = config.keys.is_some(),
+        version = env!("CARGO_PKG_VERSION"),
+        "started"
+    );
 }
 
 fn open_storage(config: &Config, mailboxes: Vec<Arc<Mailbox>>) -> anyhow::Result<Arc<Storage>> {

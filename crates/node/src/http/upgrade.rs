@@ -17,7 +17,7 @@ pub(super) struct Upgrade {
     pending: OnUpgrade,
     encoding: Encoding,
     grant: Option<Grant>,
-    grants_seat: Option<Seat>,
+    seat_for_grant: Option<Seat>,
 }
 
 impl Upgrade {
@@ -41,18 +41,18 @@ impl Upgrade {
         }
 
         // Browsers can't set headers on a WebSocket, and send `auth` instead.
-        let (mut grant, mut grants_seat) = (None, None);
+        let (mut grant, mut seat_for_grant) = (None, None);
         if node.config.keys.is_none() || request.headers().contains_key(header::AUTHORIZATION) {
-            grants_seat = node.census.seat_caller(&grant.insert(authenticate(node, &request)?).caller)?;
+            seat_for_grant = node.census.seat_caller(&grant.insert(authenticate(node, &request)?).caller)?;
         }
-        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, grant, grants_seat }))
+        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, grant, seat_for_grant }))
     }
 
     pub(super) async fn finish(self, node: &Node, seat: Seat, by_address: Option<Seat>) {
-        let Self { pending, encoding, grant, grants_seat } = self;
+        let Self { pending, encoding, grant, seat_for_grant } = self;
         let Ok(Ok(parts)) = pending.await.map(|upgraded| upgraded.downcast::<TokioIo<Stream>>()) else { return };
         let Ok(wire) = stream::into_wire(parts.io.into_inner()) else { return };
-        let callers_seat = if grant.is_some() { grants_seat } else { by_address };
+        let callers_seat = if grant.is_some() { seat_for_grant } else { by_address };
         let arrival = Arrival { wire, early_bytes: parts.read_buf.to_vec(), encoding, grant, callers_seat, seat };
         node.next_mailbox().post(Mail::WebSocket(Box::new(arrival)));
     }

@@ -9,7 +9,7 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(from = "Request")]
 pub(crate) struct Faults {
-    nodes: Vec<NodeId>,
+    cut: Vec<NodeId>,
     delay: Duration,
 }
 
@@ -24,14 +24,14 @@ struct Request {
 
 impl From<Request> for Faults {
     fn from(request: Request) -> Self {
-        let nodes = request.cut.iter().map(|name| NodeId::of(name)).collect();
-        Self { nodes, delay: Duration::from_millis(request.delay_ms) }
+        let cut = request.cut.iter().map(|name| NodeId::of(name)).collect();
+        Self { cut, delay: Duration::from_millis(request.delay_ms) }
     }
 }
 
 impl Faults {
     pub(crate) fn cuts(&self, peer: NodeId) -> bool {
-        self.nodes.contains(&peer)
+        self.cut.contains(&peer)
     }
 
     pub(crate) fn delay(&self, peer: NodeId) -> Option<Duration> {
