@@ -3,48 +3,36 @@
 //! A client's open calls on one connection form a *line*. A call leaves once the one before it is final; or sooner,
 //! naming that one, if both go to the same shard. The shard then keeps the order, or bounces the call.
 
+mod sending;
+mod ticket;
+mod timeouts;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_engine::{Message, Predecessor, Purpose, Request, Response, limits};
+use loom_engine::{Request, Response, limits};
 use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Reply};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use self::sending::dispatch;
+use self::timeouts::{RESEND_AFTER, SCAN_EVERY};
 use super::Desk;
 use super::floods::Floods;
 use crate::ConnectionId;
-use crate::packet::Letter;
-use crate::router::Change;
 
 /// Stands for the node itself, as the maker of errands.
 pub(crate) const ERRANDS: ConnectionId = ConnectionId(u64::MAX);
 
-const SCAN_EVERY: Duration = Duration::from_millis(50);
-/// A crowded table is scanned in parts, so that no turn takes long.
-const SCAN_PART: usize = 8192;
-const SCAN_PARTS_EVERY: Duration = Duration::from_millis(10);
-/// Covers a letter that was lost though its shard is well. While answers take long anyway, the wait is longer.
-const RESEND_AFTER: Duration = Duration::from_secs(1);
-const ANSWER_WITHIN: Duration = Duration::from_secs(4);
-/// A move of much state takes long, and its operator is waiting for just that.
-const ERRAND_WITHIN: Duration = Duration::from_secs(60);
-/// Longer than an election takes. This node may be cut off from just the leader, so the client should try another.
-const MAX_SILENCE: Duration = Duration::from_millis(1200);
 /// Redirects that are followed at once; later ones wait for the next scan.
 const MAX_HOPS: u8 = 12;
-const MAX_OPEN: usize = 1 << 18;
+const MAX_OPEN: usize = ticket::PLACES;
 const MAX_OPEN_BYTES: usize = 256 << 20;
 const MAX_IN_LINE: usize = 16_384;
 /// A bar can't be forgotten while its connection lasts, so one with more barred lines than this is closed.
 const MAX_BARRED_LINES: usize = MAX_OPEN;
-
-/// A ticket is a serial number, a count of the call's sendings, and its place in the table. Serials start at random,
-/// so that an answer to an earlier process fits nothing.
-const PLACE_BITS: u32 = 18;
-const SENDING_BITS: u32 = 6;
 
 pub(crate) struct Calls {
     open: Slab<Open>,
@@ -104,26 +92,6 @@ impl Open {
     fn line_key(&self) -> LineKey {
         (self.connection, self.request().call.client.clone())
     }
-
-    /// What to tell its client, and perhaps which node to try instead, if the call should wait here no longer.
-    fn reason_to_give_up(
-        &self,
-        desk: &Desk<'_>,
-        out_of_reach: &[ShardId],
-    ) -> Option<(&'static str, Option<CompactString>)> {
-        let (waited, is_event) = (desk.now - self.arrived, self.request().purpose == Purpose::Event);
-        let silent = self.sent.map(|(shard, _)| shard).filter(|&shard| {
-            (is_event && out_of_reach.contains(&shard))
-                || (waited > MAX_SILENCE && desk.router.silent_for(desk.now, shard) > MAX_SILENCE)
-        });
-        match silent {
-            Some(shard) => {
-                Some(("this node can't reach a leader among the context's copies", another_copy(desk, shard)))
-            }
-            None => (waited > if is_event { ANSWER_WITHIN } else { ERRAND_WITHIN })
-                .then_some(("the event is still waiting for a context that is not being served", None)),
-        }
-    }
 }
 
 impl Calls {
@@ -179,7 +147,7 @@ impl Calls {
                     line.calls.insert(at, (call.seq, entry.key()));
                     self.bytes += call.args.bytes.len();
                     self.serial = self.serial.wrapping_add(1);
-                    request.ticket = self.serial << (PLACE_BITS + SENDING_BITS) | entry.key() as u64;
+                    request.ticket = ticket::new(self.serial, entry.key());
                     let (request, arrived) = (Some(Box::new(request)), desk.now);
                     entry.insert(Open { connection, request, arrived, sent: None, bounced: false, hops: 0, copies: 1 });
                     self.scan_at = self.scan_at.min(desk.now + SCAN_EVERY);
@@ -242,10 +210,10 @@ impl Calls {
     }
 
     pub(crate) fn handle_response(&mut self, desk: &mut Desk<'_>, from: ShardId, ticket: u64, response: Response) {
-        let place = ticket as usize & ((1 << PLACE_BITS) - 1);
+        let place = ticket::place(ticket);
         let Some(open) = self.open.get_mut(place) else { return };
         let latest = open.request().ticket;
-        if latest >> (PLACE_BITS + SENDING_BITS) != ticket >> (PLACE_BITS + SENDING_BITS) {
+        if !ticket::is_same_call(latest, ticket) {
             return;
         }
         match response {
@@ -308,118 +276,16 @@ impl Calls {
         }
     }
 
-    fn send_again(&mut self, desk: &mut Desk<'_>, place: usize) {
-        let open = &mut self.open[place];
-        open.sent = None;
-        if let Some(line) = self.lines.get(&open.line_key()) {
-            let at = line.calls.partition_point(|&(seq, _)| seq < open.request().call.seq);
-            dispatch(&mut self.open, desk, line, at);
-        }
-    }
-
-    /// Sends the calls in these places again, each line's in order.
-    fn send_all_again(&mut self, desk: &mut Desk<'_>, places: Vec<usize>) {
-        let opens = places.into_iter().map(|place| (place, &self.open[place]));
-        let mut places: Vec<_> = opens.map(|(place, open)| (open.arrived, open.request().call.seq, place)).collect();
-        places.sort_unstable();
-        places.iter().for_each(|&(.., place)| self.open[place].sent = None);
-        for (.., place) in places {
-            if self.open[place].sent.is_none() {
-                self.send_again(desk, place);
-            }
-        }
-    }
-
-    pub(crate) fn handle_change(&mut self, desk: &mut Desk<'_>, shard: ShardId, change: Change) {
-        let misdirected = self.open.iter().filter(|(_, open)| {
-            let has_other_owner = || desk.router.routes.borrow().owner(open.request().home()) != Some(shard);
-            open.sent.is_some_and(|(sent_to, _)| sent_to == shard) && (change == Change::Leader || has_other_owner())
-        });
-        let places = misdirected.map(|(place, _)| place).collect();
-        self.send_all_again(desk, places);
-    }
-
     /// The connection's open calls run their course, unheard.
     pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
         for client in self.connections.remove(&connection).into_iter().flatten() {
             self.forget_bars(&(connection, client));
         }
     }
-
-    /// Times calls out, and returns when to look again.
-    pub(crate) fn poll(&mut self, desk: &mut Desk<'_>) -> Moment {
-        let now = desk.now;
-        if now < self.scan_at {
-            return self.scan_at;
-        }
-        self.floods.forget_old(now);
-        let places = self.scanned..self.open.capacity().min(self.scanned + SCAN_PART);
-        let (out_of_reach, patience) = (desk.router.out_of_reach(), RESEND_AFTER.max(2 * self.slowest));
-        let mut lost = Vec::new();
-        for place in places.clone() {
-            let Some(open) = self.open.get(place) else { continue };
-            if let Some((why, via)) = open.reason_to_give_up(desk, &out_of_reach) {
-                self.finish(desk, place, CallError::new(ErrorCode::Unavailable, why).into(), via);
-            } else if open.sent.map_or(open.hops > MAX_HOPS, |(_, at)| now - at > patience) {
-                lost.push(place);
-            }
-        }
-        lost.retain(|&place| self.open.contains(place));
-        self.send_all_again(desk, lost);
-
-        if places.end < self.open.capacity() {
-            (self.scanned, self.scan_at) = (places.end, now + SCAN_PARTS_EVERY);
-            return self.scan_at;
-        }
-        if self.open.capacity() > SCAN_PART + 8 * self.open.len() {
-            self.open.shrink_to_fit();
-        }
-        (self.scanned, self.slowest, self.scan_at) = match self.open.is_empty() {
-            true => (0, Duration::ZERO, Moment::NEVER),
-            false => (0, self.slowest * 3 / 4, now + SCAN_EVERY),
-        };
-        self.scan_at
-    }
 }
 
 fn out_of_turn() -> CallError {
     CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
-}
-
-/// Sends the line's calls from `from` on, as far as they are unsent and may leave.
-fn dispatch(table: &mut Slab<Open>, desk: &mut Desk<'_>, line: &Line, from: usize) {
-    for (at, &(_, place)) in line.calls.iter().enumerate().skip(from) {
-        let open = &table[place];
-        let home = open.request().home();
-        let Some(shard) = desk.router.routes.borrow().owner(home).filter(|_| open.sent.is_none()) else { return };
-        let after = match at.checked_sub(1).map(|before| &table[line.calls[before].1]) {
-            None => None,
-            Some(before) if !open.bounced && before.sent.is_some_and(|(sent_to, _)| sent_to == shard) => {
-                let before = before.request();
-                Some(Predecessor { seq: before.call.seq, home: (before.home() != home).then(|| before.home().clone()) })
-            }
-            Some(_) => return,
-        };
-        let open = &mut table[place];
-        let Some(mut request) = open.request.take() else { return };
-        let sendings = ((1 << SENDING_BITS) - 1) << PLACE_BITS;
-        request.ticket = request.ticket & !sendings | request.ticket.wrapping_add(1 << PLACE_BITS) & sendings;
-        request.after = after;
-        (open.request, open.sent) = (Some(send(desk, shard, request)), Some((shard, desk.now)));
-    }
-}
-
-/// Gives the request back, having copied it only if it stays on this lane.
-fn send(desk: &mut Desk<'_>, shard: ShardId, request: Box<Request>) -> Box<Request> {
-    let Some(peer) = desk.router.address(desk.now, shard, true, desk.directory) else { return request };
-    if desk.router.post.is_me(peer) {
-        desk.router.post.local.push_back(Letter::FromGateway(shard, Message::Request(request.clone())));
-        return request;
-    }
-    let letter = Letter::FromGateway(shard, Message::Request(request));
-    desk.router.post.send_away(peer, &letter);
-    let Letter::FromGateway(_, Message::Request(request)) = letter else { unreachable!("it was made just above") };
-    request
 }
 
 fn answer(desk: &mut Desk<'_>, open: Open, outcome: Outcome, via: Option<CompactString>) {
@@ -431,15 +297,6 @@ fn answer(desk: &mut Desk<'_>, open: Open, outcome: Outcome, via: Option<Compact
 fn via(desk: &Desk<'_>, shard: ShardId) -> Option<CompactString> {
     let leader = desk.router.leader(shard).filter(|&leader| leader != desk.router.post.me.0)?;
     Some(desk.directory.node(leader)?.client_address.as_str().into())
-}
-
-/// A node that is more likely than this one to reach the shard. The choice varies with time, in case it is wrong.
-fn another_copy(desk: &Desk<'_>, shard: ShardId) -> Option<CompactString> {
-    let record = desk.directory.shard(shard)?;
-    let others: Vec<_> =
-        record.members.iter().filter(|&&node| node != desk.router.post.me.0 && node != record.leader).collect();
-    let chosen = others.get((desk.now.0 >> 28) as usize % others.len().max(1))?;
-    Some(desk.directory.node(**chosen)?.client_address.as_str().into())
 }
 
 #[cfg(test)]

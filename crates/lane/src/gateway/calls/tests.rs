@@ -1,6 +1,7 @@
 //! Clients that the simulator's well-behaved ones don't resemble.
 
 use loom_cluster::{Charter, Directory, Record};
+use loom_engine::Purpose;
 use loom_protocol::{Call, Caller, Encoding, Payload, Role, Stamp};
 use loom_units::NodeId;
 
