@@ -2,8 +2,8 @@
 //! to all of them. The decisions are `loom_cluster`'s; this module only carries them out.
 
 mod care;
-mod census;
-mod desk;
+mod gauges;
+mod operator;
 mod survey;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,8 +22,8 @@ use crate::gateway::ERRANDS;
 use crate::packet::{Letter, Peer};
 use crate::{Driver, Lane, NodeSettings, OperatorRequest, OperatorResponse, RequestId};
 use care::Care;
-use census::Census;
-use desk::Desk;
+use gauges::SlowGauges;
+use operator::OperatorDesk;
 use survey::{Finding, Question};
 
 /// The name of the note in which the membership keeps what it knows.
@@ -61,7 +61,7 @@ impl Message {
     }
 }
 
-/// What the desk wants done in the next turn.
+/// What the operator's desk wants done in the next turn.
 enum Effect {
     Answer(RequestId, OperatorResponse),
     /// An answer that grows with the cluster, and so is written off the lane.
@@ -77,8 +77,8 @@ enum Effect {
 pub(crate) struct Control {
     pub(crate) membership: Membership,
     pub(crate) stopping: bool,
-    desk: Desk,
-    census: Census,
+    operator: OperatorDesk,
+    slow_gauges: SlowGauges,
     effects: Vec<Effect>,
     cared_for: BTreeMap<ShardId, Care>,
     moves: VecDeque<Finding>,
@@ -103,8 +103,8 @@ impl Control {
         Ok(Self {
             membership: Membership::new(now.moment, identity, lane, note.as_deref()),
             stopping: false,
-            desk: Desk::new(NodeId::of(&identity.name), identity.nonce),
-            census: Census::default(),
+            operator: OperatorDesk::new(NodeId::of(&identity.name), identity.nonce),
+            slow_gauges: SlowGauges::default(),
             effects: Vec::new(),
             cared_for: BTreeMap::new(),
             moves: VecDeque::new(),
@@ -127,7 +127,7 @@ impl Control {
     }
 
     pub(crate) fn handle_request(&mut self, now: Moment, id: RequestId, request: &OperatorRequest) {
-        self.desk.handle_request(now, id, request, &mut self.membership, &mut self.effects);
+        self.operator.handle_request(now, id, request, &mut self.membership, &mut self.effects);
     }
 
     /// The gateway's answer to an errand.
@@ -135,7 +135,7 @@ impl Control {
         if let NodeMessage::Reply(reply) = message
             && let Ok(ticket) = reply.client.parse()
         {
-            self.desk.handle_errand(now, ticket, reply.outcome);
+            self.operator.handle_errand(now, ticket, reply.outcome);
         }
     }
 
@@ -172,7 +172,7 @@ impl Lane {
                 self.copies.get_mut(&shard).into_iter().for_each(|copy| copy.replica.salvage(now.moment))
             }
             Message::Tell { ticket, findings } => {
-                control.desk.handle_findings(now.moment, ticket, (from.0, from.1), findings)
+                control.operator.handle_findings(now.moment, ticket, (from.0, from.1), findings)
             }
             Message::Ask { ticket, question } => {
                 let findings = self.answer(now.moment, &question);
@@ -197,11 +197,11 @@ impl Lane {
                 Action::Greet(address) => driver.greet(&address),
                 Action::LearnAddress(node, address) => driver.learn_address(node, &address),
                 Action::Save(note) => control.save(note, &*self.host.disk),
-                Action::InitEnded(verdict) => control.desk.handle_init_end(verdict),
+                Action::InitEnded(verdict) => control.operator.handle_init_end(verdict),
                 Action::Halt(advice) => driver.halt(advice),
             }
         }
-        due = due.min(control.desk.turn(now.moment, control.membership.directory(), &mut control.effects));
+        due = due.min(control.operator.turn(now.moment, control.membership.directory(), &mut control.effects));
         for effect in std::mem::take(&mut control.effects) {
             match effect {
                 Effect::Answer(id, response) => driver.answer_operator(id, response),
@@ -213,7 +213,7 @@ impl Lane {
                 Effect::Errand { ticket, context, errand } => self.send_errand(now, ticket, context, errand),
             }
         }
-        self.take_census(now.moment);
+        self.refresh_gauges(now.moment);
         self.control.due = due.min(self.brief_copies(now.moment));
         self.control.due
     }

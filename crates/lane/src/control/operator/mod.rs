@@ -37,7 +37,7 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(120);
 type Progress = Result<Option<Value>, Refusal>;
 
 #[derive(Debug)]
-pub(super) struct Desk {
+pub(super) struct OperatorDesk {
     me: NodeId,
     tasks: BTreeMap<u64, Task>,
     /// Starts from the node's nonce, so that an answer meant for an earlier process finds no task.
@@ -71,7 +71,7 @@ enum Trip {
     Back(Outcome),
 }
 
-impl Desk {
+impl OperatorDesk {
     pub(super) fn new(me: NodeId, nonce: u64) -> Self {
         Self { me, tasks: BTreeMap::new(), next_ticket: nonce, next_review: Moment::default() }
     }

@@ -13,7 +13,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const OVERVIEW_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(super) struct Census {
+pub(super) struct SlowGauges {
     next: Moment,
     next_overview: Moment,
     /// The bytes read and sent for repair that are counted already, since a copy takes its counters with it.
@@ -21,14 +21,14 @@ pub(super) struct Census {
 }
 
 impl Lane {
-    pub(super) fn take_census(&mut self, now: Moment) {
-        let (census, gauges) = (&mut self.control.census, &mut self.counted);
-        if now < census.next {
+    pub(super) fn refresh_gauges(&mut self, now: Moment) {
+        let (slow, gauges) = (&mut self.control.slow_gauges, &mut self.counted);
+        if now < slow.next {
             return;
         }
-        census.next = now + INTERVAL;
+        slow.next = now + INTERVAL;
         gauges.serving = true;
-        let counted = std::mem::take(&mut census.repaired);
+        let counted = std::mem::take(&mut slow.repaired);
         for (&shard, copy) in &self.copies {
             let view = copy.replica.view(now);
             let (read, sent) = (view.counters.repair_bytes_read, view.counters.repair_bytes_sent);
@@ -36,11 +36,11 @@ impl Lane {
             gauges.repair_bytes_read += read.saturating_sub(before.0);
             gauges.repair_bytes_sent += sent.saturating_sub(before.1);
             gauges.serving &= view.disk_trouble.is_none();
-            census.repaired.insert(shard, (read, sent));
+            slow.repaired.insert(shard, (read, sent));
         }
-        if self.router.post.me.1 == LaneKey::FIRST && now >= census.next_overview {
+        if self.router.post.me.1 == LaneKey::FIRST && now >= slow.next_overview {
             let overview = Overview::of(self.control.membership.directory());
-            census.next_overview = now + OVERVIEW_INTERVAL_PER_SHARD * overview.shards.len() as u32;
+            slow.next_overview = now + OVERVIEW_INTERVAL_PER_SHARD * overview.shards.len() as u32;
             gauges.cluster_tolerates = overview.tolerates as u64;
             gauges.cluster_cores = overview.capacity.cores as u64;
             gauges.cluster_cores_wanted = overview.capacity.cores_wanted as u64;
