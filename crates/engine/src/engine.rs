@@ -1,7 +1,6 @@
 //! The engine's face: messages and time go in, batches and messages come out.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +9,7 @@ use loom_protocol::Path;
 use loom_units::{HashMap, Moment, Now, Random, ShardId};
 
 use crate::events::{Heat, Intake, Jobs};
+use crate::mail::Mail;
 use crate::moves::Moves;
 use crate::run::{Lent, Runner};
 use crate::spanning::{Decisions, Holds, Intents, Pace};
@@ -20,6 +20,8 @@ use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message
 /// How often timeouts are checked while anything is waiting.
 const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(1);
+/// How many pages one tick looks at for eviction.
+const EVICTION_EFFORT: usize = 8192;
 const SUSPICION_LASTS: Duration = Duration::from_secs(3);
 
 /// Runs one shard's events for one term.
@@ -84,31 +86,6 @@ pub struct Counts {
     pub cross_shard_events: u64,
     /// Calls answered `overloaded`.
     pub overloaded: u64,
-}
-
-type Letters = Vec<(Address, Message)>;
-
-/// Messages on their way out.
-#[derive(Default)]
-pub(crate) struct Mail {
-    ready: Letters,
-    /// For the open batch.
-    holding: Letters,
-    /// For each batch that is sealed and not yet committed.
-    held: VecDeque<Letters>,
-    spare: Vec<Letters>,
-}
-
-impl Mail {
-    #[inline]
-    pub(crate) fn send(&mut self, to: Address, message: Message) {
-        self.ready.push((to, message));
-    }
-
-    #[inline]
-    pub(crate) fn send_after_commit(&mut self, to: Address, message: Message) {
-        self.holding.push((to, message));
-    }
 }
 
 impl Engine {
@@ -260,7 +237,7 @@ impl Engine {
         self.time_out_moves();
         self.time_out_deliveries();
         self.outputs.forget_watchers(now);
-        self.state.evict(self.settings.resident_bytes, 8192);
+        self.state.evict(self.settings.resident_bytes, EVICTION_EFFORT);
         let sweeping = self.sweep_some();
         self.next_tick = now + if sweeping { 5 * TICK } else { IDLE_TICK };
     }
@@ -273,7 +250,7 @@ impl Engine {
 
     /// The bytes that [`Self::seal`] would give, if anything is waiting for a commit.
     pub fn unsealed(&self) -> Option<usize> {
-        let waiting = self.state.log.bytes() > 0 || !self.mail.holding.is_empty();
+        let waiting = self.state.log.bytes() > 0 || self.mail.is_holding();
         (waiting && !self.state.damaged).then(|| self.state.log.bytes())
     }
 
@@ -283,28 +260,20 @@ impl Engine {
         self.feed_watchers();
         self.pace.note_seal(self.now.moment);
         self.jobs.wake(Blocker::Batch);
-        let fresh = self.mail.spare.pop().unwrap_or_default();
-        self.mail.held.push_back(std::mem::replace(&mut self.mail.holding, fresh));
+        self.mail.seal();
         self.state.seal()
     }
 
     /// The oldest sealed batch is committed, and can be read from the committed pages.
     pub fn handle_commit(&mut self) {
-        let mut letters = self.mail.held.pop_front().expect("only a sealed batch can commit");
-        if self.mail.ready.is_empty() {
-            std::mem::swap(&mut self.mail.ready, &mut letters);
-        }
-        self.mail.ready.append(&mut letters);
-        if self.mail.spare.len() < 4 {
-            self.mail.spare.push(letters);
-        }
+        self.mail.release();
         self.state.log.committed += 1;
         self.pace.note_commit(self.now.moment);
     }
 
     /// The messages to send. The caller empties it.
     pub fn outbox(&mut self) -> &mut Vec<(Address, Message)> {
-        &mut self.mail.ready
+        self.mail.ready()
     }
 
     /// Whether a page could not be read. Such an engine does nothing useful any more, and should be dropped.

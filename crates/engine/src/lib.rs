@@ -19,6 +19,7 @@ mod backup;
 mod engine;
 mod events;
 pub mod limits;
+mod mail;
 mod message;
 mod moves;
 #[cfg(feature = "planted")]

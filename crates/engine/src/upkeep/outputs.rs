@@ -11,7 +11,7 @@ use loom_units::{HashMap, Moment};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::engine::Mail;
+use crate::mail::Mail;
 use crate::state::layout::{EXISTS, HELD_OUTPUT, Key, OUTPUTS, VOICE, chunk_key, decode, encode, join};
 use crate::state::{Holder, Piece, Slot, Usage, read_table};
 use crate::{Address, Engine, Feed, Message, Route, Watch};
