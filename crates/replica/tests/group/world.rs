@@ -1,5 +1,7 @@
 //! One shard's copies, their surroundings, and the promises that are checked all the time.
 
+mod checks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,6 +10,7 @@ use loom_pages::{Batch, Write};
 use loom_replica::{Completion, Disk, Host, Members, Message, Outcome, Replica, Settings, Standing, View};
 use loom_units::{Moment, NodeId, Random, ShardId};
 
+use self::checks::marker;
 use crate::disk::{Folder, MemoryDisk};
 
 pub(crate) const SHARD: ShardId = ShardId(256);
@@ -275,40 +278,6 @@ impl World {
         }
     }
 
-    pub(crate) fn check_pages(&self, node: usize) {
-        let pages = self.nodes[node].replica.as_ref().unwrap().pages();
-        let held = self.held_markers(node).expect("the pages are readable");
-        let mut expected = BTreeMap::<Vec<u8>, Vec<u8>>::new();
-        for (proposal, batch) in &self.proposed {
-            let is_held = held.contains(marker_of(batch));
-            assert!(is_held || !self.confirmed.contains(proposal), "node {node} lost {proposal:?}");
-            for (key, run) in loom_pages::runs(batch).map(Result::unwrap).filter(|_| is_held) {
-                expected.entry(key.to_vec()).or_default().extend(run);
-            }
-        }
-        expected.values_mut().for_each(|run| *run = loom_pages::fold(&[run]).unwrap());
-        expected.retain(|_, page| !page.is_empty());
-        let mut keys: Vec<Vec<u8>> = Vec::new();
-        while let more = pages.keys(&[], keys.last().map(Vec::as_slice), 5).unwrap()
-            && !more.is_empty()
-        {
-            keys.extend(more);
-        }
-        assert_eq!(keys, expected.keys().cloned().collect::<Vec<_>>(), "at node {node}");
-        let churn = pages.keys(b"c", None, 100).unwrap();
-        assert!(churn.iter().eq(keys.iter().filter(|key| key[0] == b'c')));
-        assert!(expected.iter().all(|(key, page)| pages.read(key).unwrap() == *page), "node {node} has wrong pages");
-    }
-
-    fn held_markers(&self, node: usize) -> Option<BTreeSet<Vec<u8>>> {
-        let pages = self.nodes[node].replica.as_ref()?.pages();
-        let mut held = BTreeSet::new();
-        for key in pages.keys(b"m", None, usize::MAX).ok()? {
-            held.extend(loom_pages::writes(&pages.read(&key).ok()?).map(|write| write.unwrap().key().to_vec()));
-        }
-        Some(held)
-    }
-
     pub(crate) fn step(&mut self) {
         self.step += 1;
         self.now = self.now + STEP;
@@ -390,14 +359,6 @@ impl World {
         }
     }
 
-    fn check_new_leader(&mut self, node: usize, term: u64) {
-        assert_eq!(self.leaders.insert(term, node), None, "term {term} served twice");
-        let Some(held) = self.held_markers(node) else { return };
-        for proposal in self.confirmed.iter().filter(|(_, of_term)| *of_term < term) {
-            assert!(held.contains(marker_of(&self.proposed[proposal])), "the leader of {term} lost {proposal:?}");
-        }
-    }
-
     fn post(&mut self, from: usize, to: usize, message: &Message) {
         *self.sent.entry(message.name()).or_default() += 1;
         let (random, percent) = (&mut self.random, self.unreliability);
@@ -410,13 +371,4 @@ impl World {
             self.network.entry(self.step + 1 + delay).or_default().push(packet);
         }
     }
-}
-
-fn marker(proposal: usize) -> ([u8; 2], [u8; 4]) {
-    ([b'm', (proposal % 16) as u8], (proposal as u32).to_be_bytes())
-}
-
-/// The marker's key comes last in a batch, before the length of its empty value.
-fn marker_of(batch: &[u8]) -> &[u8] {
-    &batch[batch.len() - 5..batch.len() - 1]
 }

@@ -1,0 +1,58 @@
+//! What a copy must hold. Each proposal writes a marker of its own, which shows whether a copy has it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::World;
+
+impl World {
+    pub(crate) fn check_pages(&self, node: usize) {
+        let pages = self.nodes[node].replica.as_ref().unwrap().pages();
+        let held = self.held_markers(node).expect("the pages are readable");
+        let mut expected = BTreeMap::<Vec<u8>, Vec<u8>>::new();
+        for (proposal, batch) in &self.proposed {
+            let is_held = held.contains(marker_of(batch));
+            assert!(is_held || !self.confirmed.contains(proposal), "node {node} lost {proposal:?}");
+            for (key, run) in loom_pages::runs(batch).map(Result::unwrap).filter(|_| is_held) {
+                expected.entry(key.to_vec()).or_default().extend(run);
+            }
+        }
+        expected.values_mut().for_each(|run| *run = loom_pages::fold(&[run]).unwrap());
+        expected.retain(|_, page| !page.is_empty());
+        let mut keys: Vec<Vec<u8>> = Vec::new();
+        while let more = pages.keys(&[], keys.last().map(Vec::as_slice), 5).unwrap()
+            && !more.is_empty()
+        {
+            keys.extend(more);
+        }
+        assert_eq!(keys, expected.keys().cloned().collect::<Vec<_>>(), "at node {node}");
+        let churn = pages.keys(b"c", None, 100).unwrap();
+        assert!(churn.iter().eq(keys.iter().filter(|key| key[0] == b'c')));
+        assert!(expected.iter().all(|(key, page)| pages.read(key).unwrap() == *page), "node {node} has wrong pages");
+    }
+
+    pub(super) fn check_new_leader(&mut self, node: usize, term: u64) {
+        assert_eq!(self.leaders.insert(term, node), None, "term {term} served twice");
+        let Some(held) = self.held_markers(node) else { return };
+        for proposal in self.confirmed.iter().filter(|(_, of_term)| *of_term < term) {
+            assert!(held.contains(marker_of(&self.proposed[proposal])), "the leader of {term} lost {proposal:?}");
+        }
+    }
+
+    fn held_markers(&self, node: usize) -> Option<BTreeSet<Vec<u8>>> {
+        let pages = self.nodes[node].replica.as_ref()?.pages();
+        let mut held = BTreeSet::new();
+        for key in pages.keys(b"m", None, usize::MAX).ok()? {
+            held.extend(loom_pages::writes(&pages.read(&key).ok()?).map(|write| write.unwrap().key().to_vec()));
+        }
+        Some(held)
+    }
+}
+
+pub(super) fn marker(proposal: usize) -> ([u8; 2], [u8; 4]) {
+    ([b'm', (proposal % 16) as u8], (proposal as u32).to_be_bytes())
+}
+
+/// The marker's key comes last in a batch, before the length of its empty value.
+fn marker_of(batch: &[u8]) -> &[u8] {
+    &batch[batch.len() - 5..batch.len() - 1]
+}
