@@ -20,6 +20,8 @@ const ABOVE_THE_MEAN: f32 = 0.15;
 const SATURATED: f32 = 0.9;
 /// It sheds down to this, and fills no other beyond it while there is a choice.
 pub(super) const COMFORTABLE: f32 = 0.48;
+/// Before a surge it goes further: the moves themselves take CPU, and the surge may outlast the plan.
+const BEFORE_A_SURGE: f32 = 0.4;
 /// It takes back contexts that have cooled up to this. On a slow machine, merely leading a shard takes almost as much.
 pub(super) const COOL: f32 = 0.55;
 /// Above this share of its memory, a shard sheds contexts and takes none.
@@ -42,7 +44,7 @@ const SURGING: f32 = 1.5;
 /// A step in the load shows as two rises at most, so a surge needs three.
 const SAMPLES_OF_A_SURGE: usize = 4;
 /// How many seconds of a surge are planned for, the most that it may multiply events by, and how soon it is forgotten.
-const HORIZON: f32 = 2.0;
+const HORIZON: f32 = 3.0;
 const MAX_GROWTH: f32 = 4.0;
 const SURGE_FADES: f32 = 1.0;
 /// Less growth than this is left to strain.
@@ -165,8 +167,13 @@ impl Pressure {
         let is_hot = self.outlook().cpu > self.limit() && (self.is_surging() || self.strain >= needed);
         is_hot.then(|| {
             self.strain = STRAIN_AFTER_A_ROUND;
-            COMFORTABLE.max(self.mean.cpu)
+            self.mean.cpu.max(if self.is_surging() { BEFORE_A_SURGE } else { COMFORTABLE })
         })
+    }
+
+    /// The share of a core that the average shard can take in comfort.
+    pub(super) fn room_elsewhere(&self) -> f32 {
+        COMFORTABLE - self.mean.cpu
     }
 
     /// The share of the core that is taken or promised.

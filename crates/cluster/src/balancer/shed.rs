@@ -22,7 +22,9 @@ const CHOICES: usize = 4;
 const DESTINATIONS_PER_ROUND: usize = 8;
 /// A round uses enough destinations to give each this share of what the source keeps. A crowd that is still growing
 /// would otherwise have to move again.
-const SHARE_OF_WHAT_IS_KEPT: f32 = 0.6;
+const SHARE_OF_WHAT_IS_KEPT: f32 = 0.4;
+/// Nor is each given more than the average shard has room for, which is taken to be at least this share of a core.
+const LEAST_ROOM: f32 = 0.12;
 /// Events must fall faster than the CPU is to, since much of that is spent for each batch. This is the exponent.
 const EVENTS_BY_CPU: f32 = 1.5;
 const MOST_GIVEN_IN_A_ROUND: f32 = 0.75;
@@ -78,7 +80,8 @@ impl Balancer {
     fn shed_heat(&mut self, scene: &Scene, target: f32) {
         let own = self.pressure.outlook();
         let to_keep = (target / own.cpu).powf(EVENTS_BY_CPU).max(1.0 - MOST_GIVEN_IN_A_ROUND);
-        let count = ((1.0 - to_keep) / (to_keep * SHARE_OF_WHAT_IS_KEPT)).ceil() as usize;
+        let room = self.pressure.room_elsewhere().max(LEAST_ROOM) / own.cpu;
+        let count = ((1.0 - to_keep) / room.min(to_keep * SHARE_OF_WHAT_IS_KEPT)).ceil() as usize;
         let mut destinations = self.draw_destinations(scene, count.min(DESTINATIONS_PER_ROUND), |load| {
             let fewer = own.events_per_s * if load.cpu < COMFORTABLE { 1.0 } else { CLEARLY_FEWER };
             load.cpu + WORTHWHILE_GAP < own.cpu.min(1.0) && load.events_per_s < fewer && load.memory < FULL
@@ -94,7 +97,7 @@ impl Balancer {
             let Some((to, theirs)) = coolest.filter(|_| self.planned.len() < MOVES_PER_ROUND) else { break };
             let rest = kept - piece.share;
             let fits = theirs.events_per_s + events_per_s <= own.events_per_s * rest
-                && theirs.cpu + cpu <= target.max(own.cpu * rest);
+                && theirs.cpu + cpu <= target.max(COMFORTABLE).max(own.cpu * rest);
             if rest >= to_keep && fits && !self.is_spoken_for(&piece.path) {
                 (kept, theirs.cpu, theirs.events_per_s) = (rest, theirs.cpu + cpu, theirs.events_per_s + events_per_s);
                 self.plan_piece(scene, piece, *to, Why::Hot, own);

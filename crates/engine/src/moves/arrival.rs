@@ -18,6 +18,8 @@ const MAX_ARRIVALS: usize = 32;
 /// So many arrivals are copied at once, not counting those that have taken this long. When a festival ends, dozens of shards send
 /// their rooms back at once, and together they would fill the log that the shard's own events need.
 const STARTS: (usize, Duration) = (3, Duration::from_millis(100));
+/// One source paces its own copies, and is in a hurry if it sends many.
+const STARTS_FROM_ONE_SOURCE: usize = 8;
 /// Bounds the pages that are built for one arrival, and so the turn that makes them resident.
 const MAX_BUILT_PAGES: usize = 4096;
 const MAX_BUILT_BYTES: usize = 8 << 20;
@@ -106,9 +108,12 @@ impl Engine {
         let (now, mut more) = (self.now.moment, false);
         let is_new = |it: &&Arrival| matches!(it.phase, Phase::Receiving { since, .. } if now - since < STARTS.1);
         let mut starting = self.moves.arrivals.values().filter(is_new).count();
+        let mut sources = self.moves.arrivals.keys().map(|attempt| attempt.shard);
+        let first = sources.next();
+        let most = if sources.all(|source| Some(source) == first) { STARTS_FROM_ONE_SOURCE } else { STARTS.0 };
         for (&attempt, arrival) in &mut self.moves.arrivals {
             let Phase::Clearing(scan) = &mut arrival.phase else { continue };
-            if !scan.is_ready(&self.state) || starting >= STARTS.0 {
+            if !scan.is_ready(&self.state) || starting >= most {
                 continue;
             }
             starting += 1;

@@ -16,19 +16,24 @@ use crate::state::{Barrier, Piece, Scan, Stops, Tap};
 use crate::{Address, Age, AttemptId, Chunk, Engine, Message, Offer, Response, Route, Seal};
 
 const MAX_DEPARTURES: usize = 48;
-/// Chunks copied in one turn, over all departures.
-const CHUNKS_PER_TURN: usize = 2;
+/// The fewest and the most chunks copied in one turn, over all departures. Between them, it is one for each stretch of
+/// this length that a turn takes: a saturated lane has few turns, and moves are its only way out.
+const CHUNKS_PER_TURN: (usize, usize) = (2, 16);
+const CHUNK_EVERY: Duration = Duration::from_millis(3);
 const CHUNK_BYTES: usize = 128 << 10;
 /// Chunks that the destination has not committed yet. This paces the copy.
 const CHUNKS_IN_FLIGHT: u64 = 8;
 /// Live writes are sent on at least this often, so that few are left for the pause.
 const FORWARD_EVERY: Duration = Duration::from_millis(5);
 const MAX_SILENCE: Duration = Duration::from_secs(2);
-/// How long new intents are kept out while the open ones finish, and then how long they are let in again.
+/// How long new intents are kept out while the open ones finish, and then how long they are let in again. An intent
+/// takes some turns to finish, so on a saturated lane they are kept out for that many more.
 const MAX_DRAIN: Duration = Duration::from_millis(100);
+const TURNS_OF_AN_INTENT: u32 = 6;
 const MAX_DRAINS: u32 = 10;
 /// The pause is about three round trips to the destination's log, so the subtree is frozen only after a quick one. Each
-/// slow one lets the next take a little longer, since a saturated source has no other way out.
+/// slow one lets the next take a little longer. The source's own turns are not counted: if those are long, it is saturated,
+/// and the pause is the lesser evil.
 const QUICK_TRIP: Duration = Duration::from_millis(50);
 const SLOWER_TRIP: Duration = Duration::from_millis(15);
 const MAX_SLOW_TRIPS: u32 = 14;
@@ -168,7 +173,8 @@ impl Engine {
 
     /// Returns whether there is more to copy at once.
     pub(super) fn advance_departures(&mut self) -> bool {
-        let (mut more, mut copies) = (false, CHUNKS_PER_TURN);
+        let earned = self.moves.turn_length.div_duration_f32(CHUNK_EVERY) as usize;
+        let (mut more, mut copies) = (false, earned.clamp(CHUNKS_PER_TURN.0, CHUNKS_PER_TURN.1));
         for attempt in self.moves.departures.keys().copied().collect::<Vec<_>>() {
             let Some(mut departure) = self.moves.departures.remove(&attempt) else { continue };
             more |= self.advance_departure(attempt, &mut departure, &mut copies);
@@ -197,7 +203,9 @@ impl Engine {
             }
             Phase::Copying(..) => {}
             Phase::CatchingUp(chunks, from) if departure.stored < chunks || now < from => {}
-            Phase::CatchingUp(_, from) if now - from > QUICK_TRIP + SLOWER_TRIP * departure.slow_trips => {
+            Phase::CatchingUp(_, from)
+                if now - from > QUICK_TRIP + SLOWER_TRIP * departure.slow_trips + 2 * self.moves.turn_length =>
+            {
                 self.send_chunk(attempt, departure, None);
                 (departure.phase, departure.slow_trips) =
                     (Phase::CatchingUp(departure.sent, now), departure.slow_trips + 1);
@@ -213,7 +221,7 @@ impl Engine {
                 {
                     self.freeze(attempt, departure);
                     return false;
-                } else if now - since > MAX_DRAIN {
+                } else if now - since > MAX_DRAIN + TURNS_OF_AN_INTENT * self.moves.turn_length {
                     self.lift_barrier(attempt);
                     (departure.phase, departure.drains) = (Phase::CatchingUp(0, now + MAX_DRAIN), departure.drains + 1);
                 }

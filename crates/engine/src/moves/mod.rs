@@ -26,6 +26,8 @@ use crate::{AttemptId, Damaged, Engine};
 
 /// Pages erased in one turn.
 const ERASE_BUDGET: usize = 512;
+/// A longer gap between turns is a stall, and says nothing of the next.
+const LONGEST_TURN: Duration = Duration::from_millis(60);
 
 pub(crate) struct Moves {
     departures: BTreeMap<AttemptId, departure::Departure>,
@@ -33,6 +35,9 @@ pub(crate) struct Moves {
     /// Pages that have moved away. If this list is lost with its leader, the sweep finds them.
     litter: Vec<Key>,
     ended: Vec<Moved>,
+    /// How far apart the lane's turns have lately been while moves were under way, and when the last one was.
+    turn_length: Duration,
+    last_turn: Option<Moment>,
 }
 
 /// A move from this shard that has ended.
@@ -62,7 +67,14 @@ pub enum Refusal {
 impl Moves {
     pub(crate) fn load(state: &mut State, now: Moment) -> Result<Self, Damaged> {
         let arrivals = arrival::load(state, now)?;
-        Ok(Self { departures: BTreeMap::new(), arrivals, litter: Vec::new(), ended: Vec::new() })
+        Ok(Self {
+            departures: BTreeMap::new(),
+            arrivals,
+            litter: Vec::new(),
+            ended: Vec::new(),
+            turn_length: Duration::ZERO,
+            last_turn: None,
+        })
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -99,8 +111,11 @@ impl Engine {
     /// Returns whether there is more to do at once.
     pub(crate) fn advance_moves(&mut self) -> bool {
         if self.moves.is_empty() {
+            (self.moves.turn_length, self.moves.last_turn) = (Duration::ZERO, None);
             return false;
         }
+        let since = self.moves.last_turn.replace(self.now.moment).map_or(Duration::ZERO, |last| self.now.moment - last);
+        self.moves.turn_length = (self.moves.turn_length + since.min(LONGEST_TURN)) / 2;
         let kept = self.moves.litter.len().saturating_sub(ERASE_BUDGET);
         for key in self.moves.litter.split_off(kept) {
             if let Some((path, _)) = parse_page_key(&key) {
