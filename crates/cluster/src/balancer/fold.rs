@@ -31,7 +31,10 @@ const MAX_RELAPSES: u32 = 3;
 /// It need not wait once its events are below this share of what made it shed.
 const ALL_CLEAR: f32 = 0.25;
 /// The budget for one review.
-const FOLDS_PER_REVIEW: usize = 16;
+const FOLDS_PER_REVIEW: usize = 4;
+/// An owner takes back one context in this time, or a review's worth at once. Nothing is urgent about it, and all the
+/// shards that borrowed from it cool together.
+const TAKES_BACK_EVERY: Duration = Duration::from_millis(100);
 
 /// The load of the contexts that live here though their owner doesn't.
 #[derive(Debug)]
@@ -63,6 +66,8 @@ pub(super) struct Lent {
     shed: Option<(Moment, f32)>,
     took_back: Option<Moment>,
     relapses: u32,
+    /// Until when it is busy with what it has taken back.
+    busy_until: Moment,
 }
 
 impl Lent {
@@ -75,10 +80,14 @@ impl Lent {
 
     /// Decides whether to take a context back now.
     pub(super) fn takes_back(&mut self, now: Moment, events_per_s: f32) -> bool {
-        let Some((then, hot_at)) = self.shed else { return true };
-        let is_clear = now - then > CALM && events_per_s < hot_at * ALL_CLEAR;
-        let takes = is_clear || now - then > CALM * 5u32.pow(self.relapses);
-        self.took_back = takes.then_some(now).or(self.took_back);
+        let is_due = self.shed.is_none_or(|(then, hot_at)| {
+            let is_clear = now - then > CALM && events_per_s < hot_at * ALL_CLEAR;
+            is_clear || now - then > CALM * 5u32.pow(self.relapses)
+        });
+        let takes = is_due && self.busy_until - now < TAKES_BACK_EVERY * FOLDS_PER_REVIEW as u32;
+        if takes {
+            (self.took_back, self.busy_until) = (self.shed.and(Some(now)), self.busy_until.max(now) + TAKES_BACK_EVERY);
+        }
         takes
     }
 }

@@ -28,6 +28,8 @@ use pressure::{COOL, FULL, HOT, Pressure, ROOMY};
 
 /// The most moves that a shard runs at once. A move is mostly waiting, for seven messages in a row.
 const MAX_RUNNING: usize = 32;
+/// The most when there is no hurry to shed. Copying takes CPU too, and would saturate a lane that is merely hot.
+const MAX_RUNNING_AT_LEISURE: usize = 4;
 /// Bounds the plan. A context that finds it full is noticed again when it next has calls.
 const MAX_PLANNED: usize = 4096;
 /// Bounds the memory of arrivals. Beyond it, they may move on sooner.
@@ -36,6 +38,8 @@ const MAX_HOLDS: usize = 16_384;
 const DELIBERATE_HOLD: Duration = Duration::from_secs(600);
 /// How long it stays after any other move.
 const ARRIVAL_HOLD: Duration = Duration::from_secs(2);
+/// How long the cost of moves still shows in the lane's CPU, where it would be taken for load.
+const AFTERMATH: Duration = Duration::from_secs(1);
 /// How often rules and folding are looked into.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -238,6 +242,9 @@ impl Balancer {
         for context in std::mem::take(&mut self.unplaced) {
             self.apply_rule(&scene, &context);
         }
+        if !self.running.is_empty() && !self.pressure.is_urgent() {
+            self.next_shedding = self.next_shedding.max(now + AFTERMATH);
+        }
         if now >= self.next_shedding && self.is_idle() {
             self.shed(&scene);
         }
@@ -257,7 +264,8 @@ impl Balancer {
     pub fn next_move(&mut self) -> Option<Move> {
         let next = self.planned.front()?;
         let is_blocked = self.running.iter().any(|running| overlap(running.context.as_str(), next.context.as_str()));
-        if is_blocked || self.running.len() == MAX_RUNNING {
+        let is_at_leisure = next.offer.why == Why::Hot && !self.pressure.is_urgent();
+        if is_blocked || self.running.len() >= if is_at_leisure { MAX_RUNNING_AT_LEISURE } else { MAX_RUNNING } {
             return None;
         }
         let next = self.planned.pop_front()?;

@@ -171,6 +171,11 @@ impl Pressure {
         })
     }
 
+    /// Whether calls are about to queue, if they do not already.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.is_surging() || self.load.cpu > SATURATED
+    }
+
     /// The share of a core that the average shard can take in comfort.
     pub(super) fn room_elsewhere(&self) -> f32 {
         COMFORTABLE - self.mean.cpu
