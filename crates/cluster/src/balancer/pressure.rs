@@ -13,8 +13,10 @@ use crate::Load;
 
 /// Above this share of a core, queues begin to show in the p99, so a shard sheds load.
 pub(super) const HOT: f32 = 0.62;
-/// A shard whose events have long been steady bears this much. Else noise would some day push every warm one over.
-const HOT_WHEN_STEADY: f32 = 0.78;
+/// A shard whose events have long been steady bears more, or noise would some day push every warm one over. It bears
+/// this much above the cluster's mean, within these bounds.
+const ABOVE_THE_MEAN_WHEN_STEADY: f32 = 0.3;
+const HOT_WHEN_STEADY: (f32, f32) = (0.66, 0.78);
 /// Where the whole cluster is warm, a shard is hot only this far above the mean, or when it is nearly saturated.
 const ABOVE_THE_MEAN: f32 = 0.15;
 const SATURATED: f32 = 0.9;
@@ -189,7 +191,7 @@ impl Pressure {
     /// Whether the shard has clearly less to do than one with this load, and not just for a moment, as in a stall.
     pub(super) fn has_room_for(&self, cpu: f32, source: &Load) -> bool {
         let cpu_after = self.committed().max(self.slow_cpu) + cpu;
-        cpu_after < source.cpu.clamp(HOT, HOT_WHEN_STEADY)
+        cpu_after < source.cpu.clamp(HOT, HOT_WHEN_STEADY.1)
             && (cpu_after < COMFORTABLE || self.lasting_events_per_s.max(self.load.events_per_s) < source.events_per_s)
     }
 
@@ -203,6 +205,7 @@ impl Pressure {
 
     /// The share of a core above which the shard is hot.
     fn limit(&self) -> f32 {
-        (self.mean.cpu + ABOVE_THE_MEAN).clamp(if self.is_steady() { HOT_WHEN_STEADY } else { HOT }, SATURATED)
+        let steady = (self.mean.cpu + ABOVE_THE_MEAN_WHEN_STEADY).clamp(HOT_WHEN_STEADY.0, HOT_WHEN_STEADY.1);
+        (self.mean.cpu + ABOVE_THE_MEAN).clamp(if self.is_steady() { steady } else { HOT }, SATURATED)
     }
 }

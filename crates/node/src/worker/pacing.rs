@@ -49,14 +49,14 @@ impl Pacing {
     }
 
     /// Takes the thread's CPU time and its part of the other threads' use. Returns the share of a core lately used,
-    /// which counts up to double for a lane that never rests, as on a crowded machine.
+    /// which counts up to threefold for a lane that never rests, as on a crowded machine.
     pub(super) fn measure(&mut self, now: Moment, cpu: Duration, beside: f64) -> f64 {
         let (then, earlier_cpu) = std::mem::replace(&mut self.measured, (now, cpu));
         let share_of = |time: Duration| time.as_secs_f64() / (now - then).as_secs_f64().max(0.1);
         let (own, busy) = (share_of(cpu.saturating_sub(earlier_cpu)), share_of(std::mem::take(&mut self.busy)));
         // A lane that rests half of the time keeps up, however long its turns take. And one that gets next to no CPU
         // time is not short of it because of its own work, so it would gain nothing by giving some away.
-        let starved = (2.0 * busy - 1.0).min(2.0 * own);
+        let starved = (2.0 * busy - 1.0).min(3.0 * own);
         self.share = self.share.midpoint((own + beside).max(starved).min(1.0));
         self.gap = self.longest_gap.mul_f64(((self.share - RELAXED) / (STRAINED - RELAXED)).clamp(0.0, 1.0));
         self.share
