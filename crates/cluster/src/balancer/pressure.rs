@@ -15,15 +15,17 @@ use crate::Load;
 pub(super) const HOT: f32 = 0.62;
 /// A shard whose events have long been steady bears more, or noise would some day push every warm one over. It bears
 /// this much above the cluster's mean, within these bounds.
-const ABOVE_THE_MEAN_WHEN_STEADY: f32 = 0.3;
+const WELL_ABOVE_THE_MEAN: f32 = 0.3;
 const HOT_WHEN_STEADY: (f32, f32) = (0.66, 0.78);
+/// One whose events are rising sheds sooner if others have room, since its moves will add to its work.
+const HOT_WHEN_RISING: f32 = 0.5;
 /// Where the whole cluster is warm, a shard is hot only this far above the mean, or when it is nearly saturated.
 const ABOVE_THE_MEAN: f32 = 0.15;
 const SATURATED: f32 = 0.9;
 /// It sheds down to this, and fills no other beyond it while there is a choice.
 pub(super) const COMFORTABLE: f32 = 0.48;
-/// Before a surge it goes further: the moves themselves take CPU, and the surge may outlast the plan.
-const BEFORE_A_SURGE: f32 = 0.4;
+/// Before a rise it goes further: the moves themselves take CPU, and the rise may outlast the plan.
+const BEFORE_A_RISE: f32 = 0.4;
 /// It takes back contexts that have cooled up to this. On a slow machine, merely leading a shard takes almost as much.
 pub(super) const COOL: f32 = 0.55;
 /// Above this share of its memory, a shard sheds contexts and takes none.
@@ -159,9 +161,8 @@ impl Pressure {
 
     /// If the shard should shed now, the share of a core to come down to.
     pub(super) fn call_for_shedding(&mut self) -> Option<f32> {
-        let is_rising = !self.is_steady() && self.recent.iter().all(|&rate| rate > self.slow_events_per_s * RISING);
         let is_like_all = self.mean.cpu > COOL && self.slow_events_per_s < self.mean.events_per_s * SURGING;
-        let needed = match (is_like_all, is_rising) {
+        let needed = match (is_like_all, self.is_rising()) {
             (true, _) => STRAINED_WHEN_ALL_ARE_WARM,
             (false, false) => STRAINED,
             (false, true) => STRAINED_WHEN_RISING,
@@ -169,7 +170,7 @@ impl Pressure {
         let is_hot = self.outlook().cpu > self.limit() && (self.is_surging() || self.strain >= needed);
         is_hot.then(|| {
             self.strain = STRAIN_AFTER_A_ROUND;
-            self.mean.cpu.max(if self.is_surging() { BEFORE_A_SURGE } else { COMFORTABLE })
+            self.mean.cpu.max(if self.is_surging() || self.is_rising() { BEFORE_A_RISE } else { COMFORTABLE })
         })
     }
 
@@ -199,13 +200,21 @@ impl Pressure {
         1.0 + self.surge >= LEAST_GROWTH
     }
 
+    fn is_rising(&self) -> bool {
+        !self.is_steady() && self.recent.iter().all(|&rate| rate > self.slow_events_per_s * RISING)
+    }
+
     fn is_steady(&self) -> bool {
         self.slow_events_per_s <= self.lasting_events_per_s * STEADY && !self.is_surging()
     }
 
     /// The share of a core above which the shard is hot.
     fn limit(&self) -> f32 {
-        let steady = (self.mean.cpu + ABOVE_THE_MEAN_WHEN_STEADY).clamp(HOT_WHEN_STEADY.0, HOT_WHEN_STEADY.1);
-        (self.mean.cpu + ABOVE_THE_MEAN).clamp(if self.is_steady() { steady } else { HOT }, SATURATED)
+        let least = match (self.is_steady(), self.is_rising()) {
+            (true, _) => (self.mean.cpu + WELL_ABOVE_THE_MEAN).clamp(HOT_WHEN_STEADY.0, HOT_WHEN_STEADY.1),
+            (false, true) => (self.mean.cpu + WELL_ABOVE_THE_MEAN).clamp(HOT_WHEN_RISING, HOT),
+            (false, false) => HOT,
+        };
+        (self.mean.cpu + ABOVE_THE_MEAN).clamp(least, SATURATED)
     }
 }
