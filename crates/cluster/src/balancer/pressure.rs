@@ -65,6 +65,8 @@ const ADMISSION_SHOWS: f32 = 1.0;
 #[derive(Debug, Default)]
 pub(super) struct Pressure {
     pub(super) load: Load,
+    /// As the last sample had it. The averages fall with each move, before the lane has felt any relief.
+    measured_cpu: f32,
     slow_cpu: f32,
     slow_events_per_s: f32,
     lasting_events_per_s: f32,
@@ -102,6 +104,7 @@ impl Pressure {
         if sample.is_receiving {
             self.level_until = now + CATCHING_UP;
         }
+        self.measured_cpu = sample.cpu;
         self.slow_cpu = blend(self.slow_cpu, sample.cpu, SLOW);
         self.lasting_events_per_s = blend(self.lasting_events_per_s, rate, LASTING);
         self.slow_events_per_s = match now >= self.level_until {
@@ -176,7 +179,7 @@ impl Pressure {
 
     /// Whether calls are about to queue, if they do not already.
     pub(super) fn is_urgent(&self) -> bool {
-        self.is_surging() || self.load.cpu > SATURATED
+        self.is_surging() || self.measured_cpu > SATURATED
     }
 
     /// The share of a core that the average shard can take in comfort.
