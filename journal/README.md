@@ -26,6 +26,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [800 nodes on one machine](eight-hundred-nodes.md): why the first try timed out, and what grew with the cluster.
 - [How true `tolerates` is](how-true-tolerates-is.md): how long it overstates after each kind of failure.
 - [Balancing without a planner](balancing.md): what counts as hot, and why moves come to an end.
+- [Shedding in time, and staying still](shedding-in-time.md): surges, strain, and what made moves slow when they were needed most.
 - [A node that is cut off](cut-off-nodes.md): how it knows to send its clients away.
 - [The node's threads and sockets](node-threads-and-sockets.md): one loop for each lane, and a front for everything slow.
 - [Security](security.md): one certificate for all nodes, tokens, and what TLS costs.
