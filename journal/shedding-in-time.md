@@ -48,7 +48,7 @@ follows the cluster's mean, and a shard whose events are steady bears more.
 - **That a steady shard can bear 78% anywhere.** One sat at 80% for 15 s beside lanes that averaged 35%, and then a repair made
   its events wait 1.5 s. In a cool cluster it now bears 66%.
 - **That fewer moves at once are gentler.** With four at once, the festival's first shedding went from a p99 of 211 ms to 860
-  and 1,180: it began at the same load and took longer. Four are enough only if they begin sooner, so a rising shard in a cool
+  and 1,180: it began at the same load and took longer. (The intake changed in between too.) Four are enough only if they begin sooner, so a rising shard in a cool
   cluster sheds at 50%. Each finished move also lowered the estimate of the CPU, so a saturated lane did not hurry.
 
 ## New regions
