@@ -11,7 +11,7 @@ const SMALL_BUFFER: usize = 8 << 10;
 const LONGEST_SQUASH: usize = 1 << 20;
 /// Each squash reads the live writes again. So the few pages that are squashed this often between two checkpoints get
 /// this many times the usual spare room.
-const BUSY_SQUASHES: u8 = 6;
+const BUSY_SQUASHES: u8 = 48;
 const BUSY_SLACK: usize = 4;
 /// Runs whose lookups go forward together. A core can wait for about this many cache lines at once.
 const GROUP: usize = 16;
