@@ -35,7 +35,8 @@ impl Engine {
             self.counts.cross_shard_events += 1;
         }
 
-        let encoding = if matches!(job.origin, Origin::Errand { .. }) { Encoding::Json } else { Encoding::Binary };
+        let is_errand = matches!(job.origin, Origin::Errand { .. });
+        let encoding = if is_errand { Encoding::Json } else { Encoding::Binary };
         let outcome = match result {
             Ok(bytes) => Outcome::Ok(stamp, Payload { encoding, bytes }),
             Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
@@ -57,7 +58,7 @@ impl Engine {
         if let (Origin::Timer(_) | Origin::Report { .. }, Outcome::Rejected(_, why)) = (&job.origin, &outcome) {
             tracing::warn!(context = %job.to, method = %job.method, code = %why.code, why.message, "an event with no caller was rejected");
         }
-        self.counts.events += u64::from(encoding == Encoding::Binary);
+        self.counts.events += u64::from(!is_errand);
         self.sweep.note_activity(self.now.moment);
         #[cfg(feature = "planted")]
         self.respond_too_soon(&job, &outcome);

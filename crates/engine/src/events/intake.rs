@@ -59,6 +59,8 @@ const MAX_WAITING_AT_HOME: u32 = 32_768;
 const MAX_WAITING: usize = 131_072;
 /// Real attempts across shards, under way from one home.
 const MAX_ATTEMPTS_AT_HOME: u32 = 256;
+/// Of the sendings of a call that is still open, only this many of the latest are answered.
+const MAX_ASKERS: usize = 4;
 /// A gateway has answered `unavailable` well before this.
 pub(super) const CALL_LIFETIME: Duration = Duration::from_secs(6);
 
@@ -333,7 +335,7 @@ impl Engine {
                 {
                     origin.askers.retain(|earlier| earlier.from != from || earlier.ticket != ticket);
                     origin.askers.insert(0, asker);
-                    origin.askers.truncate(4);
+                    origin.askers.truncate(MAX_ASKERS);
                     job.expires = expires;
                     return;
                 }
