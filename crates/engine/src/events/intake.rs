@@ -51,7 +51,11 @@ const FLOOD_DELAY: Duration = Duration::from_millis(400);
 /// when their turn is half as far off. So a call is refused about once, and loses nothing by it.
 const FLOOD_HORIZON: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// A client that is refused for lack of memory is asked to wait between one and three times this.
+/// A flood can begin with more calls of one age than its home runs before their gateways give up, and their repeats would
+/// then be queued too. So a flooded queue is kept to what is served in this many periods, going by the last one.
+const FLOOD_PERIODS: usize = 12;
+const FLOOD_PERIOD: Duration = Duration::from_millis(250);
+/// A client that is refused for a full queue is asked to wait between one and three times this.
 const COME_BACK_AFTER_MS: u32 = 1200;
 /// Long queues refuse calls once all queues together take two thirds of this, and short ones at all of it.
 const MAX_QUEUED_BYTES: usize = 96 << 20;
@@ -114,11 +118,33 @@ pub(crate) struct Home {
     is_flooded: bool,
     /// The latest place that has been served.
     served: Moment,
+    service: Service,
     pub(crate) waiting: u32,
     pub(crate) attempts: u32,
 }
 
+/// How many calls have left a queue, in this [`FLOOD_PERIOD`] and in the last.
+#[derive(Default)]
+struct Service {
+    period_ends: Moment,
+    current: usize,
+    last: usize,
+}
+
+impl Service {
+    fn note(&mut self, now: Moment, calls: usize) {
+        if now >= self.period_ends {
+            *self = Self { period_ends: now + FLOOD_PERIOD, current: 0, last: self.current };
+        }
+        self.current += calls;
+    }
+}
+
 impl Home {
+    fn is_full(&self) -> bool {
+        self.is_flooded && self.queue.len() >= LONG_QUEUE.max(FLOOD_PERIODS * self.service.last)
+    }
+
     fn is_idle(&self) -> bool {
         !self.in_rotation && self.waiting == 0 && self.attempts == 0
     }
@@ -242,7 +268,8 @@ impl Engine {
             return self.refuse(from, &request, CallError { after_ms, ..error });
         }
         let is_long = home.is_some_and(|home| home.queue.len() > QUANTUM);
-        if intake.queued_bytes > if is_long { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES } {
+        let bytes_allowed = if is_long { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES };
+        if intake.queued_bytes > bytes_allowed || home.is_some_and(Home::is_full) {
             let error = overloaded("the context's queue is full", self.random.next_u64());
             return self.refuse(from, &request, error);
         }
@@ -301,6 +328,9 @@ impl Engine {
         {
             self.start(call.from, *call.request);
             served += 1;
+        }
+        if let Some(home) = self.intake.homes.get_mut(path) {
+            home.service.note(now, served);
         }
         served
     }

@@ -36,7 +36,14 @@ impl Calls {
         for place in places.clone() {
             let Some(open) = self.open.get(place) else { continue };
             if let Some((why, via)) = open.reason_to_give_up(desk, &out_of_reach) {
-                self.finish(desk, place, CallError::new(ErrorCode::Unavailable, why).into(), via);
+                // While answers come but take seconds, another node would do no better, and would add a hop to the load.
+                let error = match via {
+                    None if self.slowest > RESEND_AFTER => {
+                        CallError::new(ErrorCode::Overloaded, "the call is still queued")
+                    }
+                    _ => CallError::new(ErrorCode::Unavailable, why),
+                };
+                self.finish(desk, place, error.into(), via);
             } else if open.sent.map_or(open.hops > MAX_HOPS, |(_, at)| now - at > patience) {
                 lost.push(place);
             }
