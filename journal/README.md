@@ -7,9 +7,10 @@ Entries tell what was known when they were written, so their figures are of that
 - [A handler is run again, instead of waiting](run-again-instead-of-waiting.md): how an event spans shards and holds no lock at home.
 - [Wide reads, and the order of outputs](wide-reads-and-output-order.md): a consistent audit that stops writers for one round trip.
 - [Overload](overload.md): why calls wait rather than being refused, and when a flood is refused early.
+- [Waits in a saturated cluster](waits-when-saturated.md): short turns, limits that follow commits, and queues ordered by age.
 - [A convoy that fed itself](convoys.md): four causes of a collapse in a room that travellers pass through.
 - [Moving a room of 50 MB](moving-a-large-room.md): where the pause went, and what is left of it.
-- [Slow and lossy links](slow-and-lossy-links.md): two timeouts that were too short and too long.
+- [Slow and lossy links](slow-and-lossy-links.md): timeouts that were too short and too long, TCP's own, and stale routes through a dead node.
 - [Backups](backups.md): a wide read that stays open.
 
 ## Replication and disks

@@ -1,7 +1,7 @@
 # Overload: wait rather than refuse, and refuse a flood early
 
 All figures are from one machine at a load average of 60 to 150, with the run at raised priority and its data in memory.
-Compare rows, not machines. The engine also became cheaper between rows 2 and 3 of the first table.
+[A later entry](waits-when-saturated.md) takes up what was still missed. Compare rows, not machines. The engine also became cheaper between rows 2 and 3 of the first table.
 
 ## The whole cluster is overloaded
 

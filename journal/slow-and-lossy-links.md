@@ -17,3 +17,35 @@ participant had not yet heard. The calls are now repeated after 200, 400 and 800
   a sign of overload.
 - Taking whoever writes for a shard as its leader would avoid the loss, but lets a deposed leader that can still send
   draw everybody's calls to itself. Not tried.
+
+## A second look, on a real lossy link
+The growing hold was not enough: audits still waited 14 s. Eight nodes in network namespaces, one losing 15% of what it
+sends for 50 s, under the witness; one run each.
+
+| | longest wait | p99 | longest pause of a move |
+| --- | --- | --- | --- |
+| before ([run D2](../docs/verification.md)) | 13.9 s | | 425 ms |
+| TCP's wait does not double on thin streams | 11.6 s | 1,045 ms | 230 ms |
+| the same, and wide reads remember (dropped) | 10.1 s | 1,652 ms | 39 ms |
+| linear, and `rto_min 20ms` on the route (measured with the dropped change in) | 1.57 s | 173 ms | 65 ms |
+| linear, and TCP's least wait is 20 ms instead of 200 | 1.25 s | 169 ms | 55 ms |
+
+The last option (`TCP_RTO_MIN_US`) cures the cause, but needs Linux 6.15. So we traced the second row too. Every audit
+climbed the same ladder: holds of 100, 200, 400 and 800 ms that failed, with a trial of 0.2 to 1.6 s between each two. We
+had a shard remember how far its last wide read had climbed, and start the next there. An audit of the world then took
+2.1 s instead of 3.0 on average, but twice as many events waited over a second (1,835 against 901), we think behind the
+longer holds. So that was dropped, and **on an older kernel with its usual settings the bound is still broken**. Sharing one
+cut among waiting reads was not built: one client's audits are never waiting at the same time.
+
+## Bystanders behind a stale route
+A few events that did not need a dead machine had waited until its shards had new leaders. We listed suspects (an eager
+follower's death, a dial, locks of an answered event), and wrote a script for the one that would last that long: rooms move
+at random, one node pauses briefly now and then, and then it loses power. In 56 of 150 seeds, events for *healthy* rooms
+were still waiting after 350 ms.
+
+- A silent shard's map is fetched from its copies, so that calls can pass it by; but at most once a second. A busy shard is
+  often silent for 100 ms, which used that up. The map is now always fetched again in the second round of a silence.
+- Only the gateway acted on that map. A call from one shard to another waited for its own timers, at 200 and 400 ms.
+
+After both, none of 400 seeds had such an event. **Whether this is what happened on 50 machines is not known:** that run
+was not repeated. A survivor that takes over a dead node's shard on a full core also delays its own shard's events.
