@@ -150,6 +150,9 @@ impl Cells {
                     self.bytes = self.bytes + value.len() - old.len();
                     leaf.resize(at + 1, old.len(), value.len());
                     leaf.bytes[old.start..old.start + value.len()].copy_from_slice(value);
+                    if old.len() > value.len() + LEAF_BYTES / 4 {
+                        leaf.shrink();
+                    }
                     return;
                 }
                 self.bytes -= leaf.cut(at, at + 1);
@@ -323,7 +326,12 @@ impl Leaf {
 
     /// Gives back spare capacity, but for about one retry record.
     fn shrink(&mut self) {
-        self.bytes.shrink_to(self.bytes.len() + 96);
+        // Asked to shrink by less than half, an allocator may keep the whole block.
+        if self.bytes.capacity() > self.bytes.len() + LEAF_BYTES / 4 {
+            let mut smaller = Vec::with_capacity(self.bytes.len() + 96);
+            smaller.extend_from_slice(&self.bytes);
+            self.bytes = smaller;
+        }
         self.slots.shrink_to(self.slots.len() + 4);
     }
 

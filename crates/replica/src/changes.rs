@@ -3,8 +3,10 @@
 use loom_pages::{Index, KeyHash, Malformed, prefetch, same_key};
 use smallvec::SmallVec;
 
-/// The room that a page's buffer starts with. Most pages are a player's, whose latest writes take about half of it.
+/// The spare room in a page's buffer. Most pages are a player's, whose writes take about a third of it each.
 const LEAST_ROOM: usize = 256;
+/// Buffers with less than this are so many, and so quickly squashed, that they get no more room than the least.
+const SMALL_LIVE: usize = 2 << 10;
 /// A buffer of at most this size is squashed at once when cells are cleared, as when a context leaves its address.
 const SMALL_BUFFER: usize = 8 << 10;
 /// No more than this is squashed at once, which takes a millisecond or two. A checkpoint does the rest.
@@ -153,7 +155,7 @@ impl Buffer {
     }
 
     fn make_room(&mut self, run: &[u8], scratch: &mut Vec<u8>) -> Result<(), Malformed> {
-        if self.run.len() <= LONGEST_SQUASH && self.run.len() - self.settled > self.settled / 2 + LEAST_ROOM {
+        if self.run.len() <= LONGEST_SQUASH && self.run.len() - self.settled > self.settled / 2 + SMALL_LIVE {
             self.settled = 0;
         }
         let before = self.run.len() - self.settled;
@@ -170,13 +172,26 @@ impl Buffer {
         if live + run.len() > LONGEST_SQUASH / 2 || (self.run.is_empty() && run.len() > 2 * LEAST_ROOM) {
             self.settled = self.run.len() + run.len();
         }
-        let slack = if self.squashes >= BUSY_SQUASHES { BUSY_SLACK * live } else { live };
-        if self.run.capacity() - self.run.len() < run.len() + slack / 2 {
-            let least = if self.settled > 0 { LEAST_ROOM } else { LEAST_ROOM.saturating_sub(run.len()) };
-            let ample = if self.run.len() > LONGEST_SQUASH { self.run.len() } else { slack };
-            self.run.reserve_exact(run.len() + ample.max(least));
+        let (needed, slack) = (self.run.len() + run.len(), self.slack(live));
+        if self.run.capacity() < needed + slack / 2 {
+            self.run.reserve_exact(run.len() + slack);
+        } else if self.run.capacity() > needed + 3 * slack {
+            // It has held a large value for a while, such as the result of a read in a retry record.
+            let mut smaller = Vec::with_capacity(needed + slack);
+            smaller.extend_from_slice(&self.run);
+            self.run = smaller;
         }
         Ok(())
+    }
+
+    /// How much room to leave after a squash that kept `live` bytes.
+    fn slack(&self, live: usize) -> usize {
+        match self.run.len() {
+            length if length > LONGEST_SQUASH => length,
+            _ if self.squashes >= BUSY_SQUASHES => (BUSY_SLACK * live).max(LEAST_ROOM),
+            _ if live < SMALL_LIVE => LEAST_ROOM,
+            _ => live,
+        }
     }
 
     /// Appends a run that starts by removing many cells, and gives their room back.
