@@ -30,9 +30,10 @@ The destination also builds up to 4,096 pages as they arrive, so that waiting ca
 | and the quick round trip; 75 s, data in memory | 3.6 | 336 ms | 1.0 s | *moves* broken |
 | and a horizon of 3 s | 4.0 | 20,709 ms | 26 s | *moves* and *waits* broken |
 | and copying by the length of a turn | 4.9 | 8,782 ms | 15 s | *moves* and *waits* broken |
+| the final code | 4.2 | 1,475 ms | 3.0 s | *moves* broken |
+| the second row's code again, two minutes later | 4.9 | 7,012 ms | not noted | *moves* and *waits* broken |
 
-In the last two, turns of 250 ms and more hit many nodes at once, and the nodes got fewer cores than the festival needs. We
-blame the machine, but **did not show that by running the second row's code beside them**. It needs a quiet machine.
+The same code had 60 ms and 7,012, so these rows say more about the machine than about the code. It needs a quiet one.
 
 ## Staying still
 A fixed threshold on a noisy figure is crossed some day by every warm shard. So the excess is summed over time, the limit
