@@ -40,11 +40,36 @@ one-core nodes (a busy machine, data in tmpfs, one run each, so only the proport
 Nearly every player is dirty at every checkpoint, and rewriting 1.3 KB for three changed cells costs some 18 µs at
 each of five copies. So memory buys CPU here, and we chose CPU.
 
+## A second pass, which found little
+[Cold followers](cold-followers.md) were built and dropped. The rest, mostly as two runs at the same moment on a busy machine:
+
+| tried | result | kept |
+| --- | --- | --- |
+| fat LTO, one codegen unit | 24.3 and 24.0 µs against 24.7 and 24.6; the build takes 3.7 minutes | no |
+| `jemalloc` | 37.4 µs against 35.5, and 8% less memory | no |
+| `snmalloc` | the runner, which is the same binary, fell behind; no result | no |
+| no huge pages | a third less memory after a minute (3.6 GB against 5.4), and 49.0 µs against 44.7 | no; `MIMALLOC_ALLOW_THP=0` does it |
+| squashing without allocation; more room for busy pages | applying fell from 20.5 to 18.9% of a profile of trades | yes |
+| giving back the room that a large result took | 5.2 GB against 5.7, and 30.5 µs against 30.0 | yes |
+| a 100 µs time slice for the log's thread; 1.5 ms between flushes; turns 2 ms apart | at 330,000 trades/s on a quiet machine, p99 of 75, 42 and 102 ms against 770, one run each; but the defaults had 42 to 105 in other runs, and at 390,000/s all were overloaded | no: within the noise |
+| overwriting log files instead of extending them | a flush takes 0.23 ms instead of 0.39 (a loop of `fdatasync`) | not built |
+
+More room for busy pages at first counted six squashes as busy, which is every player within a minute. That added a third to the
+buffers, and was found only by listing them. One copy of a shard with 33,000 players, at 0.73 events/s each, just before a checkpoint:
+
+| pages | how many | MB taken | MB that a squash would leave |
+| --- | --- | --- | --- |
+| players who stayed | 19,000 | 30 | 5.5 |
+| players who arrived, whole | 14,000 | 29 | 16 |
+| addresses that a player left | 17,000 | 3 | 3 |
+| chunks of outputs | 3,400 | 21 | 15 |
+| rooms | 1,000 | 11 | 6.4 |
+
+So even with no spare room, five copies would take 7 KB a player. The first row is so loose because a player's retry record holds
+the result of its last call, and `inspect` returns 80 items; that is what "giving back the room" mends. Such results are also about a third of the log.
+
 ## What was left undone, and why
-- **The goal of 4 KB a player is missed by far.** The leader takes about 2 KB. Each of five copies holds up to about
-  1.6 KB of writes that await a checkpoint, and the whole page while a world is being filled. Followers could instead
-  leave entries in the log until a checkpoint is due, which would hold almost nothing. A new leader would then replay up
-  to 512 MB first, perhaps a second's work. The wait at a failover is the number that matters, so this was not built.
+- **The goal of 4 KB a player is missed by far.** The leader takes 2 to 3 KB, and the rest is the above. `--pending-mib` trades it for CPU.
 - **Followers repeat the leader's squashing,** a quarter of all CPU on the trade benchmark. The leader could ship what it
   has squashed instead. That gains little on the game's mix, where a player is written about once between summaries.
 - **One room is one core.** Its lane also compresses, applies its own log, and serves half of its node's connections.
