@@ -3,8 +3,8 @@
 
 /// The bytes of one context's own state, without what it owns.
 pub const STATE_BYTES: usize = 128 << 20;
-/// The bytes that one event writes, emits and sends on one shard. A change of owner writes the whole subtree.
-/// Its result may take as many again.
+/// The bytes that one event writes, emits and sends on one shard. A change of owner writes the whole subtree,
+/// and a deletion the paths and names of its contexts and timers. Its result may take as many again.
 pub const EVENT_BYTES: usize = 64 << 20;
 /// The reads and writes of one run of a handler. This also ends an endless loop that touches state.
 pub const EVENT_STEPS: u32 = 5_000_000;

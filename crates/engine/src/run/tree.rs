@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{Interrupt, Reach, Scope, handler_failed};
-use crate::state::layout::{self, CHILD, EXISTS, FORWARDING, Key, STATE, join};
+use crate::state::layout::{self, CHILD, EXISTS, FORWARDING, Key, STATE, TIMER, join};
 use crate::state::{Kind, Usage};
 use crate::upkeep::Forwarding;
 use crate::{Failure, limits};
@@ -202,7 +202,14 @@ impl Scope {
         if let Fate::Carried(_) = fate {
             run.state.pages[slot].cells.encode(STATE, &mut cells);
         }
+        // Clearing is free, but a parcel must fit a packet, and the log names each timer that leaves the agenda.
+        let page = &run.state.pages[slot];
+        let named = page.path.as_str().len();
+        let timers: usize = page.cells.scan(TIMER).map(|(key, _)| named + key.len() + size_of::<u64>()).sum();
         run.write(slot, Kind::Clear, STATE, &[]);
+        run.state.draft.charge(cells.len() + named + timers);
+        let fits = run.state.draft.bytes() <= limits::EVENT_BYTES;
+        run.check_limit(fits, "EVENT_BYTES");
         if let Fate::Carried(Some(to)) = fate {
             let forwarding = Forwarding { to: to.clone(), since_ms: run.job.facts.time_ms };
             run.write(slot, Kind::Put, FORWARDING, &layout::encode(&forwarding));

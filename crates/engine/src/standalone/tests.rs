@@ -6,11 +6,13 @@ use loom_protocol::{CallError, Role, Stamp};
 use super::*;
 use crate::state::layout::{self, EXISTS};
 use crate::{
-    AttemptId, Branch, CallRef, EventFacts, Failure, FieldId, Mode, Placement, Resolution, Scope, Undelivered, limits,
+    AttemptId, Branch, CallRef, EventFacts, Failure, FieldId, Mode, Placement, Resolution, Scope, Timer, Undelivered,
+    limits,
 };
 
 /// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel. `store` sets
-/// a cell to a megabyte, and `clear` removes all those.
+/// a cell to a megabyte, and `clear` removes all those. `arm` sets as many timers as it may. `create`, `detach` and
+/// `delete` do that to the child that they are told.
 struct Obliging;
 
 impl Application for Obliging {
@@ -24,6 +26,7 @@ impl Application for Obliging {
 
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
         scope.begin(false);
+        let name = || layout::decode::<String>(&args.bytes).unwrap();
         Ok(match method {
             "attach" => vec![scope.attach_child("kind", "name", &layout::decode(&args.bytes).unwrap()).into()],
             "store" => {
@@ -34,6 +37,14 @@ impl Application for Obliging {
                 scope.clear(FieldId::of("field"));
                 Vec::new()
             }
+            "arm" => {
+                let timer = Timer { due: u64::MAX, every: None, method: "reply".into(), args: args.clone() };
+                (0..limits::TIMERS).for_each(|number| scope.set_timer(&number.to_string(), &timer));
+                Vec::new()
+            }
+            "create" => vec![scope.create_child("kind", &name()).into()],
+            "detach" => vec![scope.detach_child("kind", &name(), None).is_some().into()],
+            "delete" => vec![scope.delete_child("kind", &name()).into()],
             _ => vec![0; layout::decode(&args.bytes).unwrap()],
         })
     }
@@ -138,10 +149,43 @@ fn more_may_be_cleared_than_one_event_may_write() {
     assert!(matches!(world.call(&player(), &Path::root(), "clear", args(&0)), Outcome::Ok(..)));
 }
 
+fn is_too_large(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Rejected(_, why) if why.message.contains("EVENT_BYTES"))
+}
+
+fn create(world: &mut Standalone, owner: &Path, name: &str) -> Path {
+    assert!(matches!(world.call(&player(), owner, "create", args(&name)), Outcome::Ok(..)));
+    owner.child("kind", name).unwrap()
+}
+
+#[test]
+fn what_could_not_be_attached_is_not_detached() {
+    let mut world = world();
+    let child = create(&mut world, &Path::root(), "large");
+    for key in 0..=limits::EVENT_BYTES >> 20 {
+        world.call(&player(), &child, "store", args(&key));
+    }
+    assert!(is_too_large(world.call(&player(), &Path::root(), "detach", args(&"large"))));
+    assert!(matches!(world.call(&player(), &Path::root(), "delete", args(&"large")), Outcome::Ok(..)));
+}
+
+#[test]
+fn the_timers_of_a_deleted_subtree_do_not_overfill_an_entry() {
+    let mut world = world();
+    let top = (0..5).fold(Path::root(), |owner, _| create(&mut world, &owner, &"x".repeat(64)));
+    let owner = create(&mut world, &top, "both");
+    for name in ["one", "other"] {
+        let child = create(&mut world, &owner, name);
+        assert!(matches!(world.call(&player(), &child, "arm", args(&0)), Outcome::Ok(..)));
+    }
+    assert!(is_too_large(world.call(&player(), &top, "delete", args(&"both"))));
+    assert!(matches!(world.call(&player(), &owner, "delete", args(&"one")), Outcome::Ok(..)));
+    assert!(matches!(world.call(&player(), &top, "delete", args(&"both")), Outcome::Ok(..)));
+}
+
 #[test]
 fn a_result_that_would_not_fit_an_entry_is_rejected() {
-    let outcome = world().call(&player(), &Path::root(), "reply", args(&(limits::EVENT_BYTES + 1)));
-    assert!(matches!(outcome, Outcome::Rejected(_, why) if why.message.contains("EVENT_BYTES")));
+    assert!(is_too_large(world().call(&player(), &Path::root(), "reply", args(&(limits::EVENT_BYTES + 1)))));
 }
 
 #[test]

@@ -43,7 +43,7 @@ struct Step {
     sum: Range<usize>,
     /// The cell's earlier value; for `Clear`, a run of the cells that were removed.
     old: Option<Range<usize>>,
-    /// The bytes of the keys and values of this step and all before it.
+    /// The bytes of the keys and values of this step and all before it, and what they were charged.
     written: usize,
 }
 
@@ -66,6 +66,13 @@ impl Draft {
     /// The bytes that it would log. What it keeps in order to undo itself does not count.
     pub(crate) fn bytes(&self) -> usize {
         self.steps.last().map_or(0, |step| step.written)
+    }
+
+    /// Counts bytes that the latest effect entails elsewhere. They are undone with it.
+    pub(crate) fn charge(&mut self, bytes: usize) {
+        if let Some(step) = self.steps.last_mut() {
+            step.written += bytes;
+        }
     }
 
     pub(crate) fn since(&self, mark: usize) -> impl DoubleEndedIterator<Item = Effect<'_>> {
