@@ -370,4 +370,15 @@ impl Run {
         self.check_limit(fits, "STATE_BYTES");
         self.check_limit(self.state.draft.bytes() <= limits::EVENT_BYTES, "EVENT_BYTES");
     }
+
+    /// Counts what the latest write entails beyond its own cell, since that must fit an entry or a packet too.
+    fn charge(&mut self, bytes: usize) {
+        self.state.draft.charge(bytes);
+        self.check_limit(self.state.draft.bytes() <= limits::EVENT_BYTES, "EVENT_BYTES");
+    }
+
+    /// What is logged when the timer in this cell joins or leaves the agenda.
+    fn hint_bytes(&self, slot: Slot, key: &[u8]) -> usize {
+        size_of::<u64>() + self.state.pages[slot].path.as_str().len() + key.len()
+    }
 }

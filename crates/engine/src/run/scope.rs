@@ -211,10 +211,13 @@ impl Scope {
     /// Sets this context's timer `name`, replacing any of that name.
     pub fn set_timer(&self, name: &str, timer: &Timer) {
         let (mut run, slot, key) = self.timer_cell(name);
-        if run.read(slot, &key, Usage::Read).get(&key).is_none() {
+        let was_set = run.read(slot, &key, Usage::Read).get(&key).is_some();
+        if !was_set {
             run.count_one_more(slot, TIMER_COUNT, limits::TIMERS, "TIMERS");
         }
         run.write(slot, Kind::Put, &key, &layout::encode(timer));
+        let hints = (1 + usize::from(was_set)) * run.hint_bytes(slot, &key);
+        run.charge(hints);
     }
 
     /// Cancels a timer. False if it was not set.
@@ -223,6 +226,8 @@ impl Scope {
         let was_set = run.read(slot, &key, Usage::Read).get(&key).is_some();
         if was_set {
             run.write(slot, Kind::Remove, &key, &[]);
+            let hint = run.hint_bytes(slot, &key);
+            run.charge(hint);
             run.write(slot, Kind::Add, TIMER_COUNT, &(-1_i64).to_le_bytes());
         }
         was_set

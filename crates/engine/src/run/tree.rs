@@ -204,12 +204,10 @@ impl Scope {
         }
         // Clearing is free, but a parcel must fit a packet, and the log names each timer that leaves the agenda.
         let page = &run.state.pages[slot];
-        let named = page.path.as_str().len();
-        let timers: usize = page.cells.scan(TIMER).map(|(key, _)| named + key.len() + size_of::<u64>()).sum();
+        let timers: usize = page.cells.scan(TIMER).map(|(key, _)| run.hint_bytes(slot, key)).sum();
+        let entailed = cells.len() + page.path.as_str().len() + timers;
         run.write(slot, Kind::Clear, STATE, &[]);
-        run.state.draft.charge(cells.len() + named + timers);
-        let fits = run.state.draft.bytes() <= limits::EVENT_BYTES;
-        run.check_limit(fits, "EVENT_BYTES");
+        run.charge(entailed);
         if let Fate::Carried(Some(to)) = fate {
             let forwarding = Forwarding { to: to.clone(), since_ms: run.job.facts.time_ms };
             run.write(slot, Kind::Put, FORWARDING, &layout::encode(&forwarding));

@@ -184,6 +184,13 @@ fn the_timers_of_a_deleted_subtree_do_not_overfill_an_entry() {
 }
 
 #[test]
+fn timers_that_are_set_on_a_long_path_do_not_overfill_an_entry() {
+    let mut world = world();
+    let deep = (0..10).fold(Path::root(), |owner, _| create(&mut world, &owner, &"x".repeat(64)));
+    assert!(is_too_large(world.call(&player(), &deep, "arm", args(&0))));
+}
+
+#[test]
 fn a_result_that_would_not_fit_an_entry_is_rejected() {
     assert!(is_too_large(world().call(&player(), &Path::root(), "reply", args(&(limits::EVENT_BYTES + 1)))));
 }
