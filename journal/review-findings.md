@@ -46,3 +46,33 @@ The witness was changed after it had flagged events, so the same reader judged t
 charged the cluster for time in which the client was dialling a failed node, and so had no copy of its call anywhere.
 The new one is as strict about the cluster. It takes off only the measured length of failed dials, only those to nodes
 that had failed, and does not add that to the other excuses. Its limit and its workload are the same. No drill covers it.
+
+## A second reading
+
+Someone who had written none of it read the 47 commits after 86cf20d. Again no way was found to lose a confirmed event, apply
+one twice or break a client's order. The three findings share a cause: `EVENT_BYTES` is what keeps entries and packets under
+256 MiB, and it counted only cells. The undo bytes that it stopped counting had been bounding the first two by accident. Each
+test shows the limit passed; the packet that no link carries follows by reading, and was not reproduced.
+
+| finding | fix | its test, before the fix |
+| --- | --- | --- |
+| A subtree of any size could be detached. Sent to another shard, a parcel over 256 MiB is dropped, and its event never ends. | A parcel counts where it is packed. | 65 MiB were detached |
+| Deleting a subtree logs each of its timers by path and name, without limit. Such an entry would stop the shard. | They count, as do the contexts' paths. | 200,000 timers on paths of 370 bytes went in one event |
+| So does setting or cancelling timers (this is older). | They count too. | 100,000 on a path of 700 bytes were set in one event |
+
+Not fixed:
+- The paths of the pages that an event writes to are logged but not counted. Some 400,000 contexts with paths of 700 bytes,
+  written by one event, would overfill an entry.
+- A deletion copies what it clears in order to undo it, so for a moment it doubles its subtree's memory.
+- The scrub runs while a shard has a bare quorum. If it then finds rot, the copy is set aside and the shard stops, where it
+  might have served on. That is a third failure, but one that the scrub brings forward.
+- `MAX_BUILT_BYTES` stops an arrival from beginning pages, but not those that it has begun from growing.
+
+**Changed tests.** All are as strict as before, or stricter.
+- The checker's indexed judgement has a test only against its own plain pass, which shares its rules. So it was run once beside
+  the code of 86cf20d, on 600 random histories: the same limits, waits and 4,102 stalled events for all 18,239 disturbances.
+- Gentle storms are back at one seed in five. The scrub draws no random number, and changes no fault or limit.
+- The balancer's earlier tests keep every assertion and workload; its simulated checkpoints are off in them.
+- `loom-local` asks for `/v1/rules` only to learn that a node is up. A lane answers that, as it does `status`.
+- The runner's wait for placement hid a weakness of the cluster, so the set-up is now harder.
+- `many-nodes.toml` gained a kill.
