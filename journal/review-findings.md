@@ -50,19 +50,18 @@ that had failed, and does not add that to the other excuses. Its limit and its w
 ## A second reading
 
 Someone who had written none of it read the 47 commits after 86cf20d. Again no way was found to lose a confirmed event, apply
-one twice or break a client's order. The three findings share a cause: `EVENT_BYTES` is what keeps entries and packets under
+one twice or break a client's order. The four findings share a cause: `EVENT_BYTES` is what keeps entries and packets under
 256 MiB, and it counted only cells. The undo bytes that it stopped counting had been bounding the first two by accident. Each
 test shows the limit passed; the packet that no link carries follows by reading, and was not reproduced.
 
 | finding | fix | its test, before the fix |
 | --- | --- | --- |
 | A subtree of any size could be detached. Sent to another shard, a parcel over 256 MiB is dropped, and its event never ends. | A parcel counts where it is packed. | 65 MiB were detached |
-| Deleting a subtree logs each of its timers by path and name, without limit. Such an entry would stop the shard. | They count, as do the contexts' paths. | 200,000 timers on paths of 370 bytes went in one event |
+| Deleting a subtree logs each of its timers by path and name, without limit. Such an entry would stop the shard. | They count. | 200,000 timers on paths of 370 bytes went in one event |
 | So does setting or cancelling timers (this is older). | They count too. | 100,000 on a path of 700 bytes were set in one event |
+| A batch repeats a page's path whenever the writes turn to it (also older). | The path counts each time. | 120,000 small writes, in turn to two paths of over 600 bytes, were accepted |
 
 Not fixed:
-- The paths of the pages that an event writes to are logged but not counted. Some 400,000 contexts with paths of 700 bytes,
-  written by one event, would overfill an entry.
 - A deletion copies what it clears in order to undo it, so for a moment it doubles its subtree's memory.
 - The scrub runs while a shard has a bare quorum. If it then finds rot, the copy is set aside and the shard stops, where it
   might have served on. That is a third failure, but one that the scrub brings forward.

@@ -205,7 +205,7 @@ impl Scope {
         // Clearing is free, but a parcel must fit a packet, and the log names each timer that leaves the agenda.
         let page = &run.state.pages[slot];
         let timers: usize = page.cells.scan(TIMER).map(|(key, _)| run.hint_bytes(slot, key)).sum();
-        let entailed = cells.len() + page.path.as_str().len() + timers;
+        let entailed = cells.len() + timers;
         run.write(slot, Kind::Clear, STATE, &[]);
         run.charge(entailed);
         if let Fate::Carried(Some(to)) = fate {

@@ -6,13 +6,13 @@ use loom_protocol::{CallError, Role, Stamp};
 use super::*;
 use crate::state::layout::{self, EXISTS};
 use crate::{
-    AttemptId, Branch, CallRef, EventFacts, Failure, FieldId, Mode, Placement, Resolution, Scope, Timer, Undelivered,
-    limits,
+    AttemptId, Branch, CallRef, EventFacts, Failure, FieldId, Mode, Placement, Reach, Resolution, Scope, Timer,
+    Undelivered, limits,
 };
 
 /// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel. `store` sets
 /// a cell to a megabyte, and `clear` removes all those. `arm` sets as many timers as it may. `create`, `detach` and
-/// `delete` do that to the child that they are told.
+/// `delete` do that to the child that they are told, and `alternate` writes to it and its owner in turn.
 struct Obliging;
 
 impl Application for Obliging {
@@ -40,6 +40,11 @@ impl Application for Obliging {
             "arm" => {
                 let timer = Timer { due: u64::MAX, every: None, method: "reply".into(), args: args.clone() };
                 (0..limits::TIMERS).for_each(|number| scope.set_timer(&number.to_string(), &timer));
+                Vec::new()
+            }
+            "alternate" => {
+                let Reach::Here(child) = scope.reach_child("kind", &name()) else { unreachable!("there is one shard") };
+                (0..60_000).for_each(|_| [&scope, &child].iter().for_each(|it| it.add(FieldId::of("count"), &[], 1)));
                 Vec::new()
             }
             "create" => vec![scope.create_child("kind", &name()).into()],
@@ -188,6 +193,14 @@ fn timers_that_are_set_on_a_long_path_do_not_overfill_an_entry() {
     let mut world = world();
     let deep = (0..10).fold(Path::root(), |owner, _| create(&mut world, &owner, &"x".repeat(64)));
     assert!(is_too_large(world.call(&player(), &deep, "arm", args(&0))));
+}
+
+#[test]
+fn small_writes_to_long_paths_in_turn_do_not_overfill_an_entry() {
+    let mut world = world();
+    let deep = (0..9).fold(Path::root(), |owner, _| create(&mut world, &owner, &"x".repeat(64)));
+    create(&mut world, &deep, "other");
+    assert!(is_too_large(world.call(&player(), &deep, "alternate", args(&"other"))));
 }
 
 #[test]

@@ -43,7 +43,7 @@ struct Step {
     sum: Range<usize>,
     /// The cell's earlier value; for `Clear`, a run of the cells that were removed.
     old: Option<Range<usize>>,
-    /// The bytes of the keys and values of this step and all before it, and what they were charged.
+    /// The bytes of the paths, keys and values of this step and all before it, and what they were charged.
     written: usize,
 }
 
@@ -108,8 +108,11 @@ impl State {
     #[inline]
     pub(crate) fn apply(&mut self, slot: Slot, kind: Kind, key: &[u8], value: &[u8]) {
         self.preserve(slot);
-        let (draft, cells) = (&mut self.draft, &mut self.pages[slot].cells);
-        let written = draft.bytes() + key.len() + value.len();
+        let (draft, page) = (&mut self.draft, &mut self.pages[slot]);
+        // A batch names the page anew whenever its writes turn to another.
+        let turns = draft.steps.last().is_none_or(|last| last.slot != slot);
+        let written = draft.bytes() + key.len() + value.len() + if turns { page.path.as_str().len() } else { 0 };
+        let cells = &mut page.cells;
         let mut step =
             Step { slot, kind, key: draft.keep(key), value: draft.keep(value), sum: 0..0, old: None, written };
         match kind {
