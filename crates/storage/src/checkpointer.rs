@@ -33,6 +33,9 @@ pub(crate) struct Checkpointer {
     queues: VecDeque<Queue>,
     /// No paced transaction starts before this.
     rested: Instant,
+    purge_spacing: Duration,
+    /// A purge that is asked for before this is skipped. The log asks again as it grows.
+    next_purge: Instant,
 }
 
 /// One shard's open jobs.
@@ -51,8 +54,9 @@ struct Progress {
 }
 
 impl Checkpointer {
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, queues: VecDeque::new(), rested: Instant::now() }
+    pub(crate) fn new(shared: Arc<Shared>, purge_spacing: Duration) -> Self {
+        let now = Instant::now();
+        Self { shared, queues: VecDeque::new(), rested: now, purge_spacing, next_purge: now }
     }
 
     pub(crate) fn run(mut self, inbox: &Receiver<Request>) {
@@ -82,10 +86,12 @@ impl Checkpointer {
                     self.queues.push_back(Queue { shard, jobs: [job].into(), progress: None, retry_at: Instant::now() })
                 }
             },
+            Request::PurgeLog if Instant::now() < self.next_purge => {}
             Request::PurgeLog => {
                 if let Err(error) = self.shared.log.purge() {
                     tracing::warn!(%error, "old files of the log were not recycled this time");
                 }
+                self.next_purge = Instant::now() + self.purge_spacing;
             }
         }
     }

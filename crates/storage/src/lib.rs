@@ -55,13 +55,23 @@ pub struct Options {
     pub witness_folder: PathBuf,
     /// The size of one file of the log.
     pub log_file_bytes: u64,
+    /// The least time between two purges of the log. Entries that outlive ten purges are copied, on the thread that writes
+    /// checkpoints. So ten times this must be well over a checkpoint's age, or a busy log starves what would trim it.
+    pub purge_spacing: Duration,
 }
 
 impl Options {
     /// The usual options. The witness is kept in `$LOOM_WITNESS_DIR`, or else in shared memory.
     pub fn new(folder: impl Into<PathBuf>, node: &str, lanes: usize) -> Self {
         let witness_folder = witness::usual_folder();
-        Self { folder: folder.into(), node: node.to_owned(), lanes, witness_folder, log_file_bytes: 32 << 20 }
+        Self {
+            folder: folder.into(),
+            node: node.to_owned(),
+            lanes,
+            witness_folder,
+            log_file_bytes: 32 << 20,
+            purge_spacing: Duration::from_secs(20),
+        }
     }
 }
 
@@ -191,7 +201,7 @@ impl Storage {
         let (to_log, log_jobs) = mpsc::channel();
         let (to_pages, page_jobs) = mpsc::channel();
         let writer = LogWriter::new(shared.clone(), witness, to_pages.clone());
-        let checkpointer = Checkpointer::new(shared.clone());
+        let checkpointer = Checkpointer::new(shared.clone(), options.purge_spacing);
         let mut storage = Self { shared, saved, to_log, to_pages, threads: Vec::new() };
         storage.spawn("loom-log", move || writer.run(&log_jobs)).map_err(|error| refused(error.to_string()))?;
         storage

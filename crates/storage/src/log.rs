@@ -108,8 +108,8 @@ impl Log {
         self.with(|engine| engine.purge_expired_files().map(drop).map_err(convert))
     }
 
-    /// How much is written between purges. The engine copies what it finds alive at ten purges in a row, so this must
-    /// let checkpoints come first; and ten times this bounds the garbage.
+    /// How much is written between purges, at least. The engine copies what it finds alive at ten purges in a row, so
+    /// they are also spaced in time, to let checkpoints come first.
     pub(crate) fn purge_interval_bytes(&self) -> u64 {
         self.config.purge_threshold.0
     }

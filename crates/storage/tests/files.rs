@@ -4,12 +4,13 @@ mod support;
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use loom_pages::Write;
 use loom_replica::{Disk, DiskError, LogJob, Outcome, PageJob, SavedCopy};
 use loom_storage::{OpenError, Options, Storage};
 use loom_units::ShardId;
-use support::{Machine, SHARD, append, entry, fold, key, run};
+use support::{Machine, Running, SHARD, append, entry, fold, key, run};
 
 fn saved(machine: &Machine) -> SavedCopy {
     machine.start().disk.saved_copies().unwrap().remove(0)
@@ -198,6 +199,21 @@ fn a_trimmed_log_stays_small_beside_an_idle_one() {
     let bytes: u64 = files(&machine.path("data/log")).iter().map(|file| file.metadata().unwrap().len()).sum();
     assert!(bytes < 8 << 20, "{bytes} bytes are left of about 40 MB");
     assert_eq!(machine.start().disk.read_entries(idle, 1..101, usize::MAX).unwrap().len(), 100);
+}
+
+#[test]
+fn a_log_that_grows_fast_is_not_copied_before_its_checkpoint() {
+    let machine = Machine::new();
+    let node = Running::new(Options { purge_spacing: Duration::from_secs(3600), ..machine.options() });
+    for round in 0..100 {
+        node.log(append(round * 200 + 1..=round * 200 + 200, 1, round));
+        node.pages(PageJob::Clear);
+    }
+    drop(node);
+    let copied =
+        files(&machine.path("data/log")).into_iter().filter(|file| file.extension() == Some("rewrite".as_ref()));
+    let bytes: u64 = copied.map(|file| file.metadata().unwrap().len()).sum();
+    assert!(bytes < 1 << 20, "{bytes} bytes of about 20 MB were copied");
 }
 
 #[test]

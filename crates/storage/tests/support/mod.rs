@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 
 use bytes::Bytes;
 use loom_pages::Write;
@@ -33,19 +34,24 @@ impl Machine {
         Options {
             witness_folder: self.path("witness"),
             log_file_bytes: 256 << 10,
+            purge_spacing: Duration::ZERO,
             ..Options::new(self.path("data"), "n1", 1)
         }
     }
 
     pub(crate) fn start(&self) -> Running {
-        let (sender, completions) = mpsc::channel();
-        let report = move |_, done: Vec<_>| done.into_iter().for_each(|completion| drop(sender.send(completion)));
-        let storage = Storage::open(self.options(), report).unwrap();
-        Running { disk: storage.disk(0), completions, _storage: storage }
+        Running::new(self.options())
     }
 }
 
 impl Running {
+    pub(crate) fn new(options: Options) -> Self {
+        let (sender, completions) = mpsc::channel();
+        let report = move |_, done: Vec<_>| done.into_iter().for_each(|completion| drop(sender.send(completion)));
+        let storage = Storage::open(options, report).unwrap();
+        Self { disk: storage.disk(0), completions, _storage: storage }
+    }
+
     pub(crate) fn outcome(&self) -> Outcome {
         self.disk.dispatch();
         let (Completion::Log(_, outcome) | Completion::Pages(_, outcome) | Completion::Note(_, outcome)) =
