@@ -7,11 +7,11 @@ import pathlib
 import signal
 import sys
 
-from . import check, drills, local, play, record
+from . import check, crowds, drills, local, play, record
 
 COMMANDS = """run: start nodes here, play and disturb them, and check the record; record: play against --cluster;
 check: check a record; doctor: show that the checks fail on doctored copies of a (short) record;
-drill: scripted losses beyond the tolerance, founding and zones"""
+drill: scripts for what random faults never reach"""
 
 
 def parse():
@@ -28,6 +28,7 @@ def parse():
     add("--seed", type=int, default=1)
     add("--cluster", help="HOST:PORT,... of every node of a founded, insecure cluster")
     add("--shared-world", action="store_true", help="other regions are being played, with constant totals")
+    add("--only", help="the one drill to make, such as a_zone_is_lost")
     add("--binary", default="target/release/emberfall")
     add("--nodes", type=int, default=7)
     add("--cores", type=int, default=1, help="of each node")
@@ -60,7 +61,8 @@ def main():
     if options.command == "run":
         run_here(options)
     if options.command == "drill":
-        verdicts = [run_drill(options, script) for script in drills.DRILLS]
+        scripts = [script for script in drills.DRILLS + crowds.DRILLS if options.only in (None, script.__name__)]
+        verdicts = [run_drill(options, script) for script in scripts]
     else:
         gc.disable()  # Millions of objects and no cycles: collecting would double the time.
         verdicts = (check.doctor if options.command == "doctor" else check.check)(record.load(options.record))

@@ -14,13 +14,14 @@ REMEMBERED = 5_000  # Answered calls that a process keeps, to send them again.
 class Client:
     """Numbers its events, and records each when its outcome is known."""
 
-    def __init__(self, name, recorder, acks, answered):
+    def __init__(self, name, recorder, acks, answered, lie=0):
+        """`lie` is added to each `at`, in seconds."""
         self.name, self.recorder, self.acks, self.answered = name, recorder, acks, answered
-        self.seq, self.open, self.backing_off = 0, {}, False
+        self.seq, self.open, self.backing_off, self.lie = 0, {}, False, lie
 
     def begin(self, to, event, args, skew_ms):
         self.seq += 1
-        at = int(time.time() * 1000 + skew_ms)
+        at = int((time.time() + self.lie) * 1000 + skew_ms)
         call = {"client": self.name, "seq": self.seq, "at": at, "to": to, "event": event, "args": args}
         self.open[self.seq] = {"call": call, "acks": self.acks, "copies": [], "errors": [], "dials": []}
         return self.open[self.seq]

@@ -2,7 +2,9 @@
 
 import asyncio
 import collections
+import itertools
 import shutil
+import signal
 import time
 
 from .safety import RESUME_WINDOW
@@ -11,6 +13,10 @@ from .wire import BROKEN, Socket, http
 
 ANSWER_LIMIT = 5
 TREASURY = {"players": 0, "gold": 77}
+OPENING = {"to": "/", "event": "open_region", "args": {"region": "0", "treasury": TREASURY["gold"]}}
+FOUNDING_DELAYS = [0.002, 0.005, 0.01, 0.02, 0.04, 0.08, 0.16, 5]  # Or until the first event is answered.
+FOUNDING_LOSSES = [(slice(5), ["witness"]), (slice(2), ["data", "witness"]), (slice(3, 5), ["data", "witness"])]
+GOSSIP = 0.1  # Three hops of 15 ms, and as much again for the asking.
 
 
 class Drill:
@@ -31,9 +37,14 @@ class Drill:
                 break
         return None, {"error": {"code": "no answer"}}
 
+    async def ask_until(self, path, body, statuses, seconds=12):
+        deadline = time.time() + seconds
+        while (answer := await self.ask(path, body))[0] not in statuses and time.time() < deadline:
+            await asyncio.sleep(0.1)
+        return answer
+
     async def open_a_region(self):
-        call = {"to": "/", "event": "open_region", "args": {"region": "0", "treasury": TREASURY["gold"]}}
-        self.expect("opening a region", 200, (await self.ask("/v1/call", call))[0])
+        self.expect("opening a region", 200, (await self.ask("/v1/call", OPENING))[0])
 
     async def expect_audit(self, what, served, seconds=12):
         """Served with all its gold within this time, or else refused for all of it."""
@@ -123,4 +134,69 @@ async def a_subscriber_is_cut_off(drill):
     drill.expect("told or disconnected in time to resume", True, told)
 
 
+async def founding_is_cut_short(drill):
+    """Machines fail while `init` runs, or just after. Whatever was answered must stand, and the rest can be repeated."""
+    nodes = drill.nodes[:5]
+    for delay, (victims, lose) in itertools.product(FOUNDING_DELAYS, FOUNDING_LOSSES):
+        what = f"after {len(nodes[victims])} lost their {' and '.join(lose)} {delay} s into init"
+        for node in nodes:
+            drill.cluster.start(node)
+        await drill.cluster.await_status(lambda status: len(status["nodes"]) == 5)
+        answered = []
+
+        async def found():
+            for path, body in ("/v1/init", {}), ("/v1/call", OPENING):
+                answered.append((await http(nodes[0].address, path, body, ANSWER_LIMIT))[0] == 200)
+
+        founder = asyncio.create_task(found())
+        await asyncio.wait([founder], timeout=delay)
+        drill.restart(nodes[victims], *lose)
+        await asyncio.gather(founder, return_exceptions=True)
+        await drill.cluster.await_status(lambda status: len(status["nodes"]) == 5)
+        status = (await drill.ask_until("/v1/init", {}, (200, 409)))[0]
+        drill.expect(f"init {what}", True, status == 409 or status == 200 and answered != [True, True])
+        if answered != [True, True]:
+            await drill.ask_until("/v1/call", OPENING, (200, 422))
+        await drill.expect_audit(what, True)
+        drill.expect(f"whole {what}", True, await drill.cluster.await_status(lambda status: status["tolerates"] == 2))
+        for node in nodes:
+            node.erase()
+
+
+async def tolerates_falls_in_time(drill):
+    """Every node that is asked stops counting a failed one as soon as guarantees.md says."""
+    for node in drill.nodes:
+        node.labels.append("--allow-faults")
+    await drill.cluster.found(5)
+    await drill.open_a_region()
+    nodes = drill.nodes[:5]
+
+    async def last_overstated(node, since):
+        last = since
+        while (asked := time.time()) < since + 2.5:
+            last = asked if (await http(node.address, "/v1/status"))[1]["tolerates"] == 2 else last
+            await asyncio.sleep(0.01)
+        return last - since
+
+    for what, victim, limit in zip(["kill", "pause", "cut"] * 2, nodes + nodes, [0, 0.4, 0.4] * 2):
+        others = [node for node in nodes if node is not victim]
+        if what == "cut":
+            await http(victim.address, "/v1/faults", {"cut": [node.name for node in others]})
+        else:
+            victim.stop() if what == "kill" else victim.process.send_signal(signal.SIGSTOP)
+        since = time.time()
+        longest = max(
+            await asyncio.gather(*(last_overstated(node, since) for node in nodes if node in others or what == "cut"))
+        )
+        drill.verdict.notes.append(f"too high for {longest * 1000:.0f} ms after a {what}")
+        drill.expect(f"in time after a {what}", True, longest <= limit + GOSSIP)
+        if what == "cut":
+            await http(victim.address, "/v1/faults", {})
+        else:
+            drill.cluster.start(victim) if what == "kill" else victim.process.send_signal(signal.SIGCONT)
+        await asyncio.sleep(8)  # Until it leads its shard again.
+        drill.expect("whole again", True, await drill.cluster.await_status(lambda status: status["tolerates"] == 2))
+
+
 DRILLS = [founding, three_disks_lost, all_reboot_and_one_stays_away, a_zone_is_lost, a_subscriber_is_cut_off]
+DRILLS += [founding_is_cut_short, tolerates_falls_in_time]

@@ -40,6 +40,11 @@ class Node:
             self.process.wait()
             self.process = None
 
+    def erase(self):
+        self.stop()
+        shutil.rmtree(self.data)
+        shutil.rmtree(self.witness)
+
 
 class Cluster:
     def __init__(self, options, size):
