@@ -50,5 +50,5 @@ Entries tell what was known when they were written, so their figures are of that
 - [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.
 - [What a reading found](review-findings.md): input that the simulator never makes.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
-- [What separate machines showed](separate-machines.md): filling new regions, a checker that was too slow, and a restless balancer.
+- [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and machines that stay saturated.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.

@@ -56,7 +56,7 @@ follows the cluster's mean, and a shard whose events are steady bears more.
 They were placed at the next sample, eight at a time. Now it is in the turn that creates them, 32 at a time, and the runner no
 longer waits. With 300 regions and 400,000 players on ten lanes, filled at once, the 270 regions that had to leave did so within
 2 s. Holding writes beneath a context that awaits its place would make that certain, but it stalls every client that
-creates a context and uses it; it was not built. Two million players were not tried.
+creates a context and uses it; it was not built. [Two million players](separate-machines.md) were set up in 11 to 15 s.
 
 ## The checker
 Each move scanned all events of the 10 s after it for its own, and all disturbances near it for each slow event. Both are now
