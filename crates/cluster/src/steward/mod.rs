@@ -55,6 +55,8 @@ pub struct Steward {
     reported: Moment,
     next_recovery: Moment,
     last_handover: Moment,
+    /// Until then an operator waits for the home to lead.
+    recalled_until: Moment,
     watch: Watch,
     zone_limit: ZoneLimit,
 }
@@ -67,7 +69,16 @@ impl Steward {
         let strikes = last.strikes.saturating_add(u8::from(home_lost_lead)).min(MAX_STRIKES);
         let record = ShardRecord { term, counter: 0, leader, strikes, ..last };
         let (watch, zone_limit) = Default::default();
-        Self { record, since: now, reported: now, next_recovery: now, last_handover: now, watch, zone_limit }
+        Self {
+            record,
+            since: now,
+            reported: now,
+            next_recovery: now,
+            last_handover: now,
+            recalled_until: now,
+            watch,
+            zone_limit,
+        }
     }
 
     /// Takes a look at the shard, and returns a record to publish if there is news.
@@ -105,6 +116,11 @@ impl Steward {
         self.record = ShardRecord { counter: record.counter + 1, load, ..record };
         self.reported = now;
         Some(self.record.clone())
+    }
+
+    /// An operator wants to move something to the shard's home, which is then spared the rest of its probation.
+    pub fn recall(&mut self, now: Moment) {
+        self.recalled_until = now + HANDOVER_INTERVAL;
     }
 
     /// The next step, if any. A leader that is `stopping` only wants to be rid of the lead.
@@ -147,7 +163,8 @@ impl Steward {
         } else if let Some(well_for) = self.watch.healthy_for(now, home)
             && directory.node(home).is_some_and(NodeRecord::takes_work)
         {
-            return (well_for >= PROBATION * (1 << strikes.saturating_sub(1))).then_some(home);
+            let has_proved_steady = well_for >= PROBATION * (1 << strikes.saturating_sub(1));
+            return (has_proved_steady || now < self.recalled_until).then_some(home);
         }
         let other = self.successor(directory, false)?;
         // A new leader starts its grace periods afresh, so repair must come first. And shards that leave a lane at the

@@ -37,8 +37,9 @@ const QUANTUM: usize = 16;
 const GROUP: usize = 16;
 /// Calls of one home that were sent this close together are served together.
 const SAME_AGE: Duration = Duration::from_millis(20);
-/// A call's age rests on its `at`, which its client chooses. This is the most that a false one can gain.
-const MAX_AGE: Duration = Duration::from_secs(10);
+/// A call's age rests on its `at`, which its client chooses. This is the most that a false one can gain, and so
+/// can add to the waits of others. It covers a call that comes again because its gateway gave up.
+const MAX_AGE: Duration = Duration::from_millis(4500);
 /// A call that has been queued this long is refused, since its gateway has given up. Until then waiting is better: it
 /// costs nothing, while a refused call comes back with all that its client has sent since.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);

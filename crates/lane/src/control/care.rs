@@ -23,7 +23,7 @@ const START_OF_TERM: Duration = Duration::from_millis(400);
 pub(super) struct Care {
     term: u64,
     since: Moment,
-    steward: Steward,
+    pub(super) steward: Steward,
     balancer: Balancer,
     /// The shard's map at the last sample.
     map: BTreeMap<Path, ShardId>,

@@ -52,6 +52,8 @@ pub(crate) enum Message {
     },
     /// An operator's word that this shard may go on without what it has lost.
     Salvage(ShardId),
+    /// An operator waits for this shard's home to lead it again.
+    Recall(ShardId),
 }
 
 impl Message {
@@ -170,6 +172,9 @@ impl Lane {
             Message::Drain { .. } => {}
             Message::Salvage(shard) => {
                 self.copies.get_mut(&shard).into_iter().for_each(|copy| copy.replica.salvage(now.moment))
+            }
+            Message::Recall(shard) => {
+                control.cared_for.get_mut(&shard).into_iter().for_each(|care| care.steward.recall(now.moment))
             }
             Message::Tell { ticket, findings } => {
                 control.operator.handle_findings(now.moment, ticket, (from.0, from.1), findings)

@@ -173,3 +173,18 @@ fn the_tree_and_the_top_show_where_the_load_is() -> Verdict {
     assert_eq!(stage.answer(request).unwrap().body["missing"], json!([node_name(SPARE)]));
     stage.finish()
 }
+
+#[test]
+fn a_move_to_a_node_that_has_failed_twice_does_not_wait_for_its_probation() -> Verdict {
+    let mut stage = roomy_stage(7)?;
+    for rest in [8000, 1500] {
+        stage.cluster.kill(SPARE);
+        stage.run_for(ms(3000))?;
+        stage.cluster.start(SPARE);
+        stage.run_for(ms(rest))?;
+    }
+    let began = stage.cluster.time();
+    get(&mut stage, "move", json!({"context": room_path(0), "node": node_name(SPARE)}))?;
+    assert!(stage.cluster.time() - began < ms(500), "{:?}", stage.cluster.time() - began);
+    stage.finish()
+}

@@ -225,7 +225,11 @@ impl Task {
                 Some(to) => {
                     travel(trip, context, Errand::Move { to, why: Why::Operator.name().into() })?.map(|(_, body)| body)
                 }
-                None => None,
+                None => {
+                    let away = directory.shards().filter(|shard| shard.home == NodeId::of(node) && shard.is_founded());
+                    effects.extend(away.map(|it| Effect::Send(it.leader, it.id.lane(), Message::Recall(it.id))));
+                    None
+                }
             },
             Job::Move(context, _, trip) => trip.result(context)?.map(|(_, body)| body),
             Job::Drain(drain) => {
