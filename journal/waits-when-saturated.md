@@ -101,3 +101,12 @@ runs under about 35,000 grants/s, its 250,000 clients wait over 10 s.
 ## The ordinary path
 `trade.toml --rate-scale 0.5 --seconds 22` took 22.0 µs an event before and 22.9 with short turns for every queue, which is
 why bursts now keep long ones. A second pair, on a busier machine and with other changes too, took 23.5 and 20.3.
+
+## A false `at` jumped the queue
+Queues are ordered by `at`, which a client chooses, and that could gain it 10 s. The outside witness kept a home busy with backdated
+calls, and honest ones there waited 11.5 s. The gain is now 4.5 s at most, which still covers a call that comes again after its gateway
+gave up; they then waited 6.1 and 7.3 s. We had bounded what a liar gains, and not added it to the others' waits.
+
+## An operator's move waited for a probation
+`happenings.toml` failed once: a move stayed open for 2 s, until the node that had been asked was killed. We kept no logs, but a node that has failed twice waits 6 s
+before it leads again, and a script showed a move to it waiting 5.7 s. Such a move now ends the probation.
