@@ -72,6 +72,17 @@ Test, in `loom-cluster`: `a_leader_whose_lane_is_crowded_replaces_a_lost_copy_be
 
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
+## Found, and not yet fixed
+
+`loom-sim 200000..300000` at 25d3ce7 found no wrong answer, and three seeds that fail `progress`. All have two or more machines gone for good.
+
+- **224900 and 285846: a roll call waits for a node that is gone.** In the first, `loom lost` was answered 200 by a node that had just
+  started, but the dead node's record only ever became `Down`. Any message from a node withdraws the word, so we suspect a late packet of
+  its last life. That errs on the safe side, and `status` goes on naming the node, but the operator has to say it again. The second was not traced.
+- **234564: a node drops out of gossip.** Five of eight nodes are dead, among them every node that one survivor gossips with. It probes only
+  the nearest few that are down, so it never meets the other two, although Raft works between them. Its `status` stays wrong.
+  A node that hears nobody should visit every node that it knows of, in turn.
+
 ## Bugs in the simulator
 
 - It took a node for caught up while a shard's other copies had only just started and knew no members yet, and so lost a
