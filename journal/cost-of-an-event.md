@@ -51,7 +51,7 @@ each of five copies. So memory buys CPU here, and we chose CPU.
 | no huge pages | a third less memory after a minute (3.6 GB against 5.4), and 49.0 µs against 44.7 | no; `MIMALLOC_ALLOW_THP=0` does it |
 | squashing without allocation; more room for busy pages | applying fell from 20.5 to 18.9% of a profile of trades | yes |
 | giving back the room that a large result took | 5.2 GB against 5.7, and 30.5 µs against 30.0 | yes |
-| a 100 µs time slice for the log's thread; 1.5 ms between flushes; turns 2 ms apart | at 330,000 trades/s on a quiet machine, p99 of 75, 42 and 102 ms against 770, one run each; but the defaults had 42 to 105 in other runs, and at 390,000/s all were overloaded | no: within the noise |
+| a 100 µs time slice for the log's thread; 1.5 ms between flushes; turns 2 ms apart | at 330,000 trades/s on a quiet machine, p99 of 75, 42 and 102 ms against 770, one run each; but the defaults had 39 to 105 at 312,000/s on a busy one, and at 390,000/s all were overloaded | no: within the noise |
 | overwriting log files instead of extending them | a flush takes 0.23 ms instead of 0.39 (a loop of `fdatasync`) | not built |
 
 More room for busy pages at first counted six squashes as busy, which is every player within a minute. That added a third to the
@@ -66,7 +66,7 @@ buffers, and was found only by listing them. One copy of a shard with 33,000 pla
 | rooms | 1,000 | 11 | 6.4 |
 
 So even with no spare room, five copies would take 7 KB a player. The first row is so loose because a player's retry record holds
-the result of its last call, and `inspect` returns 80 items; that is what "giving back the room" mends. Such results are also about a third of the log.
+the result of its last call, and `inspect` returns 80 items; that is what "giving back the room" mends. By our arithmetic, such results are also about a third of the log.
 
 ## What was left undone, and why
 - **The goal of 4 KB a player is missed by far.** The leader takes 2 to 3 KB, and the rest is the above. `--pending-mib` trades it for CPU.
