@@ -61,10 +61,10 @@ test shows the limit passed; the packet that no link carries follows by reading,
 | So does setting or cancelling timers (this is older). | They count too. | 100,000 on a path of 700 bytes were set in one event |
 | A batch repeats a page's path whenever the writes turn to it (also older). | The path counts each time. | 120,000 small writes, in turn to two paths of over 600 bytes, were accepted |
 
+It also found that the scrub could stop a shard that had a bare quorum. [It now waits](scrubbing.md#waiting-for-a-spare-copy).
+
 Not fixed:
 - A deletion copies what it clears in order to undo it, so for a moment it doubles its subtree's memory.
-- The scrub runs while a shard has a bare quorum. If it then finds rot, the copy is set aside and the shard stops, where it
-  might have served on. That is a third failure, but one that the scrub brings forward.
 - `MAX_BUILT_BYTES` stops an arrival from beginning pages, but not those that it has begun from growing.
 
 **Changed tests.** All are as strict as before, or stricter.

@@ -18,3 +18,16 @@ up its good pages just when they may be needed.
 
 Test, in `loom-replica`: `damage_to_a_page_that_nobody_reads_is_found_and_repaired`. Two simulated storms in three scrub every
 few seconds or faster.
+
+## Waiting for a spare copy
+
+A [reading](review-findings.md#a-second-reading) found that having a leader is not enough. With three copies left, one that finds rot
+gives up its vote and the shard stops, over a page that nobody wanted. The scrub now waits for a healthy copy beyond the quorum.
+
+A leader knows that, and a follower does not. A flag in each heartbeat would have been the freshest, but is a new format between nodes.
+Scrubbing only at the leader's command is one too. The directory already lists each shard's healthy copies, for `tolerates`, so the lane
+passes that count on. It is late by [400 ms and gossip's time](../docs/guarantees.md#what-tolerates-says), in which a copy reads one step at most
+at the usual pace. Two copies that find rot within that time can also both give up, with only one to spare.
+
+Tests: `the_scrub_waits_while_the_shard_has_a_bare_quorum` in `loom-replica`, and the script
+`rot_on_one_of_the_last_three_copies_is_found_only_once_the_others_are_back`.

@@ -60,8 +60,7 @@ commit goes in two cases only. Either it is known stale, so that every roll call
 the *declared* lost are more than the group tolerates, so that no roll call can be held. Absence alone proves nothing.
 The other way out was to let any roll call go ahead whose best log has no write. That would restart a shard empty if its
 three current disks were wiped, so it was not built. All nine seeds pass with this change alone.
-What is left: copies wait, at five messages a second each, for a founder that is gone before any node has saved its name,
-since `loom lost` knows only saved names. An empty node of that name would end the wait.
+That left copies waiting for a founder that is gone before any node has saved its name; see 15.
 Test: `a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit`.
 
 **11. Two shards were never repaired** (found by the script `two_lost_machines_are_made_up_for_…`, once failures were noticed
@@ -70,18 +69,44 @@ sooner). Both had lost their homes, and one lane led them. After 10 s both hande
 than the grace period, and the shards of a lane go one after another.
 Test, in `loom-cluster`: `a_leader_whose_lane_is_crowded_replaces_a_lost_copy_before_it_hands_over`.
 
+`loom-sim 200000..300000` at 25d3ce7 found no wrong answer, and three seeds that failed `progress`: 12 and 14.
+
+**12. A dead node's packet withdrew `loom lost`** (a roll call waited for ever; seeds 224900 and 285846). Any message from a node
+ended the 30 s of bug 5. In 224900 a packet that the weather had held up arrived 1.9 s after its sender's death, and 22 ms before
+the record that the word was waiting for went down. In 285846 all had just started from their notes, and a packet from the dead node's
+last life but one both ended the word and brought a record that outranked it.
+
+| option | why not |
+| --- | --- |
+| ignore messages with the nonce of the record that was declared lost | 285846's had another; and a node that was only cut off keeps its own |
+| put the word on a version far above any in use, which only a living node can outbid | needs no timer, but a cut-off node could bring it out a day later, against a node that had come back meanwhile |
+| a ping with a random number | right, but a new format between nodes |
+| **send the lost node alone a rumour with such a version** | chosen: it is that ping, made of the refutation that exists |
+
+Tests: the two `a_late_…_of_a_dead_machine_does_not_undo_its_being_declared_lost`.
+
+**13. `loom lost` outlasted the node's return** (found while reading for 12). We had said that the old rule erred on the safe side. But
+only neighbours get a node's messages. Told at any other node, the word stood for its 30 s, and a node that came back and failed again
+in that time was lost without anybody saying so, although it might hold writes by then. The rumour of 12 is sent from wherever the word
+was given. What is left: the word stands for those 30 s if that node can't reach the one that came back.
+Test, in `loom-cluster`: `a_node_that_was_declared_lost_and_came_back_is_only_down_when_it_next_fails`.
+
+**14. Survivors never met in gossip** (`status` stayed wrong; seed 234564). With five of eight nodes dead, one survivor sent only to
+those five, and the other two only to them and to each other. We had planned that a node which hears nobody should visit everyone. That mends
+this seed, but not two *pairs*. Having every node try every dead one would, but in a cluster of 800 all would dial one dead machine. So a node
+visits, in turn, only the dead between it and its next living neighbours. That covers every node from every side, and costs
+nothing until three in a row are down. One that hears nobody accuses nobody, and so has no such stretch: it visits all.
+Tests, in `loom-cluster`: the two `nodes_that_…_find_each_other`.
+
+**15. A founder that died before its name was saved** (contexts out of reach; no seed found it). We had taken this for idle copies without
+data. A script showed a room on such a shard: a node joins, is given the room, and is destroyed in a blackout before the next save of the
+note, which in a cluster of 800 may be 16 s away. The roll call awaited a node that `loom lost` called unknown. A node now saves at once when
+it shares a shard with a name that it has not saved. The script still failed, since the operator asked a node that had just started and
+not yet heard the name from those that had; such a node now says to try again. Accepting any name would close the rest of the window, a hop of
+gossip and a flush, but each typing error would stay in `status` for ever.
+Test: `a_machine_that_joins_and_is_destroyed_in_a_blackout_at_once_can_be_declared_lost`.
+
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
-
-## Found, and not yet fixed
-
-`loom-sim 200000..300000` at 25d3ce7 found no wrong answer, and three seeds that fail `progress`. All have two or more machines gone for good.
-
-- **224900 and 285846: a roll call waits for a node that is gone.** In the first, `loom lost` was answered 200 by a node that had just
-  started, but the dead node's record only ever became `Down`. Any message from a node withdraws the word, so we suspect a late packet of
-  its last life. That errs on the safe side, and `status` goes on naming the node, but the operator has to say it again. The second was not traced.
-- **234564: a node drops out of gossip.** Five of eight nodes are dead, among them every node that one survivor gossips with. It probes only
-  the nearest few that are down, so it never meets the other two, although Raft works between them. Its `status` stays wrong.
-  A node that hears nobody should visit every node that it knows of, in turn.
 
 ## Bugs in the simulator
 

@@ -112,6 +112,12 @@ impl Directory {
         self.node(id).is_some_and(NodeRecord::is_up)
     }
 
+    /// The copies that a shard's leader vouched for, and whose nodes have neither gone down nor restarted since.
+    pub fn healthy_copies(&self, shard: &ShardRecord) -> impl Iterator<Item = NodeId> {
+        let is_unchanged = |id, nonce| self.node(id).is_some_and(|node| node.is_up() && node.nonce == nonce);
+        shard.healthy.iter().filter(move |&&(id, nonce)| is_unchanged(id, nonce)).map(|&(id, _)| id)
+    }
+
     /// When this directory last saw the node appear, restart, go down or come up.
     pub fn steady_since(&self, id: NodeId) -> Option<Moment> {
         self.nodes.get(&id).map(|entry| entry.steady_since)

@@ -122,9 +122,7 @@ impl<'a> Overview<'a> {
 
 impl<'a> ShardSummary<'a> {
     fn of(directory: &Directory, record: &'a ShardRecord, wanted: usize) -> Self {
-        let is_unchanged = |id, nonce| directory.node(id).is_some_and(|node| node.is_up() && node.nonce == nonce);
-        let healthy = record.healthy.iter().filter(|&&(id, nonce)| is_unchanged(id, nonce));
-        let healthy: Vec<_> = healthy.map(|&(id, _)| id).collect();
+        let healthy: Vec<_> = directory.healthy_copies(record).collect();
         let state = if !record.is_founded() {
             ShardState::Founding
         } else if !healthy.contains(&record.leader) || healthy.len() * 2 <= record.members.len() {

@@ -29,7 +29,7 @@ pub(super) enum Body {
 }
 
 /// What changed in the sender's directory between two of its cursors. An empty one is a heartbeat.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Delta {
     pub(super) from: Cursor,
     pub(super) to: Cursor,

@@ -6,6 +6,7 @@
 mod founding;
 mod homes;
 mod link;
+mod lost;
 mod message;
 mod neighbours;
 mod note;
@@ -24,6 +25,7 @@ use crate::{Directory, Health, Place, Record, RuleRecord, ShardRecord};
 use founding::Founding;
 use homes::Homes;
 use link::Link;
+use lost::Declarations;
 use message::{Body, Delta, Pledge};
 use neighbours::Neighbours;
 use note::Scribe;
@@ -34,9 +36,6 @@ use state::State;
 const LANE_HEARTBEAT: Duration = Duration::from_secs(1);
 /// A node that has heard nothing newer for this long after its start goes by its own note.
 const NOTE_SUFFICES_AFTER: Duration = Duration::from_millis(300);
-/// An operator's word goes on the record that this node has, which may be of an earlier life of the lost one. For this
-/// long, it is put on newer records too, as gossip brings them and finds their processes down.
-const WORD_LASTS: Duration = Duration::from_secs(30);
 
 /// Who a node is, from its command line.
 #[derive(Clone, Debug, Default)]
@@ -93,8 +92,7 @@ pub struct Membership {
     /// The first lane has a link to each other lane, and those have one to the first.
     lanes: BTreeMap<LaneKey, Link>,
     speaker: Option<Speaker>,
-    /// The nodes that an operator has lately declared lost here, and until when that is upheld.
-    declared_lost: BTreeMap<NodeId, Moment>,
+    declared_lost: Declarations,
 }
 
 /// The parts that only the first lane runs.
@@ -124,7 +122,7 @@ impl Membership {
             let seeds = Seeds::new(&identity.seeds, &mut state);
             Some(Speaker { neighbours, seeds, founding, homes, scribe, has_note: note.is_some() })
         });
-        Self { state, lanes, speaker: speaker.flatten(), declared_lost: BTreeMap::new() }
+        Self { state, lanes, speaker: speaker.flatten(), declared_lost: Declarations::default() }
     }
 
     /// What this lane knows of the cluster.
@@ -159,8 +157,7 @@ impl Membership {
 
     /// Tells the cluster that a node will not come back with its disk.
     pub fn declare_lost(&mut self, now: Moment, node: NodeId) {
-        self.state.accuse(now, node, Health::Lost);
-        self.declared_lost.insert(node, now + WORD_LASTS);
+        self.declared_lost.add(now, node, &mut self.state);
     }
 
     /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more.
@@ -204,7 +201,6 @@ impl Membership {
             }
             return;
         }
-        self.declared_lost.remove(&from);
         let Some(speaker) = &mut self.speaker else { return };
         let is_foreign = cluster.zip(state.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
         if cluster.is_some() {
@@ -237,17 +233,12 @@ impl Membership {
     /// Does what is due, and returns when to call again at the latest.
     pub fn turn(&mut self, now: Moment) -> Moment {
         let state = &mut self.state;
-        self.declared_lost.retain(|_, until| now < *until);
-        for &node in self.declared_lost.keys() {
-            if !state.directory.is_up(node) {
-                state.accuse(now, node, Health::Lost);
-            }
-        }
-        let mut deadline = Moment::NEVER;
+        let mut deadline = self.declared_lost.turn(now, state);
         if let Some(speaker) = &mut self.speaker {
             if speaker.has_note && !state.settled {
-                deadline = state.started + NOTE_SUFFICES_AFTER;
-                state.settled = now >= deadline;
+                let suffices_at = state.started + NOTE_SUFFICES_AFTER;
+                state.settled = now >= suffices_at;
+                deadline = deadline.min(suffices_at);
             }
             let is_isolated = speaker.neighbours.is_isolated(now, state);
             deadline = deadline

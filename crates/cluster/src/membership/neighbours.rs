@@ -2,8 +2,11 @@
 //!
 //! Only a node's neighbours can miss it, and it refutes them by publishing a newer record. A node that hears nobody
 //! accuses nobody, since the fault is then most likely its own.
+//!
+//! When many nodes die, those left may have no living neighbour or seed in common. So each also searches, one node at a
+//! time, among those that it passes over as down; and among all, if it hears nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_units::{LaneKey, Moment, NodeId};
@@ -23,6 +26,8 @@ const PATIENCE_PER_NODE: Duration = Duration::from_millis(10);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 /// How long we keep talking to a node that isn't our neighbour, after it last asked or we greeted it.
 const VISIT: Duration = Duration::from_secs(2);
+/// How often a node that has others to search among visits the next of them.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds how often the rings are worked out while many nodes come or go.
 const CHOICE_INTERVAL: Duration = Duration::from_millis(100);
 /// A new neighbour is told the whole directory, so a large cluster takes longer over its choice.
@@ -34,6 +39,9 @@ pub(super) struct Neighbours {
     chosen_for_roster: u64,
     next_choice: Moment,
     last_turn: Moment,
+    passed_over: BTreeSet<NodeId>,
+    last_searched: Option<NodeId>,
+    next_search: Option<Moment>,
 }
 
 #[derive(Debug, Default)]
@@ -57,7 +65,7 @@ impl Peer {
 }
 
 impl Neighbours {
-    /// Gossips with a seed for a short while, which is enough to find our place on the rings.
+    /// Gossips with a node for a short while, which is enough to find our place on the rings.
     pub(super) fn visit(&mut self, now: Moment, node: NodeId) {
         self.peers.entry(node).or_default().visiting_until = now + VISIT;
     }
@@ -91,7 +99,7 @@ impl Neighbours {
             self.peers.values_mut().for_each(|peer| peer.watched_since = now);
         }
         self.accuse_the_silent(now, state);
-        let mut deadline = self.choose(now, state);
+        let mut deadline = self.choose(now, state).min(self.search(now, state));
         self.peers.retain(|_, peer| peer.on_ring || now < peer.visiting_until.max(peer.listening_until));
         for (&id, peer) in &mut self.peers {
             if let Some(delta) = peer.link.poll(now, &state.directory, state.settled, HEARTBEAT) {
@@ -111,7 +119,8 @@ impl Neighbours {
         }
         let interval = CHOICE_INTERVAL.max(CHOICE_INTERVAL_PER_NODE * state.directory.nodes().len() as u32);
         (self.chosen_for_roster, self.next_choice) = (state.directory.roster(), now + interval);
-        let chosen = ring::neighbours(&state.directory, state.id);
+        let ring::Surroundings { neighbours: chosen, passed_over } = ring::surroundings(&state.directory, state.id);
+        self.passed_over = passed_over;
         self.peers.iter_mut().for_each(|(id, peer)| peer.on_ring &= chosen.contains(id));
         for id in chosen {
             let peer = self.peers.entry(id).or_default();
@@ -120,6 +129,29 @@ impl Neighbours {
             }
         }
         Moment::NEVER
+    }
+
+    fn search(&mut self, now: Moment, state: &State) -> Moment {
+        let is_isolated = self.is_isolated(now, state);
+        if !is_isolated && self.passed_over.is_empty() {
+            self.next_search = None;
+            return Moment::NEVER;
+        }
+        // The first visit waits too, since a node that has just started thinks that all are down.
+        let due = *self.next_search.get_or_insert(now + SEARCH_INTERVAL);
+        if now < due {
+            return due;
+        }
+        let last = self.last_searched.unwrap_or(state.id);
+        let is_worth_a_visit = |id: &NodeId| {
+            *id != state.id && !self.peers.contains_key(id) && (is_isolated || self.passed_over.contains(id))
+        };
+        let onwards = state.directory.nodes_from(NodeId(last.0.wrapping_add(1)));
+        if let Some(next) = onwards.map(|(id, _)| id).find(is_worth_a_visit) {
+            self.visit(now, next);
+            self.last_searched = Some(next);
+        }
+        *self.next_search.insert(now + SEARCH_INTERVAL)
     }
 
     fn accuse_the_silent(&mut self, now: Moment, state: &mut State) {

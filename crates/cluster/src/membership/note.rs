@@ -1,8 +1,9 @@
 //! What a node keeps on disk about its cluster, so that it finds every node and shard again after all were stopped.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use loom_units::Moment;
+use loom_units::{Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Action;
@@ -55,6 +56,9 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
 #[derive(Debug, Default)]
 pub(super) struct Scribe {
     saved_shape: u64,
+    saved_nodes: BTreeSet<NodeId>,
+    /// The last shape that was found able to wait for the next save.
+    deferred_shape: u64,
     next_save: Moment,
 }
 
@@ -63,9 +67,12 @@ impl Scribe {
         let directory = &state.directory;
         if directory.charter().is_none() || self.saved_shape == directory.shape() {
             return Moment::NEVER;
-        } else if now < self.next_save {
+        } else if now < self.next_save && (self.deferred_shape == directory.shape() || !self.has_unsaved_fellow(state))
+        {
+            self.deferred_shape = directory.shape();
             return self.next_save;
         }
+        self.saved_nodes = directory.nodes().map(|(id, _)| id).collect();
         self.saved_shape = directory.shape();
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
         let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();
@@ -73,5 +80,17 @@ impl Scribe {
         let bytes = postcard::to_extend(&note, vec![FORMAT]).expect("a note has nothing that postcard can't write");
         state.actions.push_back(Action::Save(bytes));
         Moment::NEVER
+    }
+
+    /// Whether this node shares a shard with one that its note lacks. That can't wait: after a blackout the shard
+    /// may await that node, and an operator can declare lost only a name that is known.
+    fn has_unsaved_fellow(&self, state: &State) -> bool {
+        let directory = &state.directory;
+        let is_unsaved = |node| !self.saved_nodes.contains(&node) && directory.node(node).is_some();
+        let is_shared = |shard: &ShardRecord| {
+            let mut holders = shard.members.iter().copied().chain(shard.learner);
+            holders.clone().any(|node| node == state.id) && holders.any(is_unsaved)
+        };
+        self.saved_nodes.len() < directory.nodes().len() && directory.shards().any(is_shared)
     }
 }

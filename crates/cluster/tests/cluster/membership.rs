@@ -99,6 +99,52 @@ fn the_halves_of_a_long_partition_find_each_other() {
 }
 
 #[test]
+fn a_node_that_was_declared_lost_and_came_back_is_only_down_when_it_next_fails() {
+    for told in 0..7 {
+        let mut network = Network::founded(20, 1);
+        network.nodes[7].lanes.clear();
+        network.run(4.0);
+        network.nodes[told].lanes[0].declare_lost(network.now, id(7));
+        network.run(1.0);
+        network.wipe(7);
+        network.run(1.0);
+        network.nodes[7].lanes.clear();
+        network.run(5.0);
+        assert_eq!(network.directory(12).node(id(7)).unwrap().health, Health::Down, "n{told} was told");
+    }
+}
+
+/// Stops all of 40 nodes but these, the seeds among them, and sees that those left find each other.
+fn survivors_meet(survivors: &[usize], are_restarted: bool) {
+    let mut network = Network::founded(40, 1);
+    network.run(2.0);
+    network
+        .nodes
+        .iter_mut()
+        .enumerate()
+        .filter(|(node, _)| !survivors.contains(node))
+        .for_each(|(_, node)| node.lanes.clear());
+    survivors.iter().filter(|_| are_restarted).for_each(|&node| network.restart(node));
+    network.nodes[survivors[0]].lanes[0].set_rule(network.now, "room".into(), Some(Place::Apart));
+    network.run(30.0);
+    for &node in survivors {
+        let directory = network.directory(node);
+        assert!(directory.rule("room").is_some(), "n{node} of {survivors:?}");
+        assert!(survivors.iter().all(|&other| directory.is_up(id(other))), "n{node} of {survivors:?}");
+    }
+}
+
+#[test]
+fn nodes_that_start_with_all_their_neighbours_and_seeds_dead_find_each_other() {
+    (3..9).for_each(|first| survivors_meet(&[first, first + 10, first + 20, first + 30], true));
+}
+
+#[test]
+fn nodes_that_outlive_all_their_neighbours_and_seeds_find_each_other() {
+    (3..9).for_each(|first| survivors_meet(&[first, first + 10, first + 20], false));
+}
+
+#[test]
 fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
     let mut network = Network::founded(6, 2);
     let record = network.directory(0).shards().next().unwrap().clone();

@@ -219,6 +219,7 @@ impl Lane {
             }
         }
         self.refresh_gauges(now.moment);
+        self.tell_copies_of_health();
         self.control.due = due.min(self.brief_copies(now.moment));
         self.control.due
     }
@@ -236,6 +237,14 @@ impl Lane {
         };
         let (calls, _, mut desk) = self.gateway(now.moment);
         calls.take(&mut desk, ERRANDS, request);
+    }
+
+    fn tell_copies_of_health(&mut self) {
+        let directory = self.control.directory();
+        for (&shard, Copy { replica, .. }) in &mut self.copies {
+            let healthy = directory.shard(shard).map_or(0, |record| directory.healthy_copies(record).count());
+            replica.handle_healthy_copies(healthy);
+        }
     }
 
     /// Founds this lane's shard, tells the router of new leaders and copies of lost nodes. Returns when to do so again.

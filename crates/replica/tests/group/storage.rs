@@ -83,6 +83,24 @@ fn damage_to_a_page_that_nobody_reads_is_found_and_repaired() {
 }
 
 #[test]
+fn the_scrub_waits_while_the_shard_has_a_bare_quorum() {
+    for rotten in [0, 1] {
+        let mut world = World::five();
+        world.write(200);
+        world.run(5000);
+        world.cut(&[3, 4]);
+        world.run(1000);
+        let (key, _) = world.folder(rotten).pages.pop_last().unwrap();
+        world.nodes[rotten].disk.folder.borrow_mut().rotten_pages.insert(key);
+        world.run(30_000);
+        assert_eq!((world.leader(), world.standing(rotten)), (Some(0), Some(Standing::Voter)));
+        world.cut(&[]);
+        world.run_until("the copy is rebuilt", |world| world.view(rotten).counters.snapshots_installed == 1);
+        world.settle();
+    }
+}
+
+#[test]
 fn a_damaged_copy_keeps_its_files_while_the_others_are_away() {
     let mut world = World::five();
     world.write(200);

@@ -338,6 +338,9 @@ impl World {
 
     fn poll(&mut self, node: usize) {
         let (now, mut out) = (self.now, Vec::new());
+        let leader = self.leader().and_then(|leader| self.nodes[leader].replica.as_ref());
+        let healthy = leader.map_or(0, Replica::healthy_copies);
+        self.copy(node).handle_healthy_copies(healthy);
         self.nodes[node].poll_at = self.copy(node).poll(now, &mut out);
         for (to, message) in out {
             self.post(node, number(to), &message);

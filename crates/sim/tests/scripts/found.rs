@@ -61,6 +61,50 @@ fn a_machine_declared_lost_at_a_node_that_missed_its_last_restart_stays_lost() -
     stage.finish()
 }
 
+/// Keeps back what a node gossips for a while, to be delivered after its death.
+fn late_gossip(stage: &mut Stage, node: usize) -> Result<Vec<Packet>, Violation> {
+    stage.cluster.hold(move |packet| packet.from == node && packet.mentions("Gossip"));
+    stage.run_for(ms(600))?;
+    Ok(stage.cluster.stop_holding())
+}
+
+/// Tells the receiver of these packets, which has just started, that their sender is lost. Then they arrive.
+fn stays_lost_despite(stage: &mut Stage, late: Vec<Packet>) -> Verdict {
+    let (gone, told) = (late[0].from, late[0].to);
+    stage.cluster.start(told);
+    let request = stage.ask(told, "lost", json!({"node": node_name(gone)}));
+    stage.run_for(ms(100))?;
+    assert_eq!(stage.answer(request).map(|answer| answer.status), Some(200));
+    stage.cluster.release(late);
+    (0..7).filter(|&node| node != gone).for_each(|node| stage.cluster.start(node));
+    stage.run_for(ms(5000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    assert_eq!(status["nodes"][gone]["lost"], true);
+    stage.finish()
+}
+
+#[test]
+fn a_late_heartbeat_of_a_dead_machine_does_not_undo_its_being_declared_lost() -> Verdict {
+    let mut stage = stage()?;
+    let late = late_gossip(&mut stage, SPARE)?;
+    stage.destroy(SPARE);
+    stage.cluster.kill(late[0].to);
+    stays_lost_despite(&mut stage, late)
+}
+
+#[test]
+fn a_late_record_of_a_dead_machine_does_not_undo_its_being_declared_lost() -> Verdict {
+    let mut stage = stage()?;
+    stage.cluster.kill(SPARE);
+    stage.cluster.start(SPARE);
+    let mut late = late_gossip(&mut stage, SPARE)?;
+    late.retain(|packet| packet.mentions(r#"name: "n4""#));
+    // After a blackout every record is one from a note, and the late one outranks them all.
+    stage.destroy(SPARE);
+    (0..7).for_each(|node| stage.cluster.power_off(node));
+    stays_lost_despite(&mut stage, late)
+}
+
 /// Adds a node, and stops the founding of its shard halfway. Returns it, and a member that has had no entry.
 fn half_found(stage: &mut Stage) -> Result<(usize, usize), Violation> {
     let founder = stage.cluster.add_node(1);
@@ -123,6 +167,24 @@ fn a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit()
 }
 
 #[test]
+fn a_machine_that_joins_and_is_destroyed_in_a_blackout_at_once_can_be_declared_lost() -> Verdict {
+    let mut stage = stage()?;
+    // Every node saves its note for this, and would not do so again for a while.
+    stage.run_for(ms(1000))?;
+    stage.insist("rules", json!({"target": "item", "place": "free"}), |answer| answer.status == 200)?;
+    stage.run_for(ms(30))?;
+    let newcomer = stage.cluster.add_node(1);
+    stage.run_for(ms(100))?;
+    stage.place(&room_path(2), newcomer)?;
+    stage.destroy(newcomer);
+    (0..7).for_each(|node| stage.cluster.power_off(node));
+    let look = stage.send(look(2));
+    stage.finish()?;
+    assert!(committed(&stage.reply(look)?));
+    Ok(())
+}
+
+#[test]
 fn the_only_copy_of_a_shard_serves_again_after_a_failed_read() -> Verdict {
     let mut grove = Simulation::<Grove>::found(&Shape { tolerate: 0, ..Shape::of(5) }, 1)?;
     (0..5).for_each(|node| grove.cluster.fail_reads(node, true));
@@ -133,6 +195,23 @@ fn the_only_copy_of_a_shard_serves_again_after_a_failed_read() -> Verdict {
     (0..5).for_each(|node| grove.cluster.fail_reads(node, false));
     grove.reply(event)?;
     grove.finish()
+}
+
+#[test]
+fn rot_on_one_of_the_last_three_copies_is_found_only_once_the_others_are_back() -> Verdict {
+    let mut shape = Shape::of(5);
+    (shape.tuning.copies.checkpoint_age, shape.tuning.copies.scrub_rest) = (ms(1000), ms(1000));
+    shape.tuning.retry_window = ms(15_000);
+    let mut stage = stage_in(&shape)?;
+    [WORLD, SPARE].into_iter().for_each(|node| stage.cluster.kill(node));
+    // By then no leader reads pages any more, to forget old calls.
+    stage.run_for(ms(60_000))?;
+    (0..10).for_each(|_| stage.cluster.harm(FIRST, Harm::Rot));
+    stage.run_for(ms(10_000))?;
+    assert_eq!(stage.insist("status", json!({}), |answer| answer.status == 200)?["ready"], true);
+    [WORLD, SPARE].into_iter().for_each(|node| stage.cluster.start(node));
+    stage.run_until("the repair", |stage| stage.cluster.has_caught_up(FIRST))?;
+    stage.finish()
 }
 
 #[test]

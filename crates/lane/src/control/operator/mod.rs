@@ -306,7 +306,9 @@ fn set_rule(now: Moment, target: String, place: Option<Place>, membership: &mut 
 }
 
 fn declare_lost(now: Moment, name: &str, membership: &mut Membership) -> Progress {
-    if known_node(membership.directory(), name)?.is_up() {
+    if !membership.is_settled() && membership.directory().node(NodeId::of(name)).is_none() {
+        return Err(Refusal::unavailable("this node has only just started, and may yet hear of that name. Try again"));
+    } else if known_node(membership.directory(), name)?.is_up() {
         return Err(Refusal::new(409, "node_up", format!("{name} is up. To retire it, run: loom drain {name}")));
     }
     membership.declare_lost(now, NodeId::of(name));

@@ -1,0 +1,72 @@
+//! Upholds an operator's word that a node is lost, until it has reached that node's last record or proved wrong.
+//!
+//! The word goes on the record that this node has, which may be of an earlier life of the lost one. So for a while it is
+//! put on newer records too, as gossip brings them and finds their processes down. That must end if the node really
+//! comes back: it may then hold writes that only it can vouch for.
+//!
+//! Neither a record nor a message shows that it has, since both may be late words of a dead process. Only an answer
+//! does. So the node is sent a rumour of itself with a version far above any that it has used, which it refutes if it lives.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_units::{LaneKey, Moment, NodeId};
+
+use super::message::{Body, Delta};
+use super::state::State;
+use crate::{Health, NodeRecord, Record};
+
+const WORD_LASTS: Duration = Duration::from_secs(30);
+const CHALLENGE_INTERVAL: Duration = Duration::from_millis(50);
+/// More versions than a node publishes while a packet is on its way.
+const LEAP: u64 = 1 << 20;
+
+/// The nodes that an operator has lately declared lost here.
+#[derive(Debug, Default)]
+pub(super) struct Declarations(BTreeMap<NodeId, Declaration>);
+
+#[derive(Debug)]
+struct Declaration {
+    until: Moment,
+    /// The version of the rumour. It stays out of the directory, where the word on it would outrank a later life.
+    challenge: Option<u64>,
+    next_challenge: Moment,
+}
+
+impl Declarations {
+    pub(super) fn add(&mut self, now: Moment, node: NodeId, state: &mut State) {
+        state.accuse(now, node, Health::Lost);
+        self.0.insert(node, Declaration { until: now + WORD_LASTS, challenge: None, next_challenge: now });
+    }
+
+    pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
+        let mut deadline = Moment::NEVER;
+        self.0.retain(|&node, declaration| {
+            let Some(record) = state.directory.node(node) else { return false };
+            let has_answered = declaration.challenge.is_some_and(|challenge| record.version > challenge);
+            if has_answered || now >= declaration.until {
+                return false;
+            }
+            if record.is_up() {
+                deadline = deadline.min(declaration.challenge(now, record.clone(), state));
+            } else {
+                state.accuse(now, node, Health::Lost);
+            }
+            true
+        });
+        deadline
+    }
+}
+
+impl Declaration {
+    /// Asks a node that seems to be up to prove it, and returns when to ask again.
+    fn challenge(&mut self, now: Moment, record: NodeRecord, state: &mut State) -> Moment {
+        if now >= self.next_challenge {
+            self.next_challenge = now + CHALLENGE_INTERVAL;
+            let (node, version) = (record.id(), *self.challenge.get_or_insert(record.version.saturating_add(LEAP)));
+            let records = vec![Record::Node(NodeRecord { version, health: Health::Down, ..record })];
+            state.send(node, LaneKey::FIRST, Body::Gossip(Delta { records, listening: true, ..Delta::default() }));
+        }
+        self.next_challenge
+    }
+}
