@@ -197,6 +197,7 @@ impl Replica {
     }
 
     fn tick(&mut self, now: Moment) {
+        self.review_snapshots(now);
         let (tick_at, committed, timeout) =
             (self.next_tick(now), self.committed(), self.host.settings.election_timeout);
         let healthy = self.members.all().filter(|node| self.is_healthy(now, *node)).count();

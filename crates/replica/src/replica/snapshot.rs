@@ -31,6 +31,8 @@ pub(super) struct Outgoing {
     cursor: Option<Vec<u8>>,
     /// When the pace allows the next chunk.
     next_at: Moment,
+    /// Whether the shard can commit nothing until a snapshot ends. The pace, which is there to spare events, is then off.
+    is_urgent: bool,
     resend_at: Moment,
 }
 
@@ -60,8 +62,23 @@ impl Replica {
             pieces: VecDeque::new(),
             cursor: Some(Vec::new()),
             next_at: now,
+            is_urgent: false,
             resend_at: now,
         });
+    }
+
+    /// Finds the snapshots that commits wait for: a roll call's, and voters' while too few others take entries.
+    pub(super) fn review_snapshots(&mut self, now: Moment) {
+        let (Some(lead), voters) = (&mut self.lead, &self.members.voters) else { return };
+        let timeout = self.host.settings.election_timeout;
+        let follows = |peer: &Peer| peer.snapshot.is_none() && !peer.is_barred() && now - peer.answered < timeout;
+        let following = voters.iter().filter(|&&node| lead.peer(node).is_none_or(follows)).count();
+        let lacks_quorum = following < self.members.quorum();
+        for peer in &mut lead.peers {
+            if let Some(snapshot) = &mut peer.snapshot {
+                snapshot.is_urgent = lead.named.contains(&peer.node) || lacks_quorum && voters.contains(&peer.node);
+            }
+        }
     }
 
     pub(super) fn handle_want_chunk(&mut self, now: Moment, from: NodeId, id: u64, number: u64) {
@@ -83,7 +100,7 @@ impl Replica {
             Some(_) if now < snapshot.resend_at => return Ok(snapshot.resend_at),
             Some(_) if now - peer.answered > settings.election_timeout => return Ok(Moment::NEVER),
             Some(chunk) => chunk.clone(),
-            None if now < snapshot.next_at => return Ok(snapshot.next_at),
+            None if now < snapshot.next_at && !snapshot.is_urgent => return Ok(snapshot.next_at),
             None => {
                 if let Some(cursor) = snapshot.cursor.as_ref().filter(|_| snapshot.pieces.is_empty()) {
                     let (batch, next) = self.pages.export(cursor, settings.message_bytes)?;

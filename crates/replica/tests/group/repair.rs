@@ -1,9 +1,11 @@
 //! Changes of membership, and the snapshots that they need.
 
-use loom_pages::{Batch, Write};
-use loom_replica::{Refusal, Standing};
+use std::time::Duration;
 
-use crate::world::{World, id};
+use loom_pages::{Batch, Write};
+use loom_replica::{Refusal, Settings, Standing};
+
+use crate::world::{World, id, small_settings};
 
 /// Five voters whose logs have been trimmed.
 fn with_history() -> World {
@@ -106,6 +108,40 @@ fn a_copy_that_was_replaced_long_ago_does_not_revive_its_group() {
     world.copy(2).declare_lost(&[id(0), id(1)]);
     world.run(10_000);
     assert_eq!((world.standing(2), world.view(2).leader), (Some(Standing::Unproven), None));
+}
+
+/// Five voters, of which these have missed so much that they need a snapshot. At its pace, that takes a minute.
+fn with_laggards(laggards: &[usize]) -> World {
+    let mut world = World::founding(1, 5, Settings { snapshot_bytes_per_second: 100, ..small_settings() });
+    world.settle();
+    world.cut(laggards);
+    world.write(500);
+    world.run(5000);
+    world
+}
+
+#[test]
+fn a_snapshot_keeps_its_pace_only_while_the_shard_can_commit_without_it() {
+    let mut world = with_laggards(&[3, 4]);
+    world.cut(&[]);
+    world.run(5000);
+    assert_eq!(world.view(0).copies.iter().filter(|copy| copy.receiving_snapshot).count(), 2);
+    world.kill(2);
+    let began = world.now;
+    world.write(1);
+    assert!(world.now - began < Duration::from_secs(2), "{:?}", world.now - began);
+}
+
+#[test]
+fn a_snapshot_that_a_roll_call_waits_for_is_not_paced() {
+    let mut world = with_laggards(&[4]);
+    (0..5).for_each(|node| world.power_off(node));
+    world.cut(&[]);
+    (0..5).for_each(|node| world.start(node));
+    let began = world.now;
+    world.write(1);
+    assert!(world.now - began < Duration::from_secs(3), "{:?}", world.now - began);
+    world.settle();
 }
 
 #[test]
