@@ -106,7 +106,7 @@ not yet heard the name from those that had; such a node now says to try again. A
 gossip and a flush, but each typing error would stay in `status` for ever.
 Test: `a_machine_that_joins_and_is_destroyed_in_a_blackout_at_once_can_be_declared_lost`.
 
-**16. A shard stood still while its repair kept to a polite pace** (`waits`; seed 349541, the one failure of `300000..350000` after 12 to 15).
+**16. A shard stood still while its repair kept to a polite pace** (`waits`; seed 349541, the one failure of `300000..350000` after 12 to 15; then 356335).
 Two followers were being sent snapshots when their leader was cut off, so nothing could commit until a snapshot ended. The first chunk
 held one large page, and at this seed's 50 KiB/s the new leader then rested for over 5 s. It died first, and the next began again. At the usual
 32 MiB/s the same would stop a shard of 1 GiB for half a minute. The pace is there to spare events, so it is now off while commits wait for
