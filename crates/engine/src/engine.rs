@@ -157,7 +157,7 @@ impl Engine {
             Message::Chunk(chunk) => self.take_chunk(*chunk),
             Message::Stored(attempt, chunks) => self.take_stored(attempt, chunks),
             Message::Relocated(route) => self.take_relocation(*route),
-            Message::Request(_) | Message::Watch(_) | Message::Feed(_) | Message::Astray(..) => {}
+            Message::Request(_) | Message::Watch(_) | Message::Feed(_) | Message::Backlog(_) | Message::Astray(..) => {}
         }
     }
 

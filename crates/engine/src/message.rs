@@ -3,6 +3,8 @@
 //! Any message may be lost, repeated or late. One marked *held* is sent only after everything that the engine had
 //! written by then has committed, which also proves that the engine still led its shard.
 
+use std::time::Duration;
+
 use compact_str::CompactString;
 use loom_protocol::{Call, Caller, Outcome, Path, Payload, Stamp};
 use loom_units::{LaneKey, NodeId, ShardId};
@@ -69,6 +71,9 @@ pub enum Message {
     Stored(AttemptId, u64),
     /// Tells the shard of a subtree's owner where the subtree is now, to shorten the way there.
     Relocated(Box<Route>),
+
+    /// Asks a gateway to send no more calls for a while.
+    Backlog(Box<Backlog>),
 }
 
 impl Message {
@@ -116,6 +121,19 @@ impl Request {
     pub fn home(&self) -> &Path {
         self.home.as_ref().unwrap_or(&self.call.to)
     }
+}
+
+/// A queue has more calls than it should.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Whose queue it is. None stands for all of the shard's together.
+    pub home: Option<Path>,
+    /// For how long it has room only for calls that have been turned away before.
+    pub long_for: Duration,
+    /// For how long it has room for none.
+    pub full_for: Duration,
+    /// How many calls leave it in a second.
+    pub per_second: u32,
 }
 
 /// The call that a pipelined one follows.

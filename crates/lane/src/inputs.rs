@@ -219,6 +219,7 @@ impl Lane {
         let (calls, subscriptions, mut desk) = self.gateway(now.moment);
         match message {
             Message::Response(ticket, response) => calls.handle_response(&mut desk, from, ticket, response),
+            Message::Backlog(backlog) => calls.handle_backlog(now.moment, from, *backlog),
             Message::Feed(feed) => subscriptions.handle_feed(&mut desk, *feed),
             Message::Astray(context, hint) => subscriptions.handle_astray(&mut desk, from, &context, hint),
             _ => {}

@@ -10,6 +10,8 @@
 //!
 //! A call that follows a queued call of its client joins the same queue, behind it. Anywhere else it might come up
 //! first, and would have to be bounced.
+//!
+//! Queues are kept short by the gateways, which are told of a [`backlog`]. The refusals here are a last resort.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -20,6 +22,7 @@ use loom_protocol::{CallError, ErrorCode, Path};
 use loom_units::{HashMap, Moment};
 use smallvec::smallvec;
 
+use super::backlog::{self, Service, Warned};
 use super::{Asker, CallOrigin, Origin, records};
 use crate::state::Piece;
 use crate::{Address, Engine, Message, Purpose, Request, Response};
@@ -45,17 +48,8 @@ const MAX_AGE: Duration = Duration::from_millis(4500);
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
 /// If its home has no room for it, it is refused while its gateway can still pass the reason on.
 const MAX_DELAY_WITHOUT_ROOM: Duration = Duration::from_secs(3);
-/// A long queue is fine if it is a burst, as after a failover. If it is also this slow it is a flood, until it runs empty.
-const LONG_QUEUE: usize = 32_768;
-const FLOOD_DELAY: Duration = Duration::from_millis(400);
-/// A flooded home refuses calls that were sent this much later than those that it is serving, and has them come back
-/// when their turn is half as far off. So a call is refused about once, and loses nothing by it.
-const FLOOD_HORIZON: Duration = Duration::from_secs(2);
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// A flood can begin with more calls of one age than its home runs before their gateways give up, and their repeats would
-/// then be queued too. So a flooded queue is kept to what is served in this many periods, going by the last one.
-const FLOOD_PERIODS: usize = 12;
-const FLOOD_PERIOD: Duration = Duration::from_millis(250);
+/// A home's queue counts for at most this in the shard's backlog, so that a flood of one turns away no calls of others.
+const MOST_OF_A_CROWD: usize = 2 * backlog::SHORT;
 /// A client that is refused for a full queue is asked to wait between one and three times this.
 const COME_BACK_AFTER_MS: u32 = 1200;
 /// Long queues refuse calls once all queues together take two thirds of this, and short ones at all of it.
@@ -82,8 +76,11 @@ pub(crate) struct Intake {
     queued_bytes: usize,
     /// Calls that have just come, whose pages are to be fetched into the cache together.
     gathered: Vec<(Address, Box<Request>)>,
-    /// Since when the queues have never all been empty.
-    queued_since: Option<Moment>,
+    /// The calls in all queues, up to [`MOST_OF_A_CROWD`] of each.
+    crowd: usize,
+    /// Of all queues together, unless they were empty as the turn began.
+    service: Option<Service>,
+    warned: Warned,
     budget: Budget,
 }
 
@@ -116,36 +113,12 @@ struct Queued {
 pub(crate) struct Home {
     queue: BTreeMap<Place, Queued>,
     in_rotation: bool,
-    is_flooded: bool,
-    /// The latest place that has been served.
-    served: Moment,
     service: Service,
     pub(crate) waiting: u32,
     pub(crate) attempts: u32,
 }
 
-/// How many calls have left a queue, in this [`FLOOD_PERIOD`] and in the last.
-#[derive(Default)]
-struct Service {
-    period_ends: Moment,
-    current: usize,
-    last: usize,
-}
-
-impl Service {
-    fn note(&mut self, now: Moment, calls: usize) {
-        if now >= self.period_ends {
-            *self = Self { period_ends: now + FLOOD_PERIOD, current: 0, last: self.current };
-        }
-        self.current += calls;
-    }
-}
-
 impl Home {
-    fn is_full(&self) -> bool {
-        self.is_flooded && self.queue.len() >= LONG_QUEUE.max(FLOOD_PERIODS * self.service.last)
-    }
-
     fn is_idle(&self) -> bool {
         !self.in_rotation && self.waiting == 0 && self.attempts == 0
     }
@@ -157,8 +130,8 @@ impl Home {
 
 impl Intake {
     pub(crate) fn begin_turn(&mut self, now: Moment, log_has_room: bool) {
-        self.queued_since = (!self.fronts.is_empty()).then(|| self.queued_since.unwrap_or(now));
-        let is_behind = self.queued_since.is_some_and(|since| now - since > SHORT_TURNS_AFTER);
+        self.service = (!self.fronts.is_empty()).then(|| self.service.unwrap_or(Service::new(now)));
+        let is_behind = self.service.is_some_and(|service| now - service.since > SHORT_TURNS_AFTER);
         self.budget = match (log_has_room, is_behind) {
             (false, _) => Budget::default(),
             (true, false) => USUAL_TURN,
@@ -180,15 +153,13 @@ impl Intake {
         self.queued_bytes += size(&call.request);
         let home = self.homes.entry_ref(&path).or_default();
         if !std::mem::replace(&mut home.in_rotation, true) {
+            home.service = Service::new(now);
             self.rotation.push_back(path.clone());
         }
-        let front = home.queue.first_key_value().map(|(&front, call)| (front, now - call.joined));
-        if home.queue.is_empty() {
-            home.served = due;
-        }
-        home.is_flooded |= home.queue.len() >= LONG_QUEUE && front.is_some_and(|(_, delay)| delay > FLOOD_DELAY);
-        if front.is_none_or(|(front, _)| place < front) {
-            front.and_then(|(front, _)| self.fronts.remove(&front));
+        self.crowd += usize::from(home.queue.len() < MOST_OF_A_CROWD);
+        let front = home.queue.keys().next().copied();
+        if front.is_none_or(|front| place < front) {
+            front.and_then(|front| self.fronts.remove(&front));
             self.fronts.insert(place, path.clone());
         }
         self.lines.insert(line_key(&call.request), Line { queue: path, last: place, seq: call.request.call.seq });
@@ -200,7 +171,7 @@ impl Intake {
         let home = self.homes.get_mut(path)?;
         home.queue.first_key_value().filter(|&(&place, call)| wanted(home, place, call))?;
         let (place, call) = home.queue.pop_first()?;
-        home.served = home.served.max(place.0);
+        self.crowd -= usize::from(home.queue.len() < MOST_OF_A_CROWD);
         if let (Some(path), Some(&next)) = (self.fronts.remove(&place), home.queue.keys().next()) {
             self.fronts.insert(next, path);
         }
@@ -262,17 +233,19 @@ impl Engine {
         }
         let age = Duration::from_millis(self.now.unix_ms.saturating_sub(request.call.at));
         let due = (self.now.moment + MAX_AGE.saturating_sub(age)).max(line.map_or(Moment(0), |line| line.last.0));
-        let ahead = home.filter(|home| home.is_flooded).map_or(Duration::ZERO, |home| due - home.served);
-        if ahead > FLOOD_HORIZON {
-            let after_ms = Some((ahead - FLOOD_HORIZON / 2).min(LONGEST_PAUSE).as_millis() as u32);
-            let error = CallError::new(ErrorCode::Overloaded, "the context is flooded");
-            return self.refuse(from, &request, CallError { after_ms, ..error });
-        }
         let is_long = home.is_some_and(|home| home.queue.len() > QUANTUM);
         let bytes_allowed = if is_long { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES };
-        if intake.queued_bytes > bytes_allowed || home.is_some_and(Home::is_full) {
+        if intake.queued_bytes > bytes_allowed {
             let error = overloaded("the context's queue is full", self.random.next_u64());
             return self.refuse(from, &request, error);
+        }
+        if matches!(from, Address::Gateway(..)) {
+            let now = self.now.moment;
+            let of_home = home.and_then(|home| home.service.backlog(now, home.queue.len(), Some(path)));
+            let of_shard = intake.service.and_then(|service| service.backlog(now, intake.crowd, None));
+            for backlog in of_home.into_iter().chain(of_shard).filter(|it| intake.warned.is_due(now, from, it)) {
+                self.mail.send(from, Message::Backlog(Box::new(backlog)));
+            }
         }
         let path = path.clone();
         intake.enqueue(path, due, Queued { from, request, joined: self.now.moment });
@@ -282,7 +255,9 @@ impl Engine {
     pub(crate) fn drain_intake(&mut self) -> bool {
         let Budget { oldest, queued, .. } = self.intake.budget;
         let served = self.serve_oldest(oldest);
-        served + self.serve_in_rotation(queued - served) >= queued
+        let served = served + self.serve_in_rotation(queued - served);
+        self.intake.service.iter_mut().for_each(|service| service.note(self.now.moment, served));
+        served >= queued
     }
 
     fn serve_oldest(&mut self, budget: usize) -> usize {
@@ -307,7 +282,7 @@ impl Engine {
                 idle = if taken == 0 { idle + 1 } else { 0 };
                 self.intake.rotation.push_back(path);
             } else {
-                self.intake.update(&path, |home| (home.in_rotation, home.is_flooded) = (false, false));
+                self.intake.update(&path, |home| home.in_rotation = false);
             }
         }
         served

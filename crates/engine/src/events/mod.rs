@@ -1,5 +1,6 @@
 //! The life of a job: it is taken in, checked, run, perhaps made to wait and run again, and finished.
 
+mod backlog;
 mod commit;
 mod heat;
 mod intake;

@@ -11,16 +11,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_engine::{Request, Response, limits};
+use loom_engine::{Backlog, Purpose, Request, Response, limits};
 use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Reply};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use self::sending::dispatch;
-use self::timeouts::{RESEND_AFTER, SCAN_EVERY};
+use self::timeouts::SCAN_EVERY;
 use super::Desk;
-use super::floods::Floods;
+use super::doors::{Doors, Standing};
 use crate::ConnectionId;
 
 /// Stands for the node itself, as the maker of errands.
@@ -31,6 +31,8 @@ const MAX_HOPS: u8 = 12;
 const MAX_OPEN: usize = ticket::PLACES;
 const MAX_OPEN_BYTES: usize = 256 << 20;
 const MAX_IN_LINE: usize = 16_384;
+/// A client that comes back less than this before its time is punctual.
+const EARLY: Duration = Duration::from_millis(20);
 /// A bar can't be forgotten while its connection lasts, so one with more barred lines than this is closed.
 const MAX_BARRED_LINES: usize = MAX_OPEN;
 
@@ -42,7 +44,9 @@ pub(crate) struct Calls {
     connections: HashMap<ConnectionId, HashSet<CompactString>>,
     /// The connections that the lane is to close.
     pub(crate) unruly: HashSet<ConnectionId>,
-    floods: Floods,
+    doors: Doors,
+    /// How many calls have found a door shut.
+    pub(crate) turned_away: u64,
     serial: u64,
     scan_at: Moment,
     /// The place at which the scan goes on.
@@ -60,14 +64,18 @@ struct Line {
     calls: SmallVec<[(u64, usize); 2]>,
     /// The calls that got a retryable error and have not come again. No later call may pass them.
     barred: BTreeSet<u64>,
+    /// When a door last asked the client to come back.
+    expected: Moment,
 }
 
 impl Line {
-    fn unbar(&mut self, seq: u64, client: &str, barred_clients: &mut HashSet<CompactString>) {
-        self.barred.remove(&seq);
+    /// Returns whether the call was barred.
+    fn unbar(&mut self, seq: u64, client: &str, barred_clients: &mut HashSet<CompactString>) -> bool {
+        let was_barred = self.barred.remove(&seq);
         if self.barred.is_empty() {
             barred_clients.remove(client);
         }
+        was_barred
     }
 }
 
@@ -96,7 +104,7 @@ impl Open {
 
 impl Calls {
     pub(crate) fn new(seed: u64) -> Self {
-        let (lines, connections, unruly, floods) = Default::default();
+        let (lines, connections, unruly) = Default::default();
         let (scan_at, slowest) = (Moment::NEVER, Duration::ZERO);
         Self {
             open: Slab::new(),
@@ -104,7 +112,8 @@ impl Calls {
             lines,
             connections,
             unruly,
-            floods,
+            doors: Doors::new(seed),
+            turned_away: 0,
             serial: seed,
             scan_at,
             scanned: 0,
@@ -125,21 +134,34 @@ impl Calls {
         }
         let barred_clients = self.connections.entry(connection).or_default();
         let line = self.lines.entry(key.clone()).or_default();
-        if !line.barred.is_empty() {
+        let is_back = !line.barred.is_empty() && {
             while line.barred.first().is_some_and(|&barred| barred <= call.ack) {
                 line.barred.pop_first();
             }
-            line.unbar(call.seq, &call.client, barred_clients);
-        }
+            line.unbar(call.seq, &call.client, barred_clients)
+        };
+        let (now, has_doors) = (desk.now, !self.doors.is_empty() && request.purpose == Purpose::Event);
+        let is_early = now + EARLY < line.expected;
         let refusal = if line.barred.first().is_some_and(|&barred| barred < call.seq) {
-            out_of_turn()
+            if has_doors && !is_back {
+                self.doors.book(now, desk.router, request.home(), 1);
+            }
+            if is_early { come_back(line.expected - now) } else { out_of_turn() }
         } else if desk.directory.root_shard().is_none() {
             CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet")
-        } else if let Some(refusal) = self.floods.refusal(desk.now, &request) {
-            refusal
         } else {
+            let standing = if is_back && !is_early { Standing::HasWaited } else { Standing::Newcomer };
             match line.calls.binary_search_by_key(&call.seq, |&(seq, _)| seq) {
                 Ok(at) => return self.open[line.calls[at].1].copies += 1,
+                Err(_) if has_doors && self.doors.is_shut(now, desk.router, request.home(), standing) => {
+                    // One that comes too soon keeps its turn, and gains nothing.
+                    if !is_early {
+                        let calls = 1 + line.barred.len();
+                        line.expected = self.doors.book(now, desk.router, request.home(), calls).unwrap_or(now);
+                    }
+                    self.turned_away += 1;
+                    come_back(line.expected - now)
+                }
                 Err(at)
                     if line.calls.len() < MAX_IN_LINE && self.open.len() < MAX_OPEN && self.bytes < MAX_OPEN_BYTES =>
                 {
@@ -209,6 +231,11 @@ impl Calls {
         }
     }
 
+    pub(crate) fn handle_backlog(&mut self, now: Moment, from: ShardId, backlog: Backlog) {
+        self.doors.handle_backlog(now, from, backlog);
+        self.scan_at = self.scan_at.min(now + SCAN_EVERY);
+    }
+
     pub(crate) fn handle_response(&mut self, desk: &mut Desk<'_>, from: ShardId, ticket: u64, response: Response) {
         let place = ticket::place(ticket);
         let Some(open) = self.open.get_mut(place) else { return };
@@ -221,20 +248,13 @@ impl Calls {
                 if let Some((_, sent)) = open.sent {
                     self.slowest = self.slowest.max(desk.now - sent);
                 }
+                if !self.doors.is_empty() {
+                    self.doors.note_answer(from, open.request().home());
+                }
                 self.finish(desk, place, outcome, via(desk, from))
             }
             _ if latest != ticket || open.sent.is_none() => {}
-            Response::Done(error) => {
-                // A call that follows another may have been refused for that one's queue, and one that has waited for
-                // its refusal says little of how things are now.
-                if open.request().after.is_none()
-                    && open.sent.is_some_and(|(_, sent)| desk.now - sent < RESEND_AFTER)
-                    && let Outcome::Error(error) = &error
-                {
-                    self.floods.note(desk.now, open.request(), error);
-                }
-                self.finish(desk, place, error, via(desk, from))
-            }
+            Response::Done(error) => self.finish(desk, place, error, via(desk, from)),
             Response::Elsewhere(hint) => {
                 desk.router.routes.borrow_mut().correct(from, open.request().home(), hint.map(|hint| *hint));
                 desk.router.want_map(desk.now, from);
@@ -286,6 +306,11 @@ impl Calls {
 
 fn out_of_turn() -> CallError {
     CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
+}
+
+fn come_back(after: Duration) -> CallError {
+    let after_ms = Some(after.as_millis() as u32);
+    CallError { after_ms, ..CallError::new(ErrorCode::Overloaded, "too many calls are waiting") }
 }
 
 fn answer(desk: &mut Desk<'_>, open: Open, outcome: Outcome, via: Option<CompactString>) {

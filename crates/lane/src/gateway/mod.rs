@@ -2,7 +2,7 @@
 //! outputs. It remembers nothing that a promise rests on, so any node can take over any client.
 
 mod calls;
-mod floods;
+mod doors;
 mod subscriptions;
 
 use loom_cluster::Directory;

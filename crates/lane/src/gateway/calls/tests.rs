@@ -60,19 +60,3 @@ fn calls_that_fail_after_their_connection_has_closed_leave_nothing() {
         assert!(calls.open.is_empty() && calls.lines.is_empty());
     });
 }
-
-#[test]
-fn a_flooded_homes_refusal_is_repeated_here_but_not_to_older_calls() {
-    with_gateway(|calls, desk| {
-        let sent_at = |client: &str, at| {
-            let request = request(1, "/");
-            Request { call: Call { client: client.into(), at, ..request.call }, ..request }
-        };
-        calls.take(desk, CONNECTION, sent_at("first", 9000));
-        answer_first(calls, desk, loom_engine::overloaded("full", 0).into());
-        calls.take(desk, CONNECTION, sent_at("younger", 9001));
-        assert_eq!(calls.len(), 0);
-        calls.take(desk, CONNECTION, sent_at("older", 6000));
-        assert_eq!(calls.len(), 1);
-    });
-}

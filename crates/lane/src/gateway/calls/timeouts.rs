@@ -15,7 +15,7 @@ pub(super) const SCAN_EVERY: Duration = Duration::from_millis(50);
 const SCAN_PART: usize = 8192;
 const SCAN_PARTS_EVERY: Duration = Duration::from_millis(10);
 /// Covers a letter that was lost though its shard is well. While answers take long anyway, the wait is longer.
-pub(super) const RESEND_AFTER: Duration = Duration::from_secs(1);
+const RESEND_AFTER: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// A move of much state takes long, and its operator is waiting for just that.
 const ERRAND_WITHIN: Duration = Duration::from_secs(60);
@@ -29,7 +29,7 @@ impl Calls {
         if now < self.scan_at {
             return self.scan_at;
         }
-        self.floods.forget_old(now);
+        self.doors.review(now);
         let places = self.scanned..self.open.capacity().min(self.scanned + SCAN_PART);
         let (out_of_reach, patience) = (desk.router.out_of_reach(), RESEND_AFTER.max(2 * self.slowest));
         let mut lost = Vec::new();
@@ -58,7 +58,7 @@ impl Calls {
         if self.open.capacity() > SCAN_PART + 8 * self.open.len() {
             self.open.shrink_to_fit();
         }
-        (self.scanned, self.slowest, self.scan_at) = match self.open.is_empty() {
+        (self.scanned, self.slowest, self.scan_at) = match self.open.is_empty() && self.doors.is_empty() {
             true => (0, Duration::ZERO, Moment::NEVER),
             false => (0, self.slowest * 3 / 4, now + SCAN_EVERY),
         };

@@ -1,0 +1,87 @@
+//! Tells gateways when a queue holds more than it should, so that they turn calls away before any work is spent on them.
+//!
+//! A call that is refused here has been opened, routed and queued, and so have its client's later ones, which fail with
+//! it. A shard that does much of that runs hardly any events.
+
+use std::time::Duration;
+
+use loom_protocol::Path;
+use loom_units::{HashSet, Moment};
+
+use crate::{Address, Backlog};
+
+/// A queue that holds this much takes only calls that have waited for their turn outside.
+const LONG: Level = Level { wait: Duration::from_secs(1), calls: 50_000 };
+/// One that holds this much takes none. The last in it must be answered well before its gateway gives up.
+const FULL: Level = Level { wait: Duration::from_millis(2500), calls: 125_000 };
+/// A shorter queue is no burden, however slow it is.
+pub(super) const SHORT: usize = 1024;
+/// Until a queue has lasted this long, it may be a burst, as after a failover, and its speed is not known.
+const BURST: Duration = Duration::from_millis(400);
+/// A gateway finds out again this soon, since a queue that stands still may be about to move.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
+const PERIOD: Duration = Duration::from_millis(200);
+/// How much of a queue's speed is remembered after each period. A short stall is no reason to turn calls away.
+const SPEED_KEPT: f32 = 0.85;
+const WARN_EVERY: Duration = Duration::from_millis(20);
+
+struct Level {
+    wait: Duration,
+    /// Bounds the memory of a queue that is fast.
+    calls: usize,
+}
+
+/// How fast calls leave a queue, for as long as it has not been empty.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Service {
+    pub(super) since: Moment,
+    period_began: Moment,
+    served: usize,
+    per_second: f32,
+}
+
+impl Service {
+    pub(super) fn new(now: Moment) -> Self {
+        Self { since: now, period_began: now, ..Self::default() }
+    }
+
+    pub(super) fn note(&mut self, now: Moment, calls: usize) {
+        self.served += calls;
+        let elapsed = now - self.period_began;
+        if elapsed >= PERIOD {
+            let latest = std::mem::take(&mut self.served) as f32 / elapsed.as_secs_f32();
+            (self.period_began, self.per_second) = (now, latest.max(self.per_second * SPEED_KEPT));
+        }
+    }
+
+    /// What gateways should know of this queue, if `length` calls are too many for it.
+    pub(super) fn backlog(&self, now: Moment, length: usize, home: Option<&Path>) -> Option<Backlog> {
+        if length < SHORT || now - self.since < BURST || self.per_second < 1.0 {
+            return None;
+        }
+        let time_above = |level: Level| {
+            let allowed = (self.per_second * level.wait.as_secs_f32()).min(level.calls as f32);
+            Duration::from_secs_f32((length as f32 - allowed).max(0.0) / self.per_second).min(LONGEST_HOLD)
+        };
+        let long_for = Some(time_above(LONG)).filter(|time| !time.is_zero())?;
+        Some(Backlog { home: home.cloned(), long_for, full_for: time_above(FULL), per_second: self.per_second as u32 })
+    }
+}
+
+/// The gateways that have just been told of a backlog.
+#[derive(Default)]
+pub(super) struct Warned {
+    gateways: HashSet<(Address, Option<Path>)>,
+    until: Moment,
+}
+
+impl Warned {
+    /// Whether the gateway is to be told now.
+    pub(super) fn is_due(&mut self, now: Moment, gateway: Address, backlog: &Backlog) -> bool {
+        if now >= self.until {
+            self.gateways.clear();
+            self.until = now + WARN_EVERY;
+        }
+        self.gateways.insert((gateway, backlog.home.clone()))
+    }
+}
