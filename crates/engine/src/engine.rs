@@ -134,6 +134,7 @@ impl Engine {
         }
         match (message, from) {
             (Message::Request(request), _) => self.gather_request(from, request),
+            (Message::TurnedAway(home, calls), _) => self.take_turned_away(from, home, calls),
             (Message::Watch(watch), _) => self.take_watch(from, *watch),
             (message, Address::Shard(shard)) => self.handle_from_shard(shard, message),
             (_, Address::Gateway(..)) => {}
@@ -157,7 +158,12 @@ impl Engine {
             Message::Chunk(chunk) => self.take_chunk(*chunk),
             Message::Stored(attempt, chunks) => self.take_stored(attempt, chunks),
             Message::Relocated(route) => self.take_relocation(*route),
-            Message::Request(_) | Message::Watch(_) | Message::Feed(_) | Message::Backlog(_) | Message::Astray(..) => {}
+            Message::Request(_)
+            | Message::Watch(_)
+            | Message::Feed(_)
+            | Message::Backlog(_)
+            | Message::TurnedAway(..)
+            | Message::Astray(..) => {}
         }
     }
 

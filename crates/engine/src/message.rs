@@ -74,6 +74,8 @@ pub enum Message {
 
     /// Asks a gateway to send no more calls for a while.
     Backlog(Box<Backlog>),
+    /// A gateway has turned this many calls away for a [`Backlog`], the home's or else the shard's.
+    TurnedAway(Option<Path>, u32),
 }
 
 impl Message {
@@ -132,8 +134,15 @@ pub struct Backlog {
     pub long_for: Duration,
     /// For how long it has room for none.
     pub full_for: Duration,
-    /// How many calls leave it in a second.
-    pub per_second: u32,
+    /// How long it will take over the calls that have been turned away so far.
+    pub line: Duration,
+    /// How long it takes over each.
+    pub per_call: Duration,
+}
+
+impl Backlog {
+    /// No client is asked to wait for longer.
+    pub const LONGEST_LINE: Duration = Duration::from_secs(20);
 }
 
 /// The call that a pipelined one follows.

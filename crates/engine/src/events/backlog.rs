@@ -20,6 +20,8 @@ pub(super) const SHORT: usize = 1024;
 const BURST: Duration = Duration::from_millis(400);
 /// A gateway finds out again this soon, since a queue that stands still may be about to move.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// A line is at most this and the time for which its queue has lasted, so that a passing backlog causes no long pause.
+const FIRST_LINE: Duration = Duration::from_secs(1);
 const PERIOD: Duration = Duration::from_millis(200);
 /// How much of a queue's speed is remembered after each period. A short stall is no reason to turn calls away.
 const SPEED_KEPT: f32 = 0.85;
@@ -38,6 +40,8 @@ pub(super) struct Service {
     period_began: Moment,
     served: usize,
     per_second: f32,
+    /// When it will have served the calls that wait at their clients.
+    line_ends: Moment,
 }
 
 impl Service {
@@ -64,7 +68,17 @@ impl Service {
             Duration::from_secs_f32((length as f32 - allowed).max(0.0) / self.per_second).min(LONGEST_HOLD)
         };
         let long_for = Some(time_above(LONG)).filter(|time| !time.is_zero())?;
-        Some(Backlog { home: home.cloned(), long_for, full_for: time_above(FULL), per_second: self.per_second as u32 })
+        let (full_for, line) = (time_above(FULL), self.line_ends - now);
+        Some(Backlog { home: home.cloned(), long_for, full_for, line, per_call: self.per_call() })
+    }
+
+    pub(super) fn lengthen_line(&mut self, now: Moment, calls: u32) {
+        let longest = (FIRST_LINE + (now - self.since)).min(Backlog::LONGEST_LINE);
+        self.line_ends = now + (self.line_ends - now + self.per_call() * calls).min(longest);
+    }
+
+    fn per_call(&self) -> Duration {
+        Duration::from_secs_f32(self.per_second.max(1.0).recip())
     }
 }
 

@@ -80,6 +80,10 @@ pub(crate) struct Intake {
     crowd: usize,
     /// Of all queues together, unless they were empty as the turn began.
     service: Option<Service>,
+    /// The calls of this turn that started as they came.
+    unqueued: usize,
+    /// Whether the last turn ended with calls that could have run. If not, queues wait for other shards, not for this one.
+    is_busy: bool,
     warned: Warned,
     budget: Budget,
 }
@@ -229,6 +233,7 @@ impl Engine {
         let has_room = home.is_none_or(|home| home.queue.is_empty() && home.has_room());
         if has_room && intake.budget.arrivals > 0 && self.jobs.parked.len() < MAX_WAITING {
             intake.budget.arrivals -= 1;
+            intake.unqueued += 1;
             return self.start(from, *request);
         }
         let age = Duration::from_millis(self.now.unix_ms.saturating_sub(request.call.at));
@@ -239,16 +244,36 @@ impl Engine {
             let error = overloaded("the context's queue is full", self.random.next_u64());
             return self.refuse(from, &request, error);
         }
-        if matches!(from, Address::Gateway(..)) {
-            let now = self.now.moment;
-            let of_home = home.and_then(|home| home.service.backlog(now, home.queue.len(), Some(path)));
-            let of_shard = intake.service.and_then(|service| service.backlog(now, intake.crowd, None));
-            for backlog in of_home.into_iter().chain(of_shard).filter(|it| intake.warned.is_due(now, from, it)) {
-                self.mail.send(from, Message::Backlog(Box::new(backlog)));
-            }
-        }
         let path = path.clone();
-        intake.enqueue(path, due, Queued { from, request, joined: self.now.moment });
+        intake.enqueue(path.clone(), due, Queued { from, request, joined: self.now.moment });
+        if matches!(from, Address::Gateway(..)) {
+            self.warn_of_backlog(from, Some(&path));
+        }
+    }
+
+    pub(crate) fn take_turned_away(&mut self, from: Address, home: Option<Path>, calls: u32) {
+        let service = match &home {
+            Some(home) => self.intake.homes.get_mut(home).map(|home| &mut home.service),
+            None => self.intake.service.as_mut(),
+        };
+        service.into_iter().for_each(|service| service.lengthen_line(self.now.moment, calls));
+        self.warn_of_backlog(from, home.as_ref());
+    }
+
+    fn warn_of_backlog(&mut self, gateway: Address, path: Option<&Path>) {
+        let (Intake { homes, crowd, service, is_busy, warned, .. }, now) = (&mut self.intake, self.now.moment);
+        if *crowd < backlog::SHORT {
+            return;
+        }
+        // A home that is one of a crowd is served as fast as its calls come, so its speed says nothing of what it could take.
+        let flooded = path.and_then(|path| homes.get(path)).filter(|home| home.queue.len() > *crowd / 2);
+        let of_home = flooded.and_then(|home| home.service.backlog(now, home.queue.len(), path));
+        let of_shard = service
+            .filter(|_| *is_busy && *crowd > 2 * MOST_OF_A_CROWD)
+            .and_then(|service| service.backlog(now, *crowd, None));
+        for backlog in of_home.into_iter().chain(of_shard).filter(|backlog| warned.is_due(now, gateway, backlog)) {
+            self.mail.send(gateway, Message::Backlog(Box::new(backlog)));
+        }
     }
 
     /// Returns whether it stopped only because the turn is over.
@@ -256,8 +281,10 @@ impl Engine {
         let Budget { oldest, queued, .. } = self.intake.budget;
         let served = self.serve_oldest(oldest);
         let served = served + self.serve_in_rotation(queued - served);
-        self.intake.service.iter_mut().for_each(|service| service.note(self.now.moment, served));
-        served >= queued
+        let started = served + std::mem::take(&mut self.intake.unqueued);
+        self.intake.service.iter_mut().for_each(|service| service.note(self.now.moment, started));
+        self.intake.is_busy = served >= queued;
+        self.intake.is_busy
     }
 
     fn serve_oldest(&mut self, budget: usize) -> usize {

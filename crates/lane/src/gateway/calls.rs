@@ -112,7 +112,7 @@ impl Calls {
             lines,
             connections,
             unruly,
-            doors: Doors::new(seed),
+            doors: Doors::default(),
             turned_away: 0,
             serial: seed,
             scan_at,
@@ -144,7 +144,7 @@ impl Calls {
         let is_early = now + EARLY < line.expected;
         let refusal = if line.barred.first().is_some_and(|&barred| barred < call.seq) {
             if has_doors && !is_back {
-                self.doors.book(now, desk.router, request.home(), 1);
+                self.doors.book(desk, request.home(), 1, Standing::Newcomer);
             }
             if is_early { come_back(line.expected - now) } else { out_of_turn() }
         } else if desk.directory.root_shard().is_none() {
@@ -153,11 +153,11 @@ impl Calls {
             let standing = if is_back && !is_early { Standing::HasWaited } else { Standing::Newcomer };
             match line.calls.binary_search_by_key(&call.seq, |&(seq, _)| seq) {
                 Ok(at) => return self.open[line.calls[at].1].copies += 1,
-                Err(_) if has_doors && self.doors.is_shut(now, desk.router, request.home(), standing) => {
+                Err(_) if has_doors && self.doors.is_shut(desk, request.home(), standing) => {
                     // One that comes too soon keeps its turn, and gains nothing.
                     if !is_early {
                         let calls = 1 + line.barred.len();
-                        line.expected = self.doors.book(now, desk.router, request.home(), calls).unwrap_or(now);
+                        line.expected = self.doors.book(desk, request.home(), calls, standing);
                     }
                     self.turned_away += 1;
                     come_back(line.expected - now)
@@ -247,9 +247,6 @@ impl Calls {
             Response::Done(outcome @ (Outcome::Ok(..) | Outcome::Rejected(..))) => {
                 if let Some((_, sent)) = open.sent {
                     self.slowest = self.slowest.max(desk.now - sent);
-                }
-                if !self.doors.is_empty() {
-                    self.doors.note_answer(from, open.request().home());
                 }
                 self.finish(desk, place, outcome, via(desk, from))
             }

@@ -1,32 +1,28 @@
 //! Turns calls away while their shard, or their home, has a backlog, and gives each a time to come back.
 //!
-//! Those times are as far apart as the answers that come from there. So the calls that don't fit wait in one line at their
-//! clients, and each is refused about once, however many they are. With a fixed pause they all come back again and again,
-//! until refusing them is all that a node does.
+//! Those times are as far apart as the calls that are served there. So what does not fit waits in one line at the clients,
+//! and each call is refused about once, however many they are. With a fixed pause they all come back again and again,
+//! until refusing them is all that a node does. The shard keeps the line, so it is the same at every gateway.
 
 use std::time::Duration;
 
-use loom_engine::Backlog;
+use loom_engine::{Backlog, Message};
 use loom_protocol::Path;
-use loom_units::{HashMap, Moment, Random, ShardId};
+use loom_units::{HashMap, Moment, ShardId};
 
-use crate::router::Router;
+use super::Desk;
+use crate::packet::Letter;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
-/// A pause is at most this and the time for which the backlog has lasted, so that a passing one can't cause a long wait.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(20);
-/// A door is forgotten once it has been open for this long with nobody expected.
+/// A call that finds no room at its time is put off by this part of the line.
+const PUT_OFF_BY: u32 = 4;
+/// A door is forgotten once it has been open for this long.
 const KEPT_FOR: Duration = Duration::from_secs(1);
-const PERIOD: Duration = Duration::from_millis(500);
-/// Keeps the times apart by a finite step when nothing is answered.
-const LEAST_PER_SECOND: f32 = 10.0;
 
+#[derive(Default)]
 pub(super) struct Doors {
     shards: HashMap<ShardId, Door>,
-    /// With the shard that spoke for each, since a home that has moved left its queue behind.
-    homes: HashMap<Path, (ShardId, Door)>,
-    random: Random,
+    homes: HashMap<Path, Door>,
 }
 
 /// Whether a call has waited outside already.
@@ -37,100 +33,80 @@ pub(super) enum Standing {
 }
 
 struct Door {
-    since: Moment,
+    /// A home that has moved has left its queue behind.
+    shard: ShardId,
     shut_to_newcomers_until: Moment,
     shut_to_all_until: Moment,
-    /// The end of the line that waits outside.
-    booked_until: Moment,
-    period_began: Moment,
-    answered: u32,
-    /// This gateway's share of the queue's service.
-    per_second: f32,
+    line_ends: Moment,
+    per_call: Duration,
+    /// The calls that have joined the line here since the shard was last told.
+    untold: u32,
 }
 
 impl Door {
-    fn new(now: Moment, per_second: u32) -> Self {
-        Self {
-            since: now,
-            shut_to_newcomers_until: now,
-            shut_to_all_until: now,
-            booked_until: now,
-            period_began: now,
-            answered: 0,
-            per_second: per_second as f32,
-        }
-    }
-
     fn is_shut(&self, now: Moment, standing: Standing) -> bool {
         now < if standing == Standing::HasWaited { self.shut_to_all_until } else { self.shut_to_newcomers_until }
     }
 
-    /// Adds calls to the line, and returns when the first of them is to come back.
-    fn book(&mut self, now: Moment, calls: usize, random: &mut Random) -> Moment {
-        let longest = (FIRST_PAUSE + (now - self.since)).min(LONGEST_PAUSE);
-        let turn = self.booked_until.max(now + SHORTEST_PAUSE);
-        if turn > now + longest {
-            return now + longest / 2 + Duration::from_millis(random.below(longest.as_millis() as u64 / 2));
+    fn book(&mut self, now: Moment, calls: u32, standing: Standing) -> Moment {
+        let line = (self.line_ends - now).clamp(SHORTEST_PAUSE, Backlog::LONGEST_LINE);
+        self.line_ends = now + line + self.per_call * calls;
+        self.untold = self.untold.saturating_add(calls);
+        match standing {
+            Standing::Newcomer => now + line,
+            Standing::HasWaited => self.shut_to_all_until.max(now + SHORTEST_PAUSE) + line / PUT_OFF_BY,
         }
-        self.booked_until = turn + Duration::from_secs_f32(calls as f32 / self.per_second.max(LEAST_PER_SECOND));
-        turn
     }
 
     /// Returns whether the door is still of use.
-    fn review(&mut self, now: Moment) -> bool {
-        let elapsed = now - self.period_began;
-        if elapsed >= PERIOD {
-            let latest = std::mem::take(&mut self.answered) as f32 / elapsed.as_secs_f32();
-            (self.period_began, self.per_second) = (now, self.per_second.midpoint(latest));
+    fn review(&mut self, desk: &mut Desk<'_>, home: Option<&Path>) -> bool {
+        if let calls @ 1.. = std::mem::take(&mut self.untold)
+            && let Some(peer) = desk.router.address(desk.now, self.shard, false, desk.directory)
+        {
+            desk.router.post.send(peer, Letter::FromGateway(self.shard, Message::TurnedAway(home.cloned(), calls)));
         }
-        now < self.shut_to_newcomers_until.max(self.booked_until) + KEPT_FOR
+        desk.now < self.shut_to_newcomers_until + KEPT_FOR
     }
 }
 
 impl Doors {
-    pub(super) fn new(seed: u64) -> Self {
-        Self { shards: HashMap::default(), homes: HashMap::default(), random: Random(seed) }
-    }
-
     #[inline]
     pub(super) fn is_empty(&self) -> bool {
         self.shards.is_empty() && self.homes.is_empty()
     }
 
     pub(super) fn handle_backlog(&mut self, now: Moment, shard: ShardId, backlog: Backlog) {
-        let new = || Door::new(now, backlog.per_second);
-        let door = match backlog.home {
-            None => self.shards.entry(shard).or_insert_with(new),
-            Some(home) => {
-                let (owner, door) = self.homes.entry(home).or_insert_with(|| (shard, new()));
-                *owner = shard;
-                door
-            }
+        let Backlog { home, long_for, full_for, line, per_call } = backlog;
+        let known = home.as_ref().map_or(self.shards.get(&shard), |home| self.homes.get(home));
+        let untold = known.map_or(0, |door| door.untold);
+        let (shut_to_newcomers_until, shut_to_all_until) = (now + long_for, now + full_for);
+        let line_ends = now + line + per_call * untold;
+        let door = Door { shard, shut_to_newcomers_until, shut_to_all_until, line_ends, per_call, untold };
+        match home {
+            None => self.shards.insert(shard, door),
+            Some(home) => self.homes.insert(home, door),
         };
-        (door.shut_to_newcomers_until, door.shut_to_all_until) = (now + backlog.long_for, now + backlog.full_for);
     }
 
-    pub(super) fn note_answer(&mut self, shard: ShardId, home: &Path) {
-        let of_home = self.homes.get_mut(home).map(|(_, door)| door);
-        self.shards.get_mut(&shard).into_iter().chain(of_home).for_each(|door| door.answered += 1);
+    pub(super) fn is_shut(&mut self, desk: &Desk<'_>, home: &Path, standing: Standing) -> bool {
+        self.before(desk, home).any(|door| door.is_shut(desk.now, standing))
     }
 
-    pub(super) fn is_shut(&self, now: Moment, router: &Router, home: &Path, standing: Standing) -> bool {
-        let Some(shard) = router.routes.borrow().owner(home) else { return false };
-        let of_home = self.homes.get(home).filter(|(owner, _)| *owner == shard).map(|(_, door)| door);
-        self.shards.get(&shard).into_iter().chain(of_home).any(|door| door.is_shut(now, standing))
+    /// Adds calls to the lines on the way to `home`, and returns when the first of them is to come back.
+    pub(super) fn book(&mut self, desk: &Desk<'_>, home: &Path, calls: usize, standing: Standing) -> Moment {
+        let times = self.before(desk, home).map(|door| door.book(desk.now, calls as u32, standing));
+        times.max().unwrap_or(desk.now)
     }
 
-    /// Adds calls to the line for `home`, if there is one, and returns when the first of them is to come back.
-    pub(super) fn book(&mut self, now: Moment, router: &Router, home: &Path, calls: usize) -> Option<Moment> {
-        let shard = router.routes.borrow().owner(home)?;
-        let of_home = self.homes.get_mut(home).filter(|(owner, _)| *owner == shard).map(|(_, door)| door);
-        let doors = self.shards.get_mut(&shard).into_iter().chain(of_home);
-        doors.map(|door| door.book(now, calls, &mut self.random)).max()
+    fn before(&mut self, desk: &Desk<'_>, home: &Path) -> impl Iterator<Item = &mut Door> + use<'_> {
+        let shard = desk.router.routes.borrow().owner(home);
+        let of_home = self.homes.get_mut(home).filter(|door| Some(door.shard) == shard);
+        shard.and_then(|shard| self.shards.get_mut(&shard)).into_iter().chain(of_home)
     }
 
-    pub(super) fn review(&mut self, now: Moment) {
-        self.shards.retain(|_, door| door.review(now));
-        self.homes.retain(|_, (_, door)| door.review(now));
+    /// Tells shards of the calls that were turned away.
+    pub(super) fn review(&mut self, desk: &mut Desk<'_>) {
+        self.shards.retain(|_, door| door.review(desk, None));
+        self.homes.retain(|home, door| door.review(desk, Some(home)));
     }
 }

@@ -29,7 +29,7 @@ impl Calls {
         if now < self.scan_at {
             return self.scan_at;
         }
-        self.doors.review(now);
+        self.doors.review(desk);
         let places = self.scanned..self.open.capacity().min(self.scanned + SCAN_PART);
         let (out_of_reach, patience) = (desk.router.out_of_reach(), RESEND_AFTER.max(2 * self.slowest));
         let mut lost = Vec::new();
