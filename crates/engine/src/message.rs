@@ -116,6 +116,8 @@ pub struct Request {
     pub home: Option<Path>,
     /// The same client's call that must take effect first.
     pub after: Option<Predecessor>,
+    /// How long its gateway has had it.
+    pub waited_ms: u16,
 }
 
 impl Request {
@@ -142,7 +144,7 @@ pub struct Backlog {
 
 impl Backlog {
     /// No client is asked to wait for longer.
-    pub const LONGEST_LINE: Duration = Duration::from_secs(20);
+    pub const LONGEST_LINE: Duration = Duration::from_secs(30);
 }
 
 /// The call that a pipelined one follows.

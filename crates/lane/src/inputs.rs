@@ -32,7 +32,8 @@ impl Lane {
         let (calls, _, mut desk) = self.gateway(now.moment);
         match admitted {
             Ok((purpose, home)) => {
-                let request = Request { ticket: 0, purpose, caller: caller.clone(), call, home, after: None };
+                let request =
+                    Request { ticket: 0, purpose, caller: caller.clone(), call, home, after: None, waited_ms: 0 };
                 calls.take(&mut desk, connection, request);
             }
             Err(error) => calls.refuse(&mut desk, (connection, call.client), call.seq, error),

@@ -92,6 +92,7 @@ mod tests {
             call: Call { client: "c".into(), seq: 9, at: 10, ack: 7, to: Path::root(), event: "e".into(), args },
             home: None,
             after: Some(Predecessor { seq: 8, home: None }),
+            waited_ms: 11,
         }))
     }
 
@@ -107,7 +108,7 @@ mod tests {
         let cases: [(Letter, &[u8]); _] = [
             (
                 Letter::FromGateway(shard, request()),
-                b"\x01\x05\0\x06\0\x01s\x01\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0",
+                b"\x01\x05\0\x06\0\x01s\x01\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0\x0b",
             ),
             (Letter::ToGateway(shard, Message::Response(6, Response::Bounced)), &[2, 5, 1, 6, 2]),
             (between(Message::Ask { attempt, wound: true }), &[3, 5, 6, 10, 5, 7, 8, 1]),

@@ -5,8 +5,8 @@
 //! while its neighbours hardly wait. The rest goes to the oldest calls, so a context that is merely popular does not
 //! starve when the whole shard is overloaded.
 //!
-//! A call is as old as its first sending. One that was redirected, refused, or held back behind its client's previous
-//! call has done its waiting, and would otherwise do it again at every try.
+//! A call ages from when it reached its gateway. One that was redirected, or held back behind its client's previous call,
+//! has done its waiting, and would otherwise do it again. Its `at` does not count, since its client chooses that.
 //!
 //! A call that follows a queued call of its client joins the same queue, behind it. Anywhere else it might come up
 //! first, and would have to be bounced.
@@ -38,11 +38,10 @@ const SHORT_TURNS_AFTER: Duration = Duration::from_millis(100);
 /// Calls taken from one queue before the next has its turn.
 const QUANTUM: usize = 16;
 const GROUP: usize = 16;
-/// Calls of one home that were sent this close together are served together.
+/// Calls of one home that are this close in age are served together.
 const SAME_AGE: Duration = Duration::from_millis(20);
-/// A call's age rests on its `at`, which its client chooses. This is the most that a false one can gain, and so
-/// can add to the waits of others. It covers a call that comes again because its gateway gave up.
-const MAX_AGE: Duration = Duration::from_millis(4500);
+/// A gateway gives up on a call at this age.
+const MAX_AGE: Duration = Duration::from_secs(4);
 /// A call that has been queued this long is refused, since its gateway has given up. Until then waiting is better: it
 /// costs nothing, while a refused call comes back with all that its client has sent since.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
@@ -236,7 +235,7 @@ impl Engine {
             intake.unqueued += 1;
             return self.start(from, *request);
         }
-        let age = Duration::from_millis(self.now.unix_ms.saturating_sub(request.call.at));
+        let age = Duration::from_millis(request.waited_ms.into());
         let due = (self.now.moment + MAX_AGE.saturating_sub(age)).max(line.map_or(Moment(0), |line| line.last.0));
         let is_long = home.is_some_and(|home| home.queue.len() > QUANTUM);
         let bytes_allowed = if is_long { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES };
@@ -354,7 +353,7 @@ impl Engine {
     }
 
     fn start(&mut self, from: Address, request: Request) {
-        let Request { ticket, purpose, caller, call, home, after } = request;
+        let Request { ticket, purpose, caller, call, home, after, .. } = request;
         let (asker, expires) = (Asker { from, ticket }, self.now.moment + CALL_LIFETIME);
         let client = records::client_key(purpose == Purpose::FollowUp, &caller.subject, &call.client);
         let voice = foldhash::fast::FixedState::default().hash_one(client.as_slice());

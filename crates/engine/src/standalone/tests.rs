@@ -97,7 +97,8 @@ fn a_burst_of_large_results_is_spread_over_entries_in_order() {
         let (at, to, args) = (world.now.unix_ms, Path::root(), args(&(1_usize << 20)));
         let call = Call { client: "burst".into(), seq, at, ack: seq - 1, to, event: "reply".into(), args };
         let after = (seq > 1).then(|| crate::Predecessor { seq: seq - 1, home: None });
-        let request = Request { ticket: seq, purpose: Purpose::Event, caller: player(), call, home: None, after };
+        let request =
+            Request { ticket: seq, purpose: Purpose::Event, caller: player(), call, home: None, after, waited_ms: 0 };
         world.engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
     }
     world.engine.work(world.now, true);

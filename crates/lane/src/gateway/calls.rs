@@ -144,7 +144,7 @@ impl Calls {
         let is_early = now + EARLY < line.expected;
         let refusal = if line.barred.first().is_some_and(|&barred| barred < call.seq) {
             if has_doors && !is_back {
-                self.doors.book(desk, request.home(), 1, Standing::Newcomer);
+                self.doors.book(desk, request.home(), Standing::Newcomer);
             }
             if is_early { come_back(line.expected - now) } else { out_of_turn() }
         } else if desk.directory.root_shard().is_none() {
@@ -156,8 +156,7 @@ impl Calls {
                 Err(_) if has_doors && self.doors.is_shut(desk, request.home(), standing) => {
                     // One that comes too soon keeps its turn, and gains nothing.
                     if !is_early {
-                        let calls = 1 + line.barred.len();
-                        line.expected = self.doors.book(desk, request.home(), calls, standing);
+                        line.expected = self.doors.book(desk, request.home(), standing);
                     }
                     self.turned_away += 1;
                     come_back(line.expected - now)

@@ -14,8 +14,8 @@ use super::Desk;
 use crate::packet::Letter;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
-/// A call that finds no room at its time is put off by this part of the line.
-const PUT_OFF_BY: u32 = 4;
+/// A call that finds no room at its time is put off by this part of the line. It has been counted once, and is not again.
+const PUT_OFF_BY: u32 = 2;
 /// A door is forgotten once it has been open for this long.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
@@ -48,14 +48,13 @@ impl Door {
         now < if standing == Standing::HasWaited { self.shut_to_all_until } else { self.shut_to_newcomers_until }
     }
 
-    fn book(&mut self, now: Moment, calls: u32, standing: Standing) -> Moment {
+    fn book(&mut self, now: Moment, standing: Standing) -> Moment {
         let line = (self.line_ends - now).clamp(SHORTEST_PAUSE, Backlog::LONGEST_LINE);
-        self.line_ends = now + line + self.per_call * calls;
-        self.untold = self.untold.saturating_add(calls);
-        match standing {
-            Standing::Newcomer => now + line,
-            Standing::HasWaited => self.shut_to_all_until.max(now + SHORTEST_PAUSE) + line / PUT_OFF_BY,
+        if standing == Standing::HasWaited {
+            return self.shut_to_all_until.max(now + SHORTEST_PAUSE) + line / PUT_OFF_BY;
         }
+        (self.line_ends, self.untold) = (now + line + self.per_call, self.untold.saturating_add(1));
+        now + line
     }
 
     /// Returns whether the door is still of use.
@@ -92,9 +91,9 @@ impl Doors {
         self.before(desk, home).any(|door| door.is_shut(desk.now, standing))
     }
 
-    /// Adds calls to the lines on the way to `home`, and returns when the first of them is to come back.
-    pub(super) fn book(&mut self, desk: &Desk<'_>, home: &Path, calls: usize, standing: Standing) -> Moment {
-        let times = self.before(desk, home).map(|door| door.book(desk.now, calls as u32, standing));
+    /// Adds a call to the lines on the way to `home`, and returns when it is to come back.
+    pub(super) fn book(&mut self, desk: &Desk<'_>, home: &Path, standing: Standing) -> Moment {
+        let times = self.before(desk, home).map(|door| door.book(desk.now, standing));
         times.max().unwrap_or(desk.now)
     }
 

@@ -25,7 +25,7 @@ fn request(seq: u64, to: &str) -> Request {
     let (to, args) = (to.parse().unwrap(), Payload::empty_object(Encoding::Binary));
     let call = Call { client: "client".into(), seq, at: 0, ack: 0, to, event: "event".into(), args };
     let caller = Caller { subject: "someone".into(), role: Role::Player };
-    Request { ticket: 0, purpose: Purpose::Event, caller, call, home: None, after: None }
+    Request { ticket: 0, purpose: Purpose::Event, caller, call, home: None, after: None, waited_ms: 0 }
 }
 
 fn answer_first(calls: &mut Calls, desk: &mut Desk<'_>, outcome: Outcome) {
