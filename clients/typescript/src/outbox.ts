@@ -70,7 +70,7 @@ export class Outbox {
     // An error speaks only of one copy of a call, and the copy that counts is on the session's connection.
     if (call?.at === undefined || (reply.error && link !== this.link)) return;
     if (reply.via) this.pool.handleVia(reply.via, reply.error ? undefined : call.to);
-    if (reply.error?.retry) return this.resendLater(link, reply.error.after_ms ?? 0);
+    if (reply.error?.retry) return this.resendLater(link, reply.error.after_ms ?? 0, reply.error.code);
     this.open.splice(index, 1);
     if (index < this.sent) this.sent--;
     this.setbacks = 0;
@@ -100,8 +100,10 @@ export class Outbox {
   }
 
   /** One error usually brings others for the calls behind it, and those share the wait. */
-  private resendLater(link: Link, afterMs: number): void {
+  private resendLater(link: Link, afterMs: number, code: string): void {
     if (this.wait) return;
+    // The node is keeping the session's place in a line, which no other node would shorten.
+    if (code === "overloaded") this.progressAt = performance.now() + afterMs;
     this.sent = 0;
     const resend = () => {
       this.wait = undefined;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use compact_str::{CompactString, format_compact};
-use loom_protocol::{Call, Outcome, Path, Payload, Reply};
+use loom_protocol::{Call, ErrorCode, Outcome, Path, Payload, Reply};
 use loom_units::Moment;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -117,6 +117,10 @@ impl Calls {
             if error.code.is_retryable() {
                 if let Some(resend_at) = session.outbox.handle_retryable(now, reply.seq, error.after_ms) {
                     self.resends.push(Reverse((resend_at, id)));
+                    // The node is keeping the session's place in a line, which no other node would shorten.
+                    if error.code == ErrorCode::Overloaded {
+                        session.progress_at = resend_at;
+                    }
                 }
                 if let Some(via) = reply.via {
                     nodes.handle_via(now, None, &via);

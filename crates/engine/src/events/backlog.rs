@@ -8,14 +8,16 @@ use std::time::Duration;
 use loom_protocol::Path;
 use loom_units::{HashSet, Moment};
 
-use crate::{Address, Backlog};
+use crate::{Address, Backlog, Engine, Message};
 
 /// A queue that holds this much takes only calls that have waited for their turn outside.
 const LONG: Level = Level { wait: Duration::from_secs(1), calls: 50_000 };
 /// One that holds this much takes none. The last in it must be answered well before its gateway gives up.
 const FULL: Level = Level { wait: Duration::from_millis(2500), calls: 125_000 };
 /// A shorter queue is no burden, however slow it is.
-pub(super) const SHORT: usize = 1024;
+const SHORT: usize = 1024;
+/// A home's queue counts for at most this in the shard's backlog, so that a flood of one turns away no calls of others.
+const MOST_OF_A_CROWD: usize = 2048;
 /// Until a queue has lasted this long, it may be a burst, as after a failover, and its speed is not known.
 const BURST: Duration = Duration::from_millis(400);
 /// A gateway finds out again this soon, since a queue that stands still may be about to move.
@@ -36,7 +38,7 @@ struct Level {
 /// How fast calls leave a queue, for as long as it has not been empty.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Service {
-    pub(super) since: Moment,
+    since: Moment,
     period_began: Moment,
     served: usize,
     per_second: f32,
@@ -59,7 +61,7 @@ impl Service {
     }
 
     /// What gateways should know of this queue, if `length` calls are too many for it.
-    pub(super) fn backlog(&self, now: Moment, length: usize, home: Option<&Path>) -> Option<Backlog> {
+    fn backlog(&self, now: Moment, length: usize, home: Option<&Path>) -> Option<Backlog> {
         if length < SHORT || now - self.since < BURST || self.per_second < 1.0 {
             return None;
         }
@@ -72,7 +74,7 @@ impl Service {
         Some(Backlog { home: home.cloned(), long_for, full_for, line, per_call: self.per_call() })
     }
 
-    pub(super) fn lengthen_line(&mut self, now: Moment, calls: u32) {
+    fn lengthen_line(&mut self, now: Moment, calls: u32) {
         let longest = (FIRST_LINE + (now - self.since)).min(Backlog::LONGEST_LINE);
         self.line_ends = now + (self.line_ends - now + self.per_call() * calls).min(longest);
     }
@@ -82,20 +84,71 @@ impl Service {
     }
 }
 
-/// The gateways that have just been told of a backlog.
+/// The shard's queues taken together.
 #[derive(Default)]
-pub(super) struct Warned {
-    gateways: HashSet<(Address, Option<Path>)>,
-    until: Moment,
+pub(super) struct Load {
+    /// The calls in them, up to [`MOST_OF_A_CROWD`] of each.
+    crowd: usize,
+    /// None if they were empty as the turn began.
+    service: Option<Service>,
+    /// The calls that have started in this turn.
+    pub(super) started: usize,
+    /// Whether the last turn left calls that could have run. If not, the queues wait for other shards and not for this one.
+    pub(super) is_busy: bool,
+    /// The gateways that have just been told of a backlog, and whose.
+    warned: HashSet<(Address, Option<Path>)>,
+    warned_until: Moment,
 }
 
-impl Warned {
-    /// Whether the gateway is to be told now.
-    pub(super) fn is_due(&mut self, now: Moment, gateway: Address, backlog: &Backlog) -> bool {
-        if now >= self.until {
-            self.gateways.clear();
-            self.until = now + WARN_EVERY;
+impl Load {
+    /// Returns for how long the queues have never all been empty.
+    pub(super) fn begin_turn(&mut self, now: Moment) -> Duration {
+        let started = std::mem::take(&mut self.started);
+        self.service = (self.crowd > 0).then(|| self.service.unwrap_or(Service::new(now)));
+        let Some(service) = &mut self.service else { return Duration::ZERO };
+        service.note(now, started);
+        now - service.since
+    }
+
+    /// A call has joined a queue that had so many `others`.
+    pub(super) fn note_queued(&mut self, others: usize) {
+        self.crowd += usize::from(others < MOST_OF_A_CROWD);
+    }
+
+    /// A call has left a queue that has so many `others`.
+    pub(super) fn note_taken(&mut self, others: usize) {
+        self.crowd -= usize::from(others < MOST_OF_A_CROWD);
+    }
+}
+
+impl Engine {
+    pub(crate) fn take_turned_away(&mut self, gateway: Address, home: Option<Path>, calls: u32) {
+        let service = match &home {
+            Some(home) => self.intake.homes.get_mut(home).map(|home| &mut home.service),
+            None => self.intake.load.service.as_mut(),
+        };
+        service.into_iter().for_each(|service| service.lengthen_line(self.now.moment, calls));
+        self.warn_of_backlog(gateway, home.as_ref());
+    }
+
+    /// Tells the gateway if the shard has a backlog, or the home at `path`.
+    pub(super) fn warn_of_backlog(&mut self, gateway: Address, path: Option<&Path>) {
+        let (load, now) = (&mut self.intake.load, self.now.moment);
+        if load.crowd < SHORT {
+            return;
         }
-        self.gateways.insert((gateway, backlog.home.clone()))
+        if now >= load.warned_until {
+            load.warned.clear();
+            load.warned_until = now + WARN_EVERY;
+        }
+        // A home that is one of a crowd is served as fast as its calls come, so its speed says nothing of what it could take.
+        let flooded = path.and_then(|path| self.intake.homes.get(path)).filter(|home| home.queued() > load.crowd / 2);
+        let of_home = flooded.and_then(|home| home.service.backlog(now, home.queued(), path));
+        let crowded = load.service.filter(|_| load.is_busy && load.crowd > 2 * MOST_OF_A_CROWD);
+        for backlog in of_home.into_iter().chain(crowded.and_then(|service| service.backlog(now, load.crowd, None))) {
+            if load.warned.insert((gateway, backlog.home.clone())) {
+                self.mail.send(gateway, Message::Backlog(Box::new(backlog)));
+            }
+        }
     }
 }

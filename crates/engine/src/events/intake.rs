@@ -11,7 +11,7 @@
 //! A call that follows a queued call of its client joins the same queue, behind it. Anywhere else it might come up
 //! first, and would have to be bounced.
 //!
-//! Queues are kept short by the gateways, which are told of a [`backlog`]. The refusals here are a last resort.
+//! Queues are kept short by the gateways, which are told of a [backlog](super::backlog). The refusals here are a last resort.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -22,7 +22,7 @@ use loom_protocol::{CallError, ErrorCode, Path};
 use loom_units::{HashMap, Moment};
 use smallvec::smallvec;
 
-use super::backlog::{self, Service, Warned};
+use super::backlog::{Load, Service};
 use super::{Asker, CallOrigin, Origin, records};
 use crate::state::Piece;
 use crate::{Address, Engine, Message, Purpose, Request, Response};
@@ -47,8 +47,6 @@ const MAX_AGE: Duration = Duration::from_secs(4);
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
 /// If its home has no room for it, it is refused while its gateway can still pass the reason on.
 const MAX_DELAY_WITHOUT_ROOM: Duration = Duration::from_secs(3);
-/// A home's queue counts for at most this in the shard's backlog, so that a flood of one turns away no calls of others.
-const MOST_OF_A_CROWD: usize = 2 * backlog::SHORT;
 /// A client that is refused for a full queue is asked to wait between one and three times this.
 const COME_BACK_AFTER_MS: u32 = 1200;
 /// Long queues refuse calls once all queues together take two thirds of this, and short ones at all of it.
@@ -65,7 +63,7 @@ pub(super) const CALL_LIFETIME: Duration = Duration::from_secs(6);
 #[derive(Default)]
 pub(crate) struct Intake {
     /// Only homes that have something queued or waiting.
-    homes: HashMap<Path, Home>,
+    pub(super) homes: HashMap<Path, Home>,
     rotation: VecDeque<Path>,
     /// The first call of each queue.
     fronts: BTreeMap<Place, Path>,
@@ -75,15 +73,7 @@ pub(crate) struct Intake {
     queued_bytes: usize,
     /// Calls that have just come, whose pages are to be fetched into the cache together.
     gathered: Vec<(Address, Box<Request>)>,
-    /// The calls in all queues, up to [`MOST_OF_A_CROWD`] of each.
-    crowd: usize,
-    /// Of all queues together, unless they were empty as the turn began.
-    service: Option<Service>,
-    /// The calls of this turn that started as they came.
-    unqueued: usize,
-    /// Whether the last turn ended with calls that could have run. If not, queues wait for other shards, not for this one.
-    is_busy: bool,
-    warned: Warned,
+    pub(super) load: Load,
     budget: Budget,
 }
 
@@ -116,12 +106,16 @@ struct Queued {
 pub(crate) struct Home {
     queue: BTreeMap<Place, Queued>,
     in_rotation: bool,
-    service: Service,
+    pub(super) service: Service,
     pub(crate) waiting: u32,
     pub(crate) attempts: u32,
 }
 
 impl Home {
+    pub(super) fn queued(&self) -> usize {
+        self.queue.len()
+    }
+
     fn is_idle(&self) -> bool {
         !self.in_rotation && self.waiting == 0 && self.attempts == 0
     }
@@ -133,8 +127,7 @@ impl Home {
 
 impl Intake {
     pub(crate) fn begin_turn(&mut self, now: Moment, log_has_room: bool) {
-        self.service = (!self.fronts.is_empty()).then(|| self.service.unwrap_or(Service::new(now)));
-        let is_behind = self.service.is_some_and(|service| now - service.since > SHORT_TURNS_AFTER);
+        let is_behind = self.load.begin_turn(now) > SHORT_TURNS_AFTER;
         self.budget = match (log_has_room, is_behind) {
             (false, _) => Budget::default(),
             (true, false) => USUAL_TURN,
@@ -159,7 +152,7 @@ impl Intake {
             home.service = Service::new(now);
             self.rotation.push_back(path.clone());
         }
-        self.crowd += usize::from(home.queue.len() < MOST_OF_A_CROWD);
+        self.load.note_queued(home.queue.len());
         let front = home.queue.keys().next().copied();
         if front.is_none_or(|front| place < front) {
             front.and_then(|front| self.fronts.remove(&front));
@@ -174,7 +167,7 @@ impl Intake {
         let home = self.homes.get_mut(path)?;
         home.queue.first_key_value().filter(|&(&place, call)| wanted(home, place, call))?;
         let (place, call) = home.queue.pop_first()?;
-        self.crowd -= usize::from(home.queue.len() < MOST_OF_A_CROWD);
+        self.load.note_taken(home.queue.len());
         if let (Some(path), Some(&next)) = (self.fronts.remove(&place), home.queue.keys().next()) {
             self.fronts.insert(next, path);
         }
@@ -232,7 +225,6 @@ impl Engine {
         let has_room = home.is_none_or(|home| home.queue.is_empty() && home.has_room());
         if has_room && intake.budget.arrivals > 0 && self.jobs.parked.len() < MAX_WAITING {
             intake.budget.arrivals -= 1;
-            intake.unqueued += 1;
             return self.start(from, *request);
         }
         let age = Duration::from_millis(request.waited_ms.into());
@@ -250,40 +242,13 @@ impl Engine {
         }
     }
 
-    pub(crate) fn take_turned_away(&mut self, from: Address, home: Option<Path>, calls: u32) {
-        let service = match &home {
-            Some(home) => self.intake.homes.get_mut(home).map(|home| &mut home.service),
-            None => self.intake.service.as_mut(),
-        };
-        service.into_iter().for_each(|service| service.lengthen_line(self.now.moment, calls));
-        self.warn_of_backlog(from, home.as_ref());
-    }
-
-    fn warn_of_backlog(&mut self, gateway: Address, path: Option<&Path>) {
-        let (Intake { homes, crowd, service, is_busy, warned, .. }, now) = (&mut self.intake, self.now.moment);
-        if *crowd < backlog::SHORT {
-            return;
-        }
-        // A home that is one of a crowd is served as fast as its calls come, so its speed says nothing of what it could take.
-        let flooded = path.and_then(|path| homes.get(path)).filter(|home| home.queue.len() > *crowd / 2);
-        let of_home = flooded.and_then(|home| home.service.backlog(now, home.queue.len(), path));
-        let of_shard = service
-            .filter(|_| *is_busy && *crowd > 2 * MOST_OF_A_CROWD)
-            .and_then(|service| service.backlog(now, *crowd, None));
-        for backlog in of_home.into_iter().chain(of_shard).filter(|backlog| warned.is_due(now, gateway, backlog)) {
-            self.mail.send(gateway, Message::Backlog(Box::new(backlog)));
-        }
-    }
-
     /// Returns whether it stopped only because the turn is over.
     pub(crate) fn drain_intake(&mut self) -> bool {
         let Budget { oldest, queued, .. } = self.intake.budget;
         let served = self.serve_oldest(oldest);
         let served = served + self.serve_in_rotation(queued - served);
-        let started = served + std::mem::take(&mut self.intake.unqueued);
-        self.intake.service.iter_mut().for_each(|service| service.note(self.now.moment, started));
-        self.intake.is_busy = served >= queued;
-        self.intake.is_busy
+        self.intake.load.is_busy = served >= queued;
+        self.intake.load.is_busy
     }
 
     fn serve_oldest(&mut self, budget: usize) -> usize {
@@ -379,6 +344,7 @@ impl Engine {
         let mut job = self.new_job(origin, facts, call.to, call.event, call.args);
         (job.home, job.expires) = (home, expires);
         self.heat.note(job.home(), job.facts.seed);
+        self.intake.load.started += 1;
         self.advance(job);
     }
 }

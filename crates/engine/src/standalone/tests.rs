@@ -253,3 +253,35 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
 fn pages_left(world: &Standalone) -> u64 {
     world.pages.0.borrow().values().filter(|page| !loom_pages::fold(&[page]).unwrap().is_empty()).count() as u64
 }
+
+/// Offers more calls than a turn runs, for a second of turns, and returns whose backlogs the gateway was told of.
+fn backlogs_when_swamped(home_of: impl Fn(u64) -> u64) -> Vec<Option<Path>> {
+    let (mut world, mut serial, mut told) = (world(), 0, Vec::new());
+    world.settle();
+    for _ in 0..50 {
+        for _ in 0..1200 {
+            serial += 1;
+            let (client, to) = (serial.to_string().into(), format!("/kind:{}", home_of(serial)).parse().unwrap());
+            let call =
+                Call { client, seq: 1, at: world.now.unix_ms, ack: 0, to, event: "reply".into(), args: args(&0) };
+            let (purpose, caller) = (Purpose::Event, player());
+            let request = Request { ticket: serial, purpose, caller, call, home: None, after: None, waited_ms: 0 };
+            world.engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
+        }
+        world.engine.work(world.now, true);
+        world.now.moment = world.now.moment + Duration::from_millis(20);
+        told.extend(world.engine.outbox().drain(..).filter_map(|(_, message)| match message {
+            Message::Backlog(backlog) => Some(backlog.home),
+            _ => None,
+        }));
+    }
+    told.dedup();
+    told
+}
+
+#[test]
+fn gateways_are_told_whether_one_home_is_flooded_or_the_whole_shard() {
+    let mostly_one = |serial| if serial % 20 == 0 { serial } else { 0 };
+    assert_eq!(backlogs_when_swamped(mostly_one), [Some("/kind:0".parse().unwrap())]);
+    assert_eq!(backlogs_when_swamped(|serial| serial % 100), [None]);
+}

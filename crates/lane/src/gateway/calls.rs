@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_engine::{Backlog, Purpose, Request, Response, limits};
+use loom_engine::{Backlog, Request, Response, limits};
 use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Reply};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use self::sending::dispatch;
 use self::timeouts::SCAN_EVERY;
 use super::Desk;
-use super::doors::{Doors, Standing};
+use super::doors::Doors;
 use crate::ConnectionId;
 
 /// Stands for the node itself, as the maker of errands.
@@ -31,8 +31,6 @@ const MAX_HOPS: u8 = 12;
 const MAX_OPEN: usize = ticket::PLACES;
 const MAX_OPEN_BYTES: usize = 256 << 20;
 const MAX_IN_LINE: usize = 16_384;
-/// A client that comes back less than this before its time is punctual.
-const EARLY: Duration = Duration::from_millis(20);
 /// A bar can't be forgotten while its connection lasts, so one with more barred lines than this is closed.
 const MAX_BARRED_LINES: usize = MAX_OPEN;
 
@@ -45,8 +43,6 @@ pub(crate) struct Calls {
     /// The connections that the lane is to close.
     pub(crate) unruly: HashSet<ConnectionId>,
     doors: Doors,
-    /// How many calls have found a door shut.
-    pub(crate) turned_away: u64,
     serial: u64,
     scan_at: Moment,
     /// The place at which the scan goes on.
@@ -113,7 +109,6 @@ impl Calls {
             connections,
             unruly,
             doors: Doors::default(),
-            turned_away: 0,
             serial: seed,
             scan_at,
             scanned: 0,
@@ -125,6 +120,10 @@ impl Calls {
         self.open.len()
     }
 
+    pub(crate) fn turned_away(&self) -> u64 {
+        self.doors.turned_away
+    }
+
     pub(crate) fn take(&mut self, desk: &mut Desk<'_>, connection: ConnectionId, mut request: Request) {
         let (call, key) = (&request.call, (connection, request.call.client.clone()));
         // Routing such a path takes time that grows with the square of its length, and no map could hold it.
@@ -132,7 +131,12 @@ impl Calls {
             let why = format!("a path has at most {} bytes", limits::PATH_BYTES);
             return self.refuse(desk, key, call.seq, CallError::new(ErrorCode::BadRequest, why));
         }
-        let barred_clients = self.connections.entry(connection).or_default();
+        // Over HTTP every retry has a new connection, and would otherwise never be seen to have waited.
+        let mut is_first = false;
+        let barred_clients = self.connections.entry(connection).or_insert_with(|| {
+            is_first = true;
+            HashSet::default()
+        });
         let line = self.lines.entry(key.clone()).or_default();
         let is_back = !line.barred.is_empty() && {
             while line.barred.first().is_some_and(|&barred| barred <= call.ack) {
@@ -140,42 +144,27 @@ impl Calls {
             }
             line.unbar(call.seq, &call.client, barred_clients)
         };
-        let (now, has_doors) = (desk.now, !self.doors.is_empty() && request.purpose == Purpose::Event);
-        let is_early = now + EARLY < line.expected;
+        let at = line.calls.partition_point(|&(seq, _)| seq < call.seq);
         let refusal = if line.barred.first().is_some_and(|&barred| barred < call.seq) {
-            if has_doors && !is_back {
-                self.doors.book(desk, request.home(), Standing::Newcomer);
-            }
-            if is_early { come_back(line.expected - now) } else { out_of_turn() }
+            self.doors.put_behind(desk, &request, is_back, line.expected).unwrap_or_else(out_of_turn)
         } else if desk.directory.root_shard().is_none() {
             CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet")
+        } else if let Some(&(_, place)) = line.calls.get(at).filter(|&&(seq, _)| seq == call.seq) {
+            return self.open[place].copies += 1;
+        } else if let Some(refusal) = self.doors.turn_away(desk, &request, is_back || is_first, &mut line.expected) {
+            refusal
+        } else if line.calls.len() >= MAX_IN_LINE || self.open.len() >= MAX_OPEN || self.bytes >= MAX_OPEN_BYTES {
+            loom_engine::overloaded("this node has too many open calls", self.serial ^ call.seq)
         } else {
-            let standing = if is_back && !is_early { Standing::HasWaited } else { Standing::Newcomer };
-            match line.calls.binary_search_by_key(&call.seq, |&(seq, _)| seq) {
-                Ok(at) => return self.open[line.calls[at].1].copies += 1,
-                Err(_) if has_doors && self.doors.is_shut(desk, request.home(), standing) => {
-                    // One that comes too soon keeps its turn, and gains nothing.
-                    if !is_early {
-                        line.expected = self.doors.book(desk, request.home(), standing);
-                    }
-                    self.turned_away += 1;
-                    come_back(line.expected - now)
-                }
-                Err(at)
-                    if line.calls.len() < MAX_IN_LINE && self.open.len() < MAX_OPEN && self.bytes < MAX_OPEN_BYTES =>
-                {
-                    let entry = self.open.vacant_entry();
-                    line.calls.insert(at, (call.seq, entry.key()));
-                    self.bytes += call.args.bytes.len();
-                    self.serial = self.serial.wrapping_add(1);
-                    request.ticket = ticket::new(self.serial, entry.key());
-                    let (request, arrived) = (Some(Box::new(request)), desk.now);
-                    entry.insert(Open { connection, request, arrived, sent: None, bounced: false, hops: 0, copies: 1 });
-                    self.scan_at = self.scan_at.min(desk.now + SCAN_EVERY);
-                    return dispatch(&mut self.open, desk, line, at);
-                }
-                Err(_) => loom_engine::overloaded("this node has too many open calls", self.serial ^ call.seq),
-            }
+            let entry = self.open.vacant_entry();
+            line.calls.insert(at, (call.seq, entry.key()));
+            self.bytes += call.args.bytes.len();
+            self.serial = self.serial.wrapping_add(1);
+            request.ticket = ticket::new(self.serial, entry.key());
+            let (request, arrived) = (Some(Box::new(request)), desk.now);
+            entry.insert(Open { connection, request, arrived, sent: None, bounced: false, hops: 0, copies: 1 });
+            self.scan_at = self.scan_at.min(desk.now + SCAN_EVERY);
+            return dispatch(&mut self.open, desk, line, at);
         };
         self.refuse(desk, key, call.seq, refusal);
     }
@@ -302,11 +291,6 @@ impl Calls {
 
 fn out_of_turn() -> CallError {
     CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
-}
-
-fn come_back(after: Duration) -> CallError {
-    let after_ms = Some(after.as_millis() as u32);
-    CallError { after_ms, ..CallError::new(ErrorCode::Overloaded, "too many calls are waiting") }
 }
 
 fn answer(desk: &mut Desk<'_>, open: Open, outcome: Outcome, via: Option<CompactString>) {

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use loom_engine::{Backlog, Message};
-use loom_protocol::Path;
+use loom_engine::{Backlog, Message, Purpose, Request};
+use loom_protocol::{CallError, ErrorCode, Path};
 use loom_units::{HashMap, Moment, ShardId};
 
 use super::Desk;
@@ -16,6 +16,8 @@ use crate::packet::Letter;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// A call that finds no room at its time is put off by this part of the line. It has been counted once, and is not again.
 const PUT_OFF_BY: u32 = 2;
+/// A client that comes back less than this before its time is not early.
+const PUNCTUAL: Duration = Duration::from_millis(20);
 /// A door is forgotten once it has been open for this long.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
@@ -23,17 +25,18 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 pub(super) struct Doors {
     shards: HashMap<ShardId, Door>,
     homes: HashMap<Path, Door>,
+    pub(super) turned_away: u64,
 }
 
 /// Whether a call has waited outside already.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Standing {
+enum Standing {
     Newcomer,
     HasWaited,
 }
 
 struct Door {
-    /// A home that has moved has left its queue behind.
+    /// The door counts only while this owns the home: one that moves leaves its queue behind.
     shard: ShardId,
     shut_to_newcomers_until: Moment,
     shut_to_all_until: Moment,
@@ -48,6 +51,7 @@ impl Door {
         now < if standing == Standing::HasWaited { self.shut_to_all_until } else { self.shut_to_newcomers_until }
     }
 
+    /// Returns when a call is to come back.
     fn book(&mut self, now: Moment, standing: Standing) -> Moment {
         let line = (self.line_ends - now).clamp(SHORTEST_PAUSE, Backlog::LONGEST_LINE);
         if standing == Standing::HasWaited {
@@ -87,19 +91,51 @@ impl Doors {
         };
     }
 
-    pub(super) fn is_shut(&mut self, desk: &Desk<'_>, home: &Path, standing: Standing) -> bool {
-        self.before(desk, home).any(|door| door.is_shut(desk.now, standing))
+    /// Refuses a call if a door is shut to it. It `is_back` after a retryable error, and its client is `expected` then.
+    #[inline]
+    pub(super) fn turn_away(
+        &mut self,
+        desk: &Desk<'_>,
+        request: &Request,
+        is_back: bool,
+        expected: &mut Moment,
+    ) -> Option<CallError> {
+        if self.is_empty() {
+            return None;
+        }
+        let (now, is_early) = (desk.now, desk.now + PUNCTUAL < *expected);
+        let standing = if is_back && !is_early { Standing::HasWaited } else { Standing::Newcomer };
+        if !self.before(desk, request).any(|door| door.is_shut(now, standing)) {
+            return None;
+        }
+        // One that comes too soon keeps its time, and gains nothing.
+        if !is_early {
+            *expected = self.before(desk, request).map(|door| door.book(now, standing)).max()?;
+        }
+        self.turned_away += 1;
+        Some(come_back(*expected - now))
     }
 
-    /// Adds a call to the lines on the way to `home`, and returns when it is to come back.
-    pub(super) fn book(&mut self, desk: &Desk<'_>, home: &Path, standing: Standing) -> Moment {
-        let times = self.before(desk, home).map(|door| door.book(desk.now, standing));
-        times.max().unwrap_or(desk.now)
+    /// A call that can't pass its client's refused one comes back with that, and so lengthens the line too.
+    pub(super) fn put_behind(
+        &mut self,
+        desk: &Desk<'_>,
+        request: &Request,
+        is_back: bool,
+        expected: Moment,
+    ) -> Option<CallError> {
+        let pause = Some(expected - desk.now).filter(|&pause| pause > PUNCTUAL)?;
+        if !is_back {
+            self.before(desk, request).for_each(|door| _ = door.book(desk.now, Standing::Newcomer));
+        }
+        self.turned_away += 1;
+        Some(come_back(pause))
     }
 
-    fn before(&mut self, desk: &Desk<'_>, home: &Path) -> impl Iterator<Item = &mut Door> + use<'_> {
-        let shard = desk.router.routes.borrow().owner(home);
-        let of_home = self.homes.get_mut(home).filter(|door| Some(door.shard) == shard);
+    /// The doors on a call's way. An operator's errand passes them all.
+    fn before(&mut self, desk: &Desk<'_>, request: &Request) -> impl Iterator<Item = &mut Door> + use<'_> {
+        let shard = desk.router.routes.borrow().owner(request.home()).filter(|_| request.purpose == Purpose::Event);
+        let of_home = self.homes.get_mut(request.home()).filter(|door| Some(door.shard) == shard);
         shard.and_then(|shard| self.shards.get_mut(&shard)).into_iter().chain(of_home)
     }
 
@@ -108,4 +144,9 @@ impl Doors {
         self.shards.retain(|_, door| door.review(desk, None));
         self.homes.retain(|home, door| door.review(desk, Some(home)));
     }
+}
+
+fn come_back(after: Duration) -> CallError {
+    let after_ms = Some(after.as_millis() as u32);
+    CallError { after_ms, ..CallError::new(ErrorCode::Overloaded, "too many calls are waiting") }
 }

@@ -60,3 +60,69 @@ fn calls_that_fail_after_their_connection_has_closed_leave_nothing() {
         assert!(calls.open.is_empty() && calls.lines.is_empty());
     });
 }
+
+fn backlog(home: Option<&str>, long_ms: u64, full_ms: u64) -> Backlog {
+    let [long_for, full_for, line, per_call] = [long_ms, full_ms, 2000, 10].map(Duration::from_millis);
+    Backlog { home: home.map(|home| home.parse().unwrap()), long_for, full_for, line, per_call }
+}
+
+/// The pause that the call is refused with, if it is.
+fn pause_for(calls: &mut Calls, desk: &mut Desk<'_>, (client, seq): (&str, u64), to: &str) -> Option<u32> {
+    let mut request = request(seq, to);
+    request.call.client = client.into();
+    calls.connections.entry(CONNECTION).or_default();
+    calls.take(desk, CONNECTION, request);
+    match desk.to_clients.pop()? {
+        (_, NodeMessage::Reply(Reply { outcome: Outcome::Error(error), .. })) => error.after_ms,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn refused_clients_come_back_as_far_apart_as_their_calls_take() {
+    with_gateway(|calls, desk| {
+        calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0));
+        let pauses = [("a", 1), ("a", 2), ("a", 3), ("b", 1), ("c", 1)].map(|id| pause_for(calls, desk, id, "/"));
+        assert_eq!(pauses, [2000, 2000, 2000, 2030, 2040].map(Some));
+        assert_eq!(calls.len(), 0);
+    });
+}
+
+#[test]
+fn a_client_that_has_waited_passes_newcomers_but_not_by_coming_early() {
+    with_gateway(|calls, desk| {
+        let mut pause_at = |ms, full_ms, id| {
+            desk.now = Moment(0) + Duration::from_millis(ms);
+            calls.handle_backlog(desk.now, SHARD, backlog(None, 500, full_ms));
+            pause_for(calls, desk, id, "/")
+        };
+        assert_eq!(pause_at(0, 0, ("a", 1)), Some(2000));
+        assert_eq!(pause_at(50, 0, ("a", 1)), Some(1950));
+        assert_eq!(pause_at(2000, 200, ("a", 1)), Some(1205), "the queue is full");
+        assert_eq!(pause_at(3205, 0, ("a", 1)), None);
+        assert!(pause_at(3205, 0, ("a", 2)).is_some());
+    });
+}
+
+#[test]
+fn a_flooded_home_turns_away_only_its_own_calls_and_only_for_a_while() {
+    with_gateway(|calls, desk| {
+        calls.handle_backlog(desk.now, SHARD, backlog(Some("/room:1"), 500, 500));
+        assert!(pause_for(calls, desk, ("a", 1), "/room:1").is_some());
+        assert_eq!(pause_for(calls, desk, ("b", 1), "/room:2"), None);
+        desk.now = desk.now + Duration::from_millis(500);
+        assert_eq!(pause_for(calls, desk, ("c", 1), "/room:1"), None);
+        desk.now = desk.now + Duration::from_secs(2);
+        calls.poll(desk);
+        assert!(calls.doors.is_empty());
+    });
+}
+
+#[test]
+fn a_call_with_a_connection_of_its_own_needs_only_room() {
+    with_gateway(|calls, desk| {
+        calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0));
+        calls.take(desk, CONNECTION, request(1, "/"));
+        assert_eq!(calls.len(), 1);
+    });
+}
