@@ -21,6 +21,7 @@ use self::sending::dispatch;
 use self::timeouts::SCAN_EVERY;
 use super::Desk;
 use super::doors::Doors;
+use super::refusals::{Appointment, Refusals};
 use crate::ConnectionId;
 
 /// Stands for the node itself, as the maker of errands.
@@ -43,6 +44,7 @@ pub(crate) struct Calls {
     /// The connections that the lane is to close.
     pub(crate) unruly: HashSet<ConnectionId>,
     doors: Doors,
+    refusals: Refusals,
     serial: u64,
     scan_at: Moment,
     /// The place at which the scan goes on.
@@ -60,8 +62,7 @@ struct Line {
     calls: SmallVec<[(u64, usize); 2]>,
     /// The calls that got a retryable error and have not come again. No later call may pass them.
     barred: BTreeSet<u64>,
-    /// When a door last asked the client to come back.
-    expected: Moment,
+    appointment: Appointment,
 }
 
 impl Line {
@@ -109,6 +110,7 @@ impl Calls {
             connections,
             unruly,
             doors: Doors::default(),
+            refusals: Refusals::default(),
             serial: seed,
             scan_at,
             scanned: 0,
@@ -121,7 +123,7 @@ impl Calls {
     }
 
     pub(crate) fn turned_away(&self) -> u64 {
-        self.doors.turned_away
+        self.refusals.total
     }
 
     pub(crate) fn take(&mut self, desk: &mut Desk<'_>, connection: ConnectionId, mut request: Request) {
@@ -145,14 +147,22 @@ impl Calls {
             line.unbar(call.seq, &call.client, barred_clients)
         };
         let at = line.calls.partition_point(|&(seq, _)| seq < call.seq);
-        let refusal = if line.barred.first().is_some_and(|&barred| barred < call.seq) {
-            self.doors.put_behind(desk, &request, is_back, line.expected).unwrap_or_else(out_of_turn)
+        let is_out_of_turn = line.barred.first().is_some_and(|&barred| barred < call.seq);
+        let refusal = if is_out_of_turn && desk.now < line.appointment.time {
+            if !is_back {
+                self.doors.put_behind(desk, &request);
+            }
+            self.refusals.hold(desk, key.clone(), call.seq, &mut line.appointment);
+            return self.bar(desk, key, call.seq);
+        } else if is_out_of_turn {
+            out_of_turn()
         } else if desk.directory.root_shard().is_none() {
             CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet")
         } else if let Some(&(_, place)) = line.calls.get(at).filter(|&&(seq, _)| seq == call.seq) {
             return self.open[place].copies += 1;
-        } else if let Some(refusal) = self.doors.turn_away(desk, &request, is_back || is_first, &mut line.expected) {
-            refusal
+        } else if self.doors.turns_away(desk, &request, is_back || is_first, &mut line.appointment.time) {
+            self.refusals.hold(desk, key.clone(), call.seq, &mut line.appointment);
+            return self.bar(desk, key, call.seq);
         } else if line.calls.len() >= MAX_IN_LINE || self.open.len() >= MAX_OPEN || self.bytes >= MAX_OPEN_BYTES {
             loom_engine::overloaded("this node has too many open calls", self.serial ^ call.seq)
         } else {

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use loom_engine::{Backlog, Message, Purpose, Request};
-use loom_protocol::{CallError, ErrorCode, Path};
+use loom_protocol::Path;
 use loom_units::{HashMap, Moment, ShardId};
 
 use super::Desk;
@@ -25,7 +25,6 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 pub(super) struct Doors {
     shards: HashMap<ShardId, Door>,
     homes: HashMap<Path, Door>,
-    pub(super) turned_away: u64,
 }
 
 /// Whether a call has waited outside already.
@@ -91,45 +90,31 @@ impl Doors {
         };
     }
 
-    /// Refuses a call if a door is shut to it. It `is_back` after a retryable error, and its client is `expected` then.
+    /// Whether a door is shut to a call. It `is_back` after a retryable error, and its client is `expected` then.
     #[inline]
-    pub(super) fn turn_away(
+    pub(super) fn turns_away(
         &mut self,
         desk: &Desk<'_>,
         request: &Request,
         is_back: bool,
         expected: &mut Moment,
-    ) -> Option<CallError> {
+    ) -> bool {
         if self.is_empty() {
-            return None;
+            return false;
         }
         let (now, is_early) = (desk.now, desk.now + PUNCTUAL < *expected);
         let standing = if is_back && !is_early { Standing::HasWaited } else { Standing::Newcomer };
-        if !self.before(desk, request).any(|door| door.is_shut(now, standing)) {
-            return None;
-        }
+        let is_shut = self.before(desk, request).any(|door| door.is_shut(now, standing));
         // One that comes too soon keeps its time, and gains nothing.
-        if !is_early {
-            *expected = self.before(desk, request).map(|door| door.book(now, standing)).max()?;
+        if is_shut && !is_early {
+            *expected = self.before(desk, request).map(|door| door.book(now, standing)).fold(now, Moment::max);
         }
-        self.turned_away += 1;
-        Some(come_back(*expected - now))
+        is_shut
     }
 
-    /// A call that can't pass its client's refused one comes back with that, and so lengthens the line too.
-    pub(super) fn put_behind(
-        &mut self,
-        desk: &Desk<'_>,
-        request: &Request,
-        is_back: bool,
-        expected: Moment,
-    ) -> Option<CallError> {
-        let pause = Some(expected - desk.now).filter(|&pause| pause > PUNCTUAL)?;
-        if !is_back {
-            self.before(desk, request).for_each(|door| _ = door.book(desk.now, Standing::Newcomer));
-        }
-        self.turned_away += 1;
-        Some(come_back(pause))
+    /// A new call can't pass its client's refused one. It will come back with that, and so lengthens the line too.
+    pub(super) fn put_behind(&mut self, desk: &Desk<'_>, request: &Request) {
+        self.before(desk, request).for_each(|door| _ = door.book(desk.now, Standing::Newcomer));
     }
 
     /// The doors on a call's way. An operator's errand passes them all.
@@ -144,9 +129,4 @@ impl Doors {
         self.shards.retain(|_, door| door.review(desk, None));
         self.homes.retain(|home, door| door.review(desk, Some(home)));
     }
-}
-
-fn come_back(after: Duration) -> CallError {
-    let after_ms = Some(after.as_millis() as u32);
-    CallError { after_ms, ..CallError::new(ErrorCode::Overloaded, "too many calls are waiting") }
 }

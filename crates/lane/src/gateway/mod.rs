@@ -3,6 +3,7 @@
 
 mod calls;
 mod doors;
+mod refusals;
 mod subscriptions;
 
 use loom_cluster::Directory;

@@ -61,58 +61,77 @@ fn calls_that_fail_after_their_connection_has_closed_leave_nothing() {
     });
 }
 
-fn backlog(home: Option<&str>, long_ms: u64, full_ms: u64) -> Backlog {
-    let [long_for, full_for, line, per_call] = [long_ms, full_ms, 2000, 10].map(Duration::from_millis);
+fn backlog(home: Option<&str>, long_ms: u64, full_ms: u64, line_ms: u64) -> Backlog {
+    let [long_for, full_for, line, per_call] = [long_ms, full_ms, line_ms, 10].map(Duration::from_millis);
     Backlog { home: home.map(|home| home.parse().unwrap()), long_for, full_for, line, per_call }
 }
 
-/// The pause that the call is refused with, if it is.
-fn pause_for(calls: &mut Calls, desk: &mut Desk<'_>, (client, seq): (&str, u64), to: &str) -> Option<u32> {
-    let mut request = request(seq, to);
+fn at_ms(ms: u64) -> Moment {
+    Moment(0) + Duration::from_millis(ms)
+}
+
+/// Whether the call is let in, on a connection that has been used before.
+fn gets_in(calls: &mut Calls, desk: &mut Desk<'_>, (client, seq): (&str, u64), to: &str) -> bool {
+    let (mut request, open) = (request(seq, to), calls.len());
     request.call.client = client.into();
     calls.connections.entry(CONNECTION).or_default();
     calls.take(desk, CONNECTION, request);
-    match desk.to_clients.pop()? {
-        (_, NodeMessage::Reply(Reply { outcome: Outcome::Error(error), .. })) => error.after_ms,
-        other => panic!("{other:?}"),
+    calls.len() > open
+}
+
+/// Lets time pass until no refusal is held. Returns when each left and its `after_ms`.
+fn await_refusals(calls: &mut Calls, desk: &mut Desk<'_>) -> Vec<(u64, u32)> {
+    let mut refusals = Vec::new();
+    loop {
+        let (next, now) = (calls.refusals.poll(desk), (desk.now - at_ms(0)).as_millis() as u64);
+        refusals.extend(desk.to_clients.drain(..).map(|(_, message)| match message {
+            NodeMessage::Reply(Reply { outcome: Outcome::Error(error), .. }) => (now, error.after_ms.unwrap()),
+            other => panic!("{other:?}"),
+        }));
+        if next == Moment::NEVER {
+            return refusals;
+        }
+        desk.now = next;
     }
 }
 
 #[test]
-fn refused_clients_come_back_as_far_apart_as_their_calls_take() {
+fn refused_clients_hear_of_it_as_far_apart_as_their_calls_take() {
     with_gateway(|calls, desk| {
-        calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0));
-        let pauses = [("a", 1), ("a", 2), ("a", 3), ("b", 1), ("c", 1)].map(|id| pause_for(calls, desk, id, "/"));
-        assert_eq!(pauses, [2000, 2000, 2000, 2030, 2040].map(Some));
-        assert_eq!(calls.len(), 0);
+        calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0, 2000));
+        for id in [("a", 1), ("a", 2), ("a", 3), ("b", 1), ("c", 1)] {
+            assert!(!gets_in(calls, desk, id, "/"));
+        }
+        assert_eq!(await_refusals(calls, desk), [2000, 2000, 2000, 2030, 2040].map(|at| (at, 0)));
     });
 }
 
 #[test]
 fn a_client_that_has_waited_passes_newcomers_but_not_by_coming_early() {
     with_gateway(|calls, desk| {
-        let mut pause_at = |ms, full_ms, id| {
-            desk.now = Moment(0) + Duration::from_millis(ms);
-            calls.handle_backlog(desk.now, SHARD, backlog(None, 500, full_ms));
-            pause_for(calls, desk, id, "/")
+        let mut refusals_at = |ms, full_ms, id| {
+            desk.now = at_ms(ms);
+            calls.handle_backlog(desk.now, SHARD, backlog(None, 500, full_ms, 8000));
+            gets_in(calls, desk, id, "/");
+            await_refusals(calls, desk)
         };
-        assert_eq!(pause_at(0, 0, ("a", 1)), Some(2000));
-        assert_eq!(pause_at(50, 0, ("a", 1)), Some(1950));
-        assert_eq!(pause_at(2000, 200, ("a", 1)), Some(1205), "the queue is full");
-        assert_eq!(pause_at(3205, 0, ("a", 1)), None);
-        assert!(pause_at(3205, 0, ("a", 2)).is_some());
+        assert_eq!(refusals_at(0, 0, ("a", 1)), [(3000, 5000)]);
+        assert_eq!(refusals_at(3000, 0, ("a", 1)), [(6000, 2000)]);
+        assert_eq!(refusals_at(8000, 200, ("a", 1)), [(11_000, 1205)], "the queue is full");
+        assert_eq!(refusals_at(12_205, 0, ("a", 1)), []);
+        assert_eq!(refusals_at(12_205, 0, ("a", 2)).len(), 1);
     });
 }
 
 #[test]
 fn a_flooded_home_turns_away_only_its_own_calls_and_only_for_a_while() {
     with_gateway(|calls, desk| {
-        calls.handle_backlog(desk.now, SHARD, backlog(Some("/room:1"), 500, 500));
-        assert!(pause_for(calls, desk, ("a", 1), "/room:1").is_some());
-        assert_eq!(pause_for(calls, desk, ("b", 1), "/room:2"), None);
-        desk.now = desk.now + Duration::from_millis(500);
-        assert_eq!(pause_for(calls, desk, ("c", 1), "/room:1"), None);
-        desk.now = desk.now + Duration::from_secs(2);
+        calls.handle_backlog(desk.now, SHARD, backlog(Some("/room:1"), 500, 500, 2000));
+        assert!(!gets_in(calls, desk, ("a", 1), "/room:1"));
+        assert!(gets_in(calls, desk, ("b", 1), "/room:2"));
+        desk.now = at_ms(500);
+        assert!(gets_in(calls, desk, ("c", 1), "/room:1"));
+        desk.now = at_ms(2500);
         calls.poll(desk);
         assert!(calls.doors.is_empty());
     });
@@ -121,7 +140,7 @@ fn a_flooded_home_turns_away_only_its_own_calls_and_only_for_a_while() {
 #[test]
 fn a_call_with_a_connection_of_its_own_needs_only_room() {
     with_gateway(|calls, desk| {
-        calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0));
+        calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0, 2000));
         calls.take(desk, CONNECTION, request(1, "/"));
         assert_eq!(calls.len(), 1);
     });

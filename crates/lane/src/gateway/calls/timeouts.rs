@@ -25,6 +25,10 @@ const MAX_SILENCE: Duration = Duration::from_millis(1200);
 impl Calls {
     /// Times calls out, and returns when to look again.
     pub(crate) fn poll(&mut self, desk: &mut Desk<'_>) -> Moment {
+        self.refusals.poll(desk).min(self.scan(desk))
+    }
+
+    fn scan(&mut self, desk: &mut Desk<'_>) -> Moment {
         let now = desk.now;
         if now < self.scan_at {
             return self.scan_at;
