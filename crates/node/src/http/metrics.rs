@@ -34,7 +34,7 @@ const GAUGES: &[(&str, &str, Part)] = &[
 const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_events", "Events that ran to their end here.", |lane| lane.gauges.events),
     ("loom_cross_shard_events", "Those of them that spanned shards.", |lane| lane.gauges.cross_shard_events),
-    ("loom_overloaded", "Calls that found a queue full.", |lane| lane.gauges.overloaded),
+    ("loom_overloaded", "Calls that found a queue full or too long.", |lane| lane.gauges.overloaded),
     ("loom_elections", "Elections won.", |lane| lane.gauges.elections),
     ("loom_moves", "Subtrees moved away.", |lane| lane.gauges.moves),
     ("loom_repair_bytes_read", "Bytes read to bring other copies up to date.", |lane| lane.gauges.repair_bytes_read),
