@@ -7,6 +7,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [A handler is run again, instead of waiting](run-again-instead-of-waiting.md): how an event spans shards and holds no lock at home.
 - [Wide reads, and the order of outputs](wide-reads-and-output-order.md): a consistent audit that stops writers for one round trip.
 - [Overload](overload.md): why calls wait rather than being refused, and when a flood is refused early.
+- [A line outside the door](a-line-outside.md): how refusals came to be all that a saturated node did, and four tries at stopping that.
 - [Waits in a saturated cluster](waits-when-saturated.md): short turns, limits that follow commits, and queues ordered by age.
 - [A convoy that fed itself](convoys.md): four causes of a collapse in a room that travellers pass through.
 - [Moving a room of 50 MB](moving-a-large-room.md): where the pause went, and what is left of it.

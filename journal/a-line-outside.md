@@ -21,7 +21,7 @@ the cost of an event by up to a third, so only large differences mean anything. 
 | 3. a call that is put off again is not counted again; queues go by the gateway's clock | | 186,000 to 213,000; 5.9 s | 153,000 to 169,000; **17 s** |
 | 4. the refusal itself is held back, for up to 3 s (kept) | 137,000 to 176,000; impatient, 105,000 to 132,000 | | 203,000 to 218,000; 6.7 s |
 
-Rows 1 and 2 are ROW1 and ROW2. [`docs/performance.md`](../docs/performance.md#overload) has old and new on a quiet machine.
+Rows 1 and 2 are 6290dc1 and 9e7a640. [`docs/performance.md`](../docs/performance.md#overload) has old and new on a quiet machine.
 
 ## What we guessed wrong
 - **That a gateway could measure its own share (1).** One that was refusing got few answers, so it gave long pauses, and got fewer. A popular
@@ -34,7 +34,7 @@ Rows 1 and 2 are ROW1 and ROW2. [`docs/performance.md`](../docs/performance.md#o
   until a queue is 4 s long. A node has 5 s to answer, so it now uses 3 of them, at about 50 bytes a call.
 - **That each call would be refused once.** It is so when the backlog is steady. While it grows by several seconds a second, it outruns the longest
   pause that we allow, and the crowd's calls were refused three times each. That limit is there so that a disk which stalls for two
-  seconds can't send anyone away for twenty.
+  seconds can't send anyone away for twenty. Pauses were also limited to 20 s in rows 1 and 2, and 30 s in the others. It is now a minute.
 
 ## What else it mended
 Queues no longer go by `at`, so a client's clock gains it nothing, as the protocol promises. The old rule for a flooded home, and the

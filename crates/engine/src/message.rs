@@ -144,7 +144,7 @@ pub struct Backlog {
 
 impl Backlog {
     /// No client is asked to wait for longer.
-    pub const LONGEST_LINE: Duration = Duration::from_secs(30);
+    pub const LONGEST_LINE: Duration = Duration::from_secs(60);
 }
 
 /// The call that a pipelined one follows.
