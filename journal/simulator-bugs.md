@@ -114,6 +114,13 @@ the snapshot. That includes one that a roll call waits for, which no seed had sh
 unpaced snapshot costs the other shards of a real lane was not measured.
 Tests, in `loom-replica`: `a_snapshot_keeps_its_pace_only_while_the_shard_can_commit_without_it` and `a_snapshot_that_a_roll_call_waits_for_is_not_paced`.
 
+**17. A copy said that it had caught up before its disk did** (a shard waited for `salvage`; seed 373402). A wiped copy installed a snapshot
+and called itself a voter, while a flush of about a second still held the state that said "stale". The storm believed it and harmed two more disks, and a
+power loss made it stale again: three in all. Nothing was lost, since its votes and acknowledgements waited for that flush, and its leader
+had not counted it for `tolerates`. But a leader chosen by roll call vouches for itself by the same account. That account now says "stale" until the
+flush. The simulator is unchanged, but it goes by that account, so it now harms the next disk one flush later.
+Test, in `loom-replica`: `a_copy_that_says_it_has_caught_up_is_not_stale_again_after_a_power_loss`.
+
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
 ## Bugs in the simulator

@@ -111,6 +111,9 @@ impl Replica {
     pub(super) fn improve_standing(&mut self) {
         if let Some(index) = self.following.admission.filter(|index| self.following.agreed >= *index) {
             let earned = if self.committed() >= index { Standing::Voter } else { Standing::Unproven };
+            if self.standing == Standing::KnownStale {
+                self.writer.note_recovery();
+            }
             self.standing = self.standing.min(earned);
         }
     }

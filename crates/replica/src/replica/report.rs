@@ -24,13 +24,18 @@ impl Replica {
             changing: self.is_changing(),
             copies: self.members.all().map(|node| self.copy_view(now, node)).collect(),
             roll_call: self.roll_call_view(now),
-            standing: self.standing,
+            standing: self.durable_standing(),
             committed: self.committed(),
             applied: self.applied(),
             checkpointed: self.checkpoints.covered,
             disk_trouble: self.writer.trouble().cloned(),
             counters: self.counters,
         }
+    }
+
+    /// A copy counts as a lost disk until its disk too says that it has caught up.
+    fn durable_standing(&self) -> Standing {
+        if self.writer.is_recovery_unflushed() { Standing::KnownStale } else { self.standing }
     }
 
     pub(super) fn is_healthy(&self, now: Moment, node: NodeId) -> bool {
@@ -42,9 +47,9 @@ impl Replica {
             return CopyView {
                 node,
                 nonce: self.post.nonce,
-                standing: Some(self.standing),
+                standing: Some(self.durable_standing()),
                 reachable: true,
-                healthy: self.standing == Standing::Voter && self.writer.trouble().is_none(),
+                healthy: self.durable_standing() == Standing::Voter && self.writer.trouble().is_none(),
                 lag: self.committed().saturating_sub(self.writer.flushed),
                 receiving_snapshot: self.incoming.is_some(),
             };

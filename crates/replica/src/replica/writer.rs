@@ -20,6 +20,8 @@ pub(super) struct Writer {
     /// The last membership whose commit is durable.
     pub(super) flushed_members_version: u64,
     flushed_serial: u64,
+    /// The last append from before the copy ceased to be known stale.
+    last_stale_serial: Option<u64>,
     log_jobs: VecDeque<(Moment, LogTicket)>,
     page_jobs: VecDeque<PageTicket>,
     log_trouble: Option<String>,
@@ -55,6 +57,7 @@ impl Writer {
             flushed: 0,
             flushed_members_version: 0,
             flushed_serial: mark.serial,
+            last_stale_serial: None,
             log_jobs: VecDeque::new(),
             page_jobs: VecDeque::new(),
             log_trouble: None,
@@ -65,6 +68,16 @@ impl Writer {
     /// Makes the next round write the state.
     pub(super) fn insist(&mut self) {
         self.written = None;
+    }
+
+    /// The copy is no longer known stale, which the next round will write.
+    pub(super) fn note_recovery(&mut self) {
+        self.last_stale_serial = Some(self.mark.serial);
+    }
+
+    /// Whether a power loss would still undo that.
+    pub(super) fn is_recovery_unflushed(&self) -> bool {
+        self.last_stale_serial.is_some_and(|serial| self.flushed_serial <= serial)
     }
 
     pub(super) fn trouble(&self) -> Option<&String> {

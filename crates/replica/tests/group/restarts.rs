@@ -280,3 +280,17 @@ fn a_wiped_founder_does_not_found_the_shard_again() {
     world.cut(&[]);
     assert_stuck(&mut world);
 }
+
+#[test]
+fn a_copy_that_says_it_has_caught_up_is_not_stale_again_after_a_power_loss() {
+    for needs_snapshot in [false, true] {
+        let mut world = World::five();
+        world.write(if needs_snapshot { 200 } else { 1 });
+        world.restart_with(4, Folder::default());
+        world.nodes[4].flush_steps = 400;
+        world.run_until("it has caught up", |world| world.standing(4) == Some(Standing::Voter));
+        world.power_off(4);
+        world.start(4);
+        assert_eq!(world.standing(4), Some(Standing::Unproven));
+    }
+}
