@@ -12,7 +12,7 @@ use crate::{
 
 /// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel. `store` sets
 /// a cell to a megabyte, and `clear` removes all those. `arm` sets as many timers as it may. `create`, `detach` and
-/// `delete` do that to the child that they are told, and `alternate` writes to it and its owner in turn.
+/// `delete` do that to the child that they are told, and `alternate` writes to it and its owner in turn. `emit` emits.
 struct Obliging;
 
 impl Application for Obliging {
@@ -45,6 +45,10 @@ impl Application for Obliging {
             "alternate" => {
                 let Reach::Here(child) = scope.reach_child("kind", &name()) else { unreachable!("there is one shard") };
                 (0..60_000).for_each(|_| [&scope, &child].iter().for_each(|it| it.add(FieldId::of("count"), &[], 1)));
+                Vec::new()
+            }
+            "emit" => {
+                scope.emit(&args.bytes);
                 Vec::new()
             }
             "create" => vec![scope.create_child("kind", &name()).into()],
@@ -284,4 +288,32 @@ fn gateways_are_told_whether_one_home_is_flooded_or_the_whole_shard() {
     let mostly_one = |serial| if serial % 20 == 0 { serial } else { 0 };
     assert_eq!(backlogs_when_swamped(mostly_one), [Some("/kind:0".parse().unwrap())]);
     assert_eq!(backlogs_when_swamped(|serial| serial % 100), [None]);
+}
+
+/// Emits a hundred outputs a second at the root, which a gateway watches or not.
+fn emit_for(world: &mut Standalone, seconds: u32, is_watched: bool) {
+    for _ in 0..seconds {
+        if is_watched {
+            world.outputs(&Path::root(), u64::MAX);
+        }
+        (0..100).for_each(|_| _ = world.call(&player(), &Path::root(), "emit", args(&0)));
+        world.advance(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_subscriber_whose_outputs_were_stuck_on_the_way_can_still_resume() {
+    let mut world = world();
+    emit_for(&mut world, 100, true);
+    emit_for(&mut world, 10, false);
+    assert_eq!(world.outputs(&Path::root(), 1)[0].n, 1);
+}
+
+#[test]
+fn old_outputs_are_forgotten_even_with_subscribers_and_sooner_without() {
+    let mut world = world();
+    emit_for(&mut world, 150, true);
+    assert!(world.outputs(&Path::root(), 1).len() < 12_200);
+    emit_for(&mut world, 40, false);
+    assert!(world.outputs(&Path::root(), 1).len() < 1300);
 }

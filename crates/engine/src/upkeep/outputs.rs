@@ -18,13 +18,26 @@ use crate::{Address, Engine, Feed, Message, Route, Watch};
 
 /// A quiet context keeps up to two chunks however old they are, and a busy one makes and erases a page for each.
 const CHUNK: u64 = 64;
-/// How long outputs are kept, and how many chunks of them. The promise is 10 s and 65,536; a context that has
-/// subscribers gets more, so that one who keeps reading outlasts a failover or a partition.
-const KEPT: (Duration, u64) = (Duration::from_secs(11), 1040);
-const KEPT_IF_WATCHED: (Duration, u64) = (Duration::from_secs(30), 16_384);
+/// The promise is 10 s and 65,536 outputs.
+const KEPT: &[Retention] = &[Retention { time: Duration::from_secs(11), chunks: 1040 }];
+/// A context that has subscribers keeps what either of these asks for. The first lets one who keeps reading a flood
+/// outlast a failover or a partition. The second is for one on a starved network, whose 10 s begin when its connection
+/// breaks: outputs may have been stuck on their way for long by then, and no node knows of that.
+const KEPT_IF_WATCHED: &[Retention] = &[
+    Retention { time: Duration::from_secs(30), chunks: 16_384 },
+    Retention { time: Duration::from_secs(120), chunks: 1040 },
+];
+/// How long a context counts as having subscribers after the last has gone.
+const STILL_WATCHED: Duration = Duration::from_secs(30);
 /// A gateway that wants to go on watching says so more often than this.
 const LEASE: Duration = Duration::from_secs(4);
 const MAX_FEED_BYTES: usize = 256 << 10;
+
+/// Keeps a chunk for so long, if it is among so many latest.
+struct Retention {
+    time: Duration,
+    chunks: u64,
+}
 
 pub(crate) struct Outputs {
     watched: HashMap<Path, Watched>,
@@ -79,7 +92,7 @@ impl Outputs {
             self.next_cleaning = now + LEASE / 4;
             self.watched.retain(|_, watched| {
                 watched.gateways.retain(|&(_, until)| now < until);
-                now - watched.last_renewed < KEPT_IF_WATCHED.0
+                now - watched.last_renewed < STILL_WATCHED
             });
         }
     }
@@ -176,12 +189,12 @@ impl Engine {
             self.outputs.closed.entry_ref(&page.path).or_insert_with(|| Closed { since: now, times: VecDeque::new() });
         closed.times.extend(just_closed.then_some(now));
         let may_be_watched = now - closed.since < LEASE || self.outputs.watched.contains_key(&page.path);
-        let (time, chunks) = if may_be_watched { KEPT_IF_WATCHED } else { KEPT };
+        let retentions = if may_be_watched { KEPT_IF_WATCHED } else { KEPT };
         loop {
             let full = counter.emitted / CHUNK - counter.oldest_chunk;
             let is_timed = closed.times.len() as u64 >= full;
             let filled = closed.times.front().filter(|_| is_timed).map_or(closed.since, |&at| at);
-            if full == 0 || (full <= chunks && now - filled < time) {
+            if full == 0 || retentions.iter().any(|kept| full <= kept.chunks && now - filled < kept.time) {
                 break;
             }
             state.log.write_output(page.path.as_str(), &chunk_key(&page.path, counter.oldest_chunk), Write::ERASE);

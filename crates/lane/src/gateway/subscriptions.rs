@@ -24,6 +24,9 @@ const PAUSE: Duration = Duration::from_millis(5);
 const MAX_SILENCE: Duration = Duration::from_secs(3);
 /// New outputs that are kept while a subscriber is catching up, so that it can join the live ones.
 const MAX_RECENT: usize = 4096;
+/// Once a feed has given this many outputs to subscribers who were behind, the rest of them wait for the next. A dead
+/// node's crowd would otherwise be served in one turn, which holds up Raft and fills every connection's buffer at once.
+const CATCH_UP_PER_FEED: u64 = 8192;
 
 pub(crate) struct Subscriptions {
     topics: HashMap<Path, Topic>,
@@ -37,7 +40,10 @@ pub(crate) struct Subscriptions {
 
 #[derive(Default)]
 struct Topic {
+    /// In the order in which they take turns to say where the shard is to read from.
     subscribers: Vec<Subscriber>,
+    /// Whose turn it was last.
+    turn: Option<ConnectionId>,
     /// The highest number that is known to have been reached.
     next: u64,
     /// Consecutive.
@@ -121,7 +127,7 @@ impl Subscriptions {
         let context = feed.context.clone();
         topic.deliver(desk, feed, &self.congested);
         let is_starting = topic.subscribers.iter().any(|it| matches!(it.cursor, Cursor::Starting { .. }));
-        if !is_starting && topic.wanted(&self.congested).is_none() {
+        if !is_starting && topic.first_in_need(&self.congested).is_none() {
             topic.recent.clear();
         } else if topic.asked.is_none() {
             topic.ask_at = desk.now;
@@ -165,10 +171,8 @@ impl Subscriptions {
             };
             if desk.now + early >= topic.ask_at {
                 self.last_token += 1;
-                topic.ask(
-                    desk,
-                    Watch { context: context.clone(), token: self.last_token, from: topic.wanted(&self.congested) },
-                );
+                let from = topic.take_turn(&self.congested);
+                topic.ask(desk, Watch { context: context.clone(), token: self.last_token, from });
             }
             self.deadline = self.deadline.min(topic.ask_at);
         }
@@ -177,13 +181,28 @@ impl Subscriptions {
 }
 
 impl Topic {
-    /// Where to start reading for the subscriber who is least behind, if any is.
-    fn wanted(&self, congested: &HashSet<ConnectionId>) -> Option<u64> {
-        let behind = self.subscribers.iter().filter_map(|subscriber| match subscriber.cursor {
-            Cursor::At(n) if n < self.next && !congested.contains(&subscriber.connection) => Some(n),
-            _ => None,
-        });
-        behind.max()
+    /// The first subscriber who may lack earlier outputs and can take them, and the number that it awaits.
+    fn first_in_need(&self, congested: &HashSet<ConnectionId>) -> Option<(ConnectionId, u64)> {
+        self.subscribers.iter().find_map(|subscriber| {
+            let awaited = match subscriber.cursor {
+                Cursor::Starting { from, .. } => from?,
+                Cursor::At(n) => (n < self.next).then_some(n)?,
+            };
+            (!congested.contains(&subscriber.connection)).then_some((subscriber.connection, awaited))
+        })
+    }
+
+    /// Where to start reading, if anybody is behind. They take turns, since a choice by distance starves some while
+    /// others keep arriving. What is read for one also serves all whose cursors lie in it.
+    fn take_turn(&mut self, congested: &HashSet<ConnectionId>) -> Option<u64> {
+        if let Some(last) = self.turn.take()
+            && let Some(place) = self.subscribers.iter().position(|subscriber| subscriber.connection == last)
+        {
+            self.subscribers[place..].rotate_left(1);
+        }
+        let (connection, awaited) = self.first_in_need(congested)?;
+        self.turn = Some(connection);
+        Some(awaited)
     }
 
     fn ask(&mut self, desk: &mut Desk<'_>, watch: Watch) {
@@ -239,15 +258,17 @@ impl Topic {
             self.recent.drain(..self.recent.len().saturating_sub(MAX_RECENT));
             self.recent.append(&mut fetched);
         }
+        let (first_live, mut allowance) = (if feed.token == 0 { feed.first } else { feed.next }, CATCH_UP_PER_FEED);
         for Subscriber { connection, cursor } in &mut self.subscribers {
             let Cursor::At(n) = cursor else { continue };
-            if !congested.is_empty() && congested.contains(connection) {
+            if (*n < first_live && allowance == 0) || (!congested.is_empty() && congested.contains(connection)) {
                 continue;
             }
             if *n < feed.oldest {
                 *n = feed.oldest;
                 desk.to_clients.push((*connection, NodeMessage::Gap { context: feed.context.clone(), next: *n }));
             }
+            let before = *n;
             for outputs in [&fetched, &self.recent] {
                 let Some(seen) = outputs.front().and_then(|first| n.checked_sub(first.n)) else { continue };
                 for output in outputs.iter().skip(seen as usize) {
@@ -255,6 +276,12 @@ impl Topic {
                     *n += 1;
                 }
             }
+            if before < first_live {
+                allowance = allowance.saturating_sub(*n - before);
+            }
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

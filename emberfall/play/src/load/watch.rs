@@ -12,6 +12,8 @@ use super::routes::{Routes, place_of};
 
 /// How long a reply is remembered, at least, for its outputs to be timed.
 const MEMORY: Duration = Duration::from_secs(10);
+/// A subscriber that is away for longer may be told of a gap.
+const RESUME_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Watchers {
@@ -30,13 +32,14 @@ struct Watcher {
     name: Option<Client>,
     next: Option<u64>,
     confirmed: bool,
+    last_output: Time,
 }
 
 impl Watchers {
     /// Subscribes on a player's own link, or else on a shared one.
     pub(super) fn add(&mut self, room: Room, name: Option<Client>, own_link: Option<LinkId>, network: &mut Network) {
         *self.count_in.entry(room).or_default() += 1;
-        let watcher = Watcher { name, next: None, confirmed: false };
+        let watcher = Watcher { name, next: None, confirmed: false, last_output: Time(0) };
         match own_link {
             Some(link) => self.subscribe(link, room, watcher, network),
             None => self.stranded.push((room, watcher)),
@@ -76,10 +79,17 @@ impl Watchers {
         let Some(room) = Room::of(context) else { return };
         let Some(watcher) = self.linked.get_mut(&(link, room)) else { return };
         (watcher.next, watcher.confirmed, self.last_output) = (Some(next), true, now);
+        let quiet = now.since(watcher.last_output);
+        if matches!(seen, Seen::Output { .. }) {
+            watcher.last_output = now;
+        }
         match seen {
             Seen::Output { stamp, data: Emitted::Traded(_) | Emitted::Said { .. }, .. } => {
                 let replied = self.replies.iter().find_map(|replies| replies.get(&stamp));
                 recorder.tally.output_lag.record(replied.map_or(Duration::ZERO, |&replied| now.since(replied)));
+            }
+            Seen::Gap { .. } if quiet > RESUME_WITHIN => {
+                recorder.tally.note("gap in a subscription, after more than 10 s without an output", 1)
             }
             Seen::Gap { .. } => recorder.tally.note("gap in a subscription", 1),
             _ => {}

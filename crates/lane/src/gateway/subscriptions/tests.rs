@@ -1,0 +1,119 @@
+//! Crowds of subscribers that resume at once, which the simulator's few don't resemble.
+
+use loom_cluster::Directory;
+use loom_protocol::Stamp;
+use loom_units::NodeId;
+
+use super::*;
+use crate::post::Post;
+use crate::router::Router;
+
+const SHARD: ShardId = ShardId(0x100);
+const NODE: NodeId = NodeId(1);
+/// The root has emitted the outputs before this one, and keeps them all.
+const NEXT: u64 = 2001;
+const OUTPUTS_PER_FEED: u64 = 1000;
+
+/// A gateway, and the shard that answers it.
+struct Bench {
+    subscriptions: Subscriptions,
+    router: Router,
+    /// The number that each connection awaits.
+    awaited: HashMap<ConnectionId, u64>,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let mut router = Router::new(Post::new(NODE, 0, 1));
+        router.routes.borrow_mut().root = Some(SHARD);
+        router.hear(Moment(0), SHARD, NODE);
+        Self { subscriptions: Subscriptions::new(0), router, awaited: HashMap::default() }
+    }
+
+    fn resume(&mut self, from: u64) -> ConnectionId {
+        let connection = ConnectionId(self.awaited.len() as u64);
+        self.awaited.insert(connection, from);
+        self.subscriptions.subscribe(Moment(0), connection, Path::root(), Some(from));
+        connection
+    }
+
+    /// Answers the gateway's next question, and returns how many messages that made it send.
+    fn round_trip(&mut self) -> usize {
+        let (directory, to_clients) = (&Directory::default(), &mut Vec::new());
+        let desk = &mut Desk { now: Moment(0), router: &mut self.router, directory, to_clients };
+        self.subscriptions.poll(desk);
+        if let Some(Letter::FromGateway(_, Message::Watch(watch))) = desk.router.post.local.pop_front() {
+            let (Watch { context, token, from }, output) = (*watch, (Stamp::default(), Default::default()));
+            let first = from.unwrap_or(NEXT);
+            let outputs = vec![output; (NEXT - first).min(OUTPUTS_PER_FEED) as usize];
+            let feed = Feed { context, token, exists: true, oldest: 1, next: NEXT, first, outputs };
+            self.subscriptions.handle_feed(desk, feed);
+        }
+        for (connection, message) in to_clients.iter() {
+            if let NodeMessage::Output(output) = message {
+                assert_eq!(self.awaited.insert(*connection, output.n + 1), Some(output.n));
+            }
+        }
+        to_clients.len()
+    }
+
+    fn all_have_caught_up(&self) -> bool {
+        self.awaited.values().all(|&n| n == NEXT)
+    }
+}
+
+#[test]
+fn the_answer_to_a_resumption_brings_outputs() {
+    let mut bench = Bench::new();
+    bench.resume(NEXT - 5);
+    bench.round_trip();
+    assert!(bench.all_have_caught_up());
+}
+
+#[test]
+fn one_far_behind_is_not_starved_by_others_who_keep_resuming() {
+    let mut bench = Bench::new();
+    let straggler = bench.resume(1);
+    for behind in 1..=10 {
+        bench.resume(NEXT - behind);
+        bench.round_trip();
+    }
+    assert_eq!(bench.awaited[&straggler], NEXT);
+}
+
+#[test]
+fn one_just_behind_is_not_starved_by_others_who_keep_starting_over() {
+    let mut bench = Bench::new();
+    bench.resume(1);
+    let prompt = bench.resume(NEXT - 1);
+    for _ in 0..2 {
+        bench.resume(1);
+        bench.round_trip();
+    }
+    assert_eq!(bench.awaited[&prompt], NEXT);
+}
+
+#[test]
+fn whoever_has_the_turn_is_served_before_the_crowd() {
+    let mut bench = Bench::new();
+    let first = bench.resume(NEXT - OUTPUTS_PER_FEED);
+    (0..500).for_each(|_| _ = bench.resume(NEXT - OUTPUTS_PER_FEED));
+    bench.round_trip();
+    assert_eq!(bench.awaited[&first], NEXT);
+}
+
+#[test]
+fn a_crowd_at_different_places_shares_round_trips() {
+    let mut bench = Bench::new();
+    (0..200).for_each(|count| _ = bench.resume(NEXT - 1 - count * 37 % 200));
+    (0..20).for_each(|_| _ = bench.round_trip());
+    assert!(bench.all_have_caught_up());
+}
+
+#[test]
+fn a_crowd_far_behind_catches_up_in_short_turns() {
+    let mut bench = Bench::new();
+    (0..500).for_each(|_| _ = bench.resume(1));
+    (0..200).for_each(|_| assert!(bench.round_trip() < 10_000));
+    assert!(bench.all_have_caught_up());
+}
