@@ -14,10 +14,12 @@ export const platform = {
 /** From dialling to `hello`. The pool does not wait this long before it tries another node as well. */
 const OPENING_TIMEOUT_MS = 5000;
 /**
- * A node is left after this many pings in a row go unanswered. Counting them, and not the time, keeps a frozen tab
- * from being blamed on the node.
+ * Silence is counted in beats, of which the allowed silence has this many. A frozen tab misses its beats, and so does
+ * not blame the node.
  */
-const UNANSWERED_PINGS = 3;
+const BEATS_PER_SILENCE = 5;
+/** A node answers every call within 5 s, but may answer two copies with one reply. After this, nothing is owed. */
+const BEATS_TO_FORGET_CALLS = 6 * BEATS_PER_SILENCE;
 /** Even a busy connection is pinged at every so many beats, since the answer also corrects the clock. */
 const BEATS_PER_CLOCK_CHECK = 20;
 /** A frame takes no further message once it has this many characters. */
@@ -27,20 +29,33 @@ export interface LinkOwner {
   readonly options: Options;
   readonly clock: Clock;
   readonly tokens?: Tokens;
+  /** By how much to stretch the quiet before a ping. */
+  patience(): number;
   handleOpened(link: Link): void;
   handleMessage(link: Link, message: NodeMessage): void;
+  /** The link's `silences` has grown. */
+  handleSilence(link: Link): void;
+  /** A link that was silent has heard from its node. */
+  handleLateAnswer(): void;
   /** Called once, and last. */
   handleClosed(link: Link, why: string): void;
 }
 
 export class Link {
   state: "opening" | "open" | "closed" = "opening";
+  readonly dialledAt = performance.now();
   openedAt = Infinity;
   usedAt = performance.now();
+  /** For how many times the allowed silence nothing has come. */
+  silences = 0;
   private socket?: Socket;
   private frame = "";
   private presented?: string;
-  private silentBeats = 0;
+  private owedReplies = 0;
+  private beatsSinceCall = 0;
+  private beatsSinceHeard = 0;
+  /** The beat at which the node was pinged, until it speaks. One ping is enough, since TCP repeats it. */
+  private pingedAt?: number;
   private beats = 0;
   private timer = setInterval(() => this.close("no `hello` came"), OPENING_TIMEOUT_MS);
 
@@ -55,6 +70,12 @@ export class Link {
   send(message: string): void {
     this.usedAt = performance.now();
     this.append(message);
+  }
+
+  sendCall(call: string): void {
+    this.owedReplies++;
+    this.beatsSinceCall = 0;
+    this.send(call);
   }
 
   close(why: string): void {
@@ -80,7 +101,8 @@ export class Link {
   }
 
   private receive(frame: string): void {
-    this.silentBeats = 0;
+    if (this.silences > 0 && this.state === "open") this.owner.handleLateAnswer();
+    [this.silences, this.beatsSinceHeard, this.pingedAt] = [0, 0, undefined];
     let messages: NodeMessage[];
     try {
       messages = [JSON.parse(frame)].flat();
@@ -88,6 +110,7 @@ export class Link {
       return this.close("a frame is not JSON");
     }
     for (const message of messages) {
+      if (message.op === "reply" && this.owedReplies > 0) this.owedReplies--;
       if (message.op === "hello" && this.state !== "closed") this.handleHello(message.time);
       else if (this.state === "open") this.owner.handleMessage(this, message);
     }
@@ -99,14 +122,25 @@ export class Link {
     this.state = "open";
     this.openedAt = performance.now();
     clearInterval(this.timer);
-    this.timer = setInterval(() => this.beat(), (this.owner.options.silenceMs ?? 1000) / (UNANSWERED_PINGS + 2));
+    this.timer = setInterval(() => this.beat(), (this.owner.options.silenceMs ?? 1000) / BEATS_PER_SILENCE);
     if (this.presented !== undefined) this.present(this.presented);
     this.owner.handleOpened(this);
   }
 
   private beat(): void {
-    if (this.silentBeats > UNANSWERED_PINGS) return this.close("the node is silent");
-    if (this.silentBeats++ > 0 || ++this.beats % BEATS_PER_CLOCK_CHECK === 0) this.append('{"op":"ping"}');
+    this.beats++;
+    this.beatsSinceHeard++;
+    if (++this.beatsSinceCall > BEATS_TO_FORGET_CALLS) this.owedReplies = 0;
+    if (this.pingedAt === undefined) {
+      // The first beat after a frame may come at once, so it is the second that ends a quiet beat.
+      const quietBeats = (this.owedReplies > 0 ? 2 : BEATS_PER_SILENCE) * this.owner.patience();
+      if (this.beatsSinceHeard >= quietBeats) this.pingedAt = this.beats;
+      if (this.pingedAt !== undefined || this.beats % BEATS_PER_CLOCK_CHECK === 0) this.append('{"op":"ping"}');
+    } else if ((this.beats - this.pingedAt + 2) % BEATS_PER_SILENCE === 0) {
+      this.silences++;
+      this.owner.handleSilence(this);
+      if (this.state === "closed") return;
+    }
     // Without a token the link ends, so that calls wait and are not refused.
     this.owner.tokens?.get().then(
       (token) => token !== this.presented && this.present(token),

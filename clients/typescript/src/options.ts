@@ -8,13 +8,16 @@ export interface Options {
   ca?: string;
   /** A token, or a function that is asked for one at first and whenever half of a token's life has passed. */
   token?: string | (() => string | Promise<string>);
-  /** Leave a node that has been silent for this long, pings notwithstanding. The default is 1,000. */
+  /**
+   * Leave a node that has been silent for this long, pings notwithstanding, as soon as another answers. The default is
+   * 1,000. It counts fourfold while the network itself seems starved.
+   */
   silenceMs?: number;
   /**
    * Open connections to follow `via` only while there are fewer than this. The default is 8. Use 1 where only the
    * given addresses can be reached, such as behind a load balancer.
    */
   maxConnections?: number;
-  /** Told when the client gains its first open connection or loses its last, as for a "reconnecting" sign. */
+  /** Told when the client gains its first working connection or loses its last, as for a "reconnecting" sign. */
   onConnectionChange?: (connected: boolean) => void;
 }

@@ -131,7 +131,7 @@ export class Outbox {
       const call = this.open[this.sent++]!;
       call.at ??= this.pool.clock.now();
       const id = `"client":"${this.name}","seq":${call.seq},"at":${call.at},"ack":${this.open[0]!.seq - 1}`;
-      this.link.send(`{"op":"call",${id},"to":"${call.to}",${call.fields}}`);
+      this.link.sendCall(`{"op":"call",${id},"to":"${call.to}",${call.fields}}`);
     }
   }
 }

@@ -1,5 +1,9 @@
 // The nodes that a client knows of: which to dial, and which to use. One connection, to the *home* node, is always
 // kept. Others are opened to follow `via`, and closed when unused.
+//
+// Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets,
+// that is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for
+// one that works, and a client that has seen its network *strained* is slower to look for one.
 
 import { Clock, Tokens } from "./credentials.js";
 import { Link, type LinkOwner } from "./link.js";
@@ -10,14 +14,30 @@ import type { NodeMessage } from "./protocol.js";
 const MAX_KNOWN_NODES = 4096;
 /** When this many routes are known they are all forgotten, at the cost of one extra hop each. */
 const MAX_ROUTES = 1 << 16;
-/** While there is no home, another node is dialled at each tick, without waiting for the earlier ones. */
 const TICK_MS = 200;
+/**
+ * While there is no home, another node is dialled at the first tick after this long, without waiting for the earlier
+ * ones. The wait doubles with each further dial that is under way, since it is then more likely the network that is slow.
+ */
+const FIRST_HEDGE_MS = 150;
+const LONGEST_HEDGE_MS = 2000;
 /** The wait before dialling a node again doubles from the first to the last of these. */
 const FIRST_REDIAL_MS = 100;
 const LONGEST_REDIAL_MS = 2000;
 /** A node that only gives retryable errors may be cut off from the others. It is avoided for this long. */
 const SUSPICION_MS = 5000;
 const UNUSED_LIFETIME_MS = 60_000;
+/**
+ * A network counts as strained for this long after the last sign. The allowed silence, and the waits before a ping
+ * and between dials, are then so many times as long. That still keeps a failover within 10 s.
+ */
+const STRAIN_LASTS_MS = 10_000;
+const PATIENCE_UNDER_STRAIN = 4;
+/**
+ * After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same node
+ * may work, as when this machine's address has changed.
+ */
+const LONGEST_SILENCE = 7;
 
 class KnownNode {
   link?: Link;
@@ -45,6 +65,12 @@ export class Pool implements LinkOwner {
   private readonly nodes = new Map<string, KnownNode>();
   private readonly routes = new Map<string, KnownNode>();
   private readonly timer = setInterval(() => this.tick(), TICK_MS);
+  /** The links that were dialled to be the home, and are not open yet. */
+  private readonly candidates = new Set<Link>();
+  private nextHedge = 0;
+  private strainedUntil = 0;
+  private lastSilence?: { address: string; at: number };
+  private isConnected = false;
   private isClosed = false;
 
   constructor(
@@ -61,9 +87,9 @@ export class Pool implements LinkOwner {
     return this.ifSound(this.routes.get(context)?.link);
   }
 
-  /** The link, if it is open and its node is not under suspicion. */
+  /** The link, if it is open, not silent, and its node is not under suspicion. */
   ifSound(link?: Link): Link | undefined {
-    return link?.state === "open" && performance.now() >= this.nodeOf(link).suspectUntil ? link : undefined;
+    return link && this.isResponsive(link) && performance.now() >= this.nodeOf(link).suspectUntil ? link : undefined;
   }
 
   /** What went wrong with each node, once all have failed. */
@@ -71,6 +97,10 @@ export class Pool implements LinkOwner {
     const nodes = [...this.nodes.values()];
     if (nodes.some((node) => node.lastFault === undefined)) return undefined;
     return nodes.map((node) => `${node.address}: ${node.lastFault}`).join("; ");
+  }
+
+  patience(): number {
+    return performance.now() < this.strainedUntil ? PATIENCE_UNDER_STRAIN : 1;
   }
 
   suspect(link: Link): void {
@@ -88,12 +118,34 @@ export class Pool implements LinkOwner {
     if (!node) return;
     if (this.routes.size === MAX_ROUTES) this.routes.clear();
     if (context) this.routes.set(context, node);
+    // Saving a hop is not worth a handshake over a starved network.
+    if (context && this.patience() > 1) return;
     if (mayDial(node) && this.links().length < limit) node.link = new Link(address, this);
   }
 
-  handleOpened(): void {
+  handleOpened(link: Link): void {
+    if (this.candidates.delete(link)) {
+      if (this.ifSound(this.home)) return link.close("another node answered first");
+      if (link.openedAt - link.dialledAt > (this.options.silenceMs ?? 1000)) this.noteStrain();
+    }
+    this.leaveSilentNodes();
     this.chooseHome();
     this.user.review();
+  }
+
+  handleSilence({ address, openedAt }: Link): void {
+    const last = this.lastSilence;
+    this.lastSilence = { address, at: performance.now() };
+    // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
+    const hasMoved = last && last.at <= openedAt && (last.address !== address || this.nodes.size === 1);
+    if (hasMoved && performance.now() - last.at < STRAIN_LASTS_MS) this.noteStrain();
+    this.leaveSilentNodes();
+    this.seekHome();
+  }
+
+  /** A silent node has spoken before any other could be reached, so the fault was on the way. */
+  handleLateAnswer(): void {
+    this.noteStrain();
   }
 
   handleMessage(link: Link, message: NodeMessage): void {
@@ -109,6 +161,9 @@ export class Pool implements LinkOwner {
     node.redialAt = performance.now() + wait;
     node.link = undefined;
     node.lastFault = why;
+    // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
+    const wasRefused = this.candidates.delete(link) && performance.now() - link.dialledAt < LONGEST_HEDGE_MS;
+    if (wasRefused || link === this.home) this.nextHedge = 0;
     this.seekHome();
     this.user.review();
   }
@@ -121,6 +176,7 @@ export class Pool implements LinkOwner {
   }
 
   private tick(): void {
+    this.leaveSilentNodes();
     this.seekHome();
     for (const link of this.links()) {
       if (link !== this.home && performance.now() - link.usedAt > UNUSED_LIFETIME_MS) link.close("no longer needed");
@@ -130,19 +186,41 @@ export class Pool implements LinkOwner {
 
   private seekHome(): void {
     this.chooseHome();
-    if (this.isClosed || this.ifSound(this.home)) return;
+    if (this.isClosed || this.ifSound(this.home) || performance.now() < this.nextHedge) return;
     const [node] = [...this.nodes.values()].filter(mayDial).sort((a, b) => a.redialAt - b.redialAt);
-    if (node) node.link = new Link(node.address, this);
+    if (!node) return;
+    const wait = FIRST_HEDGE_MS * this.patience() * 2 ** this.candidates.size;
+    this.nextHedge = performance.now() + Math.min(wait, LONGEST_HEDGE_MS);
+    node.link = new Link(node.address, this);
+    this.candidates.add(node.link);
   }
 
-  /** Keeps a sound home. Failing that, takes the open connection that was suspected longest ago. */
+  private leaveSilentNodes(): void {
+    // The only node that there is, such as a load balancer, can't be dialled again before it is left.
+    const hasChoice = this.nodes.size === 1 || this.links().some((link) => this.isResponsive(link));
+    const allowed = hasChoice ? this.patience() : LONGEST_SILENCE;
+    for (const link of this.links()) if (link.silences >= allowed) link.close("the node is silent");
+  }
+
+  private isResponsive(link: Link): boolean {
+    return link.state === "open" && link.silences < this.patience();
+  }
+
+  private noteStrain(): void {
+    this.strainedUntil = performance.now() + STRAIN_LASTS_MS;
+  }
+
+  /** Keeps a sound home. Failing that, takes an open connection: not a silent one, and the one suspected longest ago. */
   private chooseHome(): void {
-    if (this.ifSound(this.home)) return;
-    const wasConnected = this.home !== undefined;
-    const open = this.links().filter((link) => link.state === "open");
-    [this.home] = open.sort((a, b) => this.nodeOf(a).suspectUntil - this.nodeOf(b).suspectUntil);
+    if (!this.ifSound(this.home)) {
+      const open = this.links().filter((link) => link.state === "open");
+      open.sort((a, b) => this.nodeOf(a).suspectUntil - this.nodeOf(b).suspectUntil);
+      this.home = open.find((link) => this.isResponsive(link)) ?? open[0];
+    }
+    const isConnected = this.home !== undefined && this.isResponsive(this.home);
     // Later, so that the listener may throw, or use the client, without upsetting the pool.
-    if (wasConnected !== open.length > 0) queueMicrotask(() => this.options.onConnectionChange?.(!wasConnected));
+    if (isConnected !== this.isConnected) queueMicrotask(() => this.options.onConnectionChange?.(isConnected));
+    this.isConnected = isConnected;
   }
 
   private links(): Link[] {

@@ -14,6 +14,7 @@ class Connection {
   onclose?: (event: { reason: string }) => void;
   isSilent = false;
   isClosed = false;
+  pings = 0;
   private received: Message[] = [];
 
   constructor(readonly url: string) {
@@ -22,6 +23,7 @@ class Connection {
 
   send(frame: string): void {
     for (const message of JSON.parse(frame)) {
+      this.pings += Number(message.op === "ping");
       if (message.op === "ping") queueMicrotask(() => this.hello());
       else this.received.push(message);
     }
@@ -119,6 +121,42 @@ test("a node is left after a second of silence, and not while it answers pings",
   await node.take(1000);
   expect(await connections[1]!.take()).toMatchObject([{ seq: 1 }]);
   expect(changes).toEqual([true, false, true]);
+});
+
+test("an idle connection is pinged about once a second, and a silent one only once", async () => {
+  const { node } = await start();
+  await node.take(10_000);
+  expect(node.pings).toBeLessThanOrEqual(11);
+  [node.isSilent, node.pings] = [true, 0];
+  await node.take(2000);
+  expect([node.pings, node.isClosed]).toEqual([1, true]);
+});
+
+test("while no other node answers, a silent one is kept and few are dialled", async () => {
+  const { session, node } = await start({ addresses: Array.from({ length: 50 }, (_, port) => `a:${port}`) });
+  platform.openSocket = (url) => {
+    const hanging = Object.assign(new Connection(url), { isSilent: true });
+    return connections[connections.push(hanging) - 1] as unknown as Socket;
+  };
+  node.isSilent = true;
+  const answer = session.call("/", "e", {});
+  const [call] = await node.take(5000);
+  expect(connections.length).toBeLessThanOrEqual(6);
+  node.isSilent = false;
+  node.reply(call!, { ok: 1 });
+  expect(await answer).toMatchObject({ value: 1 });
+});
+
+test("after a move that did not help, the next node is given longer", async () => {
+  const { session, node } = await start();
+  node.isSilent = true;
+  void session.call("/", "e", {});
+  await node.take(1000);
+  const next = Object.assign(connections[1]!, { isSilent: true });
+  await next.take(3500);
+  expect(next.isClosed).toBe(false);
+  await next.take(1000);
+  expect(next.isClosed).toBe(true);
 });
 
 test("a node that only refuses is left", async () => {

@@ -36,6 +36,7 @@ mod operator;
 mod outbox;
 mod session;
 mod settings;
+mod silence;
 mod subscription;
 mod token;
 mod transport;

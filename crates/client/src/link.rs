@@ -1,50 +1,82 @@
 //! One WebSocket to one node. It moves frames, presents tokens and notices silence; the hub decides all else.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use loom_protocol::{ClientMessage, Encoding, NodeMessage};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
+use crate::silence::{BEATS_PER_SILENCE, Verdict, Vigil};
 use crate::transport::{ByteStream, Fault, Transport};
 
 /// From dialling to `hello`. The hub does not wait this long before it tries another node as well.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
-/// A node is left after this many pings in a row go unanswered. Counting them, and not the time, keeps a pause of
-/// this process from being blamed on the node.
-const UNANSWERED_PINGS: u32 = 4;
 /// When this many frames wait to be written, the hub holds calls back.
 const QUEUED_FRAMES: usize = 64;
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const LEFT: &str = "left as silent, or as no longer needed";
 
 type Socket = WebSocketStream<Box<dyn ByteStream>>;
 
 /// A position in the hub's list of nodes.
 pub(crate) type NodeIndex = usize;
 
+/// Messages that are written together.
+pub(crate) struct Frame {
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) calls: u32,
+}
+
+/// The hub's end of an open link. Dropping it closes the link, even one whose writer is stuck.
+pub(crate) struct Handle {
+    pub(crate) frames: mpsc::Sender<Frame>,
+    _keeps_open: oneshot::Sender<Infallible>,
+}
+
+impl Handle {
+    /// Also returns the link's ends: the frames to write, and what tells it that it has been left.
+    pub(crate) fn new() -> (Self, mpsc::Receiver<Frame>, oneshot::Receiver<Infallible>) {
+        let ((frames, queued_frames), (_keeps_open, left)) = (mpsc::channel(QUEUED_FRAMES), oneshot::channel());
+        (Self { frames, _keeps_open }, queued_frames, left)
+    }
+}
+
 /// What a link tells the hub. `Closed` is always its last word.
 pub(crate) enum News {
-    /// Dropping the sender closes the link.
-    Opened(mpsc::Sender<Vec<u8>>),
+    Opened(Handle),
     Messages(Vec<NodeMessage>),
+    /// Nothing has come for so many times the allowed silence.
+    Silent(u32),
+    HeardAgain,
     Closed(String),
 }
 
 pub(crate) struct Link {
-    pub(crate) node: NodeIndex,
-    pub(crate) address: String,
-    pub(crate) transport: Arc<Transport>,
-    pub(crate) hub: mpsc::Sender<(NodeIndex, News)>,
+    node: NodeIndex,
+    address: String,
+    transport: Arc<Transport>,
+    hub: mpsc::Sender<(NodeIndex, News)>,
+    vigil: Mutex<Vigil>,
 }
 
 impl Link {
+    pub(crate) fn new(
+        node: NodeIndex,
+        address: String,
+        transport: Arc<Transport>,
+        hub: mpsc::Sender<(NodeIndex, News)>,
+    ) -> Self {
+        Self { node, address, transport, hub, vigil: Mutex::default() }
+    }
+
     pub(crate) async fn run(self) {
         let Err(fault) = tokio::select! {
             ended = self.serve() => ended,
@@ -58,10 +90,11 @@ impl Link {
         let token = self.transport.token().await?;
         let socket = timeout(OPENING_TIMEOUT, self.open(token.as_deref())).await.map_err(|_| "no `hello` came")??;
         let (sink, stream) = socket.split();
-        let (frames, queued_frames) = mpsc::channel(QUEUED_FRAMES);
+        let (handle, queued_frames, left) = Handle::new();
         let (urgent, queued_urgent) = mpsc::channel(2);
-        self.tell(News::Opened(frames)).await?;
+        self.tell(News::Opened(handle)).await?;
         tokio::select! {
+            _ = left => Err(LEFT.into()),
             ended = self.read(stream, &urgent) => ended,
             ended = self.write(sink, queued_frames, queued_urgent) => ended,
             ended = self.renew(token, &urgent) => ended,
@@ -87,20 +120,23 @@ impl Link {
     }
 
     async fn read(&self, mut stream: SplitStream<Socket>, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
-        let interval = self.transport.settings.silence / (UNANSWERED_PINGS + 1);
-        let mut pings = 0;
+        let beat = self.transport.settings.silence / BEATS_PER_SILENCE;
         loop {
-            let Ok(message) = timeout(interval, stream.next()).await else {
-                if pings == UNANSWERED_PINGS {
-                    return Err("the node is silent".into());
+            let Ok(message) = timeout(beat, stream.next()).await else {
+                let verdict = self.vigil().handle_beat(self.transport.patience.load(Ordering::Relaxed));
+                match verdict {
+                    Verdict::Wait => {}
+                    // If the queue is full the writer is stuck, and a ping would not get out either.
+                    Verdict::Ping => _ = urgent.try_send(Message::Ping(Default::default())),
+                    Verdict::Silent(times) => self.tell(News::Silent(times)).await?,
                 }
-                pings += 1;
-                // If the queue is full the writer is stuck, and a ping would not get out either.
-                let _ = urgent.try_send(Message::Ping(Default::default()));
                 continue;
             };
-            pings = 0;
             let messages = self.decode(&message.ok_or("closed by the node")??)?;
+            let replies = messages.iter().filter(|message| matches!(message, NodeMessage::Reply(_))).count();
+            if self.vigil().handle_frame(replies as u32) {
+                self.tell(News::HeardAgain).await?;
+            }
             if !messages.is_empty() {
                 self.tell(News::Messages(messages)).await?;
             }
@@ -110,14 +146,18 @@ impl Link {
     async fn write(
         &self,
         mut sink: SplitSink<Socket, Message>,
-        mut frames: mpsc::Receiver<Vec<u8>>,
+        mut frames: mpsc::Receiver<Frame>,
         mut urgent: mpsc::Receiver<Message>,
     ) -> Result<Infallible, Fault> {
         loop {
             let message = tokio::select! {
                 biased;
                 Some(message) = urgent.recv() => message,
-                frame = frames.recv() => self.wrap(frame.ok_or("no longer needed")?)?,
+                frame = frames.recv() => {
+                    let Frame { bytes, calls } = frame.ok_or(LEFT)?;
+                    self.vigil().handle_calls(calls);
+                    self.wrap(bytes)?
+                }
             };
             sink.send(message).await?;
         }
@@ -156,6 +196,10 @@ impl Link {
             Encoding::Json => Message::text(String::from_utf8(frame)?),
             Encoding::Binary => Message::binary(frame),
         })
+    }
+
+    fn vigil(&self) -> MutexGuard<'_, Vigil> {
+        self.vigil.lock().expect("nothing panics with the lock")
     }
 
     fn encoding(&self) -> Encoding {

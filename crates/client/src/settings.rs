@@ -71,8 +71,9 @@ impl Settings {
         Self { token_source: Some(Arc::new(move || fetch().map_err(|error| error.to_string()).boxed())), ..self }
     }
 
-    /// Leaves a node that has been silent for this long, pings notwithstanding. The default is a second; raise it
-    /// where one call or result takes longer than that to cross the network.
+    /// Leaves a node that has been silent for this long, pings notwithstanding, as soon as another answers. It counts
+    /// fourfold while the network itself seems starved. The default is a second; raise it where one call or result
+    /// takes longer than that to cross the network.
     pub fn silence(self, silence: Duration) -> Self {
         Self { silence, ..self }
     }

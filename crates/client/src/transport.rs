@@ -1,6 +1,7 @@
 //! Opens byte streams to nodes, with or without TLS, and holds what every connection needs to present itself.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -24,6 +25,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 pub(crate) struct Transport {
     pub(crate) settings: Settings,
     pub(crate) clock: Clock,
+    /// By how much links are to stretch the quiet before a ping. The hub sets it.
+    pub(crate) patience: AtomicU32,
     tokens: Option<Tokens>,
     tls: Option<TlsConnector>,
 }
@@ -39,7 +42,7 @@ impl Transport {
         let tls = settings.trust.as_ref().map(connector).transpose();
         let tls = tls.map_err(|fault| Error::BadSettings(format!("the certificate authority: {fault}")))?;
         let tokens = settings.token_source.clone().map(Tokens::new);
-        Ok(Arc::new(Self { settings, clock: Clock::new(), tokens, tls }))
+        Ok(Arc::new(Self { settings, clock: Clock::new(), patience: 1.into(), tokens, tls }))
     }
 
     pub(crate) async fn dial(&self, address: &str) -> Result<Box<dyn ByteStream>, Fault> {

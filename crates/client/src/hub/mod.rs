@@ -99,7 +99,9 @@ impl Hub {
     fn handle_news(&mut self, node: NodeIndex, news: News) {
         let now = self.transport.clock.moment();
         match news {
-            News::Opened(frames) => self.nodes.handle_opened(now, node, frames),
+            News::Opened(link) => self.nodes.handle_opened(now, node, link),
+            News::Silent(times) => self.nodes.handle_silence(now, node, times),
+            News::HeardAgain => self.nodes.handle_late_answer(now, node),
             News::Closed(why) => {
                 self.nodes.handle_closed(now, node, why);
                 self.calls.handle_closed(node);

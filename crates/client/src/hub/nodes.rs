@@ -1,9 +1,14 @@
 //! The nodes that a client knows of: which to dial, which to use, and the frame being filled for each.
 //!
 //! One connection, to the *home* node, is always kept. Others are opened to follow `via`, and closed when unused.
+//!
+//! Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets,
+//! that is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for
+//! one that works, and a client that has seen its network *strained* is slower to look for one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use loom_protocol::{Call, ClientMessage, FrameStart, Path};
@@ -12,7 +17,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 
 use crate::Error;
-use crate::link::{Link, News, NodeIndex};
+use crate::link::{Frame, Handle, Link, News, NodeIndex};
 use crate::transport::Transport;
 
 /// Further addresses in `via` are ignored.
@@ -21,14 +26,23 @@ const MAX_KNOWN_NODES: usize = 4096;
 const MAX_ROUTES: usize = 1 << 16;
 /// A frame takes no further call once it has this many bytes.
 const FULL_FRAME_BYTES: usize = 64 << 10;
-/// While there is no home, another node is dialled this often, without waiting for the earlier ones.
-const HEDGE_INTERVAL: Duration = Duration::from_millis(200);
+/// While there is no home, another node is dialled after this long, without waiting for the earlier ones. The wait
+/// doubles with each further dial that is under way, since it is then more likely the network that is slow.
+const FIRST_HEDGE: Duration = Duration::from_millis(200);
+const LONGEST_HEDGE: Duration = Duration::from_secs(2);
 /// The wait before dialling a node again doubles from the first to the last of these.
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const LONGEST_REDIAL: Duration = Duration::from_secs(2);
 /// A node that only gives retryable errors may be cut off from the others. It is avoided for this long.
 const SUSPICION: Duration = Duration::from_secs(5);
 const UNUSED_LIFETIME: Duration = Duration::from_secs(60);
+/// A network counts as strained for this long after the last sign. The allowed silence, and the waits before a ping
+/// and between dials, are then so many times as long. That still keeps a failover within 10 s.
+const STRAIN_LASTS: Duration = Duration::from_secs(10);
+const PATIENCE_UNDER_STRAIN: u32 = 4;
+/// After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same
+/// node may work, as when this machine's address has changed.
+const LONGEST_SILENCE: u32 = 7;
 
 pub(super) struct Nodes {
     transport: Arc<Transport>,
@@ -40,6 +54,9 @@ pub(super) struct Nodes {
     /// The nodes that have an open frame.
     unflushed: Vec<NodeIndex>,
     next_hedge: Moment,
+    strained_until: Moment,
+    /// Which node was last found silent, and when.
+    last_silence: Option<(NodeIndex, Moment)>,
 }
 
 #[derive(Default)]
@@ -47,6 +64,7 @@ struct Node {
     address: String,
     state: State,
     frame: Vec<u8>,
+    calls_in_frame: u32,
     used_at: Moment,
     suspect_until: Moment,
     redial_at: Moment,
@@ -59,11 +77,15 @@ struct Node {
 enum State {
     #[default]
     Closed,
-    /// A link exists, but is opening or closing.
+    /// Dialled to be the home, and not open yet.
+    Candidate { since: Moment },
+    /// Any other link that is opening or closing.
     Changing,
     Open {
-        frames: mpsc::Sender<Vec<u8>>,
+        link: Handle,
         since: Moment,
+        /// For how many times the allowed silence nothing has come.
+        silences: u32,
     },
 }
 
@@ -86,6 +108,8 @@ impl Nodes {
             home: None,
             unflushed: Vec::new(),
             next_hedge: Moment(0),
+            strained_until: Moment(0),
+            last_silence: None,
         };
         addresses.iter().for_each(|address| _ = nodes.learn(address));
         nodes
@@ -101,9 +125,9 @@ impl Nodes {
         self.routes.get(context).copied().filter(|&node| self.is_sound(now, node))
     }
 
-    /// Whether the node's connection is open and not under suspicion.
+    /// Whether the node's connection is open, not silent and not under suspicion.
     pub(super) fn is_sound(&self, now: Moment, node: NodeIndex) -> bool {
-        self.nodes[node].is_open() && now >= self.nodes[node].suspect_until
+        self.is_responsive(now, node) && now >= self.nodes[node].suspect_until
     }
 
     /// Whether a connection is open, once that or the failure of every address is known.
@@ -123,11 +147,14 @@ impl Nodes {
         if self.routes.len() == MAX_ROUTES {
             self.routes.clear();
         }
+        // Saving a hop is not worth a handshake over a starved network.
+        let is_worthwhile = context.is_none() || now >= self.strained_until;
         self.routes.extend(context.map(|context| (context, node)));
-        if self.may_dial(now, node)
+        if is_worthwhile
+            && self.may_dial(now, node)
             && self.nodes.iter().filter(|node| !matches!(node.state, State::Closed)).count() < limit
         {
-            self.dial(node);
+            self.dial(node, State::Changing);
         }
     }
 
@@ -136,14 +163,47 @@ impl Nodes {
         self.choose_home(now);
     }
 
-    pub(super) fn handle_opened(&mut self, now: Moment, node: NodeIndex, frames: mpsc::Sender<Vec<u8>>) {
-        self.nodes[node].state = State::Open { frames, since: now };
+    pub(super) fn handle_opened(&mut self, now: Moment, node: NodeIndex, link: Handle) {
+        if let State::Candidate { since } = self.nodes[node].state {
+            if self.has_sound_home(now) {
+                // It has lost the race, and would only be pinged for a minute.
+                self.nodes[node].state = State::Changing;
+                return;
+            } else if now - since > self.transport.settings.silence {
+                self.strained_until = now + STRAIN_LASTS;
+            }
+        }
+        self.nodes[node].state = State::Open { link, since: now, silences: 0 };
         self.nodes[node].used_at = now;
         self.choose_home(now);
     }
 
+    pub(super) fn handle_silence(&mut self, now: Moment, node: NodeIndex, times: u32) {
+        let is_only_node = self.nodes.len() == 1;
+        let State::Open { silences, since, .. } = &mut self.nodes[node].state else { return };
+        *silences = times;
+        // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
+        if let Some((left, at)) = self.last_silence.replace((node, now))
+            && (at < *since && now - at < STRAIN_LASTS)
+            && (left != node || is_only_node)
+        {
+            self.strained_until = now + STRAIN_LASTS;
+        }
+    }
+
+    /// A silent node has spoken before any other could be reached, so the fault was on the way.
+    pub(super) fn handle_late_answer(&mut self, now: Moment, node: NodeIndex) {
+        if let State::Open { silences, .. } = &mut self.nodes[node].state {
+            (*silences, self.strained_until) = (0, now + STRAIN_LASTS);
+        }
+    }
+
     pub(super) fn handle_closed(&mut self, now: Moment, index: NodeIndex, why: String) {
         let node = &mut self.nodes[index];
+        // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
+        if self.home == Some(index) || matches!(node.state, State::Candidate { since } if now - since < LONGEST_HEDGE) {
+            self.next_hedge = now;
+        }
         if matches!(node.state, State::Open { since, .. } if now - since > LONGEST_REDIAL) {
             node.failures = 0;
         }
@@ -152,20 +212,23 @@ impl Nodes {
         node.redial_at = now + wait.mul_f64(rand::random_range(0.5..1.0));
         node.failures = node.failures.saturating_add(1);
         (node.state, node.frame, node.last_fault) = (State::Closed, Vec::new(), Some(why));
+        node.calls_in_frame = 0;
         self.unflushed.retain(|other| *other != index);
-        self.next_hedge = now;
         self.choose_home(now);
     }
 
-    /// Keeps a sound home, and closes connections that are not needed.
+    /// Keeps a sound home, and closes connections that are silent or not needed.
     pub(super) fn tick(&mut self, now: Moment) {
+        self.transport.patience.store(self.patience(now), Ordering::Relaxed);
+        self.leave_silent_nodes(now);
         self.choose_home(now);
-        let has_home = self.home.is_some_and(|home| self.is_sound(now, home));
-        if (!has_home || self.transport.clock.is_in_doubt()) && now >= self.next_hedge {
+        if (!self.has_sound_home(now) || self.transport.clock.is_in_doubt()) && now >= self.next_hedge {
             let candidates = (0..self.nodes.len()).filter(|&node| self.may_dial(now, node));
             if let Some(node) = candidates.min_by_key(|&node| self.nodes[node].redial_at) {
-                self.dial(node);
-                self.next_hedge = now + HEDGE_INTERVAL;
+                let under_way = self.nodes.iter().filter(|node| matches!(node.state, State::Candidate { .. })).count();
+                let wait = FIRST_HEDGE * self.patience(now) * (1 << under_way.min(8));
+                self.next_hedge = now + wait.min(LONGEST_HEDGE);
+                self.dial(node, State::Candidate { since: now });
             }
         }
         for (index, node) in self.nodes.iter_mut().enumerate() {
@@ -185,6 +248,7 @@ impl Nodes {
 
     pub(super) fn send_call(&mut self, node: NodeIndex, call: &Call) {
         self.transport.settings.encoding.append_call(call, self.open_frame(node));
+        self.nodes[node].calls_in_frame += 1;
     }
 
     pub(super) fn send(&mut self, node: NodeIndex, message: &ClientMessage) {
@@ -201,13 +265,14 @@ impl Nodes {
 
     fn flush_one(&mut self, now: Moment, node: NodeIndex) -> bool {
         let node = &mut self.nodes[node];
-        if let State::Open { frames, .. } = &node.state {
-            let Ok(room) = frames.try_reserve() else { return false };
+        if let State::Open { link, .. } = &node.state {
+            let Ok(room) = link.frames.try_reserve() else { return false };
             self.transport.settings.encoding.close_frame(FrameStart(0), &mut node.frame);
-            room.send(node.frame.clone());
+            room.send(Frame { bytes: node.frame.clone(), calls: node.calls_in_frame });
             node.used_at = now;
         }
         node.frame.clear();
+        node.calls_in_frame = 0;
         true
     }
 
@@ -220,12 +285,35 @@ impl Nodes {
         frame
     }
 
-    /// Keeps a sound home. Failing that, takes the open connection that was suspected longest ago.
+    /// Keeps a sound home. Failing that, takes an open connection: not a silent one, and the one suspected longest ago.
     fn choose_home(&mut self, now: Moment) {
-        if !self.home.is_some_and(|home| self.is_sound(now, home)) {
+        if !self.has_sound_home(now) {
             let open = (0..self.nodes.len()).filter(|&node| self.nodes[node].is_open());
-            self.home = open.min_by_key(|&node| self.nodes[node].suspect_until);
+            self.home = open.min_by_key(|&node| (!self.is_responsive(now, node), self.nodes[node].suspect_until));
         }
+    }
+
+    fn leave_silent_nodes(&mut self, now: Moment) {
+        // The only node that there is, such as a load balancer, can't be dialled again before it is left.
+        let has_choice = self.nodes.len() == 1 || (0..self.nodes.len()).any(|node| self.is_responsive(now, node));
+        let allowed = if has_choice { self.patience(now) } else { LONGEST_SILENCE };
+        for node in &mut self.nodes {
+            if matches!(node.state, State::Open { silences, .. } if silences >= allowed) {
+                node.state = State::Changing;
+            }
+        }
+    }
+
+    fn is_responsive(&self, now: Moment, node: NodeIndex) -> bool {
+        matches!(self.nodes[node].state, State::Open { silences, .. } if silences < self.patience(now))
+    }
+
+    fn patience(&self, now: Moment) -> u32 {
+        if now < self.strained_until { PATIENCE_UNDER_STRAIN } else { 1 }
+    }
+
+    fn has_sound_home(&self, now: Moment) -> bool {
+        self.home.is_some_and(|home| self.is_sound(now, home))
     }
 
     fn learn(&mut self, address: &str) -> Option<NodeIndex> {
@@ -240,9 +328,12 @@ impl Nodes {
         matches!(self.nodes[node].state, State::Closed) && now >= self.nodes[node].redial_at
     }
 
-    fn dial(&mut self, node: NodeIndex) {
-        self.nodes[node].state = State::Changing;
+    fn dial(&mut self, node: NodeIndex, state: State) {
+        self.nodes[node].state = state;
         let address = self.nodes[node].address.clone();
-        tokio::spawn(Link { node, address, transport: self.transport.clone(), hub: self.news.clone() }.run());
+        tokio::spawn(Link::new(node, address, self.transport.clone(), self.news.clone()).run());
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,86 @@
+//! Leaving and dialling, on a clock that the test sets. The links that are spawned never get to run.
+
+use super::*;
+use crate::Settings;
+
+fn ms(count: u64) -> Moment {
+    Moment(0) + Duration::from_millis(count)
+}
+
+/// A client of so many nodes, whose home is the first.
+fn connected(count: usize) -> Nodes {
+    let settings = Settings::new((1..=count).map(|port| format!("127.0.0.1:{port}")));
+    let mut nodes = Nodes::new(Transport::new(settings).unwrap(), mpsc::channel(1).0);
+    nodes.tick(ms(0));
+    open(&mut nodes, 0, 0);
+    nodes
+}
+
+fn open(nodes: &mut Nodes, at: u64, node: NodeIndex) {
+    nodes.handle_opened(ms(at), node, Handle::new().0);
+    nodes.tick(ms(at));
+}
+
+fn silent(nodes: &mut Nodes, at: u64, node: NodeIndex, times: u32) {
+    nodes.handle_silence(ms(at), node, times);
+    nodes.tick(ms(at));
+}
+
+fn dials(nodes: &Nodes) -> usize {
+    nodes.nodes.iter().filter(|node| matches!(node.state, State::Candidate { .. })).count()
+}
+
+#[tokio::test]
+async fn a_silent_node_is_left_as_soon_as_another_answers() {
+    let mut nodes = connected(3);
+    silent(&mut nodes, 1000, 0, 1);
+    assert!(nodes.nodes[0].is_open() && dials(&nodes) == 1);
+    open(&mut nodes, 1010, 1);
+    assert!(!nodes.nodes[0].is_open() && nodes.home() == Some(1));
+}
+
+#[tokio::test]
+async fn a_node_that_speaks_again_first_is_kept_and_given_more_time_for_a_while() {
+    let mut nodes = connected(3);
+    silent(&mut nodes, 1000, 0, 1);
+    nodes.handle_late_answer(ms(1100), 0);
+    open(&mut nodes, 1200, 1);
+    assert!(!nodes.nodes[1].is_open() && nodes.home() == Some(0));
+    silent(&mut nodes, 5000, 0, PATIENCE_UNDER_STRAIN - 1);
+    assert_eq!(dials(&nodes), 0);
+    nodes.handle_late_answer(ms(5100), 0);
+    silent(&mut nodes, 16_000, 0, 1);
+    assert_eq!(dials(&nodes), 1);
+}
+
+#[tokio::test]
+async fn a_move_that_was_slow_or_did_not_help_makes_the_next_wait_longer() {
+    for (opened_at, silent_at, is_patient) in [(1010, 3000, true), (2500, 12_000, true), (1010, 12_000, false)] {
+        let mut nodes = connected(3);
+        silent(&mut nodes, 1000, 0, 1);
+        open(&mut nodes, opened_at, 1);
+        silent(&mut nodes, silent_at, 1, 1);
+        assert_eq!(nodes.is_sound(ms(silent_at), 1), is_patient);
+    }
+}
+
+#[tokio::test]
+async fn two_nodes_that_fail_together_are_both_left_in_the_usual_time() {
+    let mut nodes = connected(3);
+    nodes.handle_via(ms(0), Some(Path::root()), &nodes.nodes[1].address.clone());
+    open(&mut nodes, 10, 1);
+    silent(&mut nodes, 1000, 0, 1);
+    silent(&mut nodes, 1100, 1, 1);
+    open(&mut nodes, 1110, 2);
+    assert!(!nodes.nodes[0].is_open() && !nodes.nodes[1].is_open() && nodes.home() == Some(2));
+}
+
+#[tokio::test]
+async fn dials_that_hang_are_followed_by_ever_fewer_and_the_silent_node_is_left_in_the_end() {
+    let mut nodes = connected(100);
+    silent(&mut nodes, 1000, 0, 1);
+    (1000..6000).step_by(50).for_each(|at| nodes.tick(ms(at)));
+    assert_eq!(dials(&nodes), 5);
+    silent(&mut nodes, 7000, 0, LONGEST_SILENCE);
+    assert!(!nodes.nodes[0].is_open());
+}
