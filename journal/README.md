@@ -41,6 +41,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Timers and rolling upgrades, measured](timers-and-upgrades-measured.md): lateness, and an upgrade under load.
 - [The codecs](codecs.md): JSON and binary, and the parser that was not worth keeping.
 - [Order and failover in the clients](client-order-and-failover.md): sending again without reordering.
+- [Reconnect storms](reconnect-storms.md): thousands of sockets on a starved network, and the gaps that they got.
 - [The dashboard](dashboard-heat-map.md): a heat map for 60,000 rooms, and charts without a collector.
 
 ## Testing and measuring

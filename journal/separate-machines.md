@@ -72,3 +72,5 @@ Our guess, from reading: the client pings a quiet socket every 200 ms and leaves
 short of packets gets more of them, and then a wave of new connections. A longer `silence` was not tried. In the first run the checker
 found gaps in subscriptions. Outputs were up to 20 s late there, and only 10 s are promised to a subscriber that resumes, but the
 history was not kept, so we could not confirm that each gap was of that kind.
+
+The guess was wrong about whose pings they were, and the gaps have been explained since: see [reconnect storms](reconnect-storms.md).

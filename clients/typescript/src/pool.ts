@@ -126,7 +126,9 @@ export class Pool implements LinkOwner {
   handleOpened(link: Link): void {
     if (this.candidates.delete(link)) {
       if (this.ifSound(this.home)) return link.close("another node answered first");
-      if (link.openedAt - link.dialledAt > (this.options.silenceMs ?? 1000)) this.noteStrain();
+      // A slow handshake alone is no sign: a first connection often has one.
+      const followsSilence = this.lastSilence && link.openedAt - this.lastSilence.at < STRAIN_LASTS_MS;
+      if (followsSilence && link.openedAt - link.dialledAt > (this.options.silenceMs ?? 1000)) this.noteStrain();
     }
     this.leaveSilentNodes();
     this.chooseHome();

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
-use loom_client::{Client, Path, Settings, Subscription, Update};
+use loom_client::{Client, Error, Path, Settings, Subscription, Update};
 use loom_local::{LocalCluster, Options};
 use serde_json::{Value, json};
 use tokio::time::{sleep, sleep_until};
@@ -147,8 +147,12 @@ async fn play(client: Client, room: Path, player: u32, first_due: Instant, apart
         };
         let tally = tally.clone();
         tokio::spawn(async move {
-            answer.await.expect("every event commits");
-            tally.lock().unwrap().waits.push(due.elapsed());
+            match answer.await {
+                Ok(_) => tally.lock().unwrap().waits.push(due.elapsed()),
+                // The run is over.
+                Err(Error::Stopped) => {}
+                Err(error) => panic!("an event failed: {error}"),
+            }
         });
     }
 }

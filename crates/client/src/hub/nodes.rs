@@ -169,7 +169,10 @@ impl Nodes {
                 // It has lost the race, and would only be pinged for a minute.
                 self.nodes[node].state = State::Changing;
                 return;
-            } else if now - since > self.transport.settings.silence {
+            }
+            // A slow handshake alone is no sign: a first connection often has one.
+            let follows_silence = self.last_silence.is_some_and(|(_, at)| now - at < STRAIN_LASTS);
+            if follows_silence && now - since > self.transport.settings.silence {
                 self.strained_until = now + STRAIN_LASTS;
             }
         }

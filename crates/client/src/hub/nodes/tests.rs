@@ -7,11 +7,16 @@ fn ms(count: u64) -> Moment {
     Moment(0) + Duration::from_millis(count)
 }
 
-/// A client of so many nodes, whose home is the first.
-fn connected(count: usize) -> Nodes {
+/// A client of so many nodes, which is dialling the first.
+fn starting(count: usize) -> Nodes {
     let settings = Settings::new((1..=count).map(|port| format!("127.0.0.1:{port}")));
     let mut nodes = Nodes::new(Transport::new(settings).unwrap(), mpsc::channel(1).0);
     nodes.tick(ms(0));
+    nodes
+}
+
+fn connected(count: usize) -> Nodes {
+    let mut nodes = starting(count);
     open(&mut nodes, 0, 0);
     nodes
 }
@@ -62,6 +67,14 @@ async fn a_move_that_was_slow_or_did_not_help_makes_the_next_wait_longer() {
         silent(&mut nodes, silent_at, 1, 1);
         assert_eq!(nodes.is_sound(ms(silent_at), 1), is_patient);
     }
+}
+
+#[tokio::test]
+async fn a_slow_first_connection_does_not_slow_a_failover() {
+    let mut nodes = starting(3);
+    open(&mut nodes, 2000, 0);
+    silent(&mut nodes, 4000, 0, 1);
+    assert!(!nodes.is_sound(ms(4000), 0));
 }
 
 #[tokio::test]
