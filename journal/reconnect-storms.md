@@ -74,6 +74,7 @@ now learns of it later, often only with its next call. One that only listens tak
 ## Not fixed
 - **The tail.** While a third or more of all packets are dropped, some clients wait as long as the starvation lasts, and up to 28 s in all.
 - **The runner still storms:** 200,000 dials in a minute. Allowing its sockets 5 s of silence, as a trial, cut that to 38,000, but 108 calls
-  were then never answered. We suspect TCP's backoff on sockets that still heard outputs, since the runner has no deadline for a call.
-  It stays as it is, a harsher client than ours.
+  were then never answered. The likely cause is TCP's backoff: in a repeat, 34 sockets still waited to send again 15 s after the
+  starvation, some with timeouts of nearly 30 s. Such a socket hears outputs and so is not silent, and only our clients give a call a
+  deadline. The runner stays as it is, a harsher client than ours.
 - None of this has been run on separate machines.
