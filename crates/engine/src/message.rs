@@ -116,8 +116,8 @@ pub struct Request {
     pub home: Option<Path>,
     /// The same client's call that must take effect first.
     pub after: Option<Predecessor>,
-    /// How long its gateway has had it.
-    pub waited_ms: u16,
+    /// When it reached its gateway, in Unix ms by the cluster's clock.
+    pub arrived_ms: u64,
 }
 
 impl Request {
@@ -140,11 +140,8 @@ pub struct Backlog {
     pub line: Duration,
     /// How long it takes over each.
     pub per_call: Duration,
-}
-
-impl Backlog {
-    /// No client is asked to wait for longer.
-    pub const LONGEST_LINE: Duration = Duration::from_secs(60);
+    /// No client is to wait for longer, however many are turned away before the shard hears of them.
+    pub longest_pause: Duration,
 }
 
 /// The call that a pipelined one follows.

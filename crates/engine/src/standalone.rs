@@ -75,7 +75,7 @@ impl Standalone {
         self.seq += 1;
         let (seq, at) = (self.seq, self.now.unix_ms);
         let call = Call { client: "test".into(), seq, at, ack: seq - 1, to: to.clone(), event: event.into(), args };
-        let request = Request { ticket: seq, purpose, caller: caller.clone(), call, home, after: None, waited_ms: 0 };
+        let request = Request { ticket: seq, purpose, caller: caller.clone(), call, home, after: None, arrived_ms: at };
         self.engine.handle(self.now, GATEWAY, Message::Request(Box::new(request)));
         let outcome = self.settle().into_iter().find_map(|message| match message {
             Message::Response(_, Response::Done(outcome)) => Some(outcome),

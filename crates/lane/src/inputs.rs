@@ -29,11 +29,12 @@ impl Lane {
                 .unwrap_or_else(|_| Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")))
                 .map(|home| (Purpose::Event, home))
         };
+        let arrived_ms = self.cluster_time(now);
         let (calls, _, mut desk) = self.gateway(now.moment);
         match admitted {
             Ok((purpose, home)) => {
                 let request =
-                    Request { ticket: 0, purpose, caller: caller.clone(), call, home, after: None, waited_ms: 0 };
+                    Request { ticket: 0, purpose, caller: caller.clone(), call, home, after: None, arrived_ms };
                 calls.take(&mut desk, connection, request);
             }
             Err(error) => calls.refuse(&mut desk, (connection, call.client), call.seq, error),

@@ -76,7 +76,9 @@ pub fn describe_packet(packet: &[u8]) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use loom_engine::{AttemptId, Message, Predecessor, Purpose, Request, Response};
+    use std::time::Duration;
+
+    use loom_engine::{AttemptId, Backlog, Message, Predecessor, Purpose, Request, Response};
     use loom_protocol::{Call, Caller, Encoding, Path, Payload, Role};
 
     use super::*;
@@ -92,7 +94,7 @@ mod tests {
             call: Call { client: "c".into(), seq: 9, at: 10, ack: 7, to: Path::root(), event: "e".into(), args },
             home: None,
             after: Some(Predecessor { seq: 8, home: None }),
-            waited_ms: 11,
+            arrived_ms: 11,
         }))
     }
 
@@ -105,12 +107,16 @@ mod tests {
         let between = |message| Letter::Between { from: shard, to, message };
         let attempt = AttemptId { shard, term: 7, number: 8 };
         let whereabouts = Whereabouts { shard, term: 6, serving: true, members: vec![NodeId(7)], map: None };
+        let [long_for, full_for, line, per_call, longest_pause] = [6, 7, 8, 9, 10].map(Duration::from_secs);
+        let backlog = Box::new(Backlog { home: None, long_for, full_for, line, per_call, longest_pause });
         let cases: [(Letter, &[u8]); _] = [
             (
                 Letter::FromGateway(shard, request()),
                 b"\x01\x05\0\x06\0\x01s\x01\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0\x0b",
             ),
             (Letter::ToGateway(shard, Message::Response(6, Response::Bounced)), &[2, 5, 1, 6, 2]),
+            (Letter::ToGateway(shard, Message::Backlog(backlog)), &[2, 5, 19, 0, 6, 0, 7, 0, 8, 0, 9, 0, 10, 0]),
+            (Letter::FromGateway(shard, Message::TurnedAway(None, 6)), &[1, 5, 20, 0, 6]),
             (between(Message::Ask { attempt, wound: true }), &[3, 5, 6, 10, 5, 7, 8, 1]),
             (between(Message::Stored(attempt, 9)), &[3, 5, 6, 17, 5, 7, 8, 9]),
             (Letter::Lookup { shard, with_map: true }, &[4, 5, 1]),

@@ -24,6 +24,7 @@ const BURST: Duration = Duration::from_millis(400);
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 /// A line is at most this and the time for which its queue has lasted, so that a passing backlog causes no long pause.
 const FIRST_LINE: Duration = Duration::from_secs(1);
+const LONGEST_LINE: Duration = Duration::from_secs(60);
 const PERIOD: Duration = Duration::from_millis(200);
 /// How much of a queue's speed is remembered after each period. A short stall is no reason to turn calls away.
 const SPEED_KEPT: f32 = 0.85;
@@ -70,13 +71,16 @@ impl Service {
             Duration::from_secs_f32((length as f32 - allowed).max(0.0) / self.per_second).min(LONGEST_HOLD)
         };
         let long_for = Some(time_above(LONG)).filter(|time| !time.is_zero())?;
-        let (full_for, line) = (time_above(FULL), self.line_ends - now);
-        Some(Backlog { home: home.cloned(), long_for, full_for, line, per_call: self.per_call() })
+        let (full_for, line, longest_pause) = (time_above(FULL), self.line_ends - now, self.longest_line(now));
+        Some(Backlog { home: home.cloned(), long_for, full_for, line, per_call: self.per_call(), longest_pause })
     }
 
     fn lengthen_line(&mut self, now: Moment, calls: u32) {
-        let longest = (FIRST_LINE + (now - self.since)).min(Backlog::LONGEST_LINE);
-        self.line_ends = now + (self.line_ends - now + self.per_call() * calls).min(longest);
+        self.line_ends = now + (self.line_ends - now + self.per_call() * calls).min(self.longest_line(now));
+    }
+
+    fn longest_line(&self, now: Moment) -> Duration {
+        (FIRST_LINE + (now - self.since)).min(LONGEST_LINE)
     }
 
     fn per_call(&self) -> Duration {
@@ -93,8 +97,10 @@ pub(super) struct Load {
     service: Option<Service>,
     /// The calls that have started in this turn.
     pub(super) started: usize,
-    /// Whether the last turn left calls that could have run. If not, the queues wait for other shards and not for this one.
+    /// Whether the last turn started as many calls as it may.
     pub(super) is_busy: bool,
+    /// When a turn last had time for any call that came. What it left in the queues waits for other shards, not for this one.
+    pub(super) had_time_at: Moment,
     /// The gateways that have just been told of a backlog, and whose.
     warned: HashSet<(Address, Option<Path>)>,
     warned_until: Moment,
@@ -144,7 +150,8 @@ impl Engine {
         // A home that is one of a crowd is served as fast as its calls come, so its speed says nothing of what it could take.
         let flooded = path.and_then(|path| self.intake.homes.get(path)).filter(|home| home.queued() > load.crowd / 2);
         let of_home = flooded.and_then(|home| home.service.backlog(now, home.queued(), path));
-        let crowded = load.service.filter(|_| load.is_busy && load.crowd > 2 * MOST_OF_A_CROWD);
+        let is_behind = load.is_busy && now - load.had_time_at >= BURST;
+        let crowded = load.service.filter(|_| is_behind && load.crowd > 2 * MOST_OF_A_CROWD);
         for backlog in of_home.into_iter().chain(crowded.and_then(|service| service.backlog(now, load.crowd, None))) {
             if load.warned.insert((gateway, backlog.home.clone())) {
                 self.mail.send(gateway, Message::Backlog(Box::new(backlog)));

@@ -5,8 +5,8 @@
 //! while its neighbours hardly wait. The rest goes to the oldest calls, so a context that is merely popular does not
 //! starve when the whole shard is overloaded.
 //!
-//! A call ages from when it reached its gateway. One that was redirected, or held back behind its client's previous call,
-//! has done its waiting, and would otherwise do it again. Its `at` does not count, since its client chooses that.
+//! A call ages from when it reached its gateway. One that was redirected, slow on its way, or held back behind its client's
+//! previous call has done its waiting, and would otherwise do it again. Its `at` does not count, since its client chooses that.
 //!
 //! A call that follows a queued call of its client joins the same queue, behind it. Anywhere else it might come up
 //! first, and would have to be bounced.
@@ -227,7 +227,7 @@ impl Engine {
             intake.budget.arrivals -= 1;
             return self.start(from, *request);
         }
-        let age = Duration::from_millis(request.waited_ms.into());
+        let age = Duration::from_millis(self.now.unix_ms.saturating_sub(request.arrived_ms));
         let due = (self.now.moment + MAX_AGE.saturating_sub(age)).max(line.map_or(Moment(0), |line| line.last.0));
         let is_long = home.is_some_and(|home| home.queue.len() > QUANTUM);
         let bytes_allowed = if is_long { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES };
@@ -247,8 +247,12 @@ impl Engine {
         let Budget { oldest, queued, .. } = self.intake.budget;
         let served = self.serve_oldest(oldest);
         let served = served + self.serve_in_rotation(queued - served);
-        self.intake.load.is_busy = served >= queued;
-        self.intake.load.is_busy
+        let load = &mut self.intake.load;
+        load.is_busy = served >= queued;
+        if !load.is_busy && self.jobs.parked.len() < MAX_WAITING {
+            load.had_time_at = self.now.moment;
+        }
+        load.is_busy
     }
 
     fn serve_oldest(&mut self, budget: usize) -> usize {

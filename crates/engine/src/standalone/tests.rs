@@ -102,7 +102,7 @@ fn a_burst_of_large_results_is_spread_over_entries_in_order() {
         let call = Call { client: "burst".into(), seq, at, ack: seq - 1, to, event: "reply".into(), args };
         let after = (seq > 1).then(|| crate::Predecessor { seq: seq - 1, home: None });
         let request =
-            Request { ticket: seq, purpose: Purpose::Event, caller: player(), call, home: None, after, waited_ms: 0 };
+            Request { ticket: seq, purpose: Purpose::Event, caller: player(), call, home: None, after, arrived_ms: at };
         world.engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
     }
     world.engine.work(world.now, true);
@@ -258,27 +258,31 @@ fn pages_left(world: &Standalone) -> u64 {
     world.pages.0.borrow().values().filter(|page| !loom_pages::fold(&[page]).unwrap().is_empty()).count() as u64
 }
 
-/// Offers more calls than a turn runs, for a second of turns, and returns whose backlogs the gateway was told of.
-fn backlogs_when_swamped(home_of: impl Fn(u64) -> u64) -> Vec<Option<Path>> {
-    let (mut world, mut serial, mut told) = (world(), 0, Vec::new());
-    world.settle();
-    for _ in 0..50 {
-        for _ in 0..1200 {
-            serial += 1;
-            let (client, to) = (serial.to_string().into(), format!("/kind:{}", home_of(serial)).parse().unwrap());
-            let call =
-                Call { client, seq: 1, at: world.now.unix_ms, ack: 0, to, event: "reply".into(), args: args(&0) };
-            let (purpose, caller) = (Purpose::Event, player());
-            let request = Request { ticket: serial, purpose, caller, call, home: None, after: None, waited_ms: 0 };
-            world.engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
-        }
-        world.engine.work(world.now, true);
-        world.now.moment = world.now.moment + Duration::from_millis(20);
-        told.extend(world.engine.outbox().drain(..).filter_map(|(_, message)| match message {
-            Message::Backlog(backlog) => Some(backlog.home),
-            _ => None,
-        }));
+/// Offers a call of a new client at each of these homes, and runs a turn of 20 ms. Returns whose backlogs were reported.
+fn turn_with_calls(world: &mut Standalone, homes: impl Iterator<Item = u64>) -> Vec<Option<Path>> {
+    for home in homes {
+        world.seq += 1;
+        let (client, to) = (world.seq.to_string().into(), format!("/kind:{home}").parse().unwrap());
+        let call = Call { client, seq: 1, at: world.now.unix_ms, ack: 0, to, event: "reply".into(), args: args(&0) };
+        let (ticket, purpose, caller) = (world.seq, Purpose::Event, player());
+        let request = Request { ticket, purpose, caller, call, home: None, after: None, arrived_ms: world.now.unix_ms };
+        world.engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
     }
+    world.engine.work(world.now, true);
+    world.now.moment = world.now.moment + Duration::from_millis(20);
+    let backlogs = world.engine.outbox().drain(..).filter_map(|(_, message)| match message {
+        Message::Backlog(backlog) => Some(backlog.home),
+        _ => None,
+    });
+    backlogs.collect()
+}
+
+/// Offers more calls than a turn runs, for a second of turns.
+fn backlogs_when_swamped(home_of: impl Fn(u64) -> u64) -> Vec<Option<Path>> {
+    let (mut world, mut serials) = (world(), 1..);
+    world.settle();
+    let mut told: Vec<_> =
+        (0..50).flat_map(|_| turn_with_calls(&mut world, serials.by_ref().take(1200).map(&home_of))).collect();
     told.dedup();
     told
 }
@@ -316,4 +320,18 @@ fn old_outputs_are_forgotten_even_with_subscribers_and_sooner_without() {
     assert!(world.outputs(&Path::root(), 1).len() < 12_200);
     emit_for(&mut world, 40, false);
     assert!(world.outputs(&Path::root(), 1).len() < 1300);
+}
+
+#[test]
+fn homes_that_wait_for_another_shard_do_not_shut_the_door_on_a_burst_of_others() {
+    let mut world = world();
+    world.settle();
+    for home in 0..4 {
+        world.engine.intake.update(&format!("/kind:{home}").parse().unwrap(), |home| home.attempts = u32::MAX);
+    }
+    let mut told = Vec::new();
+    for bystanders in [[50; 25].as_slice(), &[600, 50, 50]].concat() {
+        told.extend(turn_with_calls(&mut world, (0..400).map(|call| call % 4).chain(100..100 + bystanders)));
+    }
+    assert!(!told.contains(&None));
 }

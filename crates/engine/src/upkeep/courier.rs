@@ -230,7 +230,7 @@ impl Engine {
                 },
                 home: None,
                 after: line.sent.back().map(|sent| Predecessor { seq: sent.seq, home: None }),
-                waited_ms: 0,
+                arrived_ms: self.now.unix_ms,
             };
             self.mail.send_after_commit(Address::Shard(shard), Message::Request(Box::new(request)));
             self.couriers.tickets.insert(ticket, id.clone());

@@ -234,7 +234,7 @@ impl Lane {
             call: Call { client, seq: 1, at: now.unix_ms, ack: 0, to, event: "errand".into(), args },
             home: None,
             after: None,
-            waited_ms: 0,
+            arrived_ms: now.unix_ms,
         };
         let (calls, _, mut desk) = self.gateway(now.moment);
         calls.take(&mut desk, ERRANDS, request);

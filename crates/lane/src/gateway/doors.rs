@@ -41,6 +41,7 @@ struct Door {
     shut_to_all_until: Moment,
     line_ends: Moment,
     per_call: Duration,
+    longest_pause: Duration,
     /// The calls that have joined the line here since the shard was last told.
     untold: u32,
 }
@@ -52,9 +53,10 @@ impl Door {
 
     /// Returns when a call is to come back.
     fn book(&mut self, now: Moment, standing: Standing) -> Moment {
-        let line = (self.line_ends - now).clamp(SHORTEST_PAUSE, Backlog::LONGEST_LINE);
+        let line = (self.line_ends - now).max(SHORTEST_PAUSE).min(self.longest_pause);
         if standing == Standing::HasWaited {
-            return self.shut_to_all_until.max(now + SHORTEST_PAUSE) + line / PUT_OFF_BY;
+            let room_at = self.shut_to_all_until.max(now + SHORTEST_PAUSE);
+            return (room_at + line / PUT_OFF_BY).min(now + self.longest_pause);
         }
         (self.line_ends, self.untold) = (now + line + self.per_call, self.untold.saturating_add(1));
         now + line
@@ -78,12 +80,13 @@ impl Doors {
     }
 
     pub(super) fn handle_backlog(&mut self, now: Moment, shard: ShardId, backlog: Backlog) {
-        let Backlog { home, long_for, full_for, line, per_call } = backlog;
+        let Backlog { home, long_for, full_for, line, per_call, longest_pause } = backlog;
         let known = home.as_ref().map_or(self.shards.get(&shard), |home| self.homes.get(home));
         let untold = known.map_or(0, |door| door.untold);
         let (shut_to_newcomers_until, shut_to_all_until) = (now + long_for, now + full_for);
-        let line_ends = now + line + per_call * untold;
-        let door = Door { shard, shut_to_newcomers_until, shut_to_all_until, line_ends, per_call, untold };
+        let line_ends = now + line + per_call.saturating_mul(untold);
+        let door =
+            Door { shard, shut_to_newcomers_until, shut_to_all_until, line_ends, per_call, longest_pause, untold };
         match home {
             None => self.shards.insert(shard, door),
             Some(home) => self.homes.insert(home, door),

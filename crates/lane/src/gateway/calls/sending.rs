@@ -60,7 +60,6 @@ pub(super) fn dispatch(table: &mut Slab<Open>, desk: &mut Desk<'_>, line: &Line,
         let Some(mut request) = open.request.take() else { return };
         request.ticket = ticket::next_sending(request.ticket);
         request.after = after;
-        request.waited_ms = (desk.now - open.arrived).as_millis().try_into().unwrap_or(u16::MAX);
         (open.request, open.sent) = (Some(send(desk, shard, request)), Some((shard, desk.now)));
     }
 }

@@ -25,7 +25,7 @@ fn request(seq: u64, to: &str) -> Request {
     let (to, args) = (to.parse().unwrap(), Payload::empty_object(Encoding::Binary));
     let call = Call { client: "client".into(), seq, at: 0, ack: 0, to, event: "event".into(), args };
     let caller = Caller { subject: "someone".into(), role: Role::Player };
-    Request { ticket: 0, purpose: Purpose::Event, caller, call, home: None, after: None, waited_ms: 0 }
+    Request { ticket: 0, purpose: Purpose::Event, caller, call, home: None, after: None, arrived_ms: 0 }
 }
 
 fn answer_first(calls: &mut Calls, desk: &mut Desk<'_>, outcome: Outcome) {
@@ -62,8 +62,9 @@ fn calls_that_fail_after_their_connection_has_closed_leave_nothing() {
 }
 
 fn backlog(home: Option<&str>, long_ms: u64, full_ms: u64, line_ms: u64) -> Backlog {
-    let [long_for, full_for, line, per_call] = [long_ms, full_ms, line_ms, 10].map(Duration::from_millis);
-    Backlog { home: home.map(|home| home.parse().unwrap()), long_for, full_for, line, per_call }
+    let [long_for, full_for, line, per_call, longest_pause] =
+        [long_ms, full_ms, line_ms, 10, 60_000].map(Duration::from_millis);
+    Backlog { home: home.map(|home| home.parse().unwrap()), long_for, full_for, line, per_call, longest_pause }
 }
 
 fn at_ms(ms: u64) -> Moment {
@@ -143,5 +144,31 @@ fn a_call_with_a_connection_of_its_own_needs_only_room() {
         calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0, 2000));
         calls.take(desk, CONNECTION, request(1, "/"));
         assert_eq!(calls.len(), 1);
+    });
+}
+
+#[test]
+fn a_crowd_that_meets_a_short_stall_is_not_sent_away_for_long() {
+    with_gateway(|calls, desk| {
+        let longest_pause = Duration::from_millis(1500);
+        calls.handle_backlog(desk.now, SHARD, Backlog { longest_pause, ..backlog(None, 1000, 1000, 0) });
+        (0..2500).for_each(|client| assert!(!gets_in(calls, desk, (&client.to_string(), 1), "/")));
+        desk.now = at_ms(100);
+        assert!(!gets_in(calls, desk, ("0", 1), "/"), "it has waited, and is put off");
+        let last = await_refusals(calls, desk).into_iter().map(|(at, after_ms)| at + u64::from(after_ms)).max();
+        assert_eq!(last, Some(1600));
+    });
+}
+
+#[test]
+fn a_backlog_with_absurd_times_stops_no_node() {
+    with_gateway(|calls, desk| {
+        for (client, longest_pause) in [("a", Duration::MAX), ("b", Duration::MAX), ("c", Duration::ZERO)] {
+            let [long_for, full_for, line, per_call] = [Duration::MAX; 4];
+            let backlog = Backlog { home: None, long_for, full_for, line, per_call, longest_pause };
+            calls.handle_backlog(desk.now, SHARD, backlog);
+            assert!(!gets_in(calls, desk, (client, 1), "/"));
+        }
+        assert_eq!(await_refusals(calls, desk).len(), 3);
     });
 }
