@@ -121,6 +121,9 @@ had not counted it for `tolerates`. But a leader chosen by roll call vouches for
 flush. The simulator is unchanged, but it goes by that account, so it now harms the next disk one flush later.
 Test, in `loom-replica`: `a_copy_that_says_it_has_caught_up_is_not_stale_again_after_a_power_loss`.
 
+That was the one failure of `350000..400000` at 01e0312. With it fixed, `400000..412000` passed at 687fe6a. A fix changes the course of a
+seed, so that these seeds now pass proves little; each test above was seen to fail without its fix.
+
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
 ## Bugs in the simulator
