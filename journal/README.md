@@ -50,7 +50,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
 - [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.
-- [What a reading found](review-findings.md): input that the simulator never makes.
+- [What three readings found](review-findings.md): input that the simulator never makes.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and machines that stay saturated.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.

@@ -103,7 +103,7 @@ runs under about 35,000 grants/s, its 250,000 clients wait over 10 s.
 why bursts now keep long ones. A second pair, on a busier machine and with other changes too, took 23.5 and 20.3.
 
 ## A false `at` jumped the queue
-Queues are ordered by `at`, which a client chooses, and that could gain it 10 s. The outside witness kept a home busy with backdated
+Queues [no longer go by `at`](a-line-outside.md#what-else-it-mended). They did then. A client chooses it, and that could gain it 10 s. The outside witness kept a home busy with backdated
 calls, and honest ones there waited 11.5 s. The gain is now 4.5 s at most, which still covers a call that comes again after its gateway
 gave up; they then waited 6.1 and 7.3 s. We had bounded what a liar gains, and not added it to the others' waits.
 

@@ -3,6 +3,7 @@
 //! A client's open calls on one connection form a *line*. A call leaves once the one before it is final; or sooner,
 //! naming that one, if both go to the same shard. The shard then keeps the order, or bounces the call.
 
+mod bars;
 mod sending;
 mod ticket;
 mod timeouts;
@@ -17,6 +18,7 @@ use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use self::bars::out_of_turn;
 use self::sending::dispatch;
 use self::timeouts::SCAN_EVERY;
 use super::Desk;
@@ -32,8 +34,6 @@ const MAX_HOPS: u8 = 12;
 const MAX_OPEN: usize = ticket::PLACES;
 const MAX_OPEN_BYTES: usize = 256 << 20;
 const MAX_IN_LINE: usize = 16_384;
-/// A bar can't be forgotten while its connection lasts, so one with more barred lines than this is closed.
-const MAX_BARRED_LINES: usize = MAX_OPEN;
 
 pub(crate) struct Calls {
     open: Slab<Open>,
@@ -63,17 +63,6 @@ struct Line {
     /// The calls that got a retryable error and have not come again. No later call may pass them.
     barred: BTreeSet<u64>,
     appointment: Appointment,
-}
-
-impl Line {
-    /// Returns whether the call was barred.
-    fn unbar(&mut self, seq: u64, client: &str, barred_clients: &mut HashSet<CompactString>) -> bool {
-        let was_barred = self.barred.remove(&seq);
-        if self.barred.is_empty() {
-            barred_clients.remove(client);
-        }
-        was_barred
-    }
 }
 
 struct Open {
@@ -179,56 +168,6 @@ impl Calls {
         self.refuse(desk, key, call.seq, refusal);
     }
 
-    /// Answers a call that was never opened.
-    pub(crate) fn refuse(&mut self, desk: &mut Desk<'_>, key: LineKey, seq: u64, error: CallError) {
-        let retryable = error.code.is_retryable();
-        let reply = Reply { client: key.1.clone(), seq, outcome: error.into(), via: None };
-        desk.to_clients.push((key.0, NodeMessage::Reply(reply)));
-        let barred_clients = self.connections.entry(key.0).or_default();
-        if retryable {
-            self.bar(desk, key, seq);
-        } else if let Some(line) = self.lines.get_mut(&key) {
-            line.unbar(seq, &key.1, barred_clients);
-            if line.calls.is_empty() && line.barred.is_empty() {
-                self.lines.remove(&key);
-            }
-        }
-    }
-
-    /// The call `seq` has had a retryable error, so the line's later ones get one too.
-    fn bar(&mut self, desk: &mut Desk<'_>, key: LineKey, seq: u64) {
-        let line = self.lines.entry(key.clone()).or_default();
-        line.barred.insert(seq);
-        let later = line.calls.partition_point(|&(other, _)| other <= seq);
-        for (seq, place) in line.calls.drain(later..) {
-            line.barred.insert(seq);
-            let open = self.open.remove(place);
-            self.bytes -= open.request().call.args.bytes.len();
-            answer(desk, open, out_of_turn().into(), None);
-        }
-        // The client sends all its unanswered calls again, lowest first, so the lowest are the ones that matter.
-        while line.barred.len() > MAX_IN_LINE {
-            line.barred.pop_last();
-        }
-        match self.connections.get_mut(&key.0).filter(|_| key.0 != ERRANDS) {
-            Some(barred_clients) => {
-                barred_clients.insert(key.1);
-                self.unruly.extend((barred_clients.len() > MAX_BARRED_LINES).then_some(key.0));
-            }
-            None => self.forget_bars(&key),
-        }
-    }
-
-    /// No further call will join this line.
-    fn forget_bars(&mut self, key: &LineKey) {
-        if let Some(line) = self.lines.get_mut(key) {
-            line.barred.clear();
-            if line.calls.is_empty() {
-                self.lines.remove(key);
-            }
-        }
-    }
-
     pub(crate) fn handle_backlog(&mut self, now: Moment, from: ShardId, backlog: Backlog) {
         self.doors.handle_backlog(now, from, backlog);
         self.scan_at = self.scan_at.min(now + SCAN_EVERY);
@@ -290,17 +229,6 @@ impl Calls {
             dispatch(&mut self.open, desk, line, at);
         }
     }
-
-    /// The connection's open calls run their course, unheard.
-    pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
-        for client in self.connections.remove(&connection).into_iter().flatten() {
-            self.forget_bars(&(connection, client));
-        }
-    }
-}
-
-fn out_of_turn() -> CallError {
-    CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
 }
 
 fn answer(desk: &mut Desk<'_>, open: Open, outcome: Outcome, via: Option<CompactString>) {

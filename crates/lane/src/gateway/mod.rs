@@ -1,5 +1,5 @@
-//! Serves this lane's client connections: keeps each client's calls in order, finds their shards, and hands out
-//! outputs. It remembers nothing that a promise rests on, so any node can take over any client.
+//! Serves this lane's client connections: keeps each client's calls in order, finds their shards or turns them away, and
+//! hands out outputs. It remembers nothing that a promise rests on, so any node can take over any client.
 
 mod calls;
 mod doors;

@@ -1,0 +1,89 @@
+//! Keeps a client's order when one of its calls has had a retryable error.
+//!
+//! That call *bars* its line until it comes again or an `ack` covers it, and the client's later calls get retryable errors
+//! meanwhile. The bar is set when the call is refused, even if the client is [told later](crate::gateway::refusals).
+
+use compact_str::CompactString;
+use loom_protocol::{CallError, ErrorCode, NodeMessage, Reply};
+use loom_units::HashSet;
+
+use super::{Calls, ERRANDS, Line, LineKey, MAX_IN_LINE, MAX_OPEN, answer};
+use crate::ConnectionId;
+use crate::gateway::Desk;
+
+/// A bar can't be forgotten while its connection lasts, so one with more barred lines than this is closed.
+const MAX_BARRED_LINES: usize = MAX_OPEN;
+
+impl Calls {
+    /// Answers a call that was never opened.
+    pub(crate) fn refuse(&mut self, desk: &mut Desk<'_>, key: LineKey, seq: u64, error: CallError) {
+        let retryable = error.code.is_retryable();
+        let reply = Reply { client: key.1.clone(), seq, outcome: error.into(), via: None };
+        desk.to_clients.push((key.0, NodeMessage::Reply(reply)));
+        let barred_clients = self.connections.entry(key.0).or_default();
+        if retryable {
+            self.bar(desk, key, seq);
+        } else if let Some(line) = self.lines.get_mut(&key) {
+            line.unbar(seq, &key.1, barred_clients);
+            if line.calls.is_empty() && line.barred.is_empty() {
+                self.lines.remove(&key);
+            }
+        }
+    }
+
+    /// The call `seq` has had a retryable error, so the line's later ones get one too.
+    pub(super) fn bar(&mut self, desk: &mut Desk<'_>, key: LineKey, seq: u64) {
+        let line = self.lines.entry(key.clone()).or_default();
+        line.barred.insert(seq);
+        let later = line.calls.partition_point(|&(other, _)| other <= seq);
+        for (seq, place) in line.calls.drain(later..) {
+            line.barred.insert(seq);
+            let open = self.open.remove(place);
+            self.bytes -= open.request().call.args.bytes.len();
+            answer(desk, open, out_of_turn().into(), None);
+        }
+        // The client sends all its unanswered calls again, lowest first, so the lowest are the ones that matter.
+        while line.barred.len() > MAX_IN_LINE {
+            line.barred.pop_last();
+        }
+        match self.connections.get_mut(&key.0).filter(|_| key.0 != ERRANDS) {
+            Some(barred_clients) => {
+                barred_clients.insert(key.1);
+                self.unruly.extend((barred_clients.len() > MAX_BARRED_LINES).then_some(key.0));
+            }
+            None => self.forget_bars(&key),
+        }
+    }
+
+    /// No further call will join this line.
+    fn forget_bars(&mut self, key: &LineKey) {
+        if let Some(line) = self.lines.get_mut(key) {
+            line.barred.clear();
+            if line.calls.is_empty() {
+                self.lines.remove(key);
+            }
+        }
+    }
+
+    /// The connection's open calls run their course, unheard.
+    pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
+        for client in self.connections.remove(&connection).into_iter().flatten() {
+            self.forget_bars(&(connection, client));
+        }
+    }
+}
+
+impl Line {
+    /// Returns whether the call was barred.
+    pub(super) fn unbar(&mut self, seq: u64, client: &str, barred_clients: &mut HashSet<CompactString>) -> bool {
+        let was_barred = self.barred.remove(&seq);
+        if self.barred.is_empty() {
+            barred_clients.remove(client);
+        }
+        was_barred
+    }
+}
+
+pub(super) fn out_of_turn() -> CallError {
+    CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
+}
