@@ -25,6 +25,8 @@ thread_local! {
 pub(crate) fn start(args: &NodeArgs) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(args.log.as_deref().unwrap_or(DEFAULT_FILTER)).context("--log is malformed")?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A line that can't be written is lost. Complaining of it in the same place would panic, so a full disk would end the node.
+    let log = log.log_internal_errors(false);
     let _already_set = if args.log_json {
         log.json().flatten_event(true).try_init()
     } else {

@@ -67,3 +67,13 @@ fn an_insecure_node_warns_only_off_loopback() {
         assert!(log.contains("started") && log.contains("INSECURE") == warns, "{log}");
     }
 }
+
+#[test]
+fn a_node_carries_on_when_its_log_cannot_be_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut child = node(folder.path(), &["--name=a", "--insecure", "--listen=127.0.0.1:0"]).spawn().unwrap();
+    // The pipe is closed here, so writes to it fail as they do on a full disk.
+    assert!(BufReader::new(child.stderr.take().unwrap()).lines().any(|line| line.unwrap().contains("started")));
+    assert!(Command::new("kill").arg(child.id().to_string()).status().unwrap().success());
+    assert!(child.wait().unwrap().success());
+}
