@@ -7,7 +7,7 @@ import pathlib
 import signal
 import sys
 
-from . import check, crowds, drills, local, play, record
+from . import check, crowds, drills, floods, local, losses, machine, play, record
 
 COMMANDS = """run: start nodes here, play and disturb them, and check the record; record: play against --cluster;
 check: check a record; doctor: show that the checks fail on doctored copies of a (short) record;
@@ -39,7 +39,7 @@ def parse():
 
 
 def run_here(options):
-    with local.Cluster(options, options.nodes + 1) as cluster:  # The last joins later.
+    with machine.watched(options.record), local.Cluster(options, options.nodes + 1) as cluster:  # One joins later.
         asyncio.run(cluster.found(options.nodes))
         play.play(options, cluster.addresses, cluster.disturb)
 
@@ -61,13 +61,15 @@ def main():
     if options.command == "run":
         run_here(options)
     if options.command == "drill":
-        scripts = [script for script in drills.DRILLS + crowds.DRILLS if options.only in (None, script.__name__)]
-        verdicts = [run_drill(options, script) for script in scripts]
+        scripts = drills.DRILLS + crowds.DRILLS + floods.DRILLS + losses.DRILLS
+        with machine.watched(options.record):
+            verdicts = [run_drill(options, script) for script in scripts if options.only in (None, script.__name__)]
     else:
         gc.disable()  # Millions of objects and no cycles: collecting would double the time.
         verdicts = (check.doctor if options.command == "doctor" else check.check)(record.load(options.record))
-    print(*verdicts, sep="\n")
-    sys.exit(any(verdict.breaches for verdict in verdicts))
+    broken = any(verdict.breaches for verdict in verdicts)
+    print(*verdicts, *machine.evidence(options.record, in_full=broken), sep="\n")
+    sys.exit(broken)
 
 
 if __name__ == "__main__":

@@ -90,12 +90,15 @@ class Link:
                     for message in await self.socket.receive():
                         self._hear(message)
             except BROKEN:
-                pass
+                self._lose()
             finally:
                 for key in list(self.unanswered):
                     self._end_silence(key)
                 self.socket.close()
                 self.socket = None
+
+    def _lose(self):
+        """The connection has ended. Here that is routine; a drill may object."""
 
     def submit(self, client, part, count):
         if self.socket and not client.backing_off and len(client.open) + count <= WINDOW:

@@ -32,10 +32,14 @@ class Crowd:
     async def play(self, name, events, window=WINDOW, pause=0.002, lie=0):
         """One client sends these, and returns when all are answered. Its `at` is `lie` seconds off."""
         client = Client(f"{name}.{len(self.clients)}", self.recorder, False, self.answered if not lie else [], lie)
-        link, events = Link(self.nodes, self.recorder, [client], restless=False), iter(events)
+        link = Link(self.nodes, self.recorder, [client], restless=False)
         self.clients.append(client)
         running = asyncio.create_task(link.run())
         self.tasks.append(running)
+        await self.feed(link, client, iter(events), window, pause)
+        running.cancel()
+
+    async def feed(self, link, client, events, window, pause):
         more = True
         while more or client.open:
             if more and link.socket and not client.backing_off and len(client.open) < window:
@@ -44,7 +48,6 @@ class Crowd:
                 if more:
                     link.submit(client, iter(batch), len(batch))
             await asyncio.sleep(pause)
-        running.cancel()
 
     async def within(self, seconds, *plays):
         try:
@@ -52,8 +55,8 @@ class Crowd:
         except asyncio.TimeoutError:
             self.drill.expect(f"done within {seconds} s", True, False)
 
-    def judge(self):
-        """Ends the play, checks it, and returns its events in stamp order."""
+    def judge(self, bounded=lambda event: True):
+        """Ends the play, checks it, and returns its events in stamp order. `bounded` says whose waits are promised."""
         for task in self.tasks:
             task.cancel()
         for client in self.clients:
@@ -62,7 +65,8 @@ class Crowd:
         events = sorted(map(Event, lines["event"]), key=lambda event: (event.sent, event.seq))
         serial = sorted((event for event in events if event.stamp), key=lambda event: event.stamp)
         checks = [safety.replay(lines, serial), safety.one_order(serial), safety.outcomes(lines, events)]
-        checks += [safety.retries(lines, events), timing.answers(lines, events), timing.waits(lines, events)]
+        checks += [safety.retries(lines, events), timing.answers(lines, events)]
+        checks.append(timing.waits(lines, list(filter(bounded, events))))
         for check in checks:
             verdict.examined += check.examined
             verdict.breaches += [f"{check.name}: {breach}" for breach in check.breaches]
