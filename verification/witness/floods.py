@@ -152,7 +152,10 @@ class Flood(Crowd):
         await self.within(60, *(self.play("builder", settle(region, rooms, 1)) for region, rooms in sizes.items()))
         for region, node in pins.items():
             self.drill.expect(f"the node of region {region}", node, await self.host(region))
-        began, calls = time.time(), [self.toil() for _ in range(1600)]
+        return min([await self.time_a_call() for _ in range(3)])  # A trial that is slowed would make too small a flood.
+
+    async def time_a_call(self):
+        began, calls = time.time(), [self.toil() for _ in range(1200)]
         await self.within(40, *(self.play("builder", calls[part::8]) for part in range(8)))
         return (time.time() - began) / len(calls)
 
@@ -191,7 +194,8 @@ class Flood(Crowd):
             alone, beside = ((self.client(name), lambda region=region: self.walk(region), 1) for _ in range(2))
             plays.append(self.share(Heedful, end, alone))
             sharing.append(beside)
-        await self.within(SECONDS + 10 * open_work + 20, self.kill_the_leader(end), self.share(Heedful, end, *sharing), *plays)
+        plays += [self.share(Heedful, end, *sharing), self.kill_the_leader(end)]
+        await self.within(SECONDS + 10 * open_work + 20, *plays)
         reads = [self.walk(region) for region in self.calm + self.flooded]
         reads += [(f"/region:{region}", "grant", {"room": "1", "player": "r0", "gold": 0}) for region in self.flooded]
         await self.within(40, self.play("survey", reads))

@@ -68,8 +68,8 @@ def evidence(folder, in_full):
             continue
         times, notable = [sample["took"] * 1000 for sample in samples], [s for s in samples if s["took"] > NOTABLE]
         yield (
-            f"beside: {TITLES[samples[0]['what']]} {percentile(times, 0.5):.1f} ms at p50 and {times[0]:.0f} ms at most;"
-            f" {len(notable):,} of {len(samples):,} times over {NOTABLE * 1000:.0f} ms"
+            f"beside: {TITLES[samples[0]['what']]} {percentile(times, 0.5):.1f} ms at p50 and {times[0]:.0f} ms"
+            f" at most; {len(notable):,} of {len(samples):,} times over {NOTABLE * 1000:.0f} ms"
         )
         for sample in sorted(notable[: LISTED * in_full], key=lambda sample: sample["since"]):
             yield f"         {sample['took']:.3f} s from {sample['since']:.3f}"
