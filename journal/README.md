@@ -52,5 +52,5 @@ Entries tell what was known when they were written, so their figures are of that
 - [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.
 - [What three readings found](review-findings.md): input that the simulator never makes.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
-- [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and machines that stay saturated.
+- [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and what a cluster does when it is full.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.
