@@ -3,6 +3,7 @@
 //! A client's open calls on one connection form a *line*. A call leaves once the one before it is final; or sooner,
 //! naming that one, if both go to the same shard. The shard then keeps the order, or bounces the call.
 
+mod answered;
 mod bars;
 mod sending;
 mod ticket;
@@ -18,6 +19,7 @@ use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use self::answered::Answered;
 use self::bars::out_of_turn;
 use self::sending::dispatch;
 use self::timeouts::SCAN_EVERY;
@@ -43,6 +45,7 @@ pub(crate) struct Calls {
     connections: HashMap<ConnectionId, HashSet<CompactString>>,
     /// The connections that the lane is to close.
     pub(crate) unruly: HashSet<ConnectionId>,
+    answered: Answered,
     doors: Doors,
     refusals: Refusals,
     serial: u64,
@@ -62,6 +65,8 @@ struct Line {
     calls: SmallVec<[(u64, usize); 2]>,
     /// The calls that got a retryable error and have not come again. No later call may pass them.
     barred: BTreeSet<u64>,
+    /// The highest call that has been answered `ok` or `rejected`.
+    latest_outcome: u64,
     appointment: Appointment,
 }
 
@@ -98,6 +103,7 @@ impl Calls {
             lines,
             connections,
             unruly,
+            answered: Answered::default(),
             doors: Doors::default(),
             refusals: Refusals::default(),
             serial: seed,
@@ -206,7 +212,8 @@ impl Calls {
 
     fn finish(&mut self, desk: &mut Desk<'_>, place: usize, outcome: Outcome, via: Option<CompactString>) {
         let open = self.open.remove(place);
-        let (key, seq) = (open.line_key(), open.request().call.seq);
+        let (key, seq, ack) = (open.line_key(), open.request().call.seq, open.request().call.ack);
+        let took_effect = !matches!(outcome, Outcome::Error(_));
         let retryable = matches!(&outcome, Outcome::Error(error) if error.code.is_retryable());
         self.bytes -= open.request().call.args.bytes.len();
         answer(desk, open, outcome, via);
@@ -221,9 +228,18 @@ impl Calls {
         {
             line.unbar(seq, &key.1, barred_clients);
         }
-        if retryable {
-            self.bar(desk, key, seq);
-        } else if line.calls.is_empty() && line.barred.is_empty() {
+        if took_effect {
+            line.latest_outcome = line.latest_outcome.max(seq);
+        }
+        if retryable && !self.answered.covers(&key, seq) {
+            return self.bar(desk, key, seq);
+        }
+        // A client that acknowledges at once lifts a needless bar itself, which saves remembering most clients.
+        let acks_at_once = ack > 0 && ack == seq.saturating_sub(1);
+        if !acks_at_once && key.0 != ERRANDS && self.connections.contains_key(&key.0) {
+            self.answered.note(&key, line.answered_up_to());
+        }
+        if line.calls.is_empty() && line.barred.is_empty() {
             entry.remove();
         } else {
             dispatch(&mut self.open, desk, line, at);

@@ -31,9 +31,15 @@ impl Calls {
         }
     }
 
-    /// The call `seq` has had a retryable error, so the line's later ones get one too.
+    /// The call `seq` has had a retryable error, so the line's later ones get one too, unless it has also had its outcome.
     pub(super) fn bar(&mut self, desk: &mut Desk<'_>, key: LineKey, seq: u64) {
         let line = self.lines.entry(key.clone()).or_default();
+        if self.answered.covers(&key, seq) {
+            if line.calls.is_empty() && line.barred.is_empty() {
+                self.lines.remove(&key);
+            }
+            return;
+        }
         line.barred.insert(seq);
         let later = line.calls.partition_point(|&(other, _)| other <= seq);
         for (seq, place) in line.calls.drain(later..) {
@@ -67,6 +73,7 @@ impl Calls {
 
     /// The connection's open calls run their course, unheard.
     pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
+        self.answered.forget(connection);
         for client in self.connections.remove(&connection).into_iter().flatten() {
             self.forget_bars(&(connection, client));
         }
@@ -74,6 +81,12 @@ impl Calls {
 }
 
 impl Line {
+    /// Replies come in any order, so the latest outcome may be ahead of a call that still awaits its own.
+    pub(super) fn answered_up_to(&self) -> u64 {
+        let awaited = self.calls.first().map(|&(seq, _)| seq).into_iter().chain(self.barred.first().copied());
+        awaited.map(|seq| seq.saturating_sub(1)).fold(self.latest_outcome, u64::min)
+    }
+
     /// Returns whether the call was barred.
     pub(super) fn unbar(&mut self, seq: u64, client: &str, barred_clients: &mut HashSet<CompactString>) -> bool {
         let was_barred = self.barred.remove(&seq);

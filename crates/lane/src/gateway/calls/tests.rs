@@ -172,3 +172,50 @@ fn a_backlog_with_absurd_times_stops_no_node() {
         assert_eq!(await_refusals(calls, desk).len(), 3);
     });
 }
+
+fn ok() -> Outcome {
+    Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
+}
+
+fn answer_seq(calls: &mut Calls, desk: &mut Desk<'_>, seq: u64, outcome: Outcome) {
+    let mut requests = calls.open.iter().map(|(_, open)| open.request());
+    let ticket = requests.find(|request| request.call.seq == seq).unwrap().ticket;
+    calls.handle_response(desk, SHARD, ticket, Response::Done(outcome));
+}
+
+#[test]
+fn a_repeat_that_crossed_its_answer_and_is_turned_away_bars_nothing() {
+    with_gateway(|calls, desk| {
+        (1..=2).for_each(|seq| assert!(gets_in(calls, desk, ("a", seq), "/")));
+        [2, 1].into_iter().for_each(|seq| answer_seq(calls, desk, seq, ok()));
+        calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0, 2000));
+        (1..=3).for_each(|seq| assert!(!gets_in(calls, desk, ("a", seq), "/")));
+        desk.now = at_ms(3000);
+        assert!(!gets_in(calls, desk, ("a", 4), "/"), "the third has no answer, and must come first");
+        assert!(gets_in(calls, desk, ("a", 3), "/"));
+    });
+}
+
+#[test]
+fn a_repeat_of_an_answered_call_that_fails_holds_up_no_later_one() {
+    with_gateway(|calls, desk| {
+        assert!(gets_in(calls, desk, ("a", 1), "/"));
+        answer_seq(calls, desk, 1, ok());
+        (1..=2).for_each(|seq| assert!(gets_in(calls, desk, ("a", seq), "/")));
+        answer_seq(calls, desk, 1, loom_engine::overloaded("full", 0).into());
+        assert_eq!(calls.len(), 1);
+        answer_seq(calls, desk, 2, ok());
+        calls.refuse(desk, (CONNECTION, "a".into()), 1, loom_engine::overloaded("full", 0));
+        assert!(calls.lines.is_empty());
+    });
+}
+
+#[test]
+fn a_call_without_an_answer_bars_its_line_though_a_later_one_has_had_one() {
+    with_gateway(|calls, desk| {
+        (1..=2).for_each(|seq| assert!(gets_in(calls, desk, ("a", seq), "/")));
+        answer_seq(calls, desk, 2, ok());
+        answer_seq(calls, desk, 1, loom_engine::overloaded("full", 0).into());
+        assert!(!gets_in(calls, desk, ("a", 3), "/"));
+    });
+}

@@ -1,0 +1,36 @@
+//! Remembers how far each client's calls have been answered on its connection, as an `ack` would say.
+//!
+//! A repeat may cross the answer to its call, and then be refused. If that barred the line, a client that sends no `ack`
+//! would be stuck for good, since it never sends an answered call again.
+
+use compact_str::CompactString;
+use loom_units::HashMap;
+
+use super::{LineKey, MAX_OPEN};
+use crate::ConnectionId;
+
+/// A connection with more clients than this has them forgotten, and begins again.
+const MAX_CLIENTS: usize = MAX_OPEN;
+
+#[derive(Default)]
+pub(super) struct Answered(HashMap<ConnectionId, HashMap<CompactString, u64>>);
+
+impl Answered {
+    /// The client awaits no outcome up to `seq`, and no later call could pass one of those.
+    pub(super) fn note(&mut self, (connection, client): &LineKey, seq: u64) {
+        let clients = self.0.entry(*connection).or_default();
+        if clients.len() >= MAX_CLIENTS && !clients.contains_key(client) {
+            clients.clear();
+        }
+        let latest = clients.entry(client.clone()).or_default();
+        *latest = seq.max(*latest);
+    }
+
+    pub(super) fn covers(&self, (connection, client): &LineKey, seq: u64) -> bool {
+        self.0.get(connection).and_then(|clients| clients.get(client)).is_some_and(|&latest| seq <= latest)
+    }
+
+    pub(super) fn forget(&mut self, connection: ConnectionId) {
+        self.0.remove(&connection);
+    }
+}
