@@ -81,7 +81,6 @@ Not fixed:
 Someone who had written none of it read the commits from 25f4422 to 34df1df: [the line outside](a-line-outside.md), the word that a
 node is lost, the scrub, and subscribers' turns. No way was found to lose a confirmed event or break a client's order. A call
 is barred when it is refused and not when its client hears, and no open call is ever held, so each is still answered within 5 s.
-None of the fixes was measured under real load.
 
 | finding | fix | its test, before the fix |
 | --- | --- | --- |
@@ -89,6 +88,17 @@ None of the fixes was measured under real load.
 | Queues that wait for another shard count as the shard's backlog. One busy turn then shut its door on everyone. | It must have had no turn to spare for 400 ms. | four blocked homes and one burst of 600 calls shut it |
 | A call's age left out its time on the network, so a script failed from a690b6a on. | A call carries the time at which it reached its gateway, by the cluster's clock. The script is unchanged. | the delayed call passed none of 1,600 younger ones |
 | A peer's backlog could overflow a multiplication. | It saturates. | the lane panicked |
+
+With these fixes, `overload-crowd.toml --rate-scale 2 --no-check` ran 188,000, 201,000 and 213,000 events/s. In turns with them, on a busy machine,
+967baa7 ran 202,000, 213,000 and 213,000. So a loss of a few percent is neither shown nor ruled out.
+
+**What the reading missed.** It saw that the refused repeat of an answered call bars its line, and let that pass because the protocol's
+words allow it. The outside witness then showed that a client without `ack` is stuck for good, and that this is common under a flood:
+9 of 98 were. The gateway now remembers how far it has answered each such client on its connection, and bars nothing up to there.
+We did not infer that from the order of resends, since a call that is merely sent twice would then pass an earlier one. Two tests failed before the fix.
+In one run of `a_home_is_flooded` after it, nobody was stuck, but **the drill failed on waits**: 26 s for clients that change node at
+every refusal, and 10.6 s for those that stay, with about 4 s of work open. That is not fixed, nor is the memory's cost measured.
+A repeat that is refused on *another* connection than its answer's still bars that one until it is sent again or acknowledged.
 
 Not fixed, and found by reading alone:
 - Packets changed without a new version, [against our own rule](../docs/architecture.md#changing-a-format). Keeping it takes two releases.
@@ -108,4 +118,6 @@ Not fixed, and found by reading alone:
   assertion changed, and a script covers the real way.
 - The storms are unchanged, but go by a copy's own word that it has caught up, which now comes one flush later. That is right, since
   until then the copy is one of the two that may be lost.
+- The witness's earlier drills keep their limits: only a new one, which opens 8 s of work, exempts the flooded home from the bound on waits.
+  Sizing a flood by the quickest of three trials makes it larger, and so stricter.
 - The runner's report tells two kinds of gap apart. It counts both, and the checker is unchanged.
