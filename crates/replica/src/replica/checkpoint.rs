@@ -15,12 +15,16 @@ use crate::{Changes, DiskError, LogEntry, LogJob, Members, PageJob};
 
 /// One poll applies about this much, compressed, so that a long replay does not starve the lane's other shards.
 const APPLY_BYTES_PER_POLL: usize = 512 << 10;
+/// Nobody waits for a follower's pages, while the shard that its lane leads waits for every poll. So it starts with a
+/// sixteenth, and doubles that for each second in which it has not caught up.
+const FOLLOWERS_HALVINGS: u64 = 4;
 /// Pending changes may grow to this many times their usual limit while a slow checkpoint runs. Then a follower stops
 /// applying, and a leader has no room.
 const PENDING_OVERDRAFT: usize = 4;
 /// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
 /// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
 const SNAPSHOT_RETENTION: u64 = 4;
+const LONG_HISTORY_MESSAGES: u64 = 4;
 const FREE_EVERY: Duration = Duration::from_millis(5);
 
 pub(super) struct Checkpoints {
@@ -33,6 +37,8 @@ pub(super) struct Checkpoints {
     /// `applied_bytes` at the log's floor.
     floor_bytes: u64,
     first_change: Option<Moment>,
+    /// Since when committed entries have always been left to apply.
+    behind_since: Option<Moment>,
     /// The share of each limit, in percent, that starts the next one. It differs so that copies don't coincide.
     percent: u32,
     running: Option<Running>,
@@ -55,6 +61,7 @@ impl Checkpoints {
             frozen_bytes: 0,
             floor_bytes: 0,
             first_change: None,
+            behind_since: None,
             percent: draw_percent(random),
             running: None,
             untrimmed: VecDeque::new(),
@@ -67,16 +74,22 @@ fn draw_percent(random: &mut Random) -> u32 {
 }
 
 impl Replica {
-    pub(super) fn apply_committed(&mut self, now: Moment) -> Moment {
+    /// Applies some committed entries, and fewer unless it `is_urgent`.
+    pub(super) fn apply_committed(&mut self, now: Moment, is_urgent: bool) -> Moment {
         let may_apply =
             |copy: &Self| copy.applied() < copy.committed() && (copy.lead.is_some() || !copy.is_page_store_behind());
         if !may_apply(self) {
             return Moment::NEVER;
         }
         self.checkpoints.first_change.get_or_insert(now);
-        let entries = self.log().read(self.applied() + 1, self.committed(), APPLY_BYTES_PER_POLL);
+        let behind_since = self.checkpoints.behind_since.take().unwrap_or(now);
+        let halvings = if is_urgent { 0 } else { FOLLOWERS_HALVINGS.saturating_sub((now - behind_since).as_secs()) };
+        let entries = self.log().read(self.applied() + 1, self.committed(), APPLY_BYTES_PER_POLL >> halvings);
         match entries.and_then(|entries| entries.iter().try_for_each(|entry| self.apply(now, entry))) {
-            Ok(()) if may_apply(self) => now,
+            Ok(()) if may_apply(self) => {
+                self.checkpoints.behind_since = Some(behind_since);
+                now
+            }
             Ok(()) => Moment::NEVER,
             Err(error) => self.note_failed_read(now, &error),
         }
@@ -93,6 +106,11 @@ impl Replica {
         self.checkpoints.applied_bytes += ENTRY_OVERHEAD_BYTES as u64;
         self.raft.raft_log.applied = entry.index;
         Ok(())
+    }
+
+    /// Whether sending the pages to an empty copy is less work than having it apply the whole log.
+    pub(super) fn has_long_history(&self) -> bool {
+        self.checkpoints.applied_bytes > LONG_HISTORY_MESSAGES * self.host.settings.message_bytes as u64
     }
 
     pub(super) fn is_page_store_behind(&self) -> bool {

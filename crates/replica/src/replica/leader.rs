@@ -127,6 +127,7 @@ impl Replica {
     }
 
     pub(super) fn handle_mismatch(&mut self, now: Moment, from: NodeId, previous: u64, hint: Position) {
+        let is_shorter_by_snapshot = hint.index == 0 && self.has_long_history();
         let log = &self.raft.raft_log.store;
         let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
         // A barred copy must not count as answering, or a leader that can admit nobody would never make way.
@@ -136,7 +137,7 @@ impl Replica {
         if !is_current || previous <= peer.matched || peer.snapshot.is_some() {
             return;
         }
-        if previous <= log.floor() {
+        if previous <= log.floor() || is_shorter_by_snapshot {
             self.begin_snapshot(now, from);
         } else {
             peer.probe(log.last_possible_match(hint).clamp(peer.matched, previous - 1));

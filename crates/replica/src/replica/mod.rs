@@ -128,7 +128,7 @@ impl Replica {
         }
         let mut deadline = self.poll_transfer(now);
         self.advance_commit(now);
-        deadline = deadline.min(self.apply_committed(now));
+        deadline = deadline.min(self.apply_committed(now, self.leader().is_none_or(|leader| leader == self.host.node)));
         self.improve_standing();
         deadline = deadline.min(self.poll_campaign(now));
         self.steer_membership(now);

@@ -1,4 +1,4 @@
-//! Sending the pages to a follower that needs entries which have been trimmed.
+//! Sending the pages to a follower that needs entries which have been trimmed, or all of a long log.
 //!
 //! Nothing is frozen for this. Each chunk is read from the live pages when its turn comes, and since writes are blind,
 //! replaying the log from where the snapshot began makes them all agree. One chunk is in flight at a time.

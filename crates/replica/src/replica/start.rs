@@ -39,7 +39,7 @@ impl Replica {
         replica.store(LogEntry { index: FOUNDING.index, term: FOUNDING.term, data: payload::encode_members(&members) });
         replica.raft.raft_log.unstable.offset = FOUNDING.index + 1;
         replica.raft.raft_log.commit_to(FOUNDING.index);
-        replica.apply_committed(now);
+        replica.apply_committed(now, true);
         replica.lose_leader(now);
         replica
     }

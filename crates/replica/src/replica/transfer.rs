@@ -80,7 +80,7 @@ impl Replica {
         if self.lead.is_some() || self.standing != Standing::Voter {
             return;
         }
-        self.apply_committed(now);
+        self.apply_committed(now, true);
         if self.applied() < self.committed() || self.writer.flushed < self.log().last().index {
             return self.lose_leader(now);
         }
