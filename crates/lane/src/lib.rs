@@ -14,6 +14,7 @@ mod router;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use loom_engine::{Address, Application, Beacon, Engine, Verdict};
 use loom_protocol::NodeMessage;
@@ -130,6 +131,11 @@ impl Lane {
     /// The median of the clocks of this node and its peers, for `hello` and `Date`.
     pub fn cluster_time(&self, now: Now) -> u64 {
         self.clocks.agreed(now).unix_ms
+    }
+
+    /// How long a commit has lately taken, in the slowest of the shards that this lane leads.
+    pub fn commit_time(&self) -> Duration {
+        self.copies().filter_map(Replica::commit_time).max().unwrap_or_default()
     }
 
     /// The copies that this lane holds, for the simulator's checks.

@@ -71,7 +71,7 @@ pub struct NodeArgs {
     /// After how long a handler is taken never to return, in ms [default: 2000]
     #[arg(long, env = "LOOM_HANDLER_LIMIT_MS", value_name = "MS")]
     pub handler_limit_ms: Option<u64>,
-    /// How long a busy core may gather work before it runs it, in microseconds [default: 1000]
+    /// The longest that a busy core gathers work before it runs it, in microseconds [default: 1000]
     #[arg(long, env = "LOOM_GATHER_US", value_name = "US")]
     pub gather_us: Option<u64>,
     /// How long a fully used core keeps a batch of writes open, in microseconds [default: 5000]

@@ -223,7 +223,7 @@ impl Worker {
         self.outlet.tick(&mut desk(&self.node, &mut self.lane, now));
         let cpu = clock::thread_cpu();
         let beside = self.node.history.lock().cpu_beside_lanes / self.node.lanes.len() as f64;
-        self.lane.handle_cpu_use(self.pacing.measure(now.moment, cpu, beside) as f32);
+        self.lane.handle_cpu_use(self.pacing.measure(now.moment, cpu, beside, self.lane.commit_time()) as f32);
         if self.index == 0 {
             self.node.set_cluster_time(self.lane.cluster_time(now), now.unix_ms);
         }

@@ -13,6 +13,11 @@ use crate::clock;
 /// The gap grows from nothing to its longest between these shares of a core.
 const RELAXED: f64 = 0.1;
 const STRAINED: f64 = 0.5;
+/// A commit waits out four gaps, so they are kept small beside the time that it takes anyway. Where that is long, the
+/// disk, the network or the core is short of something that longer gaps save.
+const GAPS_IN_A_COMMIT: u32 = 10;
+/// The gap may always grow to this part of the longest.
+const ALWAYS_AFFORDABLE: u32 = 4;
 /// A sleep shorter than this costs more than it saves.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(50);
 
@@ -50,7 +55,7 @@ impl Pacing {
 
     /// Takes the thread's CPU time and its part of the other threads' use. Returns the share of a core lately used,
     /// which counts up to threefold for a lane that never rests, as on a crowded machine.
-    pub(super) fn measure(&mut self, now: Moment, cpu: Duration, beside: f64) -> f64 {
+    pub(super) fn measure(&mut self, now: Moment, cpu: Duration, beside: f64, commit_time: Duration) -> f64 {
         let (then, earlier_cpu) = std::mem::replace(&mut self.measured, (now, cpu));
         let share_of = |time: Duration| time.as_secs_f64() / (now - then).as_secs_f64().max(0.1);
         let (own, busy) = (share_of(cpu.saturating_sub(earlier_cpu)), share_of(std::mem::take(&mut self.busy)));
@@ -58,7 +63,8 @@ impl Pacing {
         // time is not short of it because of its own work, so it would gain nothing by giving some away.
         let starved = (2.0 * busy - 1.0).min(3.0 * own);
         self.share = self.share.midpoint((own + beside).max(starved).min(1.0));
-        self.gap = self.longest_gap.mul_f64(((self.share - RELAXED) / (STRAINED - RELAXED)).clamp(0.0, 1.0));
+        let affordable = (commit_time / GAPS_IN_A_COMMIT).clamp(self.longest_gap / ALWAYS_AFFORDABLE, self.longest_gap);
+        self.gap = affordable.mul_f64(((self.share - RELAXED) / (STRAINED - RELAXED)).clamp(0.0, 1.0));
         self.share
     }
 }

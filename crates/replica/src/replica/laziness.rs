@@ -17,7 +17,7 @@ pub(super) struct Laziness {
     /// For each round of uncommitted entries, its last index and when it was offered.
     rounds: VecDeque<(u64, Moment)>,
     /// A running average of the time to commit.
-    usual: Duration,
+    pub(super) usual: Duration,
     /// Nothing is held back until this entry is committed.
     race_until: u64,
 }

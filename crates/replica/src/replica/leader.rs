@@ -79,6 +79,11 @@ impl Replica {
         });
     }
 
+    /// How long its entries have lately taken to commit, if this copy leads.
+    pub fn commit_time(&self) -> Option<Duration> {
+        self.lead.as_ref().map(|lead| lead.laziness.usual)
+    }
+
     pub(super) fn append_own(&mut self, data: Bytes) -> u64 {
         assert!(self.raft.append_entry(&mut [Entry::default()]), "`raft` is given no limit on uncommitted entries");
         self.adopt_own_entry(data)

@@ -223,3 +223,18 @@ fn a_page_that_is_longer_than_any_message_reaches_a_new_copy() {
     assert_eq!(world.view(5).counters.snapshots_installed, 1);
     assert_eq!(world.copy(5).pages().read(b"long"), world.copy(0).pages().read(b"long"));
 }
+
+#[test]
+fn a_new_copy_is_sent_pages_rather_than_a_long_log_that_was_never_trimmed() {
+    let never = loom_replica::Settings::default();
+    let (checkpoint_log_bytes, checkpoint_pending_bytes, checkpoint_age) =
+        (never.checkpoint_log_bytes, never.checkpoint_pending_bytes, never.checkpoint_age);
+    let small = crate::world::small_settings();
+    let settings = loom_replica::Settings { checkpoint_log_bytes, checkpoint_pending_bytes, checkpoint_age, ..small };
+    let mut world = World::founding(1, 5, settings);
+    world.write(300);
+    let leader = world.leader().unwrap();
+    world.copy(leader).replace_copy(id((leader + 1) % 5), id(5)).unwrap();
+    world.run_until("a snapshot starts", |world| world.view(leader).copies.iter().any(|copy| copy.receiving_snapshot));
+    world.settle();
+}
