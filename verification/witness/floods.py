@@ -175,6 +175,12 @@ class Flood(Crowd):
             self.burdened.add(await self.host(self.flooded[0]))
             await asyncio.sleep(0.2)
 
+    async def expect_steady_leaders(self):
+        await asyncio.sleep(KILL_AT - 1.5)
+        failovers = (await self.drill.ask("/v1/failovers", node=1))[1]["failovers"]
+        deposed = [one for one in failovers if one["why"] == "failure" and one["at"] > self.began * 1000]
+        self.drill.expect("leaders that the flood deposed", [], deposed)
+
     async def pour(self, open_work):
         cost = await self.build()
         casts = [("heedful", Heedful, 0), ("hasty", Hasty, 0), ("roaming", Roaming, 0), ("pushy", Pushy, 0)]
@@ -194,7 +200,7 @@ class Flood(Crowd):
             alone, beside = ((self.client(name), lambda region=region: self.walk(region), 1) for _ in range(2))
             plays.append(self.share(Heedful, end, alone))
             sharing.append(beside)
-        plays += [self.share(Heedful, end, *sharing), self.kill_the_leader(end)]
+        plays += [self.share(Heedful, end, *sharing), self.expect_steady_leaders(), self.kill_the_leader(end)]
         await self.within(SECONDS + 10 * open_work + 20, *plays)
         reads = [self.walk(region) for region in self.calm + self.flooded]
         reads += [(f"/region:{region}", "grant", {"room": "1", "player": "r0", "gold": 0}) for region in self.flooded]
