@@ -14,6 +14,7 @@ use crate::moves::Moves;
 use crate::run::{Lent, Runner};
 use crate::spanning::{Decisions, Holds, Intents, Pace};
 use crate::state::{Blocker, Piece, State};
+use crate::stint::Stint;
 use crate::upkeep::{Agenda, Couriers, Outputs, Sweep};
 use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Routes, Verdict};
 
@@ -67,6 +68,8 @@ pub struct Settings {
     pub application: Arc<dyn Application>,
     /// Shows which handler is running.
     pub beacon: Arc<Beacon>,
+    /// Keeps turns short when handlers are slow.
+    pub stopwatch: crate::Stopwatch,
     /// The lane's routes. If they name this shard as the root and it has no map yet, it starts out owning `/`.
     pub routes: Rc<RefCell<Routes>>,
     /// How long an event's id is remembered.
@@ -218,6 +221,10 @@ impl Engine {
             true => self.next_tick.min(self.agenda.deadline(now)),
             false => self.next_tick,
         }
+    }
+
+    pub(crate) fn stint(&self, length: Duration) -> Stint {
+        Stint::begin(self.settings.stopwatch, length)
     }
 
     fn is_waiting(&self) -> bool {

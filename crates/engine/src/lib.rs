@@ -29,6 +29,7 @@ mod run;
 mod spanning;
 mod standalone;
 mod state;
+mod stint;
 mod upkeep;
 
 pub use application::*;
@@ -41,4 +42,5 @@ pub use routes::{Route, Routes};
 pub use run::{Parcel, Reach, Scope};
 pub use standalone::Standalone;
 pub use state::{Committed, Damaged, FieldId, read_map};
+pub use stint::Stopwatch;
 pub use upkeep::Timer;

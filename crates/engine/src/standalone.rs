@@ -53,6 +53,7 @@ impl Standalone {
             term: 1,
             application,
             beacon: Arc::default(),
+            stopwatch: None,
             routes: Rc::new(RefCell::new(routes)),
             retry_window: Duration::from_secs(600),
             resident_bytes: usize::MAX,

@@ -100,6 +100,8 @@ pub struct Tuning {
     /// How long a batch stays open when the lane's core is fully used. It shrinks with the load: a batch costs messages
     /// and flushes on five machines whatever its size, so a busy lane gains more from waiting than an idle one.
     pub longest_window: Duration,
+    /// Lets engines end their turns in time, however slow the handlers.
+    pub stopwatch: loom_engine::Stopwatch,
     /// Those of replication and checkpoints.
     pub copies: loom_replica::Settings,
 }
@@ -110,6 +112,7 @@ impl Default for Tuning {
             retry_window: Duration::from_secs(600),
             resident_bytes: 1 << 30,
             longest_window: Duration::from_millis(5),
+            stopwatch: None,
             copies: Default::default(),
         }
     }

@@ -180,6 +180,7 @@ impl Lane {
                 term,
                 application: self.application.clone(),
                 beacon: self.beacon.clone(),
+                stopwatch: self.node.tuning.stopwatch,
                 routes: routes.clone(),
                 retry_window: self.node.tuning.retry_window,
                 resident_bytes: self.node.tuning.resident_bytes / self.node.identity.lanes,

@@ -126,7 +126,7 @@ fn keys(args: &NodeArgs) -> anyhow::Result<Option<Keys>> {
 }
 
 fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
-    let mut tuning = Tuning::default();
+    let mut tuning = Tuning { stopwatch: Some(crate::clock::moment), ..Tuning::default() };
     tuning.retry_window = args.retry_window.map_or(tuning.retry_window, Duration::from_secs);
     tuning.resident_bytes = args.resident_mib.unwrap_or(1024 * lanes).saturating_mul(1 << 20);
     if let Some(mib) = args.pending_mib {

@@ -1,4 +1,4 @@
-//! The thread that writes the page stores, and recycles the log's files.
+//! A thread that writes some lanes' page stores. The first also recycles the log's files.
 //!
 //! Nobody waits for a checkpoint, while everybody waits for the log, and they share a disk. So this thread runs at a
 //! low priority, writes a little at a time, and rests after each transaction. Shards take turns.

@@ -7,9 +7,9 @@
 //! DATA/pages/ID.redb  one page store for each copy
 //! ```
 //!
-//! Two threads write. The log's thread puts every waiting job of every lane into one flush. The checkpoint thread
-//! folds changes into the page stores, slowly enough to leave the disk to the log. Lanes read on their own threads.
-//! Both threads sleep without a timeout while there is nothing to do.
+//! The log's thread puts every waiting job of every lane into one flush. The checkpoint threads fold changes into the
+//! page stores, slowly enough to leave the disk to the log. Lanes read on their own threads. All of them sleep without
+//! a timeout while there is nothing to do.
 
 mod checkpointer;
 mod folder;
@@ -41,6 +41,8 @@ use crate::witness::Witness;
 
 /// How long a failed write waits before it is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Checkpoints take about a tenth of what a busy lane does, and on a full machine their threads get a quarter of a core each.
+const LANES_PER_CHECKPOINTER: usize = 2;
 
 /// Where and how a node keeps its data.
 #[derive(Clone, Debug)]
@@ -135,7 +137,7 @@ pub struct Storage {
     shared: Arc<Shared>,
     saved: Vec<SavedCopy>,
     to_log: mpsc::Sender<Vec<log::Job>>,
-    to_pages: mpsc::Sender<checkpointer::Request>,
+    to_pages: Vec<mpsc::Sender<checkpointer::Request>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -199,21 +201,23 @@ impl Storage {
             _folder: folder,
         });
         let (to_log, log_jobs) = mpsc::channel();
-        let (to_pages, page_jobs) = mpsc::channel();
-        let writer = LogWriter::new(shared.clone(), witness, to_pages.clone());
-        let checkpointer = Checkpointer::new(shared.clone(), options.purge_spacing);
+        let (to_pages, page_jobs): (Vec<_>, Vec<_>) =
+            (0..options.lanes.div_ceil(LANES_PER_CHECKPOINTER)).map(|_| mpsc::channel()).unzip();
+        let writer = LogWriter::new(shared.clone(), witness, to_pages[0].clone());
         let mut storage = Self { shared, saved, to_log, to_pages, threads: Vec::new() };
         storage.spawn("loom-log", move || writer.run(&log_jobs)).map_err(|error| refused(error.to_string()))?;
-        storage
-            .spawn("loom-pages", move || checkpointer.run(&page_jobs))
-            .map_err(|error| refused(error.to_string()))?;
+        for jobs in page_jobs {
+            let checkpointer = Checkpointer::new(storage.shared.clone(), options.purge_spacing);
+            storage.spawn("loom-pages", move || checkpointer.run(&jobs)).map_err(|error| refused(error.to_string()))?;
+        }
         Ok(storage)
     }
 
     /// The handle for the lane with this index.
     pub fn disk(&self, lane: usize) -> LaneDisk {
         let saved = self.saved.iter().filter(|copy| self.shared.lane_of(copy.shard) == lane).cloned().collect();
-        LaneDisk::new(self.shared.clone(), lane, saved, self.to_log.clone(), self.to_pages.clone())
+        let to_pages = self.to_pages[lane / LANES_PER_CHECKPOINTER].clone();
+        LaneDisk::new(self.shared.clone(), lane, saved, self.to_log.clone(), to_pages)
     }
 
     /// Figures for the node's metrics.
@@ -232,7 +236,7 @@ impl Drop for Storage {
         self.shared.stopping.store(true, Ordering::Relaxed);
         // Only to wake the threads. A send fails if its thread has already ended.
         let _ = self.to_log.send(Vec::new());
-        let _ = self.to_pages.send(checkpointer::Request::PurgeLog);
+        self.to_pages.iter().for_each(|to_pages| _ = to_pages.send(checkpointer::Request::PurgeLog));
         for thread in self.threads.drain(..) {
             if thread.join().is_err() {
                 tracing::error!("a storage thread panicked");

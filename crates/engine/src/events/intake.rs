@@ -25,6 +25,7 @@ use smallvec::smallvec;
 use super::backlog::{Load, Service};
 use super::{Asker, CallOrigin, Origin, records};
 use crate::state::Piece;
+use crate::stint::Stint;
 use crate::{Address, Engine, Message, Purpose, Request, Response};
 
 /// A turn takes fewer calls from queues than a node reads in one, so that a flood ends up in its own queue and not in a
@@ -75,6 +76,8 @@ pub(crate) struct Intake {
     gathered: Vec<(Address, Box<Request>)>,
     pub(super) load: Load,
     budget: Budget,
+    /// Of the calls that start as they come. The turn's first begins it.
+    arrivals: Option<Stint>,
 }
 
 /// How many calls may start in one turn.
@@ -128,6 +131,7 @@ impl Home {
 impl Intake {
     pub(crate) fn begin_turn(&mut self, now: Moment, log_has_room: bool) {
         let is_behind = self.load.begin_turn(now) > SHORT_TURNS_AFTER;
+        self.arrivals = None;
         self.budget = match (log_has_room, is_behind) {
             (false, _) => Budget::default(),
             (true, false) => USUAL_TURN,
@@ -223,7 +227,8 @@ impl Engine {
         let path = line.map_or(request.home(), |line| &line.queue);
         let home = if intake.homes.is_empty() { None } else { intake.homes.get(path) };
         let has_room = home.is_none_or(|home| home.queue.is_empty() && home.has_room());
-        if has_room && intake.budget.arrivals > 0 && self.jobs.parked.len() < MAX_WAITING {
+        let stint = intake.arrivals.get_or_insert_with(|| Stint::begin(self.settings.stopwatch, Stint::LONG));
+        if has_room && intake.budget.arrivals > 0 && self.jobs.parked.len() < MAX_WAITING && !stint.is_over() {
             intake.budget.arrivals -= 1;
             return self.start(from, *request);
         }
@@ -245,33 +250,36 @@ impl Engine {
     /// Returns whether it stopped only because the turn is over.
     pub(crate) fn drain_intake(&mut self) -> bool {
         let Budget { oldest, queued, .. } = self.intake.budget;
-        let served = self.serve_oldest(oldest);
-        let served = served + self.serve_in_rotation(queued - served);
+        let stint = self.stint(Stint::LONG);
+        let served = self.serve_oldest(oldest, stint);
+        let (is_late, stint) = (stint.is_over(), self.stint(Stint::SHORT));
+        let served = served + self.serve_in_rotation(queued - served, stint);
         let load = &mut self.intake.load;
-        load.is_busy = served >= queued;
+        load.is_busy = served >= queued || is_late || stint.is_over();
         if !load.is_busy && self.jobs.parked.len() < MAX_WAITING {
             load.had_time_at = self.now.moment;
         }
         load.is_busy
     }
 
-    fn serve_oldest(&mut self, budget: usize) -> usize {
+    fn serve_oldest(&mut self, budget: usize, stint: Stint) -> usize {
         let (mut served, mut after) = (0, Bound::Unbounded);
         while served < budget
             && self.jobs.parked.len() < MAX_WAITING
             && let Some((&place, path)) = self.intake.fronts.range((after, Bound::Unbounded)).next()
+            && !stint.is_over()
         {
-            served += self.serve(&path.clone(), place.0 + SAME_AGE, budget - served);
+            served += self.serve(&path.clone(), place.0 + SAME_AGE, budget - served, stint);
             after = Bound::Excluded(place);
         }
         served
     }
 
-    fn serve_in_rotation(&mut self, budget: usize) -> usize {
+    fn serve_in_rotation(&mut self, budget: usize, stint: Stint) -> usize {
         let (mut served, mut idle) = (0, 0);
-        while served < budget && idle < self.intake.rotation.len() {
+        while served < budget && idle < self.intake.rotation.len() && !stint.is_over() {
             let Some(path) = self.intake.rotation.pop_front() else { break };
-            let taken = self.serve(&path, Moment::NEVER, QUANTUM);
+            let taken = self.serve(&path, Moment::NEVER, QUANTUM, stint);
             served += taken;
             if self.intake.homes.get(&path).is_some_and(|home| !home.queue.is_empty()) {
                 idle = if taken == 0 { idle + 1 } else { 0 };
@@ -284,7 +292,7 @@ impl Engine {
     }
 
     /// Starts at most `limit` of a home's calls, none with a place after `until`, and returns how many.
-    fn serve(&mut self, path: &Path, until: Moment, limit: usize) -> usize {
+    fn serve(&mut self, path: &Path, until: Moment, limit: usize, stint: Stint) -> usize {
         let (now, mut served) = (self.now.moment, 0);
         let is_stale = |home: &Home, _, call: &Queued| {
             now - call.joined > if home.has_room() { MAX_QUEUE_DELAY } else { MAX_DELAY_WITHOUT_ROOM }
@@ -294,6 +302,7 @@ impl Engine {
             self.refuse(from, &request, CallError::new(ErrorCode::Overloaded, "the context's queue is too slow"));
         }
         while served < limit
+            && (served == 0 || !stint.is_over())
             && self.jobs.parked.len() < MAX_WAITING
             && let Some(call) = self.intake.take_front(path, |home, (due, _), _| home.has_room() && due <= until)
         {

@@ -9,6 +9,7 @@ use super::records::{self, Known};
 use super::{Job, Origin};
 use crate::run::{Ending, Handlers, Lent, fingerprint};
 use crate::state::{Blocker, Slot, Stops};
+use crate::stint::Stint;
 use crate::{Engine, Failure, Message, Mode, Response, Verdict};
 
 /// Jobs that have waited for a lock or an answer, run in one turn. Others may be waiting for them, so they go first.
@@ -30,11 +31,13 @@ pub(crate) enum Stop {
 
 impl Engine {
     pub(crate) fn run_woken_jobs(&mut self) {
-        for _ in 0..WOKEN_PER_TURN {
+        let stint = self.stint(Stint::LONG);
+        for _ in (0..WOKEN_PER_TURN).take_while(|_| !stint.is_over()) {
             let Some(job) = self.jobs.next_woken() else { break };
             self.advance(job);
         }
-        for _ in 0..NEXT_IN_LINE_PER_TURN {
+        let stint = self.stint(Stint::SHORT);
+        for _ in (0..NEXT_IN_LINE_PER_TURN).take_while(|_| !stint.is_over()) {
             let Some(job) = self.jobs.oldest_next_in_line() else { break };
             self.advance(job);
         }

@@ -335,3 +335,16 @@ fn homes_that_wait_for_another_shard_do_not_shut_the_door_on_a_burst_of_others()
     }
     assert!(!told.contains(&None));
 }
+
+#[test]
+fn a_turn_of_slow_handlers_ends_in_time() {
+    thread_local!(static READINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+    let mut world = world();
+    world.settle();
+    // It is read about once for each call, which so seems to take a millisecond.
+    world.engine.settings.stopwatch = Some(|| loom_units::Moment(READINGS.replace(READINGS.get() + 1) * 1_000_000));
+    world.engine.take_counts();
+    turn_with_calls(&mut world, std::iter::repeat_n(0, 2000));
+    let events = world.engine.take_counts().events;
+    assert!((20..60).contains(&events), "{events}");
+}

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::events::{Job, Origin, Stop};
 use crate::state::layout::{AGENDA_PAGES, DORMANT, Key, OUTBOX, TIMER, decode, join};
 use crate::state::{Log, Slot, State, read_table};
+use crate::stint::Stint;
 use crate::{Damaged, Engine};
 
 const BUCKET_MS: u64 = 1024;
@@ -153,7 +154,8 @@ impl Engine {
             let cells = read_table(&*self.state.committed, &bucket_page(bucket));
             agenda.near.extend(self.state.checked(cells).scan(&[]).filter_map(|(key, _)| Hint::parse(key)));
         }
-        for _ in 0..TURN_BUDGET {
+        let stint = self.stint(Stint::LONG);
+        for _ in (0..TURN_BUDGET).take_while(|_| !stint.is_over()) {
             let is_due = self.agenda.near.first().is_some_and(|hint| hint.due <= self.now.unix_ms);
             if !is_due || self.jobs.parked.len() >= MAX_WAITING {
                 return loadable.is_some();

@@ -128,12 +128,12 @@ impl Calls {
             let why = format!("a path has at most {} bytes", limits::PATH_BYTES);
             return self.refuse(desk, key, call.seq, CallError::new(ErrorCode::BadRequest, why));
         }
-        // Over HTTP every retry has a new connection, and would otherwise never be seen to have waited.
         let mut is_first = false;
         let barred_clients = self.connections.entry(connection).or_insert_with(|| {
             is_first = true;
             HashSet::default()
         });
+        let is_fresh = self.doors.is_fresh(desk.now, connection, is_first);
         let line = self.lines.entry(key.clone()).or_default();
         let is_back = !line.barred.is_empty() && {
             while line.barred.first().is_some_and(|&barred| barred <= call.ack) {
@@ -155,7 +155,7 @@ impl Calls {
             CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet")
         } else if let Some(&(_, place)) = line.calls.get(at).filter(|&&(seq, _)| seq == call.seq) {
             return self.open[place].copies += 1;
-        } else if self.doors.turns_away(desk, &request, is_back || is_first, &mut line.appointment.time) {
+        } else if self.doors.turns_away(desk, &request, is_back || is_fresh, &mut line.appointment.time) {
             self.refusals.hold(desk, key.clone(), call.seq, &mut line.appointment);
             return self.bar(desk, key, call.seq);
         } else if line.calls.len() >= MAX_IN_LINE || self.open.len() >= MAX_OPEN || self.bytes >= MAX_OPEN_BYTES {

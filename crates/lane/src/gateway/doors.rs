@@ -11,6 +11,7 @@ use loom_protocol::Path;
 use loom_units::{HashMap, Moment, ShardId};
 
 use super::Desk;
+use crate::ConnectionId;
 use crate::packet::Letter;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
@@ -18,6 +19,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const PUT_OFF_BY: u32 = 2;
 /// A client that comes back less than this before its time is not early.
 const PUNCTUAL: Duration = Duration::from_millis(20);
+/// How long a new connection may take to repeat the calls that were open on its client's last.
+const FRESH_FOR: Duration = Duration::from_millis(100);
 /// A door is forgotten once it has been open for this long.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
@@ -25,6 +28,8 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 pub(super) struct Doors {
     shards: HashMap<ShardId, Door>,
     homes: HashMap<Path, Door>,
+    /// Until when the calls of each new connection count as having waited.
+    fresh: HashMap<ConnectionId, Moment>,
 }
 
 /// Whether a call has waited outside already.
@@ -93,6 +98,17 @@ impl Doors {
         };
     }
 
+    /// A client that has changed connection, as each does for every call over HTTP, has left its place in the line behind.
+    /// Returns whether this connection, of which a call may be the first, is that new.
+    #[inline]
+    pub(super) fn is_fresh(&mut self, now: Moment, connection: ConnectionId, is_first: bool) -> bool {
+        if self.is_empty() {
+            return false;
+        }
+        self.fresh.extend(is_first.then_some((connection, now + FRESH_FOR)));
+        self.fresh.get(&connection).is_some_and(|&until| now < until)
+    }
+
     /// Whether a door is shut to a call. It `is_back` after a retryable error, and its client is `expected` then.
     #[inline]
     pub(super) fn turns_away(
@@ -131,5 +147,7 @@ impl Doors {
     pub(super) fn review(&mut self, desk: &mut Desk<'_>) {
         self.shards.retain(|_, door| door.review(desk, None));
         self.homes.retain(|home, door| door.review(desk, Some(home)));
+        let are_needed = !self.is_empty();
+        self.fresh.retain(|_, until| are_needed && desk.now < *until);
     }
 }

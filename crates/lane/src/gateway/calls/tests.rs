@@ -139,11 +139,13 @@ fn a_flooded_home_turns_away_only_its_own_calls_and_only_for_a_while() {
 }
 
 #[test]
-fn a_call_with_a_connection_of_its_own_needs_only_room() {
+fn the_first_calls_of_a_new_connection_need_only_room() {
     with_gateway(|calls, desk| {
         calls.handle_backlog(desk.now, SHARD, backlog(None, 500, 0, 2000));
-        calls.take(desk, CONNECTION, request(1, "/"));
-        assert_eq!(calls.len(), 1);
+        (1..=2).for_each(|seq| calls.take(desk, CONNECTION, request(seq, "/")));
+        desk.now = at_ms(200);
+        calls.take(desk, CONNECTION, request(3, "/"));
+        assert_eq!(calls.len(), 2);
     });
 }
 
