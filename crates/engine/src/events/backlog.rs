@@ -13,7 +13,7 @@ use crate::{Address, Backlog, Engine, Message};
 /// A queue that holds this much takes only calls that have waited for their turn outside.
 const LONG: Level = Level { wait: Duration::from_millis(1800), calls: 80_000 };
 /// One that holds this much takes none. The last in it must be answered well before its gateway gives up.
-const FULL: Level = Level { wait: Duration::from_secs(3), calls: 130_000 };
+const FULL: Level = Level { wait: Duration::from_millis(2700), calls: 120_000 };
 /// A shorter queue is no burden, however slow it is.
 const SHORT: usize = 1024;
 /// A home's queue counts for at most this in the shard's backlog, so that a flood of one turns away no calls of others.
