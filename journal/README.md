@@ -47,6 +47,7 @@ Entries tell what was known when they were written, so their figures are of that
 ## Testing and measuring
 - [The baseline](baseline.md): the commit that later versions are measured against.
 - [What an event costs](cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
+- [The worst window](the-worst-window.md): repair that hurt more than the failure, and the gaps between turns.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
 - [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.

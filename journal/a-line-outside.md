@@ -40,9 +40,19 @@ Rows 1 and 2 are 6290dc1 and 9e7a640. [`docs/performance.md`](../docs/performanc
 Queues no longer go by `at`, so a client's clock gains it nothing, as the protocol promises. The old rule for a flooded home, and the
 gateway's cache of its refusals, are gone.
 
+## What the outside check then found
+Its floods used handlers of 0.5 ms, and clients of every manner. Ours had used one polite runner.
+- **A client without `ack` could be stuck for good** ([the fix](review-findings.md#a-third-reading)).
+- **The flooded leader lost its lead,** in four floods of five, and answers came just after 5 s. Turns were bounded by counts that suit handlers of
+  microseconds, so one could last 0.9 s. Each sort of work in a turn now also ends after 8 or 16 ms.
+- **With 4 s of work open, clients that changed node waited 26 s,** and others 10.6. The line now begins at 1.8 s of queue and not 1, and a new connection's first 100 ms count as
+  having waited. With 2.5 s open the longest wait was then 7.2 s. We did not make it hold for 4 s, but narrowed the promise from 5 s of open work to 3.
+- With a queue full at 3 s, a dip in speed timed calls out, and `overload.toml` had a wait of 9.2 s. It is now full at 2.7, but a later run still had 10.3 s.
+
 ## What it costs, and what is left
 - An overload that the old queues could hold (row 0, bounded) now has refusals, and a longer longest wait.
-- A client that changes node at every refusal is a newcomer each time, and gets in by luck.
+- The `moves` check failed in both checked runs of rows 1 and 2. In the second, a pause of 199 ms looked like 311 to clients whose calls were queued or outside.
+- When the queue stays full, a client that changes connection at every refusal gets in only by luck. In a flood of 10 s of work, some waited for all of its 34 s.
 - A refusal takes about 2 µs here, mostly waits for memory in three tables. So millions of impatient calls still take a third of the time.
 - Not built: a smaller window at clients that were refused, which helps only our own; and leaving calls unread in their sockets, which
   [delays everyone who shares one](overload.md).

@@ -90,7 +90,7 @@ commit differ as much as the commits do, so they say nothing of held refusals, w
 - **Checkpoints starve (not fixed).** We had taken runs of 120 s for proof, until we noticed that free disk was still falling at their end. All nodes together wrote
   about 350,000 pages a second on 80 cores, and 190,000 on 64. A node has one thread for that, at a lower priority, and it got 30 to 60% of a core. At 220 s the oldest log
   file on one node was 200 s old, and the 25 GB disks were full. Pending changes are bounded at 768 MB for each copy, but 40 copies make that all of a machine's memory.
-  To try: the usual priority for a checkpoint that is late, and a bound for the whole node that turns calls away. On 80 cores the
+  A node now has a thread for every two lanes, **which was not measured**. Also to try: the usual priority for a checkpoint that is late, and a bound for the whole node that turns calls away. On 80 cores the
   disk's use was still growing too at 120 s, though more slowly, so a longer run is needed there.
 - **Then the nodes died,** though a full disk should cost only time. Their own log went to that disk, and the one that we read ended in mid-line. The logging library complains of a failed write on standard error,
   and panics if that fails too. A node with its standard error on `/dev/full` did the same. It now loses the line and carries on.

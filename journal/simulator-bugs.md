@@ -134,3 +134,7 @@ The very first run also failed every `travel`, on a `RefCell` borrowed twice. Th
   packet passes. It now also holds back that node's candidacy; its assertions are unchanged.
 - When storms were made denser, the share of seeds that judge `waits` fell from one in five to one in eight, unnoticed. It
   is one in five again.
+
+## The latest run
+
+`loom-sim 600000..700000` at 6e7c566: all 100,000 seeds passed, with 48.6 million commits and 3.9 million moves.
