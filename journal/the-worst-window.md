@@ -39,7 +39,7 @@ Alternately, on a quiet machine, with every answer checked.
 | | worst 10 s p99, ms | µs an event |
 | --- | --- | --- |
 | 25f4422 | 38.4 (the runner lagged), 20.7, 24.3, 32.8 | 51.2, 47.7, 47.8, 49.4 |
-| fdd0caa | 18.4, 21.5, 16.9, 26.4 | 52.7, 53.4, 52.7, 52.0 |
+| 697a2ed, before it was rebased onto other fixes | 18.4, 21.5, 16.9, 26.4 | 52.7, 53.4, 52.7, 52.0 |
 
 The median fell by 30%, but the ranges overlap, and the window of repair is still the worst. **It costs 8% more CPU** here, and up to a quarter more on lanes that are half
 idle. Near saturation it costs nothing: `trade.toml` at 258,000 events/s took 26.2, 25.7 and 24.8 µs, against 27.6, 25.7 and 24.9.
