@@ -1,7 +1,7 @@
 //! Turns calls away while their shard, or their home, has a backlog, and gives each a time to come back.
 //!
 //! Those times are as far apart as the calls that are served there. So what does not fit waits in one line at the clients,
-//! and each call is refused about once, however many they are. With a fixed pause they all come back again and again,
+//! and a call is refused once, or a few times while the line grows fast. With a fixed pause they all keep coming back,
 //! until refusing them is all that a node does. The shard keeps the line, so it is the same at every gateway.
 
 use std::time::Duration;
