@@ -21,8 +21,6 @@ pub(crate) type RoomId = u32;
 
 /// What one thread is given, which leaves it time to read replies as they come.
 const EVENTS_PER_THREAD: f64 = 125_000.0;
-/// What the checker is given at most, unless one region alone has more.
-const MAX_CHECKED_EVENTS: f64 = 25e6;
 
 /// One of several load machines, written `i/n` with `i` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,13 +131,13 @@ impl Plan {
         zipf(self.ranking(reshuffles).into_iter().filter(|room| within.contains(room)), stream.skew.0)
     }
 
-    /// As many whole regions as the checker can hold, from region 0 up.
-    pub(crate) fn focus(&self) -> Focus {
+    /// As many whole regions as have at most `max_events` together, from region 0 up, but at least one.
+    pub(crate) fn focus(&self, max_events: f64) -> Focus {
         let events = self.load_by_room(|stream| stream.rate.total(self.scenario.seconds));
         let mut total = 0.0;
         let fitting = events.chunks(self.rooms_per_region as usize).take_while(|rooms| {
             total += rooms.iter().sum::<f64>();
-            total <= MAX_CHECKED_EVENTS
+            total <= max_events
         });
         match (fitting.count() as u32).max(1) {
             count if count == self.regions => Focus::Everything,

@@ -99,7 +99,7 @@ fn set_up(args: &PlayArgs, plan: &Arc<Plan>, stage: &Stage) -> Result<Crew> {
         tick: Duration::from_micros(args.clients.tick_us),
         max_open: args.clients.max_open,
         socket_per_player: args.clients.socket_per_player,
-        focus: (!args.no_check).then(|| plan.focus()),
+        focus: (!args.no_check).then(|| plan.focus(f64::from(args.check_millions) * 1e6)),
     };
     let crew = Crew::set_up(plan.clone(), settings).map_err(|error| stage.with_crashes(error))?;
     eprintln!("Set up in {:.1?}.", clock::now().since(began));

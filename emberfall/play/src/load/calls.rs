@@ -68,6 +68,7 @@ struct Client {
     next_seq: u64,
     /// The highest `ack` that was sent.
     acked: u64,
+    sends_acks: bool,
     first: u32,
     last: u32,
     open: u32,
@@ -80,9 +81,19 @@ struct Client {
     setbacks: u8,
 }
 
+impl Client {
+    fn acknowledge_before(&mut self, first_open: u64) {
+        if self.sends_acks {
+            self.acked = first_open - 1;
+        }
+    }
+}
+
 pub(super) struct Calls {
     /// Makes the clients' names unlike those of other runs and machines.
     prefix: CompactString,
+    /// The share of clients that never send `ack`.
+    never_ack: f64,
     clients: HashMap<u32, Client>,
     open: Slab<Open>,
     retries: BinaryHeap<Reverse<(Time, u32)>>,
@@ -91,9 +102,10 @@ pub(super) struct Calls {
 }
 
 impl Calls {
-    pub(super) fn new(prefix: &str) -> Self {
+    pub(super) fn new(prefix: &str, never_ack: f64) -> Self {
         Self {
             prefix: prefix.into(),
+            never_ack,
             clients: HashMap::default(),
             open: Slab::new(),
             retries: BinaryHeap::new(),
@@ -105,10 +117,12 @@ impl Calls {
     /// Takes on a client that has nothing open.
     pub(super) fn admit(&mut self, number: u32, next_seq: u64, own_link: Option<LinkId>) {
         let (link, owns_link) = (own_link.unwrap_or_default(), own_link.is_some());
-        let acked = next_seq - 1;
+        let sends_acks = sends_acks(number, self.never_ack);
+        let acked = if sends_acks { next_seq - 1 } else { 0 };
         let client = Client {
             next_seq,
             acked,
+            sends_acks,
             first: NONE,
             last: NONE,
             open: 0,
@@ -169,7 +183,7 @@ impl Calls {
         if must_resend {
             self.resend(number, now, network);
         } else if !client.waiting {
-            client.acked = self.open[client.first as usize].seq - 1;
+            client.acknowledge_before(self.open[client.first as usize].seq);
             transmit(&self.prefix, &self.open[key as usize], client.acked, client.link, network);
         }
     }
@@ -193,7 +207,8 @@ impl Calls {
         };
         let Some((before, key)) = self.find(number, reply.seq) else {
             let duplicate = self.duplicates.remove(&(link, number, reply.seq)).filter(|_| retryable.is_none());
-            let may_expire = self.clients.get(&number).is_none_or(|client| client.acked >= reply.seq);
+            let may_expire = sends_acks(number, self.never_ack)
+                && self.clients.get(&number).is_none_or(|client| client.acked >= reply.seq);
             return duplicate.map_or(Answer::Nothing, |call| Answer::Repeat(call, may_expire));
         };
         let home = home_of(&self.open[key as usize].event);
@@ -298,10 +313,16 @@ impl Calls {
         } else if network.node_of(client.link) != Some(node) {
             network.redirect_own(client.link, node);
         }
-        client.acked = first.seq - 1;
+        client.acknowledge_before(first.seq);
         chain(&self.open, client.first)
             .for_each(|call| transmit(&self.prefix, call, client.acked, client.link, network));
     }
+}
+
+/// This depends on the number alone, so a player keeps its habit when it travels to another thread. Multiples of the
+/// golden ratio spread evenly, so every room starts with its share of each kind.
+fn sends_acks(client: u32, never_ack: f64) -> bool {
+    (f64::from(client) * 0.618_033_988_749_895).fract() >= never_ack
 }
 
 fn chain(open: &Slab<Open>, first: u32) -> impl Iterator<Item = &Open> {
@@ -323,4 +344,11 @@ fn transmit(prefix: &CompactString, open: &Open, ack: u64, link: LinkId, network
         args: open.event.args(network.encoding()),
     };
     network.send(link, |encoding, frame| encoding.append_call(&call, frame));
+}
+
+#[test]
+fn the_given_share_of_any_run_of_clients_never_acknowledges() {
+    let silent = |share| (5000..5300).filter(|&client| !sends_acks(client, share)).count();
+    assert_eq!((silent(0.0), silent(1.0)), (0, 300));
+    assert!((96..=102).contains(&silent(0.33)));
 }

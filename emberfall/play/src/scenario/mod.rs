@@ -81,6 +81,7 @@ pub(crate) struct Watch {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Clients {
     duplicate: Option<Spanned<f64>>,
+    never_ack: Option<Spanned<f64>>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -132,6 +133,11 @@ impl Clients {
     pub(crate) fn duplicate(&self) -> f64 {
         self.duplicate.as_ref().map_or(0.0, |share| *share.get_ref())
     }
+
+    /// The share of clients that never send `ack`.
+    pub(crate) fn never_ack(&self) -> f64 {
+        self.never_ack.as_ref().map_or(0.0, |share| *share.get_ref())
+    }
 }
 
 /// Where in the file, and what is wrong there.
@@ -158,7 +164,7 @@ impl Scenario {
             require(&stream.name, unique, "another stream has this name")?;
             stream.validate(&self.world)?;
         }
-        if let Some(share) = &self.clients.duplicate {
+        for share in self.clients.duplicate.iter().chain(&self.clients.never_ack) {
             require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1")?;
         }
         self.happenings.iter().try_for_each(|happening| happening.validate(&self.world))
@@ -238,6 +244,7 @@ mod tests {
             ("walk = 45", "run = 45"),
             ("do = \"kill\"", "do = \"maim\""),
             ("duplicate = 0.01", "duplicate = 2"),
+            ("duplicate = 0.01", "never_ack = 1.5"),
         ] {
             let line = SMOKE.lines().position(|line| line.contains(right)).unwrap() + 1;
             let error = Scenario::parse(&SMOKE.replacen(right, wrong, 1)).unwrap_err().to_string();

@@ -70,7 +70,7 @@ impl Worker {
             notices,
             network: Network::new(settings.dialer.clone(), &settings.addresses, routing)?,
             inbox: Vec::new(),
-            calls: Calls::new(&shared.client_prefix),
+            calls: Calls::new(&shared.client_prefix, plan.scenario.clients.never_ack()),
             players: Players::new(plan.clone()),
             servers: Servers::new(plan.players, thread),
             watchers: Watchers::default(),
