@@ -3,11 +3,17 @@
 //! The human-readable forms of serde are used throughout, so that a value looks the same to a JSON client as to a
 //! binary one.
 
-use std::io;
+mod depth;
+mod sink;
+mod write;
 
 use loom_protocol::{CallError, Encoding, ErrorCode, Payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+pub use self::depth::TooDeep;
+use self::sink::{Buffer, Sink, Tally};
+use self::write::{Form, WriteError, write, write_map_header};
 
 /// An empty MessagePack map.
 pub(crate) const EMPTY_MAP: u8 = 0x80;
@@ -18,55 +24,42 @@ const MAX_DEPTH: usize = 128;
 /// How much of a decoder's complaint is passed on. It may quote the input.
 const MAX_COMPLAINT_CHARS: usize = 300;
 
+/// Says that the nil after it is inside a `Some`. MessagePack never uses this byte.
+const SOME: u8 = 0xc1;
+
+/// The key by which `serde_json` marks text that is JSON already. Its `Value` parses whatever stands under this key.
+const RAW_JSON: &str = "$serde_json::private::RawValue";
+
+/// How deeply a value may nest that is passed, returned or emitted.
+const VALUE_DEPTH: u16 = 100;
+
+/// At least as many bytes as `value` takes as an argument or a result of a call to another shard. If this succeeds,
+/// so does encoding it there, and decoding it. Nothing is allocated or written.
+///
+/// # Panics
+/// If the value's own `Serialize` fails, as encoding it would.
+#[inline]
+pub fn measure(value: &(impl Serialize + ?Sized)) -> Result<usize, TooDeep> {
+    let mut tally = Tally::default();
+    match write(&mut tally, value, Form::Exact, VALUE_DEPTH) {
+        Ok(()) => Ok(tally.length()),
+        Err(WriteError::TooDeep(too_deep)) => Err(too_deep),
+        Err(error) => panic!("{error}"),
+    }
+}
+
 /// Shows `value`, encoded, to `consume`. Most stored values and outputs are small, and never leave the stack.
 #[inline]
 pub(crate) fn with_encoded(value: &impl Serialize, consume: impl FnOnce(&[u8])) {
-    let mut buffer = Buffer { length: 0, small: [0; 128], large: Vec::new() };
+    let mut buffer = Buffer::new();
     encode_into(&mut buffer, value);
-    consume(buffer.small.get(..buffer.length).unwrap_or(&buffer.large));
-}
-
-/// The encoder writes a byte or two at a time. A `SmallVec` makes two calls to `memmove` of each such write.
-struct Buffer {
-    length: usize,
-    small: [u8; 128],
-    /// Holds everything, once `length` has passed the end of `small`.
-    large: Vec<u8>,
-}
-
-impl Buffer {
-    #[cold]
-    fn spill(&mut self, bytes: &[u8]) {
-        self.large.extend_from_slice(self.small.get(..self.length).unwrap_or_default());
-        self.large.extend_from_slice(bytes);
-    }
-}
-
-impl io::Write for Buffer {
-    #[inline]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        match self.small.get_mut(self.length..self.length + bytes.len()) {
-            Some(room) => room.copy_from_slice(bytes),
-            None => self.spill(bytes),
-        }
-        self.length += bytes.len();
-        Ok(())
-    }
-
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_all(bytes).map(|()| bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+    consume(buffer.bytes());
 }
 
 #[inline]
-fn encode_into(bytes: &mut impl io::Write, value: &(impl Serialize + ?Sized)) {
-    let mut serializer = rmp_serde::Serializer::new(bytes).with_struct_map().with_human_readable();
-    // Only the author's own `Serialize` can fail here, and a panic is how a handler fails.
-    value.serialize(&mut serializer).expect("a value could not be encoded");
+fn encode_into(bytes: &mut impl Sink, value: &(impl Serialize + ?Sized)) {
+    // A panic is how a handler fails.
+    write(bytes, value, Form::Public, u16::MAX).unwrap_or_else(|error| panic!("{error}"));
 }
 
 /// One value as MessagePack.
@@ -110,7 +103,7 @@ impl Arguments {
     /// Starts a map of `count` arguments.
     pub fn new(count: u32) -> Self {
         let mut bytes = Vec::with_capacity(64);
-        rmp::encode::write_map_len(&mut bytes, count).expect("a vector takes any write");
+        write_map_header(&mut bytes, count);
         Self(bytes)
     }
 
