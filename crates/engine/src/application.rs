@@ -1,11 +1,14 @@
 //! What the runtime needs from an application. The authoring API implements this; authors never see it.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use loom_protocol::{CallError, Caller, Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::Scope;
+use crate::events::Job;
 
 /// An application's code, shared by all lanes of a node.
 pub trait Application: Send + Sync {
@@ -46,6 +49,9 @@ pub enum Failure {
     /// A read-only event met state that must first be upgraded. The engine runs the event again, and no caller hears
     /// of this.
     Outdated,
+    /// This build can't run the method, though another might: it can't read the state, say, or a watchdog convicted
+    /// the handler. A client's event is rejected with `handler_failed`. Timers and follow-ups are postponed.
+    Unable(String),
 }
 
 /// A follow-up event that its receiver rejected.
@@ -78,45 +84,63 @@ pub enum Placement {
 /// Shows a watchdog on another thread which handler a lane is in, so that one that never returns can be named.
 #[derive(Debug, Default)]
 pub struct Beacon {
+    /// Odd while a handler runs.
     runs: AtomicU64,
-    fingerprint: AtomicU64,
-    label: [AtomicU64; 16],
+    is_loading: AtomicBool,
+    call: Mutex<ShownCall>,
 }
 
-/// What a [`Beacon`] shows.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug, Default)]
+struct ShownCall {
+    /// What [`identify`] gives, which starts with the label.
+    identity: Vec<u8>,
+    label_bytes: usize,
+}
+
+/// What a [`Beacon`] shows at a glance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sighting {
     /// Differs from one run of a handler to the next.
     pub run: u64,
-    /// The same for every call with this target, method and arguments, on every node.
+    /// The run is waiting for a page from the disk, which is not the handler's doing.
+    pub is_loading: bool,
+}
+
+/// The call that a handler runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Culprit {
+    /// The same for every call with this caller, target, method and arguments, on every node and in every build.
     pub fingerprint: u64,
-    /// The method and the context, cut to fit.
+    /// The method and the context.
     pub label: String,
 }
 
+/// A beacon lets go of the memory that a longer call took.
+const KEPT_IDENTITY_BYTES: usize = 64 << 10;
+
 impl Beacon {
-    /// The handler that is running now, if any. Only two equal sightings in a row can be trusted.
+    /// The run that is under way, if any.
     pub fn look(&self) -> Option<Sighting> {
         let run = self.runs.load(Ordering::Acquire);
-        (run % 2 == 1).then(|| {
-            let bytes = self.label.iter().flat_map(|word| word.load(Ordering::Relaxed).to_le_bytes());
-            let label = bytes.take_while(|&byte| byte != 0).map(char::from).collect();
-            Sighting { run, fingerprint: self.fingerprint.load(Ordering::Relaxed), label }
-        })
+        (run % 2 == 1).then(|| Sighting { run, is_loading: self.is_loading.load(Ordering::Relaxed) })
     }
 
-    pub(crate) fn enter(&self, fingerprint: u64, method: &str, context: &Path) {
-        let mut label = [0; 128];
-        let mut length = 0;
-        for part in [method, " at ", context.as_str()] {
-            let fits = part.len().min(label.len() - length);
-            label[length..length + fits].copy_from_slice(&part.as_bytes()[..fits]);
-            length += fits;
+    /// The call of this run, unless the run has ended.
+    pub fn culprit(&self, run: u64) -> Option<Culprit> {
+        let call = self.call();
+        if self.runs.load(Ordering::Acquire) != run {
+            return None;
         }
-        for (word, bytes) in self.label.iter().zip(label.as_chunks().0).take(length / 8 + 1) {
-            word.store(u64::from_le_bytes(*bytes), Ordering::Relaxed);
-        }
-        self.fingerprint.store(fingerprint, Ordering::Relaxed);
+        let label = String::from_utf8_lossy(&call.identity[..call.label_bytes]).into_owned();
+        Some(Culprit { fingerprint: shorten(Sha256::new_with_prefix(&call.identity)), label })
+    }
+
+    /// Copies the call and does not hash it, since hardly any is ever asked for.
+    pub(crate) fn enter(&self, job: &Job) {
+        let mut call = self.call();
+        call.identity.clear();
+        call.identity.shrink_to(KEPT_IDENTITY_BYTES);
+        call.label_bytes = identify(job, |bytes| call.identity.extend_from_slice(bytes));
         self.step();
     }
 
@@ -124,9 +148,44 @@ impl Beacon {
         self.step();
     }
 
+    pub(crate) fn set_loading(&self, is_loading: bool) {
+        self.is_loading.store(is_loading, Ordering::Relaxed);
+    }
+
     fn step(&self) {
         self.runs.store(self.runs.load(Ordering::Relaxed) + 1, Ordering::Release);
     }
+
+    fn call(&self) -> MutexGuard<'_, ShownCall> {
+        self.call.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Writes bytes that no other call gives. Returns how many of the first are its label.
+fn identify(job: &Job, mut write: impl FnMut(&[u8])) -> usize {
+    /// Never part of UTF-8, so it can end a name.
+    const END: u8 = 0xff;
+    let label = [&job.method, " at ", job.to.as_str()];
+    for part in label {
+        write(part.as_bytes());
+    }
+    write(&[END, job.facts.caller.role as u8]);
+    write(job.facts.caller.subject.as_bytes());
+    write(&[END]);
+    write(&job.args.bytes);
+    label.iter().map(|part| part.len()).sum()
+}
+
+/// See [`Culprit::fingerprint`]. The hash is cryptographic, or a caller who can make a handler hang could choose
+/// arguments that get somebody else's call convicted.
+pub(crate) fn fingerprint(job: &Job) -> u64 {
+    let mut hash = Sha256::new();
+    identify(job, |bytes| hash.update(bytes));
+    shorten(hash)
+}
+
+fn shorten(hash: Sha256) -> u64 {
+    u64::from_le_bytes(*hash.finalize().first_chunk().expect("a digest is longer than that"))
 }
 
 /// What a watchdog concluded about a call's fingerprint.
@@ -134,6 +193,6 @@ impl Beacon {
 pub enum Verdict {
     /// It has run for long somewhere. For a few seconds, it is answered `unavailable` instead of being run.
     Suspect,
-    /// It never returned. For the length of the retry window, it is rejected with `handler_failed`.
+    /// It never returned. For the length of the retry window, it fails with [`Failure::Unable`].
     Guilty,
 }

@@ -15,7 +15,7 @@ use crate::run::{Lent, Runner};
 use crate::spanning::{Decisions, Holds, Intents, Pace};
 use crate::state::{Blocker, Piece, State};
 use crate::stint::Stint;
-use crate::upkeep::{Agenda, Couriers, Outputs, Sweep};
+use crate::upkeep::{Agenda, Couriers, Outputs, Postponed, Sweep};
 use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Routes, Verdict};
 
 /// How often timeouts are checked while anything is waiting.
@@ -55,6 +55,7 @@ pub struct Engine {
     pub(crate) outputs: Outputs,
     pub(crate) agenda: Agenda,
     pub(crate) couriers: Couriers,
+    pub(crate) postponed: Postponed,
     pub(crate) sweep: Sweep,
 }
 
@@ -96,7 +97,7 @@ impl Engine {
     ///
     /// Here and elsewhere, `now.unix_ms` is the median of the copies' clocks.
     pub fn open(now: Now, settings: Settings, committed: Box<dyn Committed>) -> Result<Self, Damaged> {
-        let mut state = State::load(settings.shard, committed)?;
+        let mut state = State::load(settings.shard, committed, settings.beacon.clone())?;
         if settings.routes.borrow().root == Some(settings.shard) && state.map.routes().next().is_none() {
             state.map.take(&Piece::whole(Path::root()), 0, &mut state.log);
             state.totals.contexts = 1;
@@ -122,6 +123,7 @@ impl Engine {
             holds: Holds::default(),
             pace: Pace::default(),
             couriers: Couriers::default(),
+            postponed: Postponed::default(),
             next_tick: now.moment,
             settings,
             now,
@@ -206,6 +208,7 @@ impl Engine {
         self.hand_over_decided();
         let mut more = false;
         if log_has_room {
+            more |= self.resume_postponed();
             more |= self.fire_timers();
             self.run_woken_jobs();
             more |= self.drain_intake();
@@ -218,7 +221,7 @@ impl Engine {
         }
         match log_has_room {
             true if more || self.jobs.any_woken() => now.moment,
-            true => self.next_tick.min(self.agenda.deadline(now)),
+            true => self.next_tick.min(self.agenda.deadline(now)).min(self.postponed.deadline()),
             false => self.next_tick,
         }
     }
@@ -302,6 +305,11 @@ impl Engine {
     /// How many contexts the shard owns.
     pub fn contexts(&self) -> u64 {
         self.state.totals.contexts
+    }
+
+    /// How many timers, and queues of follow-ups, are waiting for a build that can run them.
+    pub fn postponed(&self) -> usize {
+        self.postponed.len()
     }
 
     /// The memory that resident pages take.

@@ -191,6 +191,8 @@ pub enum Response {
     Elsewhere(Option<Box<Route>>),
     /// The predecessor is not here. Send the call again once that one's outcome is final.
     Bounced,
+    /// The follow-up can't be run here for now, for this reason. Nothing was applied or remembered.
+    Postponed(Box<str>),
 }
 
 /// See [`Message::Release`].

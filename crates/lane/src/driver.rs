@@ -133,6 +133,8 @@ pub struct Gauges {
     pub resident_bytes: u64,
     /// Calls of this lane's connections that await an answer.
     pub open_calls: u64,
+    /// Timers, and queues of follow-ups, that wait in its shards for a build that can run them.
+    pub postponed: u64,
     /// Events that it ran to their end.
     pub events: u64,
     /// Of those, the ones that spanned shards.

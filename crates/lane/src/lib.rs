@@ -152,6 +152,7 @@ impl Lane {
             copies: self.copies.len() as u64,
             contexts: engines().map(Engine::contexts).sum(),
             resident_bytes: engines().map(|engine| engine.resident_bytes() as u64).sum(),
+            postponed: engines().map(|engine| engine.postponed() as u64).sum(),
             open_calls: self.calls.len() as u64,
             overloaded: self.counted.overloaded + self.calls.turned_away(),
             ..self.counted.clone()

@@ -47,13 +47,15 @@ fn log_handler_panics_briefly() {
     static OTHERS: Throttle = Throttle::new();
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        let Some(sighting) = BEACON.try_with(|cell| cell.get()?.look()).ok().flatten() else {
+        let running = |beacon: &Arc<Beacon>| Some((beacon.clone(), beacon.look()?.run));
+        let Some((beacon, run)) = BEACON.try_with(|cell| running(cell.get()?)).ok().flatten() else {
             // Access rules run outside handlers. A panic that ends the node is reported in any case.
             return OTHERS.pass().map_or((), |_| usual(panic));
         };
         HANDLER_PANICS.fetch_add(1, Relaxed);
         if let Some(skipped) = LINES.pass() {
-            let (handler, at) = (sighting.label, panic.location().map(ToString::to_string));
+            let handler = beacon.culprit(run).map(|culprit| culprit.label);
+            let at = panic.location().map(ToString::to_string);
             tracing::error!(handler, at, skipped, "a handler panicked: {}", panic.payload_as_str().unwrap_or(""));
         }
     }));

@@ -1,7 +1,7 @@
 //! What the threads of a node share.
 
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use foldhash::{HashMap, HashSet};
 use loom_engine::{Application, Beacon};
@@ -16,6 +16,7 @@ use crate::config::Config;
 use crate::figures::{History, LaneFigures};
 use crate::mailbox::{Mail, Mailbox};
 use crate::peers::Faults;
+use crate::watchdog::ThreadProbe;
 
 pub(crate) struct Node {
     pub(crate) id: NodeId,
@@ -43,6 +44,8 @@ pub(crate) struct Node {
 pub(crate) struct LaneHandle {
     pub(crate) mailbox: Arc<Mailbox>,
     pub(crate) beacon: Arc<Beacon>,
+    /// Set by the lane's own thread, where the system tells how its threads fare.
+    pub(crate) thread: OnceLock<ThreadProbe>,
     pub(crate) figures: Mutex<LaneFigures>,
     milestone: AtomicUsize,
 }
@@ -56,7 +59,13 @@ pub(crate) enum Milestone {
 
 impl LaneHandle {
     fn new(mailbox: Arc<Mailbox>) -> Self {
-        Self { mailbox, beacon: Arc::default(), figures: Mutex::default(), milestone: AtomicUsize::new(0) }
+        Self {
+            mailbox,
+            beacon: Arc::default(),
+            thread: OnceLock::new(),
+            figures: Mutex::default(),
+            milestone: AtomicUsize::new(0),
+        }
     }
 
     pub(crate) fn reach(&self, milestone: Milestone) {

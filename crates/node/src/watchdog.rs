@@ -5,16 +5,19 @@
 //! leader: first as a suspect, which they put off, and then as guilty, which they reject. A thread can't be killed,
 //! so the process then starts itself again.
 //!
-//! It counts its own wakeups, not the time, so that a process that was paused is not blamed.
+//! Only the time that a handler spends computing or asleep counts against it. Time in which it waits for a page, or in
+//! which its thread is paused, swapped out or kept from its core, does not.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Sighting, Verdict};
+use loom_engine::{Culprit, Verdict};
 
-use crate::node::{Node, Notice};
+use crate::node::{LaneHandle, Node, Notice};
 use crate::{clock, convictions, peers};
 
 /// How often the lanes are looked at: usually, and while one is in a handler.
@@ -28,10 +31,85 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the restart waits for the other nodes to hear of the verdict.
 const TELLING_LIMIT: Duration = Duration::from_secs(1);
 
+/// The kernel's account of one thread. Only Linux gives it.
+pub(crate) struct ThreadProbe(File);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct ThreadState {
+    /// It waits for something of its own choosing, such as a lock: not for a core, for its memory or to be continued.
+    is_asleep: bool,
+    cpu_ticks: u64,
+}
+
+impl ThreadProbe {
+    pub(crate) fn of_this_thread() -> Option<Self> {
+        File::open("/proc/thread-self/stat").ok().map(Self)
+    }
+
+    fn read(&self) -> Option<ThreadState> {
+        let mut text = [0; 1024];
+        let length = self.0.read_at(&mut text, 0).ok()?;
+        // The thread's name comes in brackets. After it, the state is first, and user and system time 12th and 13th.
+        let (_, fields) = str::from_utf8(&text[..length]).ok()?.rsplit_once(") ")?;
+        let mut fields = fields.split(' ');
+        let is_asleep = fields.next()? == "S";
+        let user: u64 = fields.nth(10)?.parse().ok()?;
+        let system: u64 = fields.next()?.parse().ok()?;
+        Some(ThreadState { is_asleep, cpu_ticks: user + system })
+    }
+}
+
+/// What has been seen of one run of a handler.
+struct Case {
+    run: u64,
+    thread: Option<ThreadState>,
+    /// How often it was found in the handler, and not loading a page.
+    stares: u32,
+    /// The time that counts against it.
+    charged: Duration,
+    /// The stares and the time charged, when it was last reported as a suspect.
+    reported: Option<(u32, Duration)>,
+}
+
+impl Case {
+    fn open(run: u64, thread: Option<ThreadState>) -> Self {
+        Self { run, thread, stares: 0, charged: Duration::ZERO, reported: None }
+    }
+
+    /// Takes in one more stare. It is charged at most its nominal length, so a pause of the whole process costs
+    /// nothing even where the thread's state is not known.
+    fn observe(&mut self, is_loading: bool, thread: Option<ThreadState>, limit: Duration) -> Option<Verdict> {
+        let before = std::mem::replace(&mut self.thread, thread);
+        if is_loading {
+            return None;
+        }
+        self.stares += 1;
+        self.charged += match (before, thread) {
+            (Some(before), Some(now)) if !now.is_asleep => {
+                let ticks = now.cpu_ticks.saturating_sub(before.cpu_ticks);
+                Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()).min(STARE)
+            }
+            _ => STARE,
+        };
+        if self.stares > SUSPECT_AFTER_STARES && self.charged >= limit {
+            return Some(Verdict::Guilty);
+        }
+        // A suspicion holds the call up on healthy nodes, so it is left to wear off if this one has simply stalled.
+        let is_due = match self.reported {
+            None => self.stares >= SUSPECT_AFTER_STARES,
+            Some((stares, charged)) => self.stares >= stares + RENEW_AFTER_STARES && self.charged > charged,
+        };
+        if !is_due {
+            return None;
+        }
+        self.reported = Some((self.stares, self.charged));
+        Some(Verdict::Suspect)
+    }
+}
+
 /// Runs for as long as the process. Since it wakes often anyway, it also samples the node's history.
 pub(crate) fn run(node: &Arc<Node>) -> ! {
-    let guilty_after = (node.config.handler_limit.div_duration_f64(STARE).ceil() as u32).max(SUSPECT_AFTER_STARES + 1);
-    let mut watched: Vec<(Option<Sighting>, u32)> = vec![(None, 0); node.lanes.len()];
+    let mut cases: Vec<Option<Case>> = node.lanes.iter().map(|_| None).collect();
     let mut next_sample = clock::moment();
     loop {
         let now = clock::moment();
@@ -40,38 +118,48 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
             let figures = node.figures();
             node.history.lock().sample(node.cluster_time(), figures);
         }
-        std::thread::sleep(if watched.iter().any(|(last, _)| last.is_some()) { STARE } else { GLANCE });
-        for (lane, (last, stares)) in node.lanes.iter().zip(&mut watched) {
-            let sighting = lane.beacon.look();
-            *stares = if sighting.is_some() && sighting == *last { *stares + 1 } else { 0 };
-            *last = sighting;
-            match last {
-                Some(sighting) if *stares == guilty_after => convict(node, sighting),
-                Some(sighting) if *stares % RENEW_AFTER_STARES == SUSPECT_AFTER_STARES => {
-                    suspect(node, sighting, *stares)
-                }
-                _ => {}
-            }
+        std::thread::sleep(if cases.iter().any(Option::is_some) { STARE } else { GLANCE });
+        for (lane, case) in node.lanes.iter().zip(&mut cases) {
+            *case = watch(node, lane, case.take());
         }
     }
 }
 
-/// This node's own lanes are not told. A handler that is only slow may have to be run again to finish its event.
-fn suspect(node: &Arc<Node>, sighting: &Sighting, stares: u32) {
-    node.front.spawn(peers::spread_verdict(node.clone(), sighting.fingerprint, Verdict::Suspect));
-    let ms = (STARE * stares).as_millis();
-    tracing::warn!(handler = sighting.label, ms, "a handler is still running, and holds up all else on its core");
+/// Looks at a lane, and returns the case that is then open there.
+fn watch(node: &Arc<Node>, lane: &LaneHandle, case: Option<Case>) -> Option<Case> {
+    let sighting = lane.beacon.look()?;
+    let thread = lane.thread.get().and_then(ThreadProbe::read);
+    let Some(mut case) = case.filter(|case| case.run == sighting.run) else {
+        return Some(Case::open(sighting.run, thread));
+    };
+    match case.observe(sighting.is_loading, thread, node.config.handler_limit) {
+        Some(Verdict::Suspect) => suspect(node, &lane.beacon.culprit(case.run)?, case.stares),
+        Some(Verdict::Guilty) => {
+            convict(node, &lane.beacon.culprit(case.run)?);
+            return None;
+        }
+        None => {}
+    }
+    Some(case)
 }
 
-fn convict(node: &Arc<Node>, sighting: &Sighting) {
+/// This node's own lanes are not told. A handler that is only slow may have to be run again to finish its event.
+fn suspect(node: &Arc<Node>, culprit: &Culprit, stares: u32) {
+    node.front.spawn(peers::spread_verdict(node.clone(), culprit.fingerprint, Verdict::Suspect));
+    let ms = (STARE * stares).as_millis();
+    tracing::warn!(handler = culprit.label, ms, "a handler is still running, and holds up all else on its core");
+}
+
+fn convict(node: &Arc<Node>, culprit: &Culprit) {
     tracing::error!(
-        handler = sighting.label,
-        "a handler never returned: this call will be rejected with handler_failed, and the node restarts itself. \
-         Fix the handler, or raise --handler-limit-ms if it is only slow"
+        handler = culprit.label,
+        "a handler never returned, and the node restarts itself: a client's call will be rejected with \
+         handler_failed, and a timer or follow-up postponed. Fix the handler, or raise --handler-limit-ms if it is \
+         only slow"
     );
-    let telling = peers::spread_verdict(node.clone(), sighting.fingerprint, Verdict::Guilty);
+    let telling = peers::spread_verdict(node.clone(), culprit.fingerprint, Verdict::Guilty);
     let _some_were_slow = node.front.block_on(async { tokio::time::timeout(TELLING_LIMIT, telling).await });
-    if let Err(error) = convictions::add(&node.config, sighting.fingerprint) {
+    if let Err(error) = convictions::add(&node.config, culprit.fingerprint) {
         tracing::error!(%error, "can't save the verdict");
     }
     if node.is_stopping() {
@@ -88,4 +176,46 @@ fn restart() -> std::io::Error {
     // During an upgrade the running file may have been replaced, and then only its name leads to a program.
     let program = std::env::current_exe().ok().filter(|path| path.exists()).map_or(name.clone(), Into::into);
     Command::new(program).arg0(name).args(arguments).exec()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The verdicts of a minute in which the thread is always found the same, and gains so many ticks with each stare.
+    fn verdicts(is_loading: bool, is_asleep: bool, ticks: u64) -> Vec<Verdict> {
+        let thread = |stare| Some(ThreadState { is_asleep, cpu_ticks: stare * ticks });
+        let mut case = Case::open(1, thread(0));
+        (1..=1200).filter_map(|stare| case.observe(is_loading, thread(stare), Duration::from_secs(2))).collect()
+    }
+
+    #[test]
+    fn a_handler_that_spins_or_sleeps_is_convicted_even_on_a_crowded_core() {
+        for (is_asleep, ticks) in [(false, 5), (false, 1), (true, 0)] {
+            assert!(verdicts(false, is_asleep, ticks).contains(&Verdict::Guilty));
+        }
+    }
+
+    #[test]
+    fn a_thread_that_does_not_get_to_run_is_suspected_once_and_never_convicted() {
+        assert_eq!(verdicts(false, false, 0), [Verdict::Suspect]);
+    }
+
+    #[test]
+    fn loading_a_page_counts_for_nothing() {
+        assert_eq!(verdicts(true, true, 0), []);
+        assert_eq!(verdicts(true, false, 5), []);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn the_kernels_account_tells_computing_from_sleeping() {
+        let probe = ThreadProbe::of_this_thread().unwrap();
+        let first = probe.read().unwrap();
+        assert!(!first.is_asleep);
+        let began = clock::thread_cpu();
+        while clock::thread_cpu() - began < 2 * STARE {}
+        assert!(probe.read().unwrap().cpu_ticks > first.cpu_ticks);
+        std::thread::spawn(move || while !probe.read().unwrap().is_asleep {}).join().unwrap();
+    }
 }

@@ -134,8 +134,8 @@ pub fn unknown_event<C: Context>(event: &str) -> CallError {
     CallError::new(ErrorCode::UnknownEvent, format!("a context of kind `{}` has no event `{event:.64}`", C::KIND))
 }
 
-/// Rejects the event with `handler_failed`, naming the context.
+/// Ends an event that this build can't run, naming the context. See [`Failure::Unable`].
 #[cold]
 pub(crate) fn fail(scope: &Scope, reason: impl Display) -> ! {
-    scope.abort(Rejection::new("handler_failed", format!("{}: {reason}", scope.path())))
+    scope.give_up(format!("{}: {reason}", scope.path()))
 }

@@ -15,14 +15,11 @@ impl Engine {
             Ok(result) => Ok(result),
             Err(Failure::Rejected(rejection)) => Err(rejection),
             Err(Failure::Outdated) => unreachable!("the event is run again instead"),
-            Err(Failure::Refused(error)) => match &job.origin {
-                Origin::Call(call) if !records::is_follow_up(&call.client) => {
-                    self.respond_now(&job, Response::Done(error.into()));
-                    return self.retire(job);
-                }
-                // No client is there to mend the call, so it must end like any rejected event.
-                _ => Err(Rejection::new("handler_failed", error.message)),
-            },
+            Err(Failure::Unable(reason)) => Err(Rejection::new("handler_failed", reason)),
+            Err(Failure::Refused(error)) => {
+                self.respond_now(&job, Response::Done(error.into()));
+                return self.retire(job);
+            }
         };
         let stamp = match job.mode {
             Mode::Snapshot(stamp) => stamp,

@@ -7,7 +7,8 @@ use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
 use super::records::{self, Known};
 use super::{Job, Origin};
-use crate::run::{Ending, Handlers, Lent, fingerprint};
+use crate::application::fingerprint;
+use crate::run::{Ending, Handlers, Lent};
 use crate::state::{Blocker, Slot, Stops};
 use crate::stint::Stint;
 use crate::{Engine, Failure, Message, Mode, Response, Verdict};
@@ -56,9 +57,8 @@ impl Engine {
         if job.is_backup() {
             return self.serve_backup(job, slot);
         }
-        let fingerprint = fingerprint(&job);
         let verdict =
-            if self.verdicts.is_empty() { None } else { self.verdicts.get(&fingerprint).map(|known| known.0) };
+            if self.verdicts.is_empty() { None } else { self.verdicts.get(&fingerprint(&job)).map(|known| known.0) };
         if verdict == Some(Verdict::Suspect) {
             return self.park(job, Some(Blocker::Suspicion));
         }
@@ -67,15 +67,23 @@ impl Engine {
         }
 
         let mark = self.state.draft.mark();
-        let (application, beacon) = (&*self.settings.application, &*self.settings.beacon);
-        let handlers = Handlers { application, beacon, fingerprint, guilty: verdict.is_some() };
-        match self.runner.run(&mut self.state, &mut job, slot, &handlers) {
+        let handlers = Handlers { application: &*self.settings.application, guilty: verdict.is_some() };
+        self.settings.beacon.enter(&job);
+        let ending = self.runner.run(&mut self.state, &mut job, slot, &handlers);
+        self.settings.beacon.leave();
+        match ending {
             Ending::Finished(result) if job.is_branch() => self.finish_branch(job, mark, result),
             Ending::Finished(Err(Failure::Outdated)) => {
                 self.state.roll_back(0);
                 self.abandon_attempt(&mut job);
                 (job.facts.upgrades, job.cut) = (true, None);
                 self.restart(job, Mode::Real);
+            }
+            Ending::Finished(Err(Failure::Unable(reason) | Failure::Refused(CallError { message: reason, .. })))
+                if !job.has_client() =>
+            {
+                self.state.roll_back(0);
+                self.postpone(job, reason);
             }
             Ending::Finished(_) if job.mode == Mode::Trial => {
                 self.state.roll_back(0);
@@ -223,6 +231,15 @@ impl Engine {
 }
 
 impl Job {
+    /// Whether a client or an operator awaits the outcome, and so can act on a failure.
+    fn has_client(&self) -> bool {
+        match &self.origin {
+            Origin::Call(call) => !records::is_follow_up(&call.client),
+            Origin::Errand { .. } | Origin::Branch(_) => true,
+            Origin::Timer(_) | Origin::Report { .. } => false,
+        }
+    }
+
     fn askers(&self) -> &[super::Asker] {
         match &self.origin {
             Origin::Call(call) => &call.askers,

@@ -26,7 +26,7 @@ pub struct Wait {
     /// How long ago it arrived.
     pub waited: Duration,
     /// What it is behind.
-    pub behind: &'static str,
+    pub behind: String,
     /// The shard that has to act, if one is known.
     pub shard: Option<ShardId>,
 }
@@ -168,8 +168,13 @@ impl Engine {
                     ("another shard's answer", called.or_else(|| job.cut.as_ref()?.awaited().next()))
                 }
             };
-            Wait { context: job.to.clone(), event: job.method.to_string(), waited: now - job.arrived, behind, shard }
+            let (context, event) = (job.to.clone(), job.method.to_string());
+            Wait { context, event, waited: now - job.arrived, behind: behind.into(), shard }
         };
-        jobs.iter().take(limit).map(describe).collect()
+        let mut waits: Vec<Wait> = jobs.iter().take(limit).map(describe).collect();
+        waits.extend(self.postponed.waits(now, limit));
+        waits.sort_by_key(|wait| std::cmp::Reverse(wait.waited));
+        waits.truncate(limit);
+        waits
     }
 }

@@ -10,7 +10,6 @@ mod scope;
 mod tree;
 
 use std::cell::RefCell;
-use std::hash::BuildHasher;
 use std::ops::{Deref, DerefMut};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
@@ -27,7 +26,7 @@ pub use tree::Parcel;
 use crate::events::{Job, Origin};
 use crate::state::layout::CLIENT;
 use crate::state::{Access, Blocker, Holder, Kind, Slot, State, Stops, Usage};
-use crate::{Application, Beacon, Errand, Failure, Mode, limits};
+use crate::{Application, Errand, Failure, Mode, limits};
 
 /// A box that is handed to the [`Run`] while a handler runs, and back afterwards. Authors' types can then keep
 /// scopes without lifetimes, and the rest of the engine needs no `RefCell`.
@@ -118,14 +117,8 @@ pub(crate) struct Runner {
 /// What the runner needs to call an application safely.
 pub(crate) struct Handlers<'a> {
     pub(crate) application: &'a dyn Application,
-    pub(crate) beacon: &'a Beacon,
-    pub(crate) fingerprint: u64,
     /// A watchdog found that this call never returns.
     pub(crate) guilty: bool,
-}
-
-pub(crate) fn fingerprint(job: &Job) -> u64 {
-    foldhash::fast::FixedState::default().hash_one((&job.to, &job.method, &job.args.bytes))
 }
 
 pub(crate) fn handler_failed(message: impl Into<String>) -> Failure {
@@ -148,7 +141,6 @@ impl Runner {
         let (method, encoding) = (job.method.clone(), job.args.encoding);
         let args = Payload { encoding, bytes: std::mem::take(&mut job.args.bytes) };
         let start = state.draft.mark();
-        with.beacon.enter(with.fingerprint, &method, &job.to);
         let ending = loop {
             let scope = Scope::new(&self.run, job.home.is_none().then_some(slot));
             self.exchange(state, job);
@@ -160,7 +152,6 @@ impl Runner {
                 break ending;
             }
         };
-        with.beacon.leave();
         job.args = args;
         ending
     }
@@ -192,13 +183,13 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, with: &Handlers<'_>) -> 
         Origin::Errand { errand, .. } => Task::Errand { inspect: **errand == Errand::Inspect },
     };
     if let Task::Timer(name) = &task {
-        // The timer is spent even if its handler fails.
+        // The timer is spent even if its handler fails, unless the run is postponed.
         scope.spend_timer(name);
         let mut run = scope.run();
         run.floor = run.state.draft.mark();
     }
     match task {
-        _ if with.guilty => Err(handler_failed("the handler did not return when this call was last run")),
+        _ if with.guilty => Err(Failure::Unable("the handler did not return when this call was last run".into())),
         Task::Invoke | Task::Timer(_) => with.application.invoke(scope, method, args),
         Task::Restore => scope.restore(method, args).map_err(Failure::Rejected),
         Task::BuiltIn => Ok(scope.built_in(method, &args.bytes)),

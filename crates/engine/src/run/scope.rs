@@ -88,6 +88,11 @@ impl Scope {
         self.run().interrupt(Interrupt::Failed(Failure::Rejected(rejection)))
     }
 
+    /// Ends the whole event with [`Failure::Unable`], whatever its handlers would do with an error.
+    pub fn give_up(&self, reason: String) -> ! {
+        self.run().interrupt(Interrupt::Failed(Failure::Unable(reason)))
+    }
+
     /// Reads the cell `key` of a field (`key` is empty for a field of one cell). `read` must not use any scope.
     #[inline]
     pub fn get<R>(&self, field: FieldId, key: &[u8], read: impl FnOnce(Option<&[u8]>) -> R) -> R {

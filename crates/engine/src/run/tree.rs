@@ -34,7 +34,7 @@ enum Fate {
 /// A refusal by another shard is the fault of the code, not of the client's call.
 pub(super) fn as_rejection(failure: Failure) -> Failure {
     match failure {
-        Failure::Refused(error) => handler_failed(error.message),
+        Failure::Refused(error) => Failure::Unable(error.message),
         rejected => rejected,
     }
 }

@@ -10,6 +10,8 @@ mod log;
 mod map;
 mod scan;
 
+use std::sync::Arc;
+
 use loom_pages::{Cells, Index, KeyHash, Write, prefetch, same_key};
 use loom_protocol::{Path, Stamp};
 use loom_units::{HashMap, Random, ShardId};
@@ -27,7 +29,7 @@ pub(crate) use map::{Map, Piece, descendants};
 pub(crate) use scan::Scan;
 
 use crate::backup::Listing;
-use crate::{AttemptId, Route};
+use crate::{AttemptId, Beacon, Route};
 
 /// What a resident page costs beyond its cells.
 const PAGE_OVERHEAD: usize = 300;
@@ -61,6 +63,7 @@ pub(crate) struct State {
     /// Once set, nothing more is sealed, so nothing that rests on a misread page is ever shown.
     pub(crate) damaged: bool,
     pub(crate) resident_bytes: usize,
+    beacon: Arc<Beacon>,
     index: Index,
     eviction_hand: Slot,
 }
@@ -108,7 +111,7 @@ pub(crate) fn read_table(committed: &dyn Committed, page: &[u8]) -> Result<Cells
 }
 
 impl State {
-    pub(crate) fn load(me: ShardId, committed: Box<dyn Committed>) -> Result<Self, Damaged> {
+    pub(crate) fn load(me: ShardId, committed: Box<dyn Committed>, beacon: Arc<Beacon>) -> Result<Self, Damaged> {
         Ok(Self {
             me,
             totals: read_table(&*committed, SHARD_PAGE)?.get(&[]).map(decode).transpose()?.unwrap_or_default(),
@@ -121,6 +124,7 @@ impl State {
             committed,
             damaged: false,
             resident_bytes: 0,
+            beacon,
             index: Index::default(),
             eviction_hand: 0,
         })
@@ -191,7 +195,9 @@ impl State {
         if !self.map.owns(path) {
             return None;
         }
+        self.beacon.set_loading(true);
         let cells = read_table(&*self.committed, &page_key(path));
+        self.beacon.set_loading(false);
         let cells = self.checked(cells);
         Some(self.admit(path, cells))
     }

@@ -132,6 +132,11 @@ impl Agenda {
         }
     }
 
+    /// Puts back a timer that fired and was not spent.
+    pub(super) fn put_back(&mut self, hint: Hint) {
+        self.near.insert(hint);
+    }
+
     fn add(&mut self, hint: Hint, log: &mut Log) {
         hint.store(log);
         if hint.due / BUCKET_MS <= self.horizon {

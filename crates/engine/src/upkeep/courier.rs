@@ -40,7 +40,7 @@ fn split_key(cell: &[u8]) -> (&[u8], u64) {
 }
 
 /// A sender, and the key of one of its lines.
-type LineId = (Path, Key);
+pub(super) type LineId = (Path, Key);
 
 #[derive(Default)]
 pub(crate) struct Couriers {
@@ -92,9 +92,21 @@ impl Couriers {
         }
     }
 
-    fn activate(&mut self, id: LineId) {
+    pub(super) fn activate(&mut self, id: LineId) {
         self.lines.entry(id.clone()).or_default();
         self.active.push(id);
+    }
+
+    /// Leaves the follow-ups behind the one in `cell` unsettled, so that they are not reported before it is.
+    pub(super) fn stop_at(&mut self, sender: &Path, cell: &[u8]) -> LineId {
+        let (id, seq) = ((sender.clone(), Key::from(split_key(cell).0)), split_key(cell).1);
+        if let Some(line) = self.lines.get_mut(&id) {
+            while let Some(sent) = line.sent.pop_back_if(|sent| sent.seq >= seq) {
+                self.tickets.remove(&sent.ticket);
+            }
+        }
+        self.active.push(id.clone());
+        id
     }
 
     fn forget_sent(&mut self, line: &mut Line) {
@@ -188,7 +200,7 @@ impl Engine {
                 self.remove_follow_up(slot, &key);
             }
         }
-        if !line.reporting {
+        if !line.reporting && !self.postponed.stops_follow_ups(id) {
             self.fill_window(id, slot, line);
         }
         report
@@ -247,6 +259,12 @@ impl Engine {
                 if let Some(sent) = line.sent.iter_mut().find(|sent| sent.ticket == ticket) {
                     (sent.outcome, line.deadline) = (Some(outcome), self.now.moment + RESEND_AFTER);
                     self.couriers.active.push(id);
+                }
+            }
+            Response::Postponed(reason) => {
+                if let Some(sent) = line.sent.iter().find(|sent| sent.ticket == ticket) {
+                    let cell = join(&[&id.1, &sent.seq.to_be_bytes()]);
+                    self.postpone_delivery(&id.0, &cell, reason.into());
                 }
             }
             Response::Elsewhere(hint) => {

@@ -3,10 +3,12 @@
 mod agenda;
 mod courier;
 mod outputs;
+mod postponed;
 mod sweep;
 
 pub use agenda::Timer;
 pub(crate) use agenda::{Agenda, Hint};
 pub(crate) use courier::{Couriers, FollowUp, line_key};
 pub(crate) use outputs::Outputs;
+pub(crate) use postponed::Postponed;
 pub(crate) use sweep::{Forwarding, Sweep};

@@ -186,7 +186,7 @@ impl Lane {
                 let found = waits.map(|wait| {
                     let on = match wait.shard.and_then(|shard| directory.shard(shard)) {
                         Some(shard) => format!("{}, at {}", wait.behind, name_of(directory, shard.leader)),
-                        None => wait.behind.into(),
+                        None => wait.behind,
                     };
                     Finding::Wait {
                         context: wait.context,

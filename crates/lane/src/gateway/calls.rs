@@ -203,7 +203,7 @@ impl Calls {
                     self.send_again(desk, place);
                 }
             }
-            Response::Bounced => {
+            Response::Bounced | Response::Postponed(_) => {
                 open.bounced = true;
                 self.send_again(desk, place);
             }

@@ -22,6 +22,7 @@ use crate::figures::LaneFigures;
 use crate::mailbox::Mail;
 use crate::node::{Milestone, Node};
 use crate::peers::Packet;
+use crate::watchdog::ThreadProbe;
 use crate::wire::Scratch;
 
 /// How often a lane looks after its connections and publishes its figures.
@@ -93,6 +94,9 @@ impl Worker {
     pub(crate) fn new(node: Arc<Node>, index: usize, poll: Poll, disk: LaneDisk) -> io::Result<Self> {
         let (now, beacon) = (clock::now(), node.lanes[index].beacon.clone());
         crate::logging::watch_thread(beacon.clone());
+        if let Some(probe) = ThreadProbe::of_this_thread() {
+            node.lanes[index].thread.get_or_init(|| probe);
+        }
         let disk = Rc::new(disk);
         let lane = Lane::new(now, node.config.settings.clone(), index, node.application.clone(), beacon, disk.clone());
         Ok(Self {
@@ -164,6 +168,8 @@ impl Worker {
         Ok(())
     }
 
+    /// Each packet gets a fresh reading of the clock. The one before it may have waited seconds for the disk, and an
+    /// event whose time lay before its call was sent would set its timers too early.
     fn read(&mut self, now: Now) {
         let mut letters = std::mem::take(&mut self.letters);
         self.node.lanes[self.index].mailbox.collect(&mut letters);
@@ -174,7 +180,7 @@ impl Worker {
 
         let Outlet { links, post, .. } = &mut self.outlet;
         links.read(&mut self.scratch, |peer, lane, class, bytes| match lane.index(self.node.lanes.len()) {
-            index if index == self.index => self.lane.handle_packet(now, peer, bytes),
+            index if index == self.index => self.lane.handle_packet(clock::now(), peer, bytes),
             index => post[index].push(Mail::Inbound(Packet { peer, lane, class, bytes: bytes.to_vec() })),
         });
         // Other lanes' packets need not wait for this one's turn.
@@ -186,7 +192,7 @@ impl Worker {
     fn open(&mut self, now: Now, mail: Mail) {
         let Self { node, lane, outlet, poll, .. } = self;
         match mail {
-            Mail::Inbound(packet) => lane.handle_packet(now, packet.peer, &packet.bytes),
+            Mail::Inbound(packet) => lane.handle_packet(clock::now(), packet.peer, &packet.bytes),
             Mail::Outbound(packet) => outlet.links.send(packet),
             Mail::Linked(link) => outlet.links.adopt(*link, poll.registry()),
             Mail::DialFailed(peer, failure) => outlet.links.dial_failed(peer, failure),
