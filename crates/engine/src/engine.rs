@@ -34,6 +34,7 @@ const SUSPICION_LASTS: Duration = Duration::from_secs(3);
 pub struct Engine {
     pub(crate) settings: Settings,
     pub(crate) now: Now,
+    pub(crate) uncertainty: Uncertainty,
     pub(crate) random: Random,
     pub(crate) state: Lent<State>,
     pub(crate) runner: Runner,
@@ -81,6 +82,15 @@ pub struct Settings {
     pub seed: u64,
 }
 
+/// How far the true time may be from the time that an engine is given, when the cluster's clocks disagree.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uncertainty {
+    /// It may be this much earlier.
+    pub earlier_ms: u64,
+    /// It may be this much later.
+    pub later_ms: u64,
+}
+
 /// What has happened since they were last taken.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
@@ -95,7 +105,7 @@ pub struct Counts {
 impl Engine {
     /// Restores the map, the clock, locks and unfinished commits. Contexts are loaded as events need them.
     ///
-    /// Here and elsewhere, `now.unix_ms` is the median of the copies' clocks.
+    /// Here and elsewhere, `now.unix_ms` is the time that the cluster's clocks agree on.
     pub fn open(now: Now, settings: Settings, committed: Box<dyn Committed>) -> Result<Self, Damaged> {
         let mut state = State::load(settings.shard, committed, settings.beacon.clone())?;
         if settings.routes.borrow().root == Some(settings.shard) && state.map.routes().next().is_none() {
@@ -127,6 +137,7 @@ impl Engine {
             next_tick: now.moment,
             settings,
             now,
+            uncertainty: Uncertainty::default(),
             random,
         })
     }
@@ -188,6 +199,17 @@ impl Engine {
         self.reroute_calls_to(shard);
     }
 
+    /// Holds for every time that is given from now on.
+    pub fn handle_uncertainty(&mut self, uncertainty: Uncertainty) {
+        self.uncertainty = uncertainty;
+    }
+
+    /// The Unix ms that has certainly been reached. Timers fire and ids expire by this, since neither can be undone.
+    #[inline]
+    pub(crate) fn earliest_ms(&self) -> u64 {
+        self.now.unix_ms.saturating_sub(self.uncertainty.earlier_ms)
+    }
+
     /// A watchdog's verdict on calls with this fingerprint.
     pub fn handle_verdict(&mut self, now: Now, fingerprint: u64, verdict: Verdict) {
         if self.verdicts.get(&fingerprint).is_none_or(|known| known.0 != Verdict::Guilty) {
@@ -221,7 +243,9 @@ impl Engine {
         }
         match log_has_room {
             true if more || self.jobs.any_woken() => now.moment,
-            true => self.next_tick.min(self.agenda.deadline(now)).min(self.postponed.deadline()),
+            true => {
+                self.next_tick.min(self.agenda.deadline(now.moment, self.earliest_ms())).min(self.postponed.deadline())
+            }
             false => self.next_tick,
         }
     }

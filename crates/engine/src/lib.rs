@@ -34,7 +34,7 @@ mod upkeep;
 
 pub use application::*;
 pub use backup::admit_backup_event;
-pub use engine::{Counts, Engine, Settings};
+pub use engine::{Counts, Engine, Settings, Uncertainty};
 pub use events::{Sample, Wait, overloaded};
 pub use message::*;
 pub use moves::{Moved, Refusal};

@@ -279,6 +279,8 @@ pub struct Branch {
 pub(crate) struct EventFacts {
     pub(crate) caller: Caller,
     pub(crate) time_ms: u64,
+    /// How much later than `time_ms` it may really have been.
+    pub(crate) maybe_later_ms: u64,
     pub(crate) seed: u64,
     /// The same for all of one client's events.
     pub(crate) voice: u64,

@@ -18,6 +18,8 @@ pub enum Bug {
     HalfTrade,
     /// A read is answered without a commit, which is what proves that the leader still leads.
     StaleRead,
+    /// Timers fire 500 ms before their time.
+    EarlyTimers,
 }
 
 thread_local! {
@@ -31,6 +33,10 @@ pub fn plant(bug: Option<Bug>) {
 
 pub(crate) fn is_planted(bug: Bug) -> bool {
     PLANTED.get() == Some(bug)
+}
+
+pub(crate) fn timers_early_by_ms() -> u64 {
+    if is_planted(Bug::EarlyTimers) { 500 } else { 0 }
 }
 
 impl Engine {

@@ -1,70 +1,274 @@
-//! The cluster's time: the median of this node's wall clock and those of the nodes that it hears from. One or two
-//! wrong clocks then refuse no call and forget no retry record.
+//! The cluster's time, from this node's wall clock and those of the nodes that it hears from.
+//!
+//! Every clock is kept as an *offset* from this node's monotonic clock, which no setting of a wall clock changes. The
+//! cluster's time is one such offset, and it stays as it is until most clocks say otherwise. So it is not moved by one
+//! clock of three, nor by one of two, nor for some minutes by the only one.
+//!
+//! Where no majority settles the matter, the truth may lie with either side. The [`Uncertainty`] says how far those
+//! are apart: what can't be taken back waits for the earlier, and a timer is set so that it is early by neither.
+//!
+//! A peer's reading is late by the time that its packet took, and never early.
 
 use std::time::Duration;
 
+use loom_engine::Uncertainty;
 use loom_units::{HashMap, Moment, NodeId, Now};
 
 const REVISE_EVERY: Duration = Duration::from_millis(100);
 const READINGS_LAST: Duration = Duration::from_secs(10);
-/// A smaller difference may be nothing but the time that packets took.
-const TOLERANCE_MS: i64 = 2000;
+const SHARE_EVERY: Duration = Duration::from_secs(1);
+/// How long a node that has just started waits to hear another's clock, before it makes do with its own.
+const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
+/// The time is set back only if most clocks have been behind it for this long. Until then their packets may be late.
+const OUTVOTED_AFTER: Duration = Duration::from_secs(5);
+/// A node that hears no other believes a step of its own clock once that has lasted this long.
+const STEP_BELIEVED_AFTER: Duration = Duration::from_secs(600);
+/// Clocks that are closer than this agree.
+const TOLERANCE: Offset = 2_000_000;
+/// A smaller change of this node's own offset comes from rounding.
+const JITTER: Offset = 2_000;
 
-#[derive(Default)]
-pub(crate) struct Clocks {
-    /// Each node's wall clock less this node's monotonic one, which a jump of this node's wall clock leaves alone.
-    readings: HashMap<NodeId, (i64, Moment)>,
-    median: Option<i64>,
-    revise_at: Moment,
+/// A wall clock less this node's monotonic one, in microseconds.
+type Offset = i64;
+
+fn offset(unix_ms: u64, at: Moment) -> Offset {
+    // No peer's reading may make the arithmetic overflow.
+    (unix_ms.min(1 << 50) * 1000) as i64 - (at.0 / 1000) as i64
 }
 
-fn offset(unix_ms: u64, at: Moment) -> i64 {
-    (unix_ms as i64).wrapping_sub((at.0 / 1_000_000) as i64)
+fn unix_ms(offset: Offset, at: Moment) -> u64 {
+    (offset + (at.0 / 1000) as i64).max(0) as u64 / 1000
+}
+
+pub(crate) struct Clocks {
+    /// Each peer's latest, and when it came.
+    readings: HashMap<NodeId, (Offset, Moment)>,
+    agreed: Offset,
+    /// Whether most of at least two clocks have ever agreed. Until then `agreed` is a guess, and counts for nothing.
+    is_confirmed: bool,
+    /// The true time lies between these, unless most of the clocks that are heard are wrong.
+    earliest: Offset,
+    latest: Offset,
+    /// The latest time that most clocks allow.
+    ceiling: Offset,
+    /// Since when most clocks have been behind `agreed`, and the highest ceiling since.
+    outvoted: Option<(Moment, Offset)>,
+    /// Since when this node's clock, as the only one, has differed from `agreed`.
+    stepped_at: Option<Moment>,
+    is_own_clock_off: bool,
+    started: Moment,
+    revise_at: Moment,
+    share_at: Moment,
 }
 
 impl Clocks {
+    pub(crate) fn new(now: Now) -> Self {
+        let own = offset(now.unix_ms, now.moment);
+        Self {
+            readings: HashMap::default(),
+            agreed: own,
+            is_confirmed: false,
+            earliest: own,
+            latest: own,
+            ceiling: own,
+            outvoted: None,
+            stepped_at: None,
+            is_own_clock_off: false,
+            started: now.moment,
+            revise_at: now.moment,
+            share_at: now.moment,
+        }
+    }
+
+    /// `now` must have been read after the packet came.
     pub(crate) fn hear(&mut self, now: Now, node: NodeId, unix_ms: u64) {
         // A node that has just started, or just won an election, must not act on a wrong clock until the next revision.
         if self.readings.insert(node, (offset(unix_ms, now.moment), now.moment)).is_none() {
             self.revise_at = now.moment;
+            if self.readings.len() <= 2 {
+                self.share_at = now.moment;
+            }
         }
     }
 
-    pub(crate) fn revise(&mut self, now: Now) {
-        if now.moment >= self.revise_at {
-            self.revise_at = now.moment + REVISE_EVERY;
-            self.readings.retain(|_, &mut (_, heard)| now.moment - heard < READINGS_LAST);
-            let mut offsets: Vec<i64> = self.readings.values().map(|&(offset, _)| offset).collect();
-            offsets.push(offset(now.unix_ms, now.moment));
-            offsets.sort_unstable();
-            self.median = (offsets.len() >= 3).then(|| offsets[(offsets.len() - 1) / 2]);
+    /// The clocks that were lately heard, if it is time to tell the node's other lanes. Those may hear no peer.
+    pub(crate) fn share(&mut self, now: Moment) -> Option<Vec<(NodeId, u64)>> {
+        if now < self.share_at || self.readings.is_empty() {
+            return None;
         }
+        self.share_at = now + SHARE_EVERY;
+        let recent = self.readings.iter().filter(|(_, (_, heard))| now - *heard <= SHARE_EVERY);
+        Some(recent.map(|(&node, &(offset, _))| (node, unix_ms(offset, now))).collect())
+    }
+
+    /// Whether the node has only just started, and has yet to hear the clock of any other.
+    pub(crate) fn awaits_first_reading(&self, now: Moment) -> bool {
+        self.readings.is_empty() && now - self.started < FIRST_READING_WITHIN
+    }
+
+    /// Returns whether it was time to.
+    pub(crate) fn revise(&mut self, now: Now) -> bool {
+        if now.moment < self.revise_at {
+            return false;
+        }
+        self.revise_at = now.moment + REVISE_EVERY;
+        self.readings.retain(|_, &mut (_, heard)| now.moment - heard < READINGS_LAST);
+        let own = offset(now.unix_ms, now.moment);
+        if self.readings.is_empty() {
+            self.revise_alone(now.moment, own);
+        } else {
+            self.revise_by_majority(now.moment, own);
+        }
+        let is_off = (own - self.agreed).abs() >= TOLERANCE;
+        if is_off && !self.is_own_clock_off {
+            let ahead_ms = (own - self.agreed) / 1000;
+            tracing::warn!(ahead_ms, "this machine's clock has jumped, or differs from the others': check NTP");
+        }
+        self.is_own_clock_off = is_off;
+        true
+    }
+
+    fn revise_alone(&mut self, now: Moment, own: Offset) {
+        self.outvoted = None;
+        if (own - self.agreed).abs() <= JITTER {
+            self.agreed = self.agreed.max(own);
+            self.stepped_at = None;
+        } else if now - *self.stepped_at.get_or_insert(now) >= STEP_BELIEVED_AFTER {
+            self.agreed = own;
+            self.stepped_at = None;
+        }
+        self.earliest = self.agreed.min(own);
+        self.latest = self.agreed.max(own);
+        self.ceiling = own;
+    }
+
+    fn revise_by_majority(&mut self, now: Moment, own: Offset) {
+        self.stepped_at = None;
+        let mut offsets: Vec<Offset> = self.readings.values().map(|&(offset, _)| offset).collect();
+        offsets.push(own);
+        offsets.sort_unstable();
+        // Most clocks have reached the first, and most have not passed the second.
+        let (low, high) = (offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]);
+        // Only this node's own reading is never late, so it stands in for one that is a little behind it.
+        let own_or =
+            |reading: Offset, lateness| if (reading..reading + lateness).contains(&own) { own } else { reading };
+        let floor = own_or(low, TOLERANCE);
+        self.ceiling = own_or(high, TOLERANCE);
+
+        self.agreed = if self.is_confirmed { self.agreed.max(floor) } else { floor };
+        self.is_confirmed |= high - low < TOLERANCE;
+        if self.agreed <= self.ceiling {
+            self.outvoted = None;
+        } else {
+            let (since, highest) = self.outvoted.get_or_insert((now, self.ceiling));
+            *highest = self.ceiling.max(*highest);
+            if now - *since >= OUTVOTED_AFTER {
+                self.agreed = self.agreed.min(*highest);
+                self.outvoted = None;
+            }
+        }
+        self.earliest = low;
+        self.latest = self.agreed.max(own_or(high, READINGS_LAST.as_micros() as Offset));
     }
 
     /// `now`, with the cluster's time in place of this node's.
     #[inline]
     pub(crate) fn agreed(&self, now: Now) -> Now {
-        let error = self.median.map_or(0, |median| median.saturating_sub(offset(now.unix_ms, now.moment)));
-        if error.saturating_abs() < TOLERANCE_MS {
-            now
-        } else {
-            Now { unix_ms: now.unix_ms.saturating_add_signed(error), ..now }
-        }
+        Now { unix_ms: unix_ms(self.agreed, now.moment), ..now }
+    }
+
+    /// The time by which tokens expire, and that clients are told. It follows clocks that were set back at once, so
+    /// that nobody is refused for a clock that is right again.
+    #[inline]
+    pub(crate) fn for_clients(&self, now: Moment) -> u64 {
+        unix_ms(if self.agreed - self.ceiling >= TOLERANCE { self.ceiling } else { self.agreed }, now)
+    }
+
+    /// How far the true time may be from the cluster's.
+    pub(crate) fn uncertainty(&self) -> Uncertainty {
+        let whole_ms = |micros: Offset| (micros.max(0) as u64).div_ceil(1000);
+        Uncertainty { earlier_ms: whole_ms(self.agreed - self.earliest), later_ms: whole_ms(self.latest - self.agreed) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    //! A wrong clock must be outvoted before its node can have won an election.
-
     use super::*;
+
+    const START_MS: i64 = 1_800_000_000_000;
+    const DAY: i64 = 86_400_000;
+
+    /// Lets so many seconds pass with these errors, this node's first. Returns those of the earliest, the agreed and
+    /// the latest time.
+    fn pass(clocks: &mut Clocks, ms: &mut i64, seconds: i64, errors: &[i64]) -> [i64; 3] {
+        let mut now = Now::default();
+        for _ in 0..=seconds * 10 {
+            *ms += 100;
+            now = Now { moment: Moment(*ms as u64 * 1_000_000), unix_ms: (START_MS + *ms + errors[0]) as u64 };
+            for (node, error) in (1..).zip(&errors[1..]) {
+                clocks.hear(now, NodeId(node), (START_MS + *ms + error) as u64);
+            }
+            clocks.revise(now);
+        }
+        let (error, doubt) = (clocks.agreed(now).unix_ms as i64 - START_MS - *ms, clocks.uncertainty());
+        [error - doubt.earlier_ms as i64, error, error + doubt.later_ms as i64]
+    }
+
+    /// Goes through the phases, each of so many seconds with these errors, and gives what the last one ends with.
+    fn after(phases: &[(i64, &[i64])]) -> [i64; 3] {
+        let mut clocks = Clocks::new(Now { moment: Moment(0), unix_ms: (START_MS + phases[0].1[0]) as u64 });
+        let (mut ms, mut outcome) = (0, [0; 3]);
+        for (seconds, errors) in phases {
+            outcome = pass(&mut clocks, &mut ms, *seconds, errors);
+        }
+        outcome
+    }
 
     #[test]
     fn a_peer_counts_as_soon_as_it_is_heard() {
-        let (mut clocks, wrong) = (Clocks::default(), Now { moment: Moment(0), unix_ms: 9_000_000 });
+        let wrong = Now { moment: Moment(0), unix_ms: 9_000_000 };
+        let mut clocks = Clocks::new(wrong);
         clocks.revise(wrong);
         (1..=2).for_each(|node| clocks.hear(wrong, NodeId(node), 5000));
         clocks.revise(wrong);
         assert_eq!(clocks.agreed(wrong).unix_ms, 5000);
+    }
+
+    #[test]
+    fn the_truth_stays_within_the_bounds_whichever_one_clock_is_wrong() {
+        for count in 2..=5 {
+            for wrong in 0..count {
+                for error in [-DAY, -5000, -300, 300, 5000, DAY] {
+                    let (right, mut errors) = (vec![0; count], vec![0; count]);
+                    errors[wrong] = error;
+                    let from_the_start = after(&[(20, &errors)]);
+                    let later = after(&[(1, &right), (700, &errors)]);
+                    for [earliest, _, latest] in [from_the_start, later] {
+                        assert!(earliest <= 0 && latest >= 0, "{errors:?}: {earliest} to {latest}");
+                    }
+                    assert!(later[1].abs() <= 300, "{errors:?} moved the time by {}", later[1]);
+                    assert_eq!(after(&[(20, &errors), (11, &right)]), [0; 3], "{errors:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn late_packets_do_not_set_the_time_back() {
+        assert_eq!(after(&[(1, &[0, 0, 0]), (4, &[0, -60_000, -60_000])]), [-60_000, 0, 0]);
+    }
+
+    #[test]
+    fn a_majority_sets_the_time_either_way() {
+        assert_eq!(after(&[(1, &[0, 0, 0]), (0, &[0, DAY, DAY])]), [DAY; 3]);
+        assert_eq!(after(&[(1, &[0, 0, 0]), (6, &[0, -DAY, -DAY])]), [-DAY; 3]);
+    }
+
+    #[test]
+    fn a_lone_clock_is_believed_only_once_its_step_has_lasted() {
+        assert_eq!(after(&[(1, &[0]), (590, &[DAY])]), [0, 0, DAY]);
+        assert_eq!(after(&[(1, &[0]), (590, &[-DAY])]), [-DAY, 0, 0]);
+        assert_eq!(after(&[(1, &[0]), (590, &[DAY]), (0, &[0])]), [0; 3]);
+        assert_eq!(after(&[(1, &[0]), (601, &[DAY])]), [DAY; 3]);
     }
 }

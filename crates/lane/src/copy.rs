@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use loom_engine::{Address, Committed, Damaged, Engine, Message, read_map};
+use loom_engine::{Address, Committed, Damaged, Engine, Message, Uncertainty, read_map};
 use loom_replica::{Pages, Replica};
 use loom_units::{HashMap, Moment, NodeId, Now};
 
@@ -105,6 +105,7 @@ impl Copy {
     pub(crate) fn start_engine(
         &mut self,
         now: Now,
+        uncertainty: Uncertainty,
         post: &mut Post,
         settings: impl FnOnce(u64) -> loom_engine::Settings,
     ) -> bool {
@@ -121,6 +122,7 @@ impl Copy {
             self.replica.give_up_term(now.moment);
             return false;
         };
+        engine.handle_uncertainty(uncertainty);
         std::mem::take(&mut self.early).into_iter().for_each(|(from, message)| engine.handle(now, from, message));
         self.leading =
             Some(Leading { engine, term, events: 0, proposed: VecDeque::new(), last_proposal: Moment::default() });

@@ -29,7 +29,7 @@ impl Lane {
                 .unwrap_or_else(|_| Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")))
                 .map(|home| (Purpose::Event, home))
         };
-        let arrived_ms = self.cluster_time(now);
+        let arrived_ms = self.clocks.agreed(now).unix_ms;
         let (calls, _, mut desk) = self.gateway(now.moment);
         match admitted {
             Ok((purpose, home)) => {
@@ -91,7 +91,7 @@ impl Lane {
         self.subscriptions.handle_close(connection);
     }
 
-    /// A packet from a lane of another node, or of this one.
+    /// A packet from a lane of another node, or of this one. `now` must have been read after it came.
     pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: &[u8]) {
         let Some((header, letters)) = packet::open(packet) else { return };
         let is_ours = header.cluster != 0 && header.cluster == self.cluster_id();
@@ -160,6 +160,12 @@ impl Lane {
             let (shard, sender, message) = match letter {
                 Letter::Control(message) => {
                     self.take_control(now, from, is_ours, *message);
+                    continue;
+                }
+                Letter::Clocks(readings) => {
+                    for (node, unix_ms) in readings.into_iter().filter(|_| from.0 == self.host.node) {
+                        self.clocks.hear(now, node, unix_ms);
+                    }
                     continue;
                 }
                 _ if !is_ours => continue,

@@ -19,7 +19,7 @@ use std::time::Duration;
 use loom_engine::{Address, Application, Beacon, Engine, Verdict};
 use loom_protocol::NodeMessage;
 use loom_replica::{Disk, DiskError, Host, Replica};
-use loom_units::{HashSet, Moment, NodeId, Now, Random, ShardId};
+use loom_units::{HashSet, LaneKey, Moment, NodeId, Now, Random, ShardId};
 
 use crate::clocks::Clocks;
 use crate::control::Control;
@@ -78,7 +78,7 @@ impl Lane {
             router: Router::new(Post::new(host.node, index, node.identity.lanes)),
             calls: Calls::new(random.next_u64()),
             subscriptions: Subscriptions::new(random.next_u64()),
-            clocks: Clocks::default(),
+            clocks: Clocks::new(now),
             control: Control::new(now, &node, index, &*host.disk)?,
             to_clients: Vec::new(),
             linked: HashSet::default(),
@@ -96,7 +96,7 @@ impl Lane {
 
     /// Does a bounded amount of work, and returns when to call again at the latest, which may be now.
     pub fn turn(&mut self, own_time: Now, driver: &mut impl Driver) -> Moment {
-        self.clocks.revise(own_time);
+        self.revise_clocks(own_time);
         let now = self.clocks.agreed(own_time);
         self.router.routes.borrow_mut().root = self.control.directory().root_shard();
 
@@ -128,9 +128,9 @@ impl Lane {
         if !self.router.post.local.is_empty() || !self.router.changed.is_empty() { now.moment } else { deadline }
     }
 
-    /// The median of the clocks of this node and its peers, for `hello` and `Date`.
+    /// The time that this node and its peers agree on, for `hello`, `Date` and tokens.
     pub fn cluster_time(&self, now: Now) -> u64 {
-        self.clocks.agreed(now).unix_ms
+        self.clocks.for_clients(now.moment)
     }
 
     /// How long a commit has lately taken, in the slowest of the shards that this lane leads.
@@ -164,9 +164,28 @@ impl Lane {
         self.control.directory().root_shard().map_or(0, |root| root.0)
     }
 
+    fn revise_clocks(&mut self, own_time: Now) {
+        if !self.clocks.revise(own_time) {
+            return;
+        }
+        for engine in self.copies.values_mut().filter_map(Copy::engine) {
+            engine.handle_uncertainty(self.clocks.uncertainty());
+        }
+        if self.router.post.me.1 == LaneKey::FIRST
+            && let Some(readings) = self.clocks.share(own_time.moment)
+        {
+            let letter = Letter::Clocks(readings);
+            for lane in 1..self.node.identity.lanes {
+                self.router.post.send_away(Peer(self.host.node, LaneKey(lane as u8)), &letter);
+            }
+        }
+    }
+
     /// Lets each copy take its turn, and has the engines follow: start, stop, or learn of commits.
     fn poll_copies(&mut self, now: Now) -> Moment {
         let mut deadline = Moment::NEVER;
+        // Only a shard with a single copy can be led by a node that has heard nobody.
+        let knows_time = !self.clocks.awaits_first_reading(now.moment) || self.control.directory().nodes().len() == 1;
         for (&shard, copy) in &mut self.copies {
             deadline = deadline.min(copy.replica.poll(now.moment, &mut self.raft_outbox));
             for (node, message) in self.raft_outbox.drain(..) {
@@ -188,7 +207,8 @@ impl Lane {
                 seed: self.random.next_u64(),
             };
             // An engine must know whether it is the root's, which a node that lost its notes learns by gossip.
-            if routes.borrow().root.is_some() && copy.start_engine(now, &mut self.router.post, settings) {
+            let may_start = routes.borrow().root.is_some() && knows_time;
+            if may_start && copy.start_engine(now, self.clocks.uncertainty(), &mut self.router.post, settings) {
                 (self.counted.elections, deadline) = (self.counted.elections + 1, now.moment);
                 self.verdicts.retain(|&(.., until)| now.moment < until);
                 for &(fingerprint, verdict, _) in &self.verdicts {

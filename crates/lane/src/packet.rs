@@ -35,6 +35,8 @@ pub(crate) enum Letter {
     Whereabouts(Box<Whereabouts>),
     /// Gossip, and operators' business.
     Control(Box<crate::control::Message>),
+    /// Peers' wall clocks in Unix ms, from a node's first lane to its others.
+    Clocks(Vec<(NodeId, u64)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,6 +124,7 @@ mod tests {
             (Letter::Lookup { shard, with_map: true }, &[4, 5, 1]),
             (Letter::Whereabouts(Box::new(whereabouts)), &[5, 5, 6, 1, 1, 7, 0]),
             (Letter::Control(Box::new(crate::control::Message::Salvage(shard))), &[6, 4, 5]),
+            (Letter::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
         ];
         for (letter, bytes) in cases {
             assert_eq!(postcard::to_stdvec(&letter).unwrap(), bytes, "{letter:?}");

@@ -52,26 +52,34 @@ impl<'a, C: Context> Timer<'a, C> {
 
     /// Fires once, this long after the event's time.
     pub fn after(self, delay: Duration) -> C::Calls<Alarm<'a>> {
-        let due = self.scope.now_ms().saturating_add(whole_ms(delay));
-        self.at(due)
+        self.alarm(When::After(whole_ms(delay)))
     }
 
     /// Fires once, at this time in Unix ms.
     pub fn at(self, unix_ms: u64) -> C::Calls<Alarm<'a>> {
-        C::calls(Alarm { scope: self.scope, name: self.name, due: unix_ms, every: None })
+        self.alarm(When::At(unix_ms))
     }
 
     /// Fires after each `period`, until it is cancelled.
     pub fn every(self, period: Duration) -> C::Calls<Alarm<'a>> {
-        let period = whole_ms(period).max(1);
-        let due = self.scope.now_ms().saturating_add(period);
-        C::calls(Alarm { scope: self.scope, name: self.name, due, every: Some(period) })
+        self.alarm(When::Every(whole_ms(period).max(1)))
     }
 
     /// Cancels the timer. False if it was not set.
     pub fn cancel(self) -> bool {
         self.scope.cancel_timer(self.name)
     }
+
+    fn alarm(self, when: When) -> C::Calls<Alarm<'a>> {
+        C::calls(Alarm { scope: self.scope, name: self.name, when })
+    }
+}
+
+/// When a timer fires, in ms.
+enum When {
+    At(u64),
+    After(u64),
+    Every(u64),
 }
 
 /// Rounded up, so that no timer is early.
@@ -83,8 +91,7 @@ fn whole_ms(duration: Duration) -> u64 {
 pub struct Alarm<'a> {
     scope: &'a Scope,
     name: &'a str,
-    due: u64,
-    every: Option<u64>,
+    when: When,
 }
 
 impl Post for Alarm<'_> {
@@ -92,8 +99,14 @@ impl Post for Alarm<'_> {
 
     fn post<R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
-        let timer = loom_engine::Timer { due: self.due, every: self.every, method: method.into(), args };
-        self.scope.set_timer(self.name, &timer);
+        let timer = loom_engine::Timer { due: 0, every: None, method: method.into(), args, by_later_clock: None };
+        match self.when {
+            When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),
+            When::After(delay) => self.scope.set_timer_after(self.name, delay, timer),
+            When::Every(period) => {
+                self.scope.set_timer_after(self.name, period, loom_engine::Timer { every: Some(period), ..timer })
+            }
+        }
     }
 }
 

@@ -155,7 +155,14 @@ impl Engine {
     /// The facts of an event that starts here.
     #[inline]
     pub(crate) fn new_facts(&mut self, caller: loom_protocol::Caller, voice: u64) -> EventFacts {
-        EventFacts { caller, time_ms: self.now.unix_ms, seed: self.random.next_u64(), voice, upgrades: false }
+        EventFacts {
+            caller,
+            time_ms: self.now.unix_ms,
+            maybe_later_ms: self.uncertainty.later_ms,
+            seed: self.random.next_u64(),
+            voice,
+            upgrades: false,
+        }
     }
 }
 

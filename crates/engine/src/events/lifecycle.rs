@@ -160,14 +160,12 @@ impl Engine {
                 Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
             }
             Ok(Known::GivenUp) => expired("the client has acknowledged this event"),
-            Ok(Known::Nothing)
-                if call.at < self.state.totals.expired_before.max(self.now.unix_ms.saturating_sub(window)) =>
-            {
+            Ok(Known::Nothing) if call.at < self.state.totals.expired_before || self.is_past_window(call.at) => {
                 // Logged, so that no leader with a slower clock applies a late copy after the client has moved on.
                 self.state.totals.expired_before = self.state.totals.expired_before.max(call.at + 1);
                 expired("the event was first sent longer ago than the retry window")
             }
-            Ok(Known::Nothing) if call.at > self.now.unix_ms.saturating_add(window) => {
+            Ok(Known::Nothing) if call.at > self.now.unix_ms.saturating_add(self.uncertainty.later_ms + window) => {
                 CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
             }
             Ok(Known::Nothing) if call.after.is_some() => return self.check_predecessor(job),

@@ -184,7 +184,9 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, with: &Handlers<'_>) -> 
     };
     if let Task::Timer(name) = &task {
         // The timer is spent even if its handler fails, unless the run is postponed.
-        scope.spend_timer(name);
+        if !scope.spend_timer(name) {
+            return Ok(Vec::new());
+        }
         let mut run = scope.run();
         run.floor = run.state.draft.mark();
     }

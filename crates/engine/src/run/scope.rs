@@ -225,6 +225,12 @@ impl Scope {
         run.charge(hints);
     }
 
+    /// The same, but the timer is due `wait_ms` after the event, whatever its `due` says.
+    pub fn set_timer_after(&self, name: &str, wait_ms: u64, mut timer: Timer) {
+        timer.wait(&self.run().job.facts, wait_ms);
+        self.set_timer(name, &timer);
+    }
+
     /// Cancels a timer. False if it was not set.
     pub fn cancel_timer(&self, name: &str) -> bool {
         let (mut run, slot, key) = self.timer_cell(name);
@@ -238,18 +244,23 @@ impl Scope {
         was_set
     }
 
-    /// Removes a timer that is firing, or sets it for its next time.
-    pub(super) fn spend_timer(&self, name: &str) {
-        let timer = {
+    /// Removes a timer that is firing, or sets it for its next time. False if it turns out not to be due yet.
+    pub(super) fn spend_timer(&self, name: &str) -> bool {
+        let (is_due, next) = {
             let (mut run, slot, key) = self.timer_cell(name);
-            run.read(slot, &key, Usage::Read).get(&key).and_then(|timer| layout::decode::<Timer>(timer).ok())
-        };
-        match timer {
-            Some(timer @ Timer { every: Some(every), .. }) => {
-                self.set_timer(name, &Timer { due: timer.due.saturating_add(every.max(1)), ..timer });
+            let cell = run.read(slot, &key, Usage::Read).get(&key);
+            let mut timer = cell.and_then(|timer| layout::decode::<Timer>(timer).ok());
+            if timer.as_mut().is_some_and(|timer| timer.correct(&run.job.facts)) {
+                (false, timer)
+            } else {
+                (true, timer.and_then(|timer| timer.next(&run.job.facts)))
             }
-            _ => drop(self.cancel_timer(name)),
+        };
+        match next {
+            Some(timer) => self.set_timer(name, &timer),
+            None => drop(self.cancel_timer(name)),
         }
+        is_due
     }
 
     fn timer_cell(&self, name: &str) -> (RefMut<'_, Run>, Slot, Key) {

@@ -38,7 +38,13 @@ impl Application for Obliging {
                 Vec::new()
             }
             "arm" => {
-                let timer = Timer { due: u64::MAX, every: None, method: "reply".into(), args: args.clone() };
+                let timer = Timer {
+                    due: u64::MAX,
+                    every: None,
+                    method: "reply".into(),
+                    args: args.clone(),
+                    by_later_clock: None,
+                };
                 (0..limits::TIMERS).for_each(|number| scope.set_timer(&number.to_string(), &timer));
                 Vec::new()
             }
@@ -125,7 +131,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             age: Stamp::default(),
             timeouts: 0,
             read_only: false,
-            event: EventFacts { caller: player(), time_ms: 0, seed: 0, voice: 0, upgrades: false },
+            event: EventFacts { caller: player(), time_ms: 0, maybe_later_ms: 0, seed: 0, voice: 0, upgrades: false },
             to: Path::root(),
             method: "store".into(),
             args: args(&attempt.number),

@@ -5,18 +5,19 @@
 //! time zero says that the context has follow-ups to deliver.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use loom_pages::Write;
 use loom_protocol::{Caller, Encoding, Path, Payload, Role};
-use loom_units::{Moment, Now};
-use serde::{Deserialize, Serialize};
+use loom_units::Moment;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::events::{Job, Origin, Stop};
 use crate::state::layout::{AGENDA_PAGES, DORMANT, Key, OUTBOX, TIMER, decode, join};
 use crate::state::{Log, Slot, State, read_table};
 use crate::stint::Stint;
-use crate::{Damaged, Engine};
+use crate::{Damaged, Engine, EventFacts};
 
 const BUCKET_MS: u64 = 1024;
 const BUCKETS_AHEAD: u64 = 2;
@@ -24,6 +25,8 @@ const BUCKETS_AHEAD: u64 = 2;
 const TURN_BUDGET: usize = 512;
 /// No more timers fire while so many jobs are waiting.
 const MAX_WAITING: usize = 65_536;
+/// Clocks that differ by no more than this may be the same one, heard late. A timer simply goes by the later.
+const SLIGHT_MS: u64 = 2000;
 
 /// A durable timer of a context.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +39,45 @@ pub struct Timer {
     pub method: String,
     /// Its arguments.
     pub args: Payload,
+    /// If it was set to wait while another clock was far ahead of the event's: the start and the end of that wait by
+    /// the other clock. Should that one prove right, the time will jump to the start, and the timer must wait on.
+    #[serde(deserialize_with = "none_if_absent")]
+    pub by_later_clock: Option<Range<u64>>,
+}
+
+/// Timers that were stored before they had their last field end without it.
+fn none_if_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Range<u64>>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or(None))
+}
+
+impl Timer {
+    /// Makes it due `wait_ms` after the event, whichever clock is right.
+    pub(crate) fn wait(&mut self, event: &EventFacts, wait_ms: u64) {
+        let later = event.time_ms.saturating_add(event.maybe_later_ms);
+        if event.maybe_later_ms <= SLIGHT_MS {
+            self.due = later.saturating_add(wait_ms);
+        } else {
+            self.due = event.time_ms.saturating_add(wait_ms);
+            self.by_later_clock = Some(later..later.saturating_add(wait_ms));
+        }
+    }
+
+    /// Whether it has come due at this event only because the clock that it was set by was behind. If so, it is
+    /// corrected.
+    pub(crate) fn correct(&mut self, event: &EventFacts) -> bool {
+        let has_caught_up = |wait: &mut Range<u64>| event.time_ms.saturating_add(SLIGHT_MS) >= wait.start;
+        let Some(wait) = self.by_later_clock.take_if(has_caught_up) else { return false };
+        self.due = wait.end;
+        true
+    }
+
+    /// What is left of it once it has fired at this event.
+    pub(crate) fn next(self, event: &EventFacts) -> Option<Self> {
+        let every = self.every?.max(1);
+        let wait = self.by_later_clock.filter(|_| event.maybe_later_ms > SLIGHT_MS);
+        let by_later_clock = wait.map(|wait| wait.end..wait.end.saturating_add(every));
+        Some(Self { due: self.due.saturating_add(every), by_later_clock, ..self })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,8 +135,8 @@ impl Agenda {
         Ok(Self { near: BTreeSet::new(), far: buckets.collect(), horizon: 0 })
     }
 
-    pub(crate) fn deadline(&self, now: Now) -> Moment {
-        let wait = |hint: &Hint| now.moment + Duration::from_millis(hint.due.saturating_sub(now.unix_ms).max(1));
+    pub(crate) fn deadline(&self, now: Moment, unix_ms: u64) -> Moment {
+        let wait = |hint: &Hint| now + Duration::from_millis(hint.due.saturating_sub(unix_ms).max(1));
         self.near.first().map_or(Moment::NEVER, wait)
     }
 
@@ -150,8 +192,11 @@ impl Agenda {
 impl Engine {
     /// Returns whether more are due.
     pub(crate) fn fire_timers(&mut self) -> bool {
+        let reached_ms = self.earliest_ms();
+        #[cfg(feature = "planted")]
+        let reached_ms = reached_ms + crate::planted::timers_early_by_ms();
         let agenda = &mut self.agenda;
-        agenda.horizon = self.now.unix_ms / BUCKET_MS + BUCKETS_AHEAD;
+        agenda.horizon = reached_ms / BUCKET_MS + BUCKETS_AHEAD;
         let loadable = agenda.far.range(..=agenda.horizon).find(|&(_, &batch)| batch <= self.state.log.committed);
         let loadable = loadable.map(|(&bucket, _)| bucket);
         if let Some(bucket) = loadable {
@@ -161,7 +206,7 @@ impl Engine {
         }
         let stint = self.stint(Stint::LONG);
         for _ in (0..TURN_BUDGET).take_while(|_| !stint.is_over()) {
-            let is_due = self.agenda.near.first().is_some_and(|hint| hint.due <= self.now.unix_ms);
+            let is_due = self.agenda.near.first().is_some_and(|hint| hint.due <= reached_ms);
             if !is_due || self.jobs.parked.len() >= MAX_WAITING {
                 return loadable.is_some();
             }
@@ -194,4 +239,10 @@ impl Engine {
         (job.method, job.args) = (timer.method.into(), timer.args);
         Ok(())
     }
+}
+
+#[test]
+fn a_timer_that_was_stored_without_its_last_field_is_read() {
+    let timer: Timer = decode(&[7, 1, 8, 1, b'm', 1, 1, 0x80]).unwrap();
+    assert_eq!((timer.due, timer.every, timer.method.as_str(), timer.by_later_clock), (7, Some(8), "m", None));
 }

@@ -81,6 +81,20 @@ impl Progress {
 }
 
 impl Engine {
+    /// Whether a call that was first sent at this Unix ms is older than the window, both by the wall clock and by the
+    /// time for which the shard has been led. Calling it `expired` is logged, so a jump ahead must not be enough.
+    #[inline]
+    pub(crate) fn is_past_window(&self, at: u64) -> bool {
+        let end = at.saturating_add(self.settings.retry_window.as_millis() as u64);
+        if end >= self.earliest_ms() {
+            return false;
+        }
+        let Sweep { progress, swept_at, .. } = &self.sweep;
+        let led = progress.led + (self.now.moment - *swept_at);
+        let mut readings = progress.readings.iter();
+        readings.all(|&(then, then_ms)| end < then_ms.saturating_add(led.saturating_sub(then).as_millis() as u64))
+    }
+
     /// Returns whether a pass is under way. One starts every half window, until the shard has long been idle.
     pub(crate) fn sweep_some(&mut self) -> bool {
         let is_under_way = self.advance_pass();
@@ -94,11 +108,12 @@ impl Engine {
     }
 
     fn advance_pass(&mut self) -> bool {
+        let earliest_ms = self.earliest_ms();
         let (now, window, sweep) = (self.now, self.settings.retry_window, &mut self.sweep);
         let (progress, elapsed) =
             (&mut sweep.progress, now.moment - std::mem::replace(&mut sweep.swept_at, now.moment));
         progress.led += elapsed;
-        let cutoff = progress.cutoff(now.unix_ms, window);
+        let cutoff = progress.cutoff(earliest_ms, window);
         let since_pass_began = progress.led.saturating_sub(progress.pass_began);
         if sweep.pass.is_none()
             && since_pass_began >= window / 2
