@@ -39,7 +39,7 @@ pub use events::{Sample, Wait, overloaded};
 pub use message::*;
 pub use moves::{Moved, Refusal};
 pub use routes::{Route, Routes};
-pub use run::{Parcel, Reach, Scope};
+pub use run::{CallKind, Parcel, Reach, Scope};
 pub use standalone::Standalone;
 pub use state::{Committed, Damaged, FieldId, read_map};
 pub use stint::Stopwatch;

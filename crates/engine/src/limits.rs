@@ -1,13 +1,24 @@
 //! What one event and one context may use. Passing a limit rejects the event with `handler_failed`, and a message
 //! that names the limit.
+//!
+//! An event's limits count all that it does, in every context that it calls, and also what an error has undone. So
+//! they are the same wherever those contexts live. Together they keep each log entry and each message within a packet.
 
 /// The bytes of one context's own state, without what it owns.
 pub const STATE_BYTES: usize = 128 << 20;
-/// The bytes that one event writes, emits and sends on one shard. A change of owner writes the whole subtree,
-/// and a deletion the paths and names of its contexts and timers. Its result may take as many again.
+/// The bytes that one event writes, emits and sends. A change of owner writes the whole subtree twice, and a deletion
+/// the paths and names of its contexts and timers. Its result may take as many again.
 pub const EVENT_BYTES: usize = 64 << 20;
-/// The reads and writes of one run of a handler. This also ends an endless loop that touches state.
+/// The reads, writes, calls and random numbers of one event. This also ends an endless loop that uses its context.
 pub const EVENT_STEPS: u32 = 5_000_000;
+/// A step counts once more for each so many bytes of its key, or of the path that it calls, since locks name those.
+pub const BYTES_PER_STEP: usize = 16;
+/// The bytes of the arguments and results of one event's calls between contexts.
+pub const CALL_BYTES: usize = 128 << 20;
+/// The longest sequence of calls in one event of which each could have to wait for the one before. Across shards each
+/// takes a round trip and another run of its caller. Calls to different contexts that are made `at_once`, or that
+/// return nothing, are not in sequence.
+pub const CALLS_IN_SEQUENCE: u32 = 4096;
 /// The bytes of a map's key, or of a timer's name.
 pub const KEY_BYTES: usize = 256;
 /// The bytes of a context's path, and of a token's subject.

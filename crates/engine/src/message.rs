@@ -40,7 +40,7 @@ pub enum Message {
 
     /// Calls a method on behalf of an event that runs elsewhere.
     Branch(Box<Branch>),
-    /// Answers a [`Branch`]. Held if it has a result.
+    /// Answers a [`Branch`]. Held if it has a final result.
     Answer(Box<Answer>),
     /// Ends an attempt at a participant. Held if it commits.
     Resolve(Box<Resolution>),
@@ -272,6 +272,31 @@ pub struct Branch {
     pub(crate) args: Payload,
     /// The attempt's earlier intents whose effects this call must see.
     pub(crate) earlier: Vec<IntentRef>,
+    /// How many random numbers the event has drawn in the subtree so far.
+    pub(crate) draws: DrawCounts,
+    /// Whether to answer [`Said::Provisional`] first.
+    pub(crate) wants_provisional: bool,
+}
+
+/// How many random numbers each of these contexts has drawn in an event.
+pub(crate) type DrawCounts = Vec<(Path, u64)>;
+
+/// What a part of an event has used of the event's [limits](crate::limits).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Spent {
+    pub(crate) steps: usize,
+    pub(crate) written_bytes: usize,
+    pub(crate) call_bytes: usize,
+    pub(crate) calls_in_sequence: u32,
+}
+
+impl Spent {
+    /// Adds what a callee has spent, but for its calls in sequence, which may run beside others.
+    pub(crate) fn add(&mut self, callee: Self) {
+        self.steps = self.steps.saturating_add(callee.steps);
+        self.written_bytes = self.written_bytes.saturating_add(callee.written_bytes);
+        self.call_bytes = self.call_bytes.saturating_add(callee.call_bytes);
+    }
 }
 
 /// What is the same for all of an event's runs, on every shard.
@@ -309,14 +334,22 @@ pub(crate) enum Said {
     Elsewhere(Option<Route>),
     /// The snapshot or the earlier intents that the call relies on are gone.
     Lost,
+    /// What will be returned once the call's own intent has committed. The caller may make its next calls meanwhile,
+    /// so that a sequence of them takes a round trip each and not a commit.
+    Provisional(Returned),
+    /// The call is getting on with a sequence of calls of its own, so its caller should wait longer.
+    Working,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Returned {
     pub(crate) result: Result<ByteBuf, Failure>,
     /// The committed intents of the call and of the calls that it made, in the order of their effects.
     pub(crate) intents: Vec<IntentRef>,
     pub(crate) clock: u64,
+    /// The contexts that have drawn random numbers in the call.
+    pub(crate) draws: DrawCounts,
+    pub(crate) spent: Spent,
 }
 
 /// See [`Message::Resolve`].

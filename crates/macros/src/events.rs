@@ -207,11 +207,17 @@ fn reference(context: &Ident, method: &Method) -> TokenStream {
     let (name, encode, returns, ty) = (method.name(), method.encode(), returns(method), &method.returns);
     let signature = signature(method, &quote!(&self), &quote!(#ty));
     let call = method.call(context, &quote!(&::loom::generated::enter::<#context>(__scope)), false);
+    let returns_nothing = matches!(ty, Type::Tuple(tuple) if tuple.elems.is_empty());
+    let (kind, remote_call) =
+        if returns_nothing { (quote!(OneWay), quote!(call_one_way)) } else { (quote!(Returning), quote!(call)) };
     quote! {
         #signature {
             match &self.0 {
-                ::loom::generated::Link::Here(__scope) => #returns::attempt(__scope, || #call),
-                ::loom::generated::Link::Elsewhere(__remote) => __remote.call(#name, #encode),
+                ::loom::generated::Link::Here(__scope) => {
+                    let __kind = ::loom::generated::CallKind::#kind;
+                    ::loom::generated::call_here(__scope, __kind, || #returns::attempt(__scope, || #call))
+                }
+                ::loom::generated::Link::Elsewhere(__remote) => __remote.#remote_call(#name, #encode),
             }
         }
     }

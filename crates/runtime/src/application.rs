@@ -11,7 +11,6 @@ use crate::context::{mark_current, stored_version};
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::fields::{FieldVisitor, inspect_names};
 use crate::invocation::{Invocation, Mode, flatten};
-use crate::link::Link;
 use crate::{Applicant, Context, Root, Undelivered, finding, schema};
 
 /// Tells a context on another shard that it has just been created.
@@ -197,7 +196,7 @@ fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) -> Invocation
         }
         Some(finding::WITHIN) => {
             scope.begin(false);
-            encode(&finding::findable_within::<C>(|| Link::Here(scope.clone())))
+            encode(&finding::list_findable::<C>(scope))
         }
         Some(method) => return C::invoke_method(scope, method, args, Mode::Owner),
     };

@@ -9,14 +9,14 @@
 
 use std::collections::BTreeMap;
 
-use loom_engine::{FieldId, Reach, Scope};
+use loom_engine::{CallKind, FieldId, Reach, Scope};
 use loom_protocol::{Path, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::fields::{Cell, FieldVisitor};
 use crate::invocation::{Invocation, fail};
-use crate::link::Link;
+use crate::link::{Link, call_here};
 use crate::{Context, Name};
 
 /// The kind of the directory's contexts.
@@ -152,13 +152,16 @@ pub(crate) fn findable_within<C: Context>(link: impl FnOnce() -> Link) -> Vec<St
         return Vec::from_iter(C::FINDABLE.then(String::new));
     }
     match link() {
-        Link::Here(scope) => {
-            let mut walk = Walk { scope: &scope, suffixes: Vec::from_iter(C::FINDABLE.then(String::new)) };
-            C::each_field(&mut walk);
-            walk.suffixes
-        }
+        Link::Here(scope) => call_here(&scope, CallKind::Returning, || list_findable::<C>(&scope)),
         Link::Elsewhere(remote) => remote.call(WITHIN, vec![EMPTY_MAP]),
     }
+}
+
+/// Runs [`WITHIN`] at the context that `scope` stands for.
+pub(crate) fn list_findable<C: Context>(scope: &Scope) -> Vec<String> {
+    let mut walk = Walk { scope, suffixes: Vec::from_iter(C::FINDABLE.then(String::new)) };
+    C::each_field(&mut walk);
+    walk.suffixes
 }
 
 /// Works out whether any type beneath a type is findable.

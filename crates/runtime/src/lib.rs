@@ -69,7 +69,7 @@ pub mod prelude {
 /// What the macros' output refers to. It may change in any release.
 #[doc(hidden)]
 pub mod generated {
-    pub use loom_engine::{FieldId, Scope};
+    pub use loom_engine::{CallKind, FieldId, Scope};
     pub use loom_protocol::Payload;
 
     pub use crate::access::{Admission, home, permit};
@@ -78,7 +78,7 @@ pub mod generated {
     pub use crate::encoding::{Arguments, TooDeep, decode_arguments, encode, measure};
     pub use crate::fields::FieldVisitor;
     pub use crate::invocation::{Invocation, Mode, Plain, Returns, unknown_event};
-    pub use crate::link::Link;
+    pub use crate::link::{Link, call_here};
     pub use crate::post::{Post, arguments_of};
     pub use crate::schema::EventSchemas;
 }

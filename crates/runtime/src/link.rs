@@ -1,6 +1,6 @@
 //! The inside of a typed reference: where an owned context is, and how to call it if that is another shard.
 
-use loom_engine::{Reach, Scope};
+use loom_engine::{CallKind, Reach, Scope};
 use loom_protocol::Path;
 use serde::de::DeserializeOwned;
 
@@ -33,7 +33,21 @@ impl Link {
     }
 }
 
+/// Runs a method of a context on this shard for its owner, with the checks that a call from another shard gets.
+#[inline]
+pub fn call_here<R>(callee: &Scope, kind: CallKind, method: impl FnOnce() -> R) -> R {
+    callee.call_here(kind, || {
+        Mode::Owner.begin(callee, false);
+        method()
+    })
+}
+
 impl Remote {
+    /// Calls a method that returns nothing, with encoded arguments.
+    pub fn call_one_way(&self, method: &str, args: Vec<u8>) {
+        self.owner.call_one_way(&self.path, &[Mode::OWNER_PREFIX, method].concat(), args);
+    }
+
     /// Calls a method with encoded arguments, and decodes what it returns.
     pub fn call<R: DeserializeOwned>(&self, method: &str, args: Vec<u8>) -> R {
         let answer = self.owner.call(&self.path, &[Mode::OWNER_PREFIX, method].concat(), args);

@@ -13,7 +13,9 @@ use crate::spanning::Cut;
 use crate::state::layout::Key;
 use crate::state::{Access, Blocker, Holder, Slot};
 use crate::upkeep::Hint;
-use crate::{Address, Age, AttemptId, CallRef, Engine, Errand, EventFacts, IntentRef, Mode, Predecessor, Undelivered};
+use crate::{
+    Address, Age, AttemptId, CallRef, DrawCounts, Engine, Errand, EventFacts, IntentRef, Mode, Predecessor, Undelivered,
+};
 
 /// A method to run on this shard: a whole event, or a branch of one that runs elsewhere. Most finish in their first
 /// run, and never enter the table.
@@ -96,6 +98,8 @@ pub(crate) struct BranchOrigin {
     pub(crate) from: ShardId,
     pub(crate) call: CallRef,
     pub(crate) earlier: Vec<IntentRef>,
+    pub(crate) draws: DrawCounts,
+    pub(crate) wants_provisional: bool,
 }
 
 impl Job {

@@ -117,7 +117,7 @@ impl Engine {
         let now = self.now.moment;
         let blocked_for = |job: &Job| job.blocked.map_or(Duration::ZERO, |(_, since)| now - since);
         // One that has all its answers, and is about to run, would be sooner done than undone.
-        let is_late = |job: &Job| now >= job.deadline && !(job.woken && can_run && job.calls.unanswered == 0);
+        let is_late = |job: &Job| now >= job.deadline && !(job.woken && can_run && job.calls.are_all_answered());
         let is_due = |job: &Job| {
             let may_wound = matches!(job.blocked, Some((Blocker::Intent(_) | Blocker::Barrier(_), _)));
             now >= job.expires
@@ -164,7 +164,7 @@ impl Engine {
                 Some((Blocker::Batch, _)) => ("room in the log", None),
                 Some((Blocker::Suspicion, _)) => ("a handler that may never return", None),
                 None => {
-                    let called = job.calls.list.iter().find(|call| call.answer.is_none()).and_then(|call| call.sent_to);
+                    let called = job.calls.open().find_map(|(_, call)| call.sent_to);
                     ("another shard's answer", called.or_else(|| job.cut.as_ref()?.awaited().next()))
                 }
             };

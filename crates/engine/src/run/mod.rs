@@ -5,9 +5,13 @@
 //! counts, and it happens in one instant, so what it reads on this shard needs no lock.
 
 mod calls;
+mod draws;
+mod memo;
 mod restore;
 mod scope;
+mod sequence;
 mod tree;
+mod used;
 
 use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
@@ -17,16 +21,19 @@ use std::rc::Rc;
 use loom_pages::Cells;
 use loom_protocol::backup::RESTORE;
 use loom_protocol::{Path, Payload, Rejection, Role};
-use loom_units::Random;
 
-pub(crate) use calls::{Calls, Used};
+pub use calls::CallKind;
+use draws::Draws;
+pub(crate) use memo::Calls;
 pub use scope::{Reach, Scope};
+use sequence::Sequence;
 pub use tree::Parcel;
+use used::Used;
 
 use crate::events::{Job, Origin};
 use crate::state::layout::CLIENT;
 use crate::state::{Access, Blocker, Holder, Kind, Slot, State, Stops, Usage};
-use crate::{Application, Errand, Failure, Mode, limits};
+use crate::{Application, Errand, Failure, Mode, Spent, limits};
 
 /// A box that is handed to the [`Run`] while a handler runs, and back afterwards. Authors' types can then keep
 /// scopes without lifetimes, and the rest of the engine needs no `RefCell`.
@@ -86,6 +93,8 @@ pub(crate) struct Trace {
     /// Kept only for jobs that may need locks or claims; otherwise just the access that was blocked.
     pub(crate) accesses: Vec<(Slot, Access)>,
     pub(crate) used: Used,
+    pub(crate) draws: Draws,
+    pub(crate) spent: Spent,
     pub(crate) read_only: bool,
     /// Whether it called many contexts on other shards at once.
     pub(crate) wide: bool,
@@ -99,11 +108,14 @@ struct Run {
     trace: Trace,
     interrupt: Option<Interrupt>,
     tracked: bool,
-    /// Some call has no answer yet, so nothing that the handler does from here on counts.
+    /// Some call has no final answer yet, so this run can't be the one that counts.
     incomplete: bool,
+    /// The handler has been told that a context exists, and that is only a guess.
+    has_guessed: bool,
     at_once_depth: u32,
-    steps: u32,
-    random: u64,
+    sequence: Sequence,
+    /// The page of the latest write, unless a call has begun or ended since.
+    last_written: Option<Slot>,
     /// Where the handler's own effects start in the draft.
     floor: usize,
 }
@@ -210,12 +222,24 @@ impl Run {
         self.trace.read_only = self.job.read_only;
         self.trace.wide = false;
         self.tracked = self.job.mode == Mode::Real && (self.job.has_waited || self.job.is_branch());
-        (self.interrupt, self.incomplete, self.at_once_depth, self.steps) = (None, false, 0, 0);
-        (self.random, self.floor) = (self.job.facts.seed, floor);
+        self.trace.spent = Spent::default();
+        self.trace.draws.reset(match &self.job.origin {
+            Origin::Branch(branch) => &branch.draws,
+            _ => &[],
+        });
+        self.job.calls.begin_run();
+        self.sequence.reset(&self.job.to);
+        self.interrupt = None;
+        self.incomplete = false;
+        self.has_guessed = false;
+        self.at_once_depth = 0;
+        self.last_written = None;
+        self.floor = floor;
     }
 
     /// None if the job must be run again at once.
     fn conclude(&mut self, result: std::thread::Result<Result<Vec<u8>, Failure>>, start: usize) -> Option<Ending> {
+        self.trace.spent.calls_in_sequence = self.sequence.longest();
         let ending = match (self.interrupt.take(), result) {
             (Some(Interrupt::Again), _) => None,
             (Some(Interrupt::Wide), _) => Some(Ending::Wide),
@@ -223,7 +247,7 @@ impl Run {
             (Some(Interrupt::Waiting), _) => Some(Ending::Suspended(None)),
             _ if self.incomplete => Some(Ending::Suspended(None)),
             (Some(Interrupt::Failed(failure)), _) => Some(Ending::Finished(Err(failure))),
-            (None, Ok(Ok(result))) if result.len() > limits::EVENT_BYTES => {
+            (None, Ok(Ok(result))) if result.len() > limits::EVENT_BYTES && !self.job.is_branch() => {
                 Some(Ending::Finished(Err(handler_failed("the result passed the limit EVENT_BYTES"))))
             }
             (None, Ok(result)) => Some(Ending::Finished(result)),
@@ -262,11 +286,32 @@ impl Run {
         }
     }
 
-    fn next_random(&mut self) -> u64 {
-        let mut random = Random(self.random);
-        let bits = random.next_u64();
-        self.random = random.0;
-        bits
+    /// Counts a step whose key or path has so many bytes.
+    #[inline]
+    fn count_step(&mut self, bytes: usize) {
+        self.trace.spent.steps += 1 + bytes / limits::BYTES_PER_STEP;
+        self.check_limit(self.trace.spent.steps < limits::EVENT_STEPS as usize, "EVENT_STEPS");
+    }
+
+    /// Counts bytes that the event writes, or that must fit an entry or a packet for some other reason.
+    #[inline]
+    fn charge(&mut self, bytes: usize) {
+        self.trace.spent.written_bytes += bytes;
+        self.check_limit(self.trace.spent.written_bytes <= limits::EVENT_BYTES, "EVENT_BYTES");
+    }
+
+    /// Counts the bytes of a call's arguments or result.
+    #[inline]
+    fn carry(&mut self, bytes: usize) {
+        self.trace.spent.call_bytes = self.trace.spent.call_bytes.saturating_add(bytes);
+        self.check_limit(self.trace.spent.call_bytes <= limits::CALL_BYTES, "CALL_BYTES");
+    }
+
+    /// Checks the limits after what another shard has spent was added.
+    fn check_spending(&mut self) {
+        self.check_limit(self.trace.spent.steps < limits::EVENT_STEPS as usize, "EVENT_STEPS");
+        self.charge(0);
+        self.carry(0);
     }
 
     /// The page of a context beneath the job's target, unless it must be reached by a call.
@@ -283,8 +328,7 @@ impl Run {
     /// Notes an access, or suspends the run if it must wait.
     #[inline]
     fn access(&mut self, slot: Slot, key: &[u8], usage: Usage) {
-        self.steps += 1;
-        self.check_limit(self.steps < limits::EVENT_STEPS, "EVENT_STEPS");
+        self.count_step(key.len());
         if self.tracked || !self.state.pages[slot].locks.is_empty() || !self.state.barriers.is_empty() {
             self.access_contended(slot, key, usage);
         }
@@ -361,13 +405,10 @@ impl Run {
         let fits =
             cells.bytes() <= before.max(limits::STATE_BYTES) || cells.bytes_before(CLIENT) <= limits::STATE_BYTES;
         self.check_limit(fits, "STATE_BYTES");
-        self.check_limit(self.state.draft.bytes() <= limits::EVENT_BYTES, "EVENT_BYTES");
-    }
-
-    /// Counts what the latest write entails beyond its own cell, since that must fit an entry or a packet too.
-    fn charge(&mut self, bytes: usize) {
-        self.state.draft.charge(bytes);
-        self.check_limit(self.state.draft.bytes() <= limits::EVENT_BYTES, "EVENT_BYTES");
+        // A batch names the page anew whenever its writes turn to another.
+        let turns = self.last_written.replace(slot) != Some(slot);
+        let path_bytes = if turns { self.state.pages[slot].path.as_str().len() } else { 0 };
+        self.charge(path_bytes + key.len() + value.len());
     }
 
     /// What is logged when the timer in this cell joins or leaves the agenda.

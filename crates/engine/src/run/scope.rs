@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
 
-use super::{Interrupt, Run};
+use super::{CallKind, Interrupt, Run};
 use crate::state::layout::{self, Key, OUTBOX_COUNT, TIMER, TIMER_COUNT, VOICE, join, read_counter};
 use crate::state::{FieldId, Kind, Slot, Usage};
 use crate::upkeep::{FollowUp, line_key};
@@ -78,9 +78,12 @@ impl Scope {
         self.run().job.facts.time_ms
     }
 
-    /// Random bits, the same sequence in every run.
+    /// This context's next random bits. They are the same in every run, and wherever the context lives.
     pub fn random(&self) -> u64 {
-        self.run().next_random()
+        let (context, mut run) = (self.path(), self.run());
+        run.count_step(0);
+        let seed = run.job.facts.seed;
+        run.trace.draws.draw(seed, context)
     }
 
     /// Rejects the whole event, whatever its handlers would do with an error.
@@ -146,7 +149,31 @@ impl Scope {
     /// Has another shard [`invoke`](crate::Application::invoke) a method, and returns its result. A failure there
     /// rejects the whole event, so an error that the caller may handle is encoded in the result.
     pub fn call(&self, descendant: &Path, method: &str, args: Vec<u8>) -> Vec<u8> {
-        self.run().call(descendant, method, args)
+        let mut run = self.run();
+        let result = run.call(descendant, method, args, CallKind::Returning);
+        result.unwrap_or_else(|| run.interrupt(Interrupt::Waiting))
+    }
+
+    /// Like [`Self::call`], for a method that returns nothing. The run goes on without waiting for the answer.
+    pub fn call_one_way(&self, descendant: &Path, method: &str, args: Vec<u8>) {
+        self.run().call(descendant, method, args, CallKind::OneWay);
+    }
+
+    /// Runs `method` as an owner's call to this context, which the owner has reached on its own shard.
+    #[inline]
+    pub fn call_here<R>(&self, kind: CallKind, method: impl FnOnce() -> R) -> R {
+        let (mut run, slot) = self.own_page();
+        let caller = run.enter_local_call(slot);
+        drop(run);
+        let result = method();
+        self.run().leave_local_call(slot, kind, caller);
+        result
+    }
+
+    /// Counts the arguments or the result of a call between contexts, whether or not they have to be encoded.
+    #[inline]
+    pub fn carry(&self, bytes: usize) {
+        self.run().carry(bytes);
     }
 
     /// Runs `body`, and undoes all that it did, here and on other shards, if it returns an error.
@@ -180,13 +207,24 @@ impl Scope {
 
     /// Like mapping `body` over `items` in order, but their calls to other shards are all sent at once.
     pub fn at_once<I, R>(&self, items: impl IntoIterator<Item = I>, mut body: impl FnMut(I) -> R) -> Vec<R> {
-        self.run().at_once_depth += 1;
+        let (mut fork, mut any_guessed) = {
+            let mut run = self.run();
+            run.at_once_depth += 1;
+            (run.sequence.fork(), run.has_guessed)
+        };
         let (mut results, mut waiting) = (Vec::new(), false);
         for item in items {
-            match catch_unwind(AssertUnwindSafe(|| body(item))) {
+            let mut run = self.run();
+            run.sequence.begin_item(&fork);
+            run.has_guessed = false;
+            drop(run);
+            let outcome = catch_unwind(AssertUnwindSafe(|| body(item)));
+            let mut run = self.run();
+            run.sequence.end_item(&mut fork);
+            any_guessed |= run.has_guessed;
+            match outcome {
                 Ok(result) => results.push(result),
                 Err(unwinding) => {
-                    let mut run = self.run();
                     if run.interrupt.take_if(|why| matches!(why, Interrupt::Waiting)).is_none() {
                         run.at_once_depth -= 1;
                         resume_unwind(unwinding);
@@ -197,6 +235,7 @@ impl Scope {
         }
         let mut run = self.run();
         run.at_once_depth -= 1;
+        run.has_guessed = any_guessed;
         if waiting {
             run.interrupt(Interrupt::Waiting);
         }

@@ -8,7 +8,7 @@ use loom_protocol::{Path, Rejection, is_name};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Interrupt, Reach, Scope, handler_failed};
+use super::{CallKind, Interrupt, Reach, Scope, handler_failed};
 use crate::state::layout::{self, CHILD, EXISTS, FORWARDING, Key, STATE, TIMER, join};
 use crate::state::{Kind, Usage};
 use crate::upkeep::Forwarding;
@@ -23,6 +23,13 @@ const PLANT: &str = "$plant";
 /// A context and all that it owns, on its way to a new owner.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Parcel(ByteBuf, Vec<(String, String, Parcel)>);
+
+impl Parcel {
+    fn bytes(&self) -> usize {
+        let children = self.1.iter().map(|(kind, name, parcel)| kind.len() + name.len() + parcel.bytes());
+        self.0.len() + children.sum::<usize>()
+    }
+}
 
 /// What becomes of a context that is taken out of the tree.
 #[derive(Serialize, Deserialize)]
@@ -107,6 +114,7 @@ impl Scope {
             run.fail(format!("`{kind}:{name}` can't name a context"));
         }
         run.write(slot, Kind::Put, &listing(kind, name), &[]);
+        run.carry(parcel.bytes());
         drop(run);
         self.plant_child(kind, name, parcel);
         true
@@ -115,14 +123,24 @@ impl Scope {
     /// Whether a context at any depth beneath this one exists. Its owners are not visited.
     ///
     /// If another shard must be asked, the run goes on as if it did, so that a call to it can leave in the same
-    /// packet. The run that counts has the true answer.
+    /// packet. The run that counts has the true answer. A run guesses only once, or a search would never end.
     pub fn exists(&self, descendant: &Path) -> bool {
         if descendant.as_str().len() > limits::PATH_BYTES {
             return false;
         }
         match self.reach(descendant) {
-            Reach::Here(scope) => scope.is_there(),
-            Reach::Elsewhere(path) => self.run().ask(&path, PROBE, Vec::new()).is_none_or(|exists| exists == [1]),
+            Reach::Here(scope) => scope.call_here(CallKind::Returning, || scope.is_there()),
+            Reach::Elsewhere(path) => {
+                let mut run = self.run();
+                match run.query(&path, PROBE) {
+                    Some(exists) => exists == [1],
+                    None if run.has_guessed => run.interrupt(Interrupt::Waiting),
+                    None => {
+                        run.has_guessed = true;
+                        true
+                    }
+                }
+            }
         }
     }
 
@@ -183,7 +201,7 @@ impl Scope {
 
     fn uproot_child(&self, kind: &str, name: &str, fate: &Fate) -> Parcel {
         match self.reach_child(kind, name) {
-            Reach::Here(child) => child.uproot(fate),
+            Reach::Here(child) => child.call_here(CallKind::Returning, || child.uproot(fate)),
             Reach::Elsewhere(path) => self.decoded(&self.call(&path, UPROOT, layout::encode(fate).into_vec())),
         }
     }
@@ -217,8 +235,8 @@ impl Scope {
 
     fn plant_child(&self, kind: &str, name: &str, parcel: &Parcel) {
         match self.reach_child(kind, name) {
-            Reach::Here(child) => child.plant(parcel),
-            Reach::Elsewhere(path) => drop(self.call(&path, PLANT, layout::encode(parcel).into_vec())),
+            Reach::Here(child) => child.call_here(CallKind::OneWay, || child.plant(parcel)),
+            Reach::Elsewhere(path) => self.call_one_way(&path, PLANT, layout::encode(parcel).into_vec()),
         }
     }
 

@@ -1,13 +1,16 @@
 //! A job's calls to other shards: sending them, taking their answers, and giving up.
+//!
+//! The calls that one run adds are a *round*. An attempt's deadline is there to find a silent shard, so it counts from
+//! the attempt's latest progress: a long sequence of rounds takes as long as it needs.
 
 use std::time::Duration;
 
 use loom_protocol::{Encoding, Payload};
-use loom_units::{Moment, ShardId, stable_hash};
+use loom_units::{Moment, ShardId};
 
 use crate::events::Job;
 use crate::run::{Calls, Lent};
-use crate::{Address, Answer, Branch, CallRef, Engine, EventFacts, Message, Mode, Said};
+use crate::{Address, Answer, Branch, CallRef, Engine, Message, Mode, Returned, Said};
 
 /// How long an attempt that holds nothing waits for its first answer, unless commits are slow.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
@@ -20,21 +23,47 @@ const WIDE_HEAD_START_NS: u64 = 100_000_000;
 /// Redirects that a call follows at once. More mean that the map is changing, and a timeout will try again.
 const MAX_REDIRECTS: u32 = 16;
 
+/// How long a wide read waits for an answer from its snapshot. That stops nobody, so it can be long.
+pub(super) fn snapshot_allowance(timeouts: u32) -> Duration {
+    IDLE_PATIENCE / 4 * (1 << timeouts.min(5))
+}
+
 impl Engine {
     /// Sends the calls that the job's last run added.
     pub(crate) fn send_calls(&mut self, job: &mut Job) {
-        if job.calls.sent == job.calls.list.len() {
-            return;
-        }
+        let Some(round) = job.calls.begin_round(self.runner.trace.used.answered_in_a_row()) else { return };
         if job.attempt.is_none() {
             self.begin_attempt(job, self.runner.trace.wide);
         } else if job.mode == Mode::Real && job.deadline == Moment::NEVER {
             job.deadline = self.now.moment + self.pace.allowance(job.timeouts);
         }
-        job.firm |= self.runner.trace.used.len() < job.calls.list.len();
-        for index in std::mem::replace(&mut job.calls.sent, job.calls.list.len())..job.calls.list.len() {
+        job.firm |= round.has_diverged;
+        if round.is_progress {
+            self.note_progress(job);
+        }
+        for index in job.calls.take_unsent() {
             self.send_call(job, index);
         }
+    }
+
+    /// Gives a job that is getting on its time afresh, and has its caller do the same.
+    fn note_progress(&mut self, job: &mut Job) {
+        let allowance = match job.mode {
+            Mode::Real => self.pace.allowance(job.timeouts),
+            Mode::Snapshot(_) => snapshot_allowance(job.timeouts),
+            // A trial never gives up, and its repeats keep its branches alive.
+            Mode::Trial => return,
+        };
+        job.deadline = job.deadline.max(self.now.moment + allowance);
+        if job.is_branch() {
+            job.expires = self.branch_expiry(job.timeouts);
+            self.answer_now(job, Said::Working);
+        }
+    }
+
+    /// When a branch is dropped, unless it gets on or its caller is heard from again.
+    pub(super) fn branch_expiry(&self, timeouts: u32) -> Moment {
+        self.now.moment + IDLE_PATIENCE.max(2 * self.pace.allowance(timeouts))
     }
 
     pub(super) fn begin_attempt(&mut self, job: &mut Job, wide: bool) {
@@ -54,46 +83,39 @@ impl Engine {
     }
 
     fn send_call(&mut self, job: &mut Job, index: usize) {
-        let Some(attempt) = job.attempt else { return };
-        let call = &job.calls.list[index];
-        let seed = job.facts.seed ^ stable_hash(call.to.as_str().as_bytes()).wrapping_add(index as u64);
+        let job_id = job.id;
+        let attempt = job.attempt.expect("a job that calls has an attempt");
+        let call = job.calls.open_mut(index).expect("only an open call is sent");
+        let shard = self.likely_owner(&call.key.to);
+        call.sent_to = Some(shard);
         let branch = Branch {
-            call: CallRef { attempt, job: job.id, index },
+            call: CallRef { attempt, job: job_id, index },
             mode: job.mode,
             age: job.age,
             timeouts: job.timeouts,
-            read_only: call.read_only,
-            event: EventFacts { seed, ..job.facts.clone() },
-            to: call.to.clone(),
-            method: call.method.clone(),
-            args: Payload { encoding: Encoding::Binary, bytes: call.args.clone() },
-            earlier: call.earlier.clone(),
+            read_only: call.key.read_only,
+            event: job.facts.clone(),
+            to: call.key.to.clone(),
+            method: call.key.method.clone(),
+            args: Payload { encoding: Encoding::Binary, bytes: call.key.args.clone() },
+            earlier: call.prelude.intents.clone(),
+            draws: call.prelude.draws.clone(),
+            wants_provisional: call.wants_provisional,
         };
-        let shard = self.likely_owner(&call.to);
-        job.calls.list[index].sent_to = Some(shard);
         self.mail.send(Address::Shard(shard), Message::Branch(Box::new(branch)));
     }
 
     pub(crate) fn take_answer(&mut self, from: ShardId, Answer { call: at, said }: Answer) {
-        let awaited = |job: &Lent<Job>| {
-            job.attempt == Some(at.attempt) && job.calls.list.get(at.index).is_some_and(|call| call.answer.is_none())
-        };
-        if !self.jobs.parked.get(&at.job).is_some_and(awaited) {
-            return;
-        }
         let Some(mut job) = self.jobs.parked.remove(&at.job) else { return };
-        let call = &mut job.calls.list[at.index];
+        let is_current = job.attempt == Some(at.attempt);
+        let Some(call) = job.calls.open_mut(at.index).filter(|_| is_current) else { return self.jobs.put_back(job) };
+        let mut should_run = false;
         match said {
-            Said::Returned(returned) => {
-                self.state.witness(returned.clock);
-                call.answer = Some(returned);
-                if job.mode == Mode::Real && job.calls.unanswered == job.calls.list.len() && !job.firm {
-                    job.deadline = self.now.moment + self.pace.allowance(job.timeouts);
-                }
-                job.calls.unanswered -= 1;
-            }
+            Said::Returned(returned) => should_run = self.take_result(&mut job, at.index, returned, true),
+            Said::Provisional(returned) => should_run = self.take_result(&mut job, at.index, returned, false),
+            Said::Working => self.note_progress(&mut job),
             Said::Elsewhere(hint) => {
-                self.settings.routes.borrow_mut().correct(from, &call.to, hint);
+                self.settings.routes.borrow_mut().correct(from, &call.key.to, hint);
                 call.redirects += 1;
                 if call.redirects <= MAX_REDIRECTS {
                     self.send_call(&mut job, at.index);
@@ -101,16 +123,30 @@ impl Engine {
             }
             Said::Lost => return self.lose(job),
         }
-        let complete = job.calls.unanswered == 0;
         self.jobs.put_back(job);
-        if complete {
+        if should_run {
             self.jobs.wake_job(at.job);
         }
     }
 
+    /// Returns whether the job should now run again.
+    fn take_result(&mut self, job: &mut Job, index: usize, returned: Returned, is_final: bool) -> bool {
+        self.state.witness(returned.clock);
+        // Until now it held nothing, and could wait for as long as it liked.
+        if job.mode == Mode::Real && job.calls.is_none_answered() && !job.firm {
+            job.deadline = self.now.moment + self.pace.allowance(job.timeouts);
+        }
+        let should_run = job.calls.set_answer(index, returned, is_final, &mut self.random);
+        for index in job.calls.take_unsent() {
+            self.send_call(job, index);
+            self.note_progress(job);
+        }
+        should_run
+    }
+
     /// Sending a call twice is safe: if it makes two intents, only the one that the job hears of is applied.
     pub(crate) fn resend_calls_to(&mut self, shard: ShardId) {
-        let waiting = self.jobs.parked.values().filter(|job| job.calls.unanswered > 0 || job.cut.is_some());
+        let waiting = self.jobs.parked.values().filter(|job| job.calls.open().next().is_some() || job.cut.is_some());
         for id in waiting.map(|job| job.id).collect::<Vec<_>>() {
             if let Some(mut job) = self.jobs.parked.remove(&id) {
                 self.resend(&mut job, Some(shard));
@@ -122,9 +158,9 @@ impl Engine {
     /// Sends those calls again that went to `shard` only because of a stale route.
     pub(crate) fn reroute_calls_to(&mut self, shard: ShardId) {
         let mut astray = Vec::new();
-        for job in self.jobs.parked.values().filter(|job| job.calls.unanswered > 0) {
-            for (index, call) in job.calls.list.iter().enumerate() {
-                if call.answer.is_none() && call.sent_to == Some(shard) && self.likely_owner(&call.to) != shard {
+        for job in self.jobs.parked.values() {
+            for (index, call) in job.calls.open() {
+                if call.sent_to == Some(shard) && self.likely_owner(&call.key.to) != shard {
                     astray.push((job.id, index));
                 }
             }
@@ -139,11 +175,9 @@ impl Engine {
 
     fn resend(&mut self, job: &mut Job, only_to: Option<ShardId>) {
         self.resend_holds(job, only_to);
-        for index in 0..job.calls.sent {
-            let call = &job.calls.list[index];
-            if call.answer.is_none() && only_to.is_none_or(|shard| call.sent_to == Some(shard)) {
-                self.send_call(job, index);
-            }
+        let lost = job.calls.open().filter(|(_, call)| only_to.is_none_or(|shard| call.sent_to == Some(shard)));
+        for index in lost.map(|(index, _)| index).collect::<Vec<_>>() {
+            self.send_call(job, index);
         }
     }
 
@@ -153,7 +187,7 @@ impl Engine {
     /// One that has had no answer holds nothing, and waits on: under overload, starting over would only add to it.
     /// It repeats its calls ever more rarely, since an answer is lost if it is sent to a leader that has just stopped.
     pub(crate) fn lose_patience(&mut self, mut job: Lent<Job>) {
-        let holds_nothing = job.calls.unanswered == job.calls.list.len() && job.claims.is_empty() && job.cut.is_none();
+        let holds_nothing = job.calls.is_none_answered() && job.claims.is_empty() && job.cut.is_none();
         let max_silence = MAX_SILENCE.max(3 * self.pace.allowance(0));
         if job.mode == Mode::Trial {
             job.deadline = self.now.moment + TRIAL_PERIOD;

@@ -16,7 +16,7 @@ use loom_protocol::{Path, Stamp};
 use loom_units::{Moment, ShardId};
 
 use super::Pace;
-use super::caller::IDLE_PATIENCE;
+use super::caller::{IDLE_PATIENCE, snapshot_allowance};
 use crate::events::{Job, Stop};
 use crate::run::Lent;
 use crate::state::{Barrier, Blocker, Piece, Stops};
@@ -192,7 +192,7 @@ impl Engine {
             self.mail.send(Address::Shard(shard), Message::Cut(attempt, holding.clock, stamp));
         }
         job.mode = Mode::Snapshot(stamp);
-        job.deadline = self.now.moment + IDLE_PATIENCE / 4 * (1 << job.timeouts.min(5));
+        job.deadline = self.now.moment + snapshot_allowance(job.timeouts);
         self.advance(job);
     }
 

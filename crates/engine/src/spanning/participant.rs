@@ -11,7 +11,7 @@ use loom_units::{HashMap, Moment, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::caller::{IDLE_PATIENCE, TRIAL_PERIOD};
+use super::caller::TRIAL_PERIOD;
 use crate::events::{BranchOrigin, FULL_BATCH_BYTES, Job, Origin};
 use crate::run::Lent;
 use crate::state::layout::{INTENTS_PAGE, Key, VOICE, decode, encode};
@@ -53,8 +53,13 @@ struct Intent {
 }
 
 impl Intent {
-    fn draft(&self, state: &mut State) {
-        self.effects.iter().for_each(|(page, kind, key, value)| state.apply(self.slots[*page], *kind, key, value));
+    /// Makes those of its effects that lie in `subtree`.
+    fn draft(&self, subtree: &Path, state: &mut State) {
+        for (page, kind, key, value) in &self.effects {
+            if subtree.contains(&self.pages[*page]) {
+                state.apply(self.slots[*page], *kind, key, value);
+            }
+        }
     }
 }
 
@@ -110,27 +115,31 @@ impl Intents {
         };
         let prepared = self.0.entry(intent.attempt).or_insert(fresh);
         prepared.last_active = now;
+        assert!(prepared.intents.last().is_none_or(|last| last.number < intent.number), "the clock only rises");
         prepared.intents.push(intent);
         prepared
     }
 
     fn find(&self, attempt: AttemptId, number: u64) -> Option<&Intent> {
-        self.0.get(&attempt)?.intents.iter().find(|intent| intent.number == number)
+        let intents = &self.0.get(&attempt)?.intents;
+        intents.binary_search_by_key(&number, |intent| intent.number).ok().map(|place| &intents[place])
     }
 }
 
 impl Engine {
     pub(crate) fn take_branch(&mut self, from: ShardId, branch: Branch) {
-        let Branch { call, mode, age, timeouts, read_only, event, to, method, args, earlier } = branch;
-        let expires = self.now.moment + IDLE_PATIENCE.max(2 * self.pace.allowance(timeouts));
+        let Branch { call, mode, age, timeouts, read_only, event, to, method, args, earlier, draws, wants_provisional } =
+            branch;
+        let expires = self.branch_expiry(timeouts);
         let is_same = |job: &&Job| matches!(&job.origin, Origin::Branch(other) if other.call == call);
         let repeated = self.jobs.of_attempt(call.attempt).find(is_same).map(|job| job.id);
         if let Some(job) = repeated.and_then(|id| self.jobs.parked.get_mut(&id)) {
             job.expires = expires;
             return;
         }
-        self.heat.note(&to, event.seed);
-        let mut job = self.new_job(Origin::Branch(BranchOrigin { from, call, earlier }), event, to, method, args);
+        self.heat.note(&to, self.random.next_u64());
+        let origin = BranchOrigin { from, call, earlier, draws, wants_provisional };
+        let mut job = self.new_job(Origin::Branch(origin), event, to, method, args);
         self.jobs.join_attempt(&mut job, call.attempt);
         (job.mode, job.age, job.read_only, job.timeouts, job.expires) = (mode, age, read_only, timeouts, expires);
         if mode == Mode::Trial {
@@ -140,12 +149,15 @@ impl Engine {
     }
 
     /// Sets the state up as the branch must see it. False if that can't be done any more.
+    ///
+    /// An earlier call may also have had effects outside the branch's subtree. They are left out: they may rest on
+    /// intents that the branch has not been told of, and could then not be undone.
     pub(crate) fn draft_earlier_intents(&mut self, job: &mut Job) -> bool {
         let Origin::Branch(BranchOrigin { call, earlier, .. }) = &job.origin else { return true };
         let mut complete = true;
         for earlier in earlier.iter().filter(|earlier| earlier.shard == self.settings.shard) {
             match self.intents.find(call.attempt, earlier.number) {
-                Some(intent) => intent.draft(&mut self.state),
+                Some(intent) => intent.draft(&job.to, &mut self.state),
                 None => complete = false,
             }
         }
@@ -158,7 +170,7 @@ impl Engine {
 
     /// Answers a branch whose own effects are those of the draft from `mark` on.
     pub(crate) fn finish_branch(&mut self, job: Lent<Job>, mark: usize, result: Result<Vec<u8>, Failure>) {
-        let Origin::Branch(BranchOrigin { from, call, .. }) = job.origin else { return };
+        let Origin::Branch(BranchOrigin { from, call, wants_provisional, .. }) = job.origin else { return };
         let mut intents = self.runner.trace.used.intents(&job.calls);
         let intent = (job.mode == Mode::Real).then(|| self.intent_of_run(&job, call.attempt, mark));
         self.state.roll_back(0);
@@ -168,7 +180,16 @@ impl Engine {
             self.state.log.write_table(INTENTS_PAGE, Write::Put(&number.to_be_bytes(), &encode(&intent)));
             self.intents.add(intent, &mut self.state, self.now.moment);
         }
-        let returned = Returned { result: result.map(ByteBuf::from), intents, clock: self.state.totals.clock };
+        let returned = Returned {
+            result: result.map(ByteBuf::from),
+            intents,
+            clock: self.state.totals.clock,
+            draws: self.runner.trace.draws.risen(),
+            spent: self.runner.trace.spent,
+        };
+        if wants_provisional {
+            self.answer_now(&job, Said::Provisional(returned.clone()));
+        }
         let answer = Answer { call, said: Said::Returned(returned) };
         self.mail.send_after_commit(Address::Shard(from), Message::Answer(Box::new(answer)));
         self.retire(job);
@@ -229,7 +250,9 @@ impl Engine {
             let emitting = self.unlock(attempt, &intents);
             if let Some(stamp) = *stamp {
                 let by_number: HashMap<u64, &Intent> = intents.iter().map(|intent| (intent.number, intent)).collect();
-                apply.iter().filter_map(|number| by_number.get(number)).for_each(|it| it.draft(&mut self.state));
+                for intent in apply.iter().filter_map(|number| by_number.get(number)) {
+                    intent.draft(&Path::root(), &mut self.state);
+                }
                 self.log_draft(stamp, true);
                 self.sweep.note_activity(self.now.moment);
             }

@@ -136,6 +136,8 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             method: "store".into(),
             args: args(&attempt.number),
             earlier: Vec::new(),
+            draws: Vec::new(),
+            wants_provisional: false,
         };
         world.engine.handle(world.now, Address::Shard(coordinator), Message::Branch(Box::new(branch)));
         world.settle();

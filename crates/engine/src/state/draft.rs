@@ -43,8 +43,6 @@ struct Step {
     sum: Range<usize>,
     /// The cell's earlier value; for `Clear`, a run of the cells that were removed.
     old: Option<Range<usize>>,
-    /// The bytes of the paths, keys and values of this step and all before it, and what they were charged.
-    written: usize,
 }
 
 /// One effect of a [`Draft`].
@@ -61,18 +59,6 @@ impl Draft {
     /// A point to roll back to, or to list effects from.
     pub(crate) fn mark(&self) -> usize {
         self.steps.len()
-    }
-
-    /// The bytes that it would log. What it keeps in order to undo itself does not count.
-    pub(crate) fn bytes(&self) -> usize {
-        self.steps.last().map_or(0, |step| step.written)
-    }
-
-    /// Counts bytes that the latest effect entails elsewhere. They are undone with it.
-    pub(crate) fn charge(&mut self, bytes: usize) {
-        if let Some(step) = self.steps.last_mut() {
-            step.written += bytes;
-        }
     }
 
     pub(crate) fn since(&self, mark: usize) -> impl DoubleEndedIterator<Item = Effect<'_>> {
@@ -109,12 +95,8 @@ impl State {
     pub(crate) fn apply(&mut self, slot: Slot, kind: Kind, key: &[u8], value: &[u8]) {
         self.preserve(slot);
         let (draft, page) = (&mut self.draft, &mut self.pages[slot]);
-        // A batch names the page anew whenever its writes turn to another.
-        let turns = draft.steps.last().is_none_or(|last| last.slot != slot);
-        let written = draft.bytes() + key.len() + value.len() + if turns { page.path.as_str().len() } else { 0 };
         let cells = &mut page.cells;
-        let mut step =
-            Step { slot, kind, key: draft.keep(key), value: draft.keep(value), sum: 0..0, old: None, written };
+        let mut step = Step { slot, kind, key: draft.keep(key), value: draft.keep(value), sum: 0..0, old: None };
         match kind {
             Kind::Put => cells.put(key, value, |old| step.old = Some(draft.keep(old))),
             Kind::Add => {

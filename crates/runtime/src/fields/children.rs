@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use loom_engine::{FieldId, Scope};
+use loom_engine::{CallKind, FieldId, Scope};
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use super::{Field, FieldVisitor};
 use crate::application::CREATED;
 use crate::context::mark_current;
 use crate::encoding::EMPTY_MAP;
-use crate::link::Link;
+use crate::link::{Link, call_here};
 use crate::{Address, Context, Name, OwnedBy, Ref, finding};
 
 /// The contexts of one kind that this context owns directly.
@@ -73,8 +73,8 @@ impl<T: Context> Children<T> {
         let link = self.link(name);
         match &link {
             _ if T::VERSION == 1 => {}
-            Link::Here(child) => mark_current::<T>(child),
-            Link::Elsewhere(child) => child.call(CREATED, vec![EMPTY_MAP]),
+            Link::Here(child) => call_here(child, CallKind::OneWay, || mark_current::<T>(child)),
+            Link::Elsewhere(child) => child.call_one_way(CREATED, vec![EMPTY_MAP]),
         }
         if T::FINDABLE {
             finding::relist(&self.scope, &[String::new()], None, Some(&self.path(name)));

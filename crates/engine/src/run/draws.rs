@@ -1,0 +1,61 @@
+//! An event's random numbers.
+//!
+//! Each context has a stream of its own within the event, so its numbers don't depend on where it lives, nor on what
+//! runs beside it. A draw is not undone by an error: a method that is tried again gets new numbers.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use loom_protocol::Path;
+use loom_units::{Random, stable_hash};
+
+use crate::DrawCounts;
+
+/// How many numbers each context has drawn.
+#[derive(Default)]
+pub(crate) struct Draws(BTreeMap<Path, Count>);
+
+#[derive(Default)]
+struct Count {
+    drawn: u64,
+    /// Whether this run, or a call that it made, has drawn any of them.
+    has_risen: bool,
+}
+
+impl Draws {
+    /// Starts a run, after the event has drawn `earlier` elsewhere.
+    #[inline]
+    pub(super) fn reset(&mut self, earlier: &[(Path, u64)]) {
+        if !self.0.is_empty() || !earlier.is_empty() {
+            self.0 =
+                earlier.iter().map(|(path, drawn)| (path.clone(), Count { drawn: *drawn, has_risen: false })).collect();
+        }
+    }
+
+    /// The next number of `context`, in the event that has this seed.
+    pub(super) fn draw(&mut self, seed: u64, context: Path) -> u64 {
+        let stream = Random(seed ^ stable_hash(context.as_str().as_bytes())).next_u64();
+        let count = self.0.entry(context).or_default();
+        *count = Count { drawn: count.drawn + 1, has_risen: true };
+        Random(stream.wrapping_add(count.drawn)).next_u64()
+    }
+
+    /// Takes in what a call to another shard has drawn.
+    pub(super) fn take_in(&mut self, risen: &[(Path, u64)]) {
+        for (path, drawn) in risen {
+            self.0.insert(path.clone(), Count { drawn: *drawn, has_risen: true });
+        }
+    }
+
+    /// The counts that a call to `subtree` must start from.
+    pub(super) fn within(&self, subtree: &Path) -> DrawCounts {
+        let from = self.0.range::<Path, _>((Bound::Included(subtree), Bound::Unbounded));
+        let alike = from.take_while(|(path, _)| path.as_str().starts_with(subtree.as_str()));
+        alike.filter(|(path, _)| subtree.contains(path)).map(|(path, count)| (path.clone(), count.drawn)).collect()
+    }
+
+    /// The counts that this run has raised, for its caller.
+    pub(crate) fn risen(&self) -> DrawCounts {
+        self.0.iter().filter(|(_, count)| count.has_risen).map(|(path, count)| (path.clone(), count.drawn)).collect()
+    }
+}
