@@ -6,7 +6,7 @@ use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Error, Ident, ImplItem, ItemImpl, Result, Type};
 
-use crate::method::{Method, Role};
+use crate::method::{Argument, Method, Role};
 
 pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
     let context = match &*block.self_ty {
@@ -210,12 +210,17 @@ fn reference(context: &Ident, method: &Method) -> TokenStream {
     let returns_nothing = matches!(ty, Type::Tuple(tuple) if tuple.elems.is_empty());
     let (kind, remote_call) =
         if returns_nothing { (quote!(OneWay), quote!(call_one_way)) } else { (quote!(Returning), quote!(call)) };
+    let carried =
+        method.arguments().map(|Argument { ident, ty, .. }| quote_spanned!(ty.span()=> __link.carry(&#ident);));
+    let attempt = quote_spanned!(ty.span()=> #returns::attempt);
     quote! {
         #signature {
-            match &self.0 {
+            let __link = &self.0;
+            #(#carried)*
+            match __link {
                 ::loom::generated::Link::Here(__scope) => {
                     let __kind = ::loom::generated::CallKind::#kind;
-                    ::loom::generated::call_here(__scope, __kind, || #returns::attempt(__scope, || #call))
+                    ::loom::generated::call_here(__scope, __kind, || #attempt(__scope, || #call))
                 }
                 ::loom::generated::Link::Elsewhere(__remote) => __remote.#remote_call(#name, #encode),
             }

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Context;
 use crate::encoding::{EMPTY_MAP, encode};
+use crate::link::carry;
 
 /// Why a method may fail. Written by [`#[loom::refusal]`](macro@crate::refusal).
 #[diagnostic::on_unimplemented(
@@ -61,8 +62,14 @@ pub struct Returns<R>(PhantomData<R>);
 impl<T, E> Returns<Result<T, E>> {
     /// Runs a method for an owner.
     #[inline]
-    pub fn attempt(scope: &Scope, method: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
-        scope.undo_on_error(method)
+    pub fn attempt(scope: &Scope, method: impl FnOnce() -> Result<T, E>) -> Result<T, E>
+    where
+        T: Serialize,
+        E: Serialize,
+    {
+        let result = scope.undo_on_error(method);
+        carry(scope, &result);
+        result
     }
 
     /// Runs an invoked method, and encodes what it returns.
@@ -74,7 +81,7 @@ impl<T, E> Returns<Result<T, E>> {
     {
         match mode {
             Mode::Event => method().map(|result| encode_result(&result)).map_err(|refusal| refusal.rejection()),
-            Mode::Owner => Ok(encode(&scope.undo_on_error(method))),
+            Mode::Owner => Ok(encode(&Self::attempt(scope, method))),
         }
     }
 
@@ -92,18 +99,25 @@ impl<T, E> Returns<Result<T, E>> {
 pub trait Plain<R> {
     /// Runs a method for an owner.
     #[inline]
-    fn attempt(_: &Scope, method: impl FnOnce() -> R) -> R {
-        method()
+    fn attempt(scope: &Scope, method: impl FnOnce() -> R) -> R
+    where
+        R: Serialize,
+    {
+        let result = method();
+        carry(scope, &result);
+        result
     }
 
     /// Runs an invoked method, and encodes what it returns.
     #[inline]
-    fn answer(_: &Scope, mode: Mode, method: impl FnOnce() -> R) -> Result<Vec<u8>, Rejection>
+    fn answer(scope: &Scope, mode: Mode, method: impl FnOnce() -> R) -> Result<Vec<u8>, Rejection>
     where
         R: Serialize + 'static,
     {
-        let result = method();
-        Ok(if mode == Mode::Event { encode_result(&result) } else { encode(&result) })
+        match mode {
+            Mode::Event => Ok(encode_result(&method())),
+            Mode::Owner => Ok(encode(&Self::attempt(scope, method))),
+        }
     }
 
     /// The result's schema, and no codes.
