@@ -5,3 +5,4 @@
 
 pub mod guild;
 pub mod harbor;
+pub mod market;

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use loom_trials::{guild, harbor};
+use loom_trials::{guild, harbor, market};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -12,6 +12,7 @@ fn main() -> ExitCode {
         Ok("guild-first") => loom::main::<guild::first::Guild>(),
         Ok("guild-added") => loom::main::<guild::added::Guild>(),
         Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
+        Ok("market") => loom::main::<market::Market>(),
         _ => loom::main::<harbor::Harbor>(),
     }
 }

@@ -2,6 +2,7 @@
 
 mod finding;
 mod follow_ups;
+mod placement;
 mod timers;
 mod trial;
 mod upgrades;
