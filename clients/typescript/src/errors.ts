@@ -30,4 +30,18 @@ export class Rejected extends LoomError {
 /** A final error. After `unauthorized`, `forbidden` or `expired`, an earlier copy of the call may have taken effect. */
 export class Refused extends LoomError {
   override name = "Refused";
+
+  constructor(
+    code: string,
+    message: string,
+    /** With `no_such_context`: where the context went, if it changed owner lately. */
+    readonly movedTo?: string,
+  ) {
+    super(code, message);
+  }
+}
+
+/** A subscription is over: its context was deleted or changed owner, or the token expired. */
+export class Ended extends Refused {
+  override name = "Ended";
 }

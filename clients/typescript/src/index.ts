@@ -1,5 +1,5 @@
 export { Client } from "./client.js";
-export { LoomError, Refused, Rejected } from "./errors.js";
+export { Ended, LoomError, Refused, Rejected } from "./errors.js";
 export type { Options } from "./options.js";
 export type { AnyApplication, Application, ArgsOf, EventName, OutputOf, RejectionOf, ResultOf } from "./schema.js";
 export type { Committed, Session } from "./session.js";

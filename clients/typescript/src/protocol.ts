@@ -7,6 +7,7 @@ export interface CallError {
   message: string;
   retry: boolean;
   after_ms?: number;
+  moved_to?: string;
 }
 
 export interface Reply {
@@ -21,9 +22,10 @@ export interface Reply {
 }
 
 export type SubscriptionMessage =
-  | { op: "subscribed" | "gap"; context: string; next: number }
+  | { op: "subscribed"; context: string; next: number; incarnation?: number }
+  | { op: "gap"; context: string; next: number }
   | { op: "output"; context: string; n: number; stamp: string; data: unknown }
-  | { op: "error"; context?: string; error: CallError };
+  | { op: "error"; context?: string; error: CallError; ended?: boolean };
 
 export type NodeMessage = { op: "hello"; node: string; time: number } | Reply | SubscriptionMessage;
 

@@ -1,7 +1,7 @@
 // Keeps a subscription's place, so that it can be asked for again from there: on another node, or once a slow reader
 // has caught up.
 
-import { Refused } from "./errors.js";
+import { Ended, Refused } from "./errors.js";
 import type { Link } from "./link.js";
 import type { Pool } from "./pool.js";
 import type { SubscriptionMessage } from "./protocol.js";
@@ -14,7 +14,10 @@ const OVERDUE_MS = 6000;
 /** The next output; or word that those before `next` are no longer kept, as the reader was away for too long. */
 export type Update<Data> = { op: "output"; n: number; stamp: string; data: Data } | { op: "gap"; next: number };
 
-/** A context's outputs, each once and in order, whichever nodes fail. Leaving its `for await` loop closes it. */
+/**
+ * A context's outputs, each once and in order, whichever nodes fail. Leaving its `for await` loop closes it. If the
+ * context is deleted or changes owner, the loop throws `Ended` after the last output.
+ */
 export interface Subscription<Data> extends AsyncIterableIterator<Update<Data>> {
   /** The number of the output at which it began. */
   readonly first: number;
@@ -24,6 +27,8 @@ export interface Subscription<Data> extends AsyncIterableIterator<Update<Data>> 
 /** The reader's end. */
 export class Reader<Data> implements Subscription<Data> {
   first = 0;
+  /** Known once confirmed. It keeps a resumption from passing to a context that has since come to the same path. */
+  incarnation?: number;
   isClosed = false;
   readonly unread: Update<Data>[] = [];
   /** Settles when a node first answers. */
@@ -106,7 +111,8 @@ export class Watch {
     }
     if (this.state === "unasked" && !reader.isClosed && pool.home && reader.unread.length < UNREAD_UPDATES / 2) {
       [this.state, this.link, this.askedAt] = ["asked", pool.home, performance.now()];
-      pool.home.send(JSON.stringify({ op: "subscribe", context: this.context, from: reader.wanted }));
+      const { wanted: from, incarnation } = reader;
+      pool.home.send(JSON.stringify({ op: "subscribe", context: this.context, from, incarnation }));
     }
     return !reader.isClosed || this.state !== "unasked";
   }
@@ -114,13 +120,17 @@ export class Watch {
   handleMessage(link: Link, message: SubscriptionMessage): void {
     const { reader, state } = this;
     if (link !== this.link) return;
+    // An end answers no request, so one that comes before the answer belongs to a subscription that was withdrawn.
+    if (message.op === "error" && message.ended && state !== "flowing") return;
     if (state === "superseded") {
       if (message.op === "subscribed" || message.op === "error") this.withdraw();
     } else if (message.op === "error") {
       [this.state, this.link] = ["unasked", undefined];
-      if (!message.error.retry) reader.fail(new Refused(message.error.code, message.error.message));
+      const { retry, code, message: why, moved_to } = message.error;
+      if (!retry) reader.fail(new (message.ended ? Ended : Refused)(code, why, moved_to));
     } else if (message.op === "subscribed" && state === "asked") {
       this.state = "flowing";
+      reader.incarnation = message.incarnation ?? 0;
       reader.wanted ??= message.next;
       reader.first ||= reader.wanted;
       reader.confirm();

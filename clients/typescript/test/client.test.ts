@@ -197,7 +197,7 @@ test("a subscription resumes where it stopped", async () => {
   node.drop();
   await node.take();
   const next = connections[1]!;
-  expect(await next.take()).toEqual([{ op: "subscribe", context: "/", from: 43 }]);
+  expect(await next.take()).toEqual([{ op: "subscribe", context: "/", from: 43, incarnation: 0 }]);
   next.tell({ op: "subscribed", context: "/", next: 43 }, { op: "gap", context: "/", next: 97 });
   next.emit(97, 97);
   const seen = [];
@@ -213,6 +213,25 @@ test("a slow reader stops the flow and misses nothing", async () => {
   expect(await node.take(1000)).toMatchObject([{ op: "unsubscribe" }]);
   for (let n = 1; n <= 8192; n++) expect((await outputs.next()).value.n).toBe(n);
   expect(await node.take(200)).toMatchObject([{ op: "subscribe", from: 8193 }]);
+});
+
+test("a subscription ends after its last output, and says where its context went", async () => {
+  const { client, node } = await start();
+  const subscribing = client.subscribe("/");
+  node.tell({ op: "subscribed", context: "/", next: 1, incarnation: 3 });
+  const outputs = await subscribing;
+  const error = { code: "no_such_context", message: "", retry: false, moved_to: "/b:1" };
+  const end = { op: "error", context: "/", error, ended: true };
+  await node.take();
+  node.emit(1, 8193);
+  for (let n = 1; n <= 8192; n++) await outputs.next();
+  expect(await node.take(200)).toMatchObject([{ op: "unsubscribe" }, { from: 8193, incarnation: 3 }]);
+  // The first end is that of the flow which was stopped.
+  node.tell(end, { op: "subscribed", context: "/", next: 8193, incarnation: 3 });
+  node.emit(8193, 8193);
+  node.tell(end);
+  expect((await outputs.next()).value.n).toBe(8193);
+  await expect(outputs.next()).rejects.toMatchObject({ name: "Ended", code: "no_such_context", movedTo: "/b:1" });
 });
 
 test("a refused subscription fails", async () => {

@@ -22,7 +22,13 @@ pub(crate) fn report(error: &anyhow::Error, screen: Screen) -> ExitCode {
         let code = cause.and_then(Error::code).unwrap_or("failed");
         let _ = screen.print(match cause {
             Some(Error::Rejected { stamp, rejection }) => json!({"stamp": stamp.to_string(), "rejected": rejection}),
-            _ => json!({"error": {"code": code, "message": format!("{error:#}"), "next": next}}),
+            _ => {
+                let mut fields = json!({"code": code, "message": format!("{error:#}"), "next": next});
+                if let Some(path) = cause.and_then(Error::moved_to) {
+                    fields["moved_to"] = json!(path);
+                }
+                json!({"error": fields})
+            }
         });
     } else {
         eprintln!("{} {error:#}", style("error:").for_stderr().red().bold());
@@ -36,6 +42,7 @@ fn next_step(error: &Error) -> Option<String> {
         (Error::Rejected { rejection, .. }, _) if rejection.moved_to.is_some() => {
             return Some(format!("It is now {}. Call that, or add --follow.", rejection.moved_to.as_ref()?));
         }
+        _ if error.moved_to().is_some() => return Some(format!("Go on with `loom watch {}`.", error.moved_to()?)),
         (Error::Unreachable(why), _) if why.contains("certificate") => {
             "Give the cluster's own ca.pem with --ca, and dial a host that its certificate names."
         }

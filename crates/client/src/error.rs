@@ -17,6 +17,9 @@ pub enum Error {
     /// A final error. After `unauthorized`, `forbidden` or `expired`, an earlier copy may have taken effect.
     #[error("refused ({}): {}", .0.code.as_str(), .0.message)]
     Refused(CallError),
+    /// A subscription is over: its context was deleted or changed owner, or the token expired.
+    #[error("the subscription has ended ({}): {}", .0.code.as_str(), .0.message)]
+    Ended(CallError),
     /// The arguments could not be encoded, so nothing was sent.
     #[error("the arguments can't be encoded: {0}")]
     BadArguments(BadPayload),
@@ -59,12 +62,21 @@ pub enum Error {
 }
 
 impl Error {
-    /// The code of a rejection or a refusal.
+    /// The code of a rejection, a refusal or the end of a subscription.
     pub fn code(&self) -> Option<&str> {
         match self {
             Self::Rejected { rejection, .. } => Some(&rejection.code),
-            Self::Refused(error) => Some(error.code.as_str()),
+            Self::Refused(error) | Self::Ended(error) => Some(error.code.as_str()),
             Self::Operator { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+
+    /// With the code `no_such_context`: where the context went, if it changed owner lately.
+    pub fn moved_to(&self) -> Option<&Path> {
+        match self {
+            Self::Rejected { rejection, .. } => rejection.moved_to.as_ref(),
+            Self::Refused(error) | Self::Ended(error) => error.moved_to.as_ref(),
             _ => None,
         }
     }

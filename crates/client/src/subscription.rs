@@ -50,7 +50,8 @@ impl Subscription {
         self.first
     }
 
-    /// Waits for the next update. An error ends the subscription. Safe to cancel.
+    /// Waits for the next update. An error ends the subscription. If the context was deleted or changed owner, it is
+    /// [`Error::Ended`], and follows the last output. Safe to cancel.
     pub async fn next(&mut self) -> Result<Update, Error> {
         self.updates.recv().await.unwrap_or(Err(Error::Stopped))
     }

@@ -213,6 +213,8 @@ pub struct Watch {
     pub token: u64,
     /// Asks for earlier outputs, from this number on.
     pub from: Option<u64>,
+    /// Which of the contexts that have lived at the path. By default it is that of `from`, or else the current one.
+    pub incarnation: Option<u64>,
 }
 
 /// See [`Message::Feed`].
@@ -222,8 +224,12 @@ pub struct Feed {
     pub context: Path,
     /// That of the [`Watch`] that this answers; zero for new outputs.
     pub token: u64,
-    /// Whether the context exists.
-    pub exists: bool,
+    /// The number of the incarnation that lives at the path, or else of the next to come.
+    pub current: u64,
+    /// Whether that one exists. Only an answer says.
+    pub existence: Existence,
+    /// The incarnation that was asked about, and that emitted `outputs`. Only an answer gives its bounds.
+    pub incarnation: Incarnation,
     /// Outputs before this number are no longer kept.
     pub oldest: u64,
     /// The number that the next output will get.
@@ -232,6 +238,44 @@ pub struct Feed {
     pub first: u64,
     /// Consecutive outputs, as MessagePack.
     pub outputs: Vec<(Stamp, ByteBuf)>,
+}
+
+/// Whether a context lives at a path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Existence {
+    /// One does.
+    Exists,
+    /// None does. With where the last one went, if it changed owner lately.
+    Missing(Option<Path>),
+    /// An event across shards is creating or removing it, and may have been answered already.
+    Unknown,
+}
+
+/// One context's stay at a path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// Counts from 0 at each path.
+    pub number: u64,
+    /// Outputs before this number are those of earlier incarnations.
+    pub first: u64,
+    /// How it ended, if it has.
+    pub end: Option<End>,
+}
+
+impl Incarnation {
+    /// Whether the output with this number is its own, or would be.
+    pub fn contains(&self, n: u64) -> bool {
+        self.first <= n && self.end.as_ref().is_none_or(|end| n < end.next)
+    }
+}
+
+/// A context was deleted, or changed owner.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct End {
+    /// It emitted the outputs before this number.
+    pub next: u64,
+    /// Its new path.
+    pub moved_to: Option<Path>,
 }
 
 /// How an attempt runs.

@@ -99,13 +99,14 @@ impl Standalone {
     pub fn outputs(&mut self, context: &Path, mut from: u64) -> Vec<Output> {
         let mut outputs = Vec::new();
         loop {
-            let watch = Watch { context: context.clone(), token: 1, from: Some(from) };
+            let watch = Watch { context: context.clone(), token: 1, from: Some(from), incarnation: None };
             self.engine.handle(self.now, GATEWAY, Message::Watch(Box::new(watch)));
             let feed = self.settle().into_iter().find_map(|message| match message {
-                Message::Feed(feed) if feed.token == 1 && !feed.outputs.is_empty() => Some(feed),
+                Message::Feed(feed) if feed.token == 1 => Some(feed),
                 _ => None,
             });
-            let Some(feed) = feed else { return outputs };
+            // An earlier incarnation may have no outputs left while a later one has.
+            let Some(feed) = feed.filter(|feed| !feed.outputs.is_empty() || feed.first > from) else { return outputs };
             from = feed.first + feed.outputs.len() as u64;
             outputs.extend(feed.outputs.into_iter().zip(feed.first..).map(|((stamp, data), n)| Output {
                 context: context.clone(),

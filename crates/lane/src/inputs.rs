@@ -10,7 +10,7 @@ use loom_units::{NodeId, Now, ShardId};
 
 use crate::copy::Copy;
 use crate::packet::{self, Letter, Peer, Whereabouts};
-use crate::{ConnectionId, Lane, LinkNews, OperatorRequest, RequestId};
+use crate::{ConnectionId, Lane, LinkNews, OperatorRequest, RequestId, Start};
 
 /// How long a verdict is kept for engines that start later. A suspicion need only outlast a failover.
 const SUSPICION_KEPT: Duration = Duration::from_secs(3);
@@ -62,17 +62,27 @@ impl Lane {
         connection: ConnectionId,
         caller: &Caller,
         context: Path,
-        from: Option<u64>,
+        start: Start,
     ) {
         if context.as_str().len() > limits::PATH_BYTES {
             let error = CallError::new(ErrorCode::NoSuchContext, "no context has so long a path");
             self.to_clients.push((connection, NodeMessage::Error { context: Some(context), error }));
         } else if catch_unwind(AssertUnwindSafe(|| self.application.may_subscribe(caller, &context))).unwrap_or(false) {
-            self.subscriptions.subscribe(now.moment, connection, context, from);
+            self.subscriptions.subscribe(now.moment, connection, context, start);
         } else {
             let error = CallError::new(ErrorCode::Forbidden, "this token may not subscribe to that context");
             self.to_clients.push((connection, NodeMessage::Error { context: Some(context), error }));
         }
+    }
+
+    /// How many subscriptions the connection has, confirmed or not, apart from any to `context`.
+    pub fn other_subscriptions(&self, connection: ConnectionId, context: &Path) -> usize {
+        self.subscriptions.of(connection).map_or(0, |all| all.len() - usize::from(all.contains(context)))
+    }
+
+    /// The connection has lost its right to subscribe, so each of its subscriptions ends with `error`.
+    pub fn revoke_subscriptions(&mut self, connection: ConnectionId, error: &CallError) {
+        self.subscriptions.revoke(connection, error, &mut self.to_clients);
     }
 
     /// The end of a subscription.

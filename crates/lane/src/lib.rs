@@ -25,6 +25,7 @@ use crate::clocks::Clocks;
 use crate::control::Control;
 use crate::copy::{Copy, Leading};
 pub use crate::driver::*;
+pub use crate::gateway::Start;
 use crate::gateway::{Calls, Desk, ERRANDS, Subscriptions};
 pub use crate::packet::describe_packet;
 use crate::packet::{Letter, Peer};

@@ -24,6 +24,8 @@ pub enum ClientMessage {
         context: Path,
         /// The first one wanted; by default, the next to be emitted.
         from: Option<u64>,
+        /// To resume a subscription: the incarnation that it was confirmed with.
+        incarnation: Option<u64>,
     },
     /// Ends a subscription.
     Unsubscribe(Path),
@@ -51,6 +53,8 @@ pub enum NodeMessage {
         context: Path,
         /// The number of the first output that will follow.
         next: u64,
+        /// Tells this context from others that have lived at its path, or will.
+        incarnation: u64,
     },
     /// Something that an event emitted. Shared, since many subscribers get the same one.
     Output(Arc<Output>),
@@ -60,6 +64,13 @@ pub enum NodeMessage {
         context: Path,
         /// The number of the first output that will follow.
         next: u64,
+    },
+    /// A confirmed subscription has ended. Unlike an [`Error`](Self::Error), this answers no request.
+    Ended {
+        /// Whose outputs.
+        context: Path,
+        /// Why.
+        error: CallError,
     },
     /// A refused subscription, or a frame that can't be tied to an event.
     Error {
@@ -141,12 +152,16 @@ pub struct CallError {
     pub message: String,
     /// With a retryable code: how long to wait first.
     pub after_ms: Option<u32>,
+    /// With `no_such_context`: where the context went, if it changed owner lately. Only a gateway sets this, so it
+    /// never passes between nodes.
+    #[serde(skip)]
+    pub moved_to: Option<Path>,
 }
 
 impl CallError {
     /// An error with this code and message, and the usual wait if it is retryable.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), after_ms: code.is_retryable().then_some(50) }
+        Self { code, message: message.into(), after_ms: code.is_retryable().then_some(50), moved_to: None }
     }
 }
 

@@ -77,6 +77,24 @@ fn binary_frames_are_as_documented() {
 }
 
 #[test]
+fn the_end_of_a_subscription_is_as_documented() {
+    let error = CallError { moved_to: Some("/c:d".parse().unwrap()), ..CallError::new(ErrorCode::NoSuchContext, "m") };
+    let end = NodeMessage::Ended { context: "/a:b".parse().unwrap(), error };
+    let error = r#"{"code":"no_such_context","message":"m","retry":false,"moved_to":"/c:d"}"#;
+    let expected = format!(r#"{{"op":"error","context":"/a:b","error":{error},"ended":true}}"#);
+    assert_eq!(String::from_utf8(alone(Encoding::Json, &end)).unwrap(), expected);
+    assert!(alone(Encoding::Binary, &end).starts_with(b"\x01\x17\x10\x04/a:b\x08\0\0\x01m\x04/c:d\x01"));
+}
+
+#[test]
+fn a_binary_subscription_may_leave_out_its_incarnation() {
+    let mut frame = b"\x01\x02\x04\x01/\x01\x07".to_vec();
+    frame.extend(crc32fast::hash(&frame).to_le_bytes());
+    let expected = ClientMessage::Subscribe { context: Path::root(), from: Some(7), incarnation: None };
+    assert!(matches!(&decode(Encoding::Binary, frame)[..], [Ok(message)] if *message == expected));
+}
+
+#[test]
 fn each_fault_is_blamed_on_its_own_message() {
     let call = |change: &str| format!(r#"{{"op":"call","client":"c","seq":2,"at":1,"to":"/","event":"e",{change}}}"#);
     let good = call(r#""new":[{"field":1}]"#);

@@ -39,7 +39,16 @@ fn stamp() -> impl Strategy<Value = Stamp> {
 
 fn error() -> impl Strategy<Value = CallError> {
     let code = prop_oneof![Just(ErrorCode::Overloaded), Just(ErrorCode::Expired), Just(ErrorCode::NoSuchContext)];
-    (code, ".*", any::<Option<u32>>()).prop_map(|(code, message, after_ms)| CallError { code, message, after_ms })
+    (code, ".*", any::<Option<u32>>()).prop_map(|(code, message, after_ms)| CallError {
+        code,
+        message,
+        after_ms,
+        moved_to: None,
+    })
+}
+
+fn subscription_error() -> impl Strategy<Value = CallError> {
+    (error(), option::of(path())).prop_map(|(error, moved_to)| CallError { moved_to, ..error })
 }
 
 fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
@@ -56,7 +65,11 @@ fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
     );
     prop_oneof![
         call.prop_map(ClientMessage::Call),
-        (path(), any::<Option<u64>>()).prop_map(|(context, from)| ClientMessage::Subscribe { context, from }),
+        (path(), any::<[Option<u64>; 2]>()).prop_map(|(context, [from, incarnation])| ClientMessage::Subscribe {
+            context,
+            from,
+            incarnation
+        }),
         path().prop_map(ClientMessage::Unsubscribe),
         ".*".prop_map(ClientMessage::Auth),
         Just(ClientMessage::Ping),
@@ -83,9 +96,12 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         3 => reply.prop_map(NodeMessage::Reply),
         1 => output.prop_map(NodeMessage::Output),
         1 => (".*", any::<u64>()).prop_map(|(node, time)| NodeMessage::Hello { node, time }),
-        1 => (path(), any::<u64>()).prop_map(|(context, next)| NodeMessage::Subscribed { context, next }),
+        1 => (path(), any::<[u64; 2]>())
+            .prop_map(|(context, [next, incarnation])| NodeMessage::Subscribed { context, next, incarnation }),
         1 => (path(), any::<u64>()).prop_map(|(context, next)| NodeMessage::Gap { context, next }),
-        1 => (option::of(path()), error()).prop_map(|(context, error)| NodeMessage::Error { context, error }),
+        1 => (path(), subscription_error()).prop_map(|(context, error)| NodeMessage::Ended { context, error }),
+        1 => (option::of(path()), subscription_error())
+            .prop_map(|(context, error)| NodeMessage::Error { context, error }),
     ]
 }
 

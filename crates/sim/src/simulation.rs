@@ -1,9 +1,10 @@
 //! One run: a founded cluster and its users. A seed's storm and a test's script both drive it through these methods.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_lane::{OperatorResponse, RequestId};
-use loom_protocol::{NodeMessage, Outcome, Path};
+use loom_lane::{ConnectionId, OperatorResponse, RequestId, Start};
+use loom_protocol::{ClientMessage, NodeMessage, Outcome, Path};
 use loom_units::{Moment, Random, ShardId};
 use serde_json::{Value, json};
 
@@ -39,6 +40,8 @@ pub struct Simulation<W: Workload> {
     events: Vec<W::Event>,
     pub(crate) exchanges: Vec<Exchange>,
     subscribers: Vec<Subscriber>,
+    /// The connections that a script opened to subscribe, and what came on each.
+    listeners: BTreeMap<u64, Vec<NodeMessage>>,
     retry_window: Duration,
     /// Calls sent before this may be refused as expired, for a clock has been wrong.
     pub(crate) clocks_right_since: Moment,
@@ -64,6 +67,7 @@ impl<W: Workload> Simulation<W> {
             events: Vec::new(),
             exchanges: Vec::new(),
             subscribers: Vec::new(),
+            listeners: BTreeMap::new(),
             retry_window: shape.tuning.retry_window,
             clocks_right_since: Moment(0),
             destroyed: Vec::new(),
@@ -118,6 +122,19 @@ impl<W: Workload> Simulation<W> {
     /// Has a client change to another node, and send its open calls again there.
     pub fn wander(&mut self, client: usize) {
         self.clients[client].wander(&mut self.cluster);
+    }
+
+    /// Subscribes on a new connection to a running node, and never again. Only the script judges what comes of it.
+    pub fn subscribe(&mut self, node: usize, context: &Path, Start { from, incarnation }: Start) -> ConnectionId {
+        let connection = self.cluster.connect(node).expect("the node runs");
+        self.cluster.send(connection, ClientMessage::Subscribe { context: context.clone(), from, incarnation });
+        self.listeners.insert(connection.0, Vec::new());
+        connection
+    }
+
+    /// All that has come on a connection that [`Self::subscribe`] opened.
+    pub fn received(&self, connection: ConnectionId) -> &[NodeMessage] {
+        &self.listeners[&connection.0]
     }
 
     /// Sends an operator's request to a node.
@@ -310,6 +327,8 @@ impl<W: Workload> Simulation<W> {
                     if let Some(subscriber) = self.subscribers.iter_mut().find(|subscriber| subscriber.uses(connection))
                     {
                         subscriber.handle_message(&mut self.cluster, message)?;
+                    } else if let Some(received) = self.listeners.get_mut(&connection.0) {
+                        received.push(message);
                     }
                 }
             }

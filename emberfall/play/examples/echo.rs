@@ -66,7 +66,9 @@ fn echo(stream: TcpStream) -> Result<()> {
                 let outcome = Outcome::Ok(Stamp::default(), result.clone());
                 answers.push(NodeMessage::Reply(Reply { client: call.client, seq: call.seq, outcome, via: None }));
             }
-            Ok(ClientMessage::Subscribe { context, .. }) => answers.push(NodeMessage::Subscribed { context, next: 1 }),
+            Ok(ClientMessage::Subscribe { context, .. }) => {
+                answers.push(NodeMessage::Subscribed { context, next: 1, incarnation: 0 })
+            }
             _ => {}
         });
     }

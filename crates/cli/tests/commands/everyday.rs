@@ -69,6 +69,8 @@ pub(crate) fn failures_say_what_to_do_next() {
     loom.says(r#"call / travel {"player":"99","from":"/region:7/room:12","to":"/region:7/room:13"}"#, "25");
     loom.ends_with(3, "call /region:7/room:12/player:99 inspect", "It is now /region:7/room:13/player:99");
     loom.says("call /region:7/room:12/player:99 inspect --follow", "axe");
+    loom.ends_with(1, "watch /region:7/room:12/player:99", "`loom watch /region:7/room:13/player:99`");
+    assert_eq!(loom.json("watch /region:7/room:12/player:99")["error"]["moved_to"], "/region:7/room:13/player:99");
 
     cluster.kill(0);
     loom.ends_with(1, "status", "--address");

@@ -30,6 +30,8 @@ pub(super) struct Watches(HashMap<Path, Watch>);
 
 struct Watch {
     subscriber: Subscriber,
+    /// Known once confirmed. It keeps a resumption from passing to a context that has since come to the same path.
+    incarnation: Option<u64>,
     state: State,
 }
 
@@ -63,7 +65,7 @@ impl State {
 
 impl Watches {
     pub(super) fn add(&mut self, now: Moment, context: Path, subscriber: Subscriber, nodes: &mut Nodes) {
-        let mut watch = Watch { subscriber, state: State::Unasked };
+        let mut watch = Watch { subscriber, incarnation: None, state: State::Unasked };
         match self.0.get_mut(&context) {
             Some(old) if !old.subscriber.updates.is_closed() => return watch.fail(Error::AlreadySubscribed(context)),
             Some(Watch { state: State::Asked { node, at } | State::Superseded { node, at }, .. }) => {
@@ -80,7 +82,7 @@ impl Watches {
         let context = match &message {
             NodeMessage::Output(output) => &output.context,
             NodeMessage::Subscribed { context, .. } | NodeMessage::Gap { context, .. } => context,
-            NodeMessage::Error { context: Some(context), .. } => context,
+            NodeMessage::Error { context: Some(context), .. } | NodeMessage::Ended { context, .. } => context,
             NodeMessage::Error { error, .. } => return tracing::warn!(%error, "a node refused a frame"),
             NodeMessage::Hello { .. } | NodeMessage::Reply(_) => return,
         };
@@ -94,8 +96,13 @@ impl Watches {
                 watch.fail(Error::Refused(error.clone()));
                 self.0.remove(context);
             }
-            (&NodeMessage::Subscribed { next, .. }, State::Asked { .. }) => {
+            (NodeMessage::Ended { error, .. }, State::Flowing { .. }) => {
+                watch.fail(Error::Ended(error.clone()));
+                self.0.remove(context);
+            }
+            (&NodeMessage::Subscribed { next, incarnation, .. }, State::Asked { .. }) => {
                 watch.state = State::Flowing { node };
+                watch.incarnation = Some(incarnation);
                 let first = *watch.subscriber.next.get_or_insert(next);
                 watch.skip_to(next, context, nodes);
                 watch.subscriber.confirmed.take().map(|confirmed| confirmed.send(first));
@@ -143,7 +150,8 @@ impl Watch {
         let updates = &self.subscriber.updates;
         let is_due = self.state == State::Unasked && updates.capacity() > updates.max_capacity() / 2;
         if let Some(node) = nodes.home().filter(|_| is_due) {
-            nodes.send(node, &ClientMessage::Subscribe { context: context.clone(), from: self.subscriber.next });
+            let (from, incarnation) = (self.subscriber.next, self.incarnation);
+            nodes.send(node, &ClientMessage::Subscribe { context: context.clone(), from, incarnation });
             self.state = State::Asked { node, at: now };
         }
     }

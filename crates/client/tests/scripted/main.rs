@@ -182,6 +182,34 @@ async fn a_slow_reader_stops_the_flow_and_misses_nothing() {
 }
 
 #[tokio::test]
+async fn a_subscription_ends_after_its_last_output_and_says_where_its_context_went() {
+    const COUNT: u64 = 10_000;
+    let (_node, client, mut connection) = Node::with_client().await;
+    let mut outputs = subscribe(&client, &mut connection, 1).await;
+    let error = json!({"code": "no_such_context", "retry": false, "moved_to": "/b:1"});
+    let end = json!({"op": "error", "context": "/", "error": error, "ended": true});
+    connection.emit(1..=COUNT);
+    assert_eq!(connection.receive().await["op"], "unsubscribe");
+    let resume = async {
+        let request = connection.receive().await;
+        assert_eq!(request["incarnation"], 0);
+        // The first end is that of the flow which was stopped.
+        connection.send(json!([end, {"op": "subscribed", "context": "/", "next": request["from"]}]));
+        connection.emit(request["from"].as_u64().unwrap()..=COUNT);
+        connection.send(end);
+    };
+    let read = async {
+        for n in 1..=COUNT {
+            assert_eq!(next_number(&mut outputs).await, n);
+        }
+    };
+    tokio::join!(resume, read);
+    let error = outputs.next().await.unwrap_err();
+    assert!(matches!(error, Error::Ended(_)));
+    assert_eq!((error.code(), error.moved_to().map(Path::as_str)), (Some("no_such_context"), Some("/b:1")));
+}
+
+#[tokio::test]
 async fn a_token_is_renewed_on_the_open_connection() {
     let node = Node::new().await;
     let claims = BASE64_URL_SAFE_NO_PAD.encode(json!({"exp": CLUSTER_TIME / 1000 + 2}).to_string());

@@ -11,7 +11,7 @@ use serde_bytes::ByteBuf;
 use super::{Fragment, lost, malformed};
 use crate::events::records;
 use crate::state::layout::{
-    self, DORMANT, EXISTS, HELD_OUTPUT, OUTBOX, OUTPUTS, STAGED, TIMER, page_key, parse_page_key,
+    self, DORMANT, END, EXISTS, HELD_OUTPUT, INCARNATIONS, OUTBOX, OUTPUTS, STAGED, TIMER, page_key, parse_page_key,
 };
 use crate::state::{Piece, Snapshot};
 use crate::{AttemptId, Engine};
@@ -146,7 +146,7 @@ fn copy_cells(
 
 /// A sender outside the subtree is not restored with it, and would number its follow-ups from a lower clock.
 fn is_backed_up(key: &[u8], subtree: &Path) -> bool {
-    ![OUTPUTS, HELD_OUTPUT, DORMANT, STAGED].iter().any(|prefix| key.starts_with(prefix))
+    ![OUTPUTS, HELD_OUTPUT, INCARNATIONS, END, DORMANT, STAGED].iter().any(|prefix| key.starts_with(prefix))
         && records::sender_of(key).is_none_or(|sender| subtree.contains(sender))
 }
 

@@ -81,6 +81,7 @@ impl Engine {
                 }
                 Kind::Send => self.post(slot, key, value),
                 Kind::Emit => self.emit(slot, stamp, value, may_be_early),
+                Kind::End => self.end_incarnation(slot, value),
             }
         }
         draft.truncate(0);

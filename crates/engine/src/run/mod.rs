@@ -393,7 +393,7 @@ impl Run {
             self.fail("a read-only event tried to change something".into());
         }
         let usage = match kind {
-            Kind::Put | Kind::Remove | Kind::Emit | Kind::Send => Usage::Write,
+            Kind::Put | Kind::Remove | Kind::Emit | Kind::Send | Kind::End => Usage::Write,
             Kind::Clear | Kind::Fill => Usage::WriteAll,
             Kind::Add => Usage::Add,
         };

@@ -11,7 +11,7 @@ use serde_bytes::ByteBuf;
 use super::{CallKind, Interrupt, Reach, Scope, handler_failed};
 use crate::state::layout::{self, CHILD, EXISTS, FORWARDING, Key, STATE, TIMER, join};
 use crate::state::{Kind, Usage};
-use crate::upkeep::Forwarding;
+use crate::upkeep::{END_BYTES, Forwarding};
 use crate::{Failure, limits};
 
 /// Starts the names of the methods that every context has, and that only another shard can call.
@@ -226,6 +226,9 @@ impl Scope {
         let entailed = cells.len() + timers;
         run.write(slot, Kind::Clear, STATE, &[]);
         run.charge(entailed);
+        let moved_to = if let Fate::Carried(Some(to)) = fate { to.as_str() } else { "" };
+        run.write(slot, Kind::End, EXISTS, moved_to.as_bytes());
+        run.charge(END_BYTES);
         if let Fate::Carried(Some(to)) = fate {
             let forwarding = Forwarding { to: to.clone(), since_ms: run.job.facts.time_ms };
             run.write(slot, Kind::Put, FORWARDING, &layout::encode(&forwarding));

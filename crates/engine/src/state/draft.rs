@@ -26,6 +26,8 @@ pub(crate) enum Kind {
     Emit,
     /// The value is a follow-up event, for the line of the outbox that the key names.
     Send,
+    /// The context leaves its path, which ends its subscriptions. The value is the path that it moves to, if any.
+    End,
 }
 
 #[derive(Default)]
@@ -117,7 +119,7 @@ impl State {
             }
             // The run was checked when it was planted.
             Kind::Fill => drop(cells.apply_run(value)),
-            Kind::Emit | Kind::Send => {}
+            Kind::Emit | Kind::Send | Kind::End => {}
         }
         draft.steps.push(step);
     }
@@ -127,7 +129,7 @@ impl State {
         for effect in self.draft.since(mark).rev() {
             let cells = &mut self.pages[effect.slot].cells;
             match (effect.kind, effect.old) {
-                (Kind::Emit | Kind::Send, _) => {}
+                (Kind::Emit | Kind::Send | Kind::End, _) => {}
                 (Kind::Fill, _) => cells.apply(Write::Clear(effect.key)),
                 (Kind::Clear, old) => cells.apply_run(old.unwrap_or_default()).expect("the cells encoded it"),
                 (_, Some(old)) => cells.apply(Write::Put(effect.key, old)),

@@ -36,6 +36,9 @@ pub(crate) const SENDER: &[u8] = &[0x11];
 pub(crate) const SPILLED: &[u8] = &[0x12];
 pub(crate) const OUTPUTS: &[u8] = &[0x13];
 pub(crate) const HELD_OUTPUT: &[u8] = &[0x14];
+/// How many contexts have left this address, and one cell for each recent one's end.
+pub(crate) const INCARNATIONS: &[u8] = &[0x20];
+pub(crate) const END: &[u8] = &[0x21];
 pub(crate) const OUTBOX: &[u8] = &[0x15];
 pub(crate) const OUTBOX_COUNT: &[u8] = &[0x16];
 pub(crate) const FORWARDING: &[u8] = &[0x17];

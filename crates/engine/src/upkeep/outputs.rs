@@ -11,10 +11,11 @@ use loom_units::{HashMap, Moment};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::incarnations::Incarnations;
 use crate::mail::Mail;
 use crate::state::layout::{EXISTS, HELD_OUTPUT, Key, OUTPUTS, VOICE, chunk_key, decode, encode, join};
 use crate::state::{Holder, Piece, Slot, Usage, read_table};
-use crate::{Address, Engine, Feed, Message, Route, Watch};
+use crate::{Address, Engine, Existence, Feed, Incarnation, Message, Route, Watch};
 
 /// A quiet context keeps up to two chunks however old they are, and a busy one makes and erases a page for each.
 const CHUNK: u64 = 64;
@@ -53,8 +54,31 @@ struct Watched {
     /// Each with the end of its lease.
     gateways: Vec<(Address, Moment)>,
     last_renewed: Moment,
+    /// The incarnation that emitted `fresh`, and the number of the first.
+    incarnation: u64,
     first_fresh: u64,
     fresh: Vec<(Stamp, ByteBuf)>,
+}
+
+impl Watched {
+    /// Queues the fresh outputs, once for each gateway. If `current` is a later incarnation, the gateways ask about it.
+    fn feed(&mut self, context: Path, current: u64, mail: &mut Mail) {
+        let (first, outputs) = (self.first_fresh, std::mem::take(&mut self.fresh));
+        let feed = Feed {
+            context,
+            token: 0,
+            current,
+            existence: Existence::Unknown,
+            incarnation: Incarnation { number: self.incarnation, first: 0, end: None },
+            oldest: 0,
+            next: first + outputs.len() as u64,
+            first,
+            outputs,
+        };
+        for &(gateway, _) in &self.gateways {
+            mail.send_after_commit(gateway, Message::Feed(Box::new(feed.clone())));
+        }
+    }
 }
 
 /// When a context's latest full chunks were filled. Any before them count as filled at `since`.
@@ -142,6 +166,23 @@ impl Engine {
         }
     }
 
+    /// The context leaves its path, for `moved_to` unless that is empty.
+    ///
+    /// No output is still to come before this. Every intent that emits here has locked the context's existence or
+    /// its owner's list, so all were resolved before it could be removed, and the last released what was held.
+    pub(crate) fn end_incarnation(&mut self, slot: Slot, moved_to: &[u8]) {
+        let next = self.output_counter(slot).emitted + 1;
+        let moved_to = str::from_utf8(moved_to).ok().and_then(|path| path.parse().ok());
+        let incarnations = Incarnations::load(&mut self.state, slot);
+        let (ended, context) = (incarnations.current(), &self.state.pages[slot].path);
+        if let Some(watched) = self.outputs.watched.get_mut(context) {
+            watched.incarnation = ended;
+            watched.first_fresh = next - watched.fresh.len() as u64;
+            watched.feed(context.clone(), ended + 1, &mut self.mail);
+        }
+        incarnations.end(&mut self.state, slot, next, moved_to, self.now.unix_ms);
+    }
+
     /// A clock that the stamp of every open intent that would emit here will be above.
     fn earliest_emitter(&self, slot: Slot) -> u64 {
         let voices = self.state.pages[slot].locks.conflicting(VOICE, Usage::ReadAll);
@@ -173,6 +214,7 @@ impl Engine {
             if watched.fresh.is_empty() {
                 watched.first_fresh = n;
                 outputs.fresh.push(page.path.clone());
+                watched.incarnation = Incarnations::load(state, slot).current();
             }
             watched.fresh.push((stamp, ByteBuf::from(data)));
         }
@@ -228,17 +270,13 @@ impl Engine {
     /// Queues the open batch's outputs, once for each gateway that watches.
     pub(crate) fn feed_watchers(&mut self) {
         for context in self.outputs.fresh.drain(..) {
-            let Some(watched) = self.outputs.watched.get_mut(&context) else { continue };
-            let (first, outputs) = (watched.first_fresh, std::mem::take(&mut watched.fresh));
-            let feed =
-                Feed { context, token: 0, exists: true, oldest: 0, next: first + outputs.len() as u64, first, outputs };
-            for &(gateway, _) in &watched.gateways {
-                self.mail.send_after_commit(gateway, Message::Feed(Box::new(feed.clone())));
+            if let Some(watched) = self.outputs.watched.get_mut(&context).filter(|watched| !watched.fresh.is_empty()) {
+                watched.feed(context, watched.incarnation, &mut self.mail);
             }
         }
     }
 
-    pub(crate) fn take_watch(&mut self, from: Address, Watch { context, token, from: wanted }: Watch) {
+    pub(crate) fn take_watch(&mut self, from: Address, Watch { context, token, from: wanted, incarnation }: Watch) {
         if self.state.frozen_by(context.as_str()).is_some() {
             // No hint: the gateway is to ask again in a moment, when the move has ended one way or the other.
             return self.mail.send(from, Message::Astray(context, None));
@@ -252,19 +290,31 @@ impl Engine {
         watched.gateways.push((from, self.now.moment + LEASE));
         watched.last_renewed = self.now.moment;
 
-        let (counter, page) = (self.output_counter(slot), &self.state.pages[slot]);
-        // A creation across shards is answered before it is resolved here, so while one is open nothing can be said.
-        let exists = context.is_root() || page.cells.get(EXISTS).is_some();
-        if !exists && page.locks.conflicting(EXISTS, Usage::Read).next().is_some() {
-            return self.mail.send(from, Message::Astray(context, None));
-        }
-        let (oldest, next) = (counter.oldest(), counter.emitted + 1);
+        let (counter, incarnations) = (self.output_counter(slot), Incarnations::load(&mut self.state, slot));
+        let (current, next) = (incarnations.current(), counter.emitted + 1);
+        let number = match (incarnation, wanted) {
+            (Some(number), _) => number,
+            (None, Some(wanted)) => incarnations.containing(&mut self.state, slot, wanted),
+            (None, None) => current,
+        };
+        let incarnation = incarnations.describe(&mut self.state, slot, number);
+        let oldest = counter.oldest().max(incarnation.first);
         let first = wanted.map_or(next, |wanted| wanted.max(oldest));
-        let outputs = self.read_outputs(slot, first, next);
-        self.mail.send_after_commit(
-            from,
-            Message::Feed(Box::new(Feed { context, token, exists, oldest, next, first, outputs })),
-        );
+        let outputs = self.read_outputs(slot, first, incarnation.end.as_ref().map_or(next, |end| end.next));
+        let existence = self.existence(slot, &incarnations);
+        let feed = Feed { context, token, current, existence, incarnation, oldest, next, first, outputs };
+        self.mail.send_after_commit(from, Message::Feed(Box::new(feed)));
+    }
+
+    fn existence(&mut self, slot: Slot, incarnations: &Incarnations) -> Existence {
+        let page = &self.state.pages[slot];
+        if page.locks.conflicting(EXISTS, Usage::Read).any(|holder| matches!(holder, Holder::Intent { .. })) {
+            Existence::Unknown
+        } else if page.path.is_root() || page.cells.get(EXISTS).is_some() {
+            Existence::Exists
+        } else {
+            Existence::Missing(incarnations.last_moved_to(&mut self.state, slot))
+        }
     }
 
     /// Committed outputs from `first` on, as many as fit in a feed.

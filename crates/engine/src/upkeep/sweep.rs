@@ -9,6 +9,7 @@ use loom_protocol::Path;
 use loom_units::Moment;
 use serde::{Deserialize, Serialize};
 
+use super::incarnations::Incarnations;
 use crate::events::records;
 use crate::state::layout::{FORWARDING, SWEEP_PAGE, decode, encode, page_key, parse_page_key};
 use crate::state::{Scan, State, read_table};
@@ -142,6 +143,7 @@ impl Engine {
         let Some(slot) = self.state.open_for_upkeep(&path) else { return self.erase_if_stray(&path, key) };
         self.sweep_outputs(slot, chunk);
         if chunk.is_none() {
+            Incarnations::load(&mut self.state, slot).sweep(&mut self.state, slot, cutoff);
             records::forget(&mut self.state, slot, cutoff);
             let forwarding =
                 self.state.pages[slot].cells.get(FORWARDING).and_then(|cell| decode::<Forwarding>(cell).ok());

@@ -11,6 +11,7 @@ use loom_protocol::NodeMessage;
 use loom_units::Moment;
 
 pub(crate) use calls::{Calls, ERRANDS};
+pub use subscriptions::Start;
 pub(crate) use subscriptions::Subscriptions;
 
 use crate::ConnectionId;

@@ -2,12 +2,15 @@
 //!
 //! The lane watches each context once, however many subscribe. It owns every subscriber's cursor, and whatever a
 //! cursor lacks, after a move, a failover or a slow spell, it asks the shard for. Nothing is queued for anybody.
+//!
+//! A subscription is to one *incarnation*: one context's stay at the path. Every feed says which is the current one.
+//! A subscriber to any other is behind in the same way, and is ended once it has had all of its own outputs.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Feed, Message, Route, Watch};
+use loom_engine::{Existence, Feed, Incarnation, Message, Route, Watch};
 use loom_protocol::{CallError, Encoding, ErrorCode, NodeMessage, Output, Path, Payload};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 
@@ -46,8 +49,11 @@ struct Topic {
     turn: Option<ConnectionId>,
     /// The highest number that is known to have been reached.
     next: u64,
-    /// Consecutive.
+    /// The latest incarnation that is known of.
+    current: u64,
+    /// Consecutive, and all of one incarnation.
     recent: VecDeque<Arc<Output>>,
+    recent_incarnation: u64,
     shard: Option<ShardId>,
     /// The token of the question that is out.
     asked: Option<u64>,
@@ -64,10 +70,22 @@ struct Subscriber {
 enum Cursor {
     /// Not confirmed yet. Only the answer to a question asked after the subscription can say what "now" is.
     Starting {
-        from: Option<u64>,
+        start: Start,
         asked: bool,
     },
-    At(u64),
+    At {
+        n: u64,
+        incarnation: u64,
+    },
+}
+
+/// Where a subscription is to begin, as far as its client has said.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Start {
+    /// The first output wanted; by default, the next to be emitted.
+    pub from: Option<u64>,
+    /// Which of the contexts that have lived at the path; by default, the one that `from` belongs to.
+    pub incarnation: Option<u64>,
 }
 
 impl Subscriptions {
@@ -76,12 +94,13 @@ impl Subscriptions {
         Self { topics, by_connection, congested, stranded, last_token: seed >> 1, deadline: Moment::NEVER }
     }
 
-    pub(crate) fn subscribe(&mut self, now: Moment, connection: ConnectionId, context: Path, from: Option<u64>) {
+    pub(crate) fn subscribe(&mut self, now: Moment, connection: ConnectionId, context: Path, start: Start) {
+        let start = Start { from: start.from.map(|from| from.max(1)), ..start };
         let topic = self.topics.entry(context.clone()).or_default();
         if !self.by_connection.entry(connection).or_default().insert(context) {
             topic.subscribers.retain(|subscriber| subscriber.connection != connection);
         }
-        topic.subscribers.push(Subscriber { connection, cursor: Cursor::Starting { from, asked: false } });
+        topic.subscribers.push(Subscriber { connection, cursor: Cursor::Starting { start, asked: false } });
         if topic.asked.is_none() {
             (topic.ask_at, self.deadline) = (now, now);
         }
@@ -94,6 +113,32 @@ impl Subscriptions {
             if topic.subscribers.is_empty() {
                 self.topics.remove(context);
             }
+        }
+    }
+
+    pub(crate) fn of(&self, connection: ConnectionId) -> Option<&HashSet<Path>> {
+        self.by_connection.get(&connection)
+    }
+
+    /// Ends the connection's subscriptions, or refuses those that are not confirmed yet.
+    pub(crate) fn revoke(
+        &mut self,
+        connection: ConnectionId,
+        error: &CallError,
+        to_clients: &mut Vec<(ConnectionId, NodeMessage)>,
+    ) {
+        for context in self.by_connection.remove(&connection).into_iter().flatten() {
+            let mut subscribers = self.topics[&context].subscribers.iter();
+            let is_confirmed =
+                subscribers.any(|it| it.connection == connection && matches!(it.cursor, Cursor::At { .. }));
+            self.unsubscribe(connection, &context);
+            let error = error.clone();
+            let message = if is_confirmed {
+                NodeMessage::Ended { context, error }
+            } else {
+                NodeMessage::Error { context: Some(context), error }
+            };
+            to_clients.push((connection, message));
         }
     }
 
@@ -118,19 +163,31 @@ impl Subscriptions {
 
     pub(crate) fn handle_feed(&mut self, desk: &mut Desk<'_>, feed: Feed) {
         let Some(topic) = self.topics.get_mut(&feed.context) else { return };
-        if topic.asked.take_if(|token| *token == feed.token).is_some() {
-            (topic.ask_at, topic.unanswered_since) = (desk.now + RENEW_EVERY, None);
-            for connection in topic.confirm(desk, &feed) {
-                self.by_connection.get_mut(&connection).map(|contexts| contexts.remove(&feed.context));
-            }
-        }
         let context = feed.context.clone();
-        topic.deliver(desk, feed, &self.congested);
+        let mut pause = Duration::ZERO;
+        if topic.asked.take_if(|token| *token == feed.token).is_some() {
+            topic.ask_at = desk.now + RENEW_EVERY;
+            topic.unanswered_since = None;
+            // The count starts again at a path that has long been empty, so an answer may lower it.
+            topic.current = feed.current;
+            if matches!(feed.existence, Existence::Unknown) && feed.outputs.is_empty() {
+                pause = PAUSE;
+            }
+            let mut gone = topic.confirm(desk, &feed);
+            let incarnation = feed.incarnation.clone();
+            topic.deliver(desk, feed, &self.congested);
+            gone.extend(topic.end(desk, &context, &incarnation));
+            for connection in gone {
+                self.by_connection.get_mut(&connection).map(|contexts| contexts.remove(&context));
+            }
+        } else {
+            topic.deliver(desk, feed, &self.congested);
+        }
         let is_starting = topic.subscribers.iter().any(|it| matches!(it.cursor, Cursor::Starting { .. }));
         if !is_starting && topic.first_in_need(&self.congested).is_none() {
             topic.recent.clear();
         } else if topic.asked.is_none() {
-            topic.ask_at = desk.now;
+            topic.ask_at = desk.now + pause;
         }
         self.deadline = self.deadline.min(topic.ask_at);
         if topic.subscribers.is_empty() {
@@ -171,8 +228,8 @@ impl Subscriptions {
             };
             if desk.now + early >= topic.ask_at {
                 self.last_token += 1;
-                let from = topic.take_turn(&self.congested);
-                topic.ask(desk, Watch { context: context.clone(), token: self.last_token, from });
+                let Start { from, incarnation } = topic.take_turn(&self.congested).unwrap_or_default();
+                topic.ask(desk, Watch { context: context.clone(), token: self.last_token, from, incarnation });
             }
             self.deadline = self.deadline.min(topic.ask_at);
         }
@@ -181,20 +238,23 @@ impl Subscriptions {
 }
 
 impl Topic {
-    /// The first subscriber who may lack earlier outputs and can take them, and the number that it awaits.
-    fn first_in_need(&self, congested: &HashSet<ConnectionId>) -> Option<(ConnectionId, u64)> {
-        self.subscribers.iter().find_map(|subscriber| {
-            let awaited = match subscriber.cursor {
-                Cursor::Starting { from, .. } => from?,
-                Cursor::At(n) => (n < self.next).then_some(n)?,
-            };
-            (!congested.contains(&subscriber.connection)).then_some((subscriber.connection, awaited))
+    /// The first subscriber that the shard is to be asked about, and its place. It is a new one that has named a place,
+    /// or one that lacks earlier outputs or its end and can take them.
+    fn first_in_need(&self, congested: &HashSet<ConnectionId>) -> Option<(ConnectionId, Start)> {
+        self.subscribers.iter().find_map(|&Subscriber { connection, cursor }| match cursor {
+            Cursor::Starting { start, .. } if start.from.is_some() => Some((connection, start)),
+            Cursor::At { n, incarnation }
+                if (n < self.next || incarnation != self.current) && !congested.contains(&connection) =>
+            {
+                Some((connection, Start { from: Some(n), incarnation: Some(incarnation) }))
+            }
+            _ => None,
         })
     }
 
     /// Where to start reading, if anybody is behind. They take turns, since a choice by distance starves some while
     /// others keep arriving. What is read for one also serves all whose cursors lie in it.
-    fn take_turn(&mut self, congested: &HashSet<ConnectionId>) -> Option<u64> {
+    fn take_turn(&mut self, congested: &HashSet<ConnectionId>) -> Option<Start> {
         if let Some(last) = self.turn.take()
             && let Some(place) = self.subscribers.iter().position(|subscriber| subscriber.connection == last)
         {
@@ -224,52 +284,84 @@ impl Topic {
         }
     }
 
-    /// Answers the new subscribers. Returns those who are refused.
+    /// Answers the new subscribers for whom this answer tells enough. Returns those who are refused.
     fn confirm(&mut self, desk: &mut Desk<'_>, feed: &Feed) -> Vec<ConnectionId> {
         let mut refused = Vec::new();
         self.subscribers.retain_mut(|subscriber| {
-            let Cursor::Starting { from, asked: true } = subscriber.cursor else { return true };
-            let (context, next) = (feed.context.clone(), from.unwrap_or(feed.next).max(1));
-            subscriber.cursor = Cursor::At(next);
-            let message = if feed.exists {
-                NodeMessage::Subscribed { context, next }
-            } else {
-                refused.push(subscriber.connection);
-                let error = CallError::new(ErrorCode::NoSuchContext, format!("there is no context {context}"));
-                NodeMessage::Error { context: Some(context), error }
-            };
-            desk.to_clients.push((subscriber.connection, message));
-            feed.exists
+            let Cursor::Starting { start, asked: true } = subscriber.cursor else { return true };
+            let Some(incarnation) = start.resolve(feed) else { return true };
+            let (context, next) = (feed.context.clone(), start.from.unwrap_or(feed.next));
+            // An incarnation that has ended is confirmed too, since its subscriber may lack its last outputs.
+            match &feed.existence {
+                Existence::Unknown if incarnation == feed.current => true,
+                Existence::Missing(moved_to) if incarnation == feed.current => {
+                    let error = no_such_context(&context, moved_to.clone());
+                    desk.to_clients.push((subscriber.connection, NodeMessage::Error { context: Some(context), error }));
+                    refused.push(subscriber.connection);
+                    false
+                }
+                _ => {
+                    subscriber.cursor = Cursor::At { n: next, incarnation };
+                    desk.to_clients
+                        .push((subscriber.connection, NodeMessage::Subscribed { context, next, incarnation }));
+                    true
+                }
+            }
         });
         refused
     }
 
+    /// Ends the subscriptions to `ended` that have had all of its outputs, and returns their connections.
+    ///
+    /// Only the answer to the latest question may do this. An older one may call an incarnation unknown that has
+    /// begun since.
+    fn end(&mut self, desk: &mut Desk<'_>, context: &Path, ended: &Incarnation) -> Vec<ConnectionId> {
+        let Some(end) = &ended.end else { return Vec::new() };
+        let is_done = |subscriber: &mut Subscriber| match subscriber.cursor {
+            Cursor::At { n, incarnation } => incarnation == ended.number && n >= end.next,
+            Cursor::Starting { .. } => false,
+        };
+        let done: Vec<_> = self.subscribers.extract_if(.., is_done).map(|subscriber| subscriber.connection).collect();
+        let error = no_such_context(context, end.moved_to.clone());
+        for &connection in &done {
+            desk.to_clients.push((connection, NodeMessage::Ended { context: context.clone(), error: error.clone() }));
+        }
+        done
+    }
+
     fn deliver(&mut self, desk: &mut Desk<'_>, feed: Feed, congested: &HashSet<ConnectionId>) {
         self.next = self.next.max(feed.next);
+        self.current = self.current.max(feed.current);
         let output = |((stamp, data), n): ((_, serde_bytes::ByteBuf), u64)| {
             let data = Payload { encoding: Encoding::Binary, bytes: data.into_vec() };
             Arc::new(Output { context: feed.context.clone(), n, stamp, data })
         };
         let mut fetched: VecDeque<_> = feed.outputs.into_iter().zip(feed.first..).map(output).collect();
         if feed.token == 0 {
-            if self.recent.back().is_some_and(|last| last.n + 1 != feed.first) {
+            let follows = self.recent.back().is_some_and(|last| last.n + 1 == feed.first);
+            if !follows || self.recent_incarnation != feed.incarnation.number {
                 self.recent.clear();
+                self.recent_incarnation = feed.incarnation.number;
             }
             self.recent.drain(..self.recent.len().saturating_sub(MAX_RECENT));
             self.recent.append(&mut fetched);
         }
+        let oldest = feed.incarnation.end.as_ref().map_or(feed.oldest, |end| end.next.min(feed.oldest));
         let (first_live, mut allowance) = (if feed.token == 0 { feed.first } else { feed.next }, CATCH_UP_PER_FEED);
         for Subscriber { connection, cursor } in &mut self.subscribers {
-            let Cursor::At(n) = cursor else { continue };
+            let Cursor::At { n, incarnation } = cursor else { continue };
             if (*n < first_live && allowance == 0) || (!congested.is_empty() && congested.contains(connection)) {
                 continue;
             }
-            if *n < feed.oldest {
-                *n = feed.oldest;
+            if *n < oldest && *incarnation == feed.incarnation.number {
+                *n = oldest;
                 desk.to_clients.push((*connection, NodeMessage::Gap { context: feed.context.clone(), next: *n }));
             }
             let before = *n;
-            for outputs in [&fetched, &self.recent] {
+            for (outputs, emitter) in [(&fetched, feed.incarnation.number), (&self.recent, self.recent_incarnation)] {
+                if emitter != *incarnation {
+                    continue;
+                }
                 let Some(seen) = outputs.front().and_then(|first| n.checked_sub(first.n)) else { continue };
                 for output in outputs.iter().skip(seen as usize) {
                     desk.to_clients.push((*connection, NodeMessage::Output(output.clone())));
@@ -281,6 +373,26 @@ impl Topic {
             }
         }
     }
+}
+
+impl Start {
+    /// The incarnation that is meant, if this answer tells.
+    fn resolve(self, feed: &Feed) -> Option<u64> {
+        match (self.incarnation, self.from) {
+            (Some(incarnation), _) => Some(incarnation),
+            (None, Some(from)) if feed.incarnation.contains(from) => Some(feed.incarnation.number),
+            (None, Some(from)) if from < feed.next && feed.current > 0 => None,
+            (None, _) => Some(feed.current),
+        }
+    }
+}
+
+fn no_such_context(context: &Path, moved_to: Option<Path>) -> CallError {
+    let why = match &moved_to {
+        Some(path) => format!("{context} has moved to {path}"),
+        None => format!("there is no context {context}"),
+    };
+    CallError { moved_to, ..CallError::new(ErrorCode::NoSuchContext, why) }
 }
 
 #[cfg(test)]

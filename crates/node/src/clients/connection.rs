@@ -153,7 +153,6 @@ impl Connection {
                 figures.count_reply(reply, self.session.answered(reply).map(|arrived| now - arrived));
             }
             NodeMessage::Output(_) => figures.outputs += 1,
-            NodeMessage::Error { context: Some(context), .. } => self.session.unsubscribed(context),
             _ => {}
         }
         self.append(message);
@@ -204,9 +203,8 @@ impl Connection {
             *reviews += 1;
             return *reviews <= LINGER_REVIEWS;
         }
-        for reaction in self.session.review(desk) {
-            self.react(reaction, figures);
-        }
+        let reaction = self.session.review(desk);
+        self.react(reaction, figures);
         figures.evicted += u64::from(self.stalled >= STALLED_REVIEWS);
         self.stalled < STALLED_REVIEWS
     }

@@ -1,11 +1,11 @@
-//! What a WebSocket's caller may do: its token, its limits, and the calls and subscriptions that it has open.
+//! What a WebSocket's caller may do: its token, its limits, and the calls that it has open.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use loom_keys::Grant;
-use loom_lane::{ConnectionId, Lane};
+use loom_lane::{ConnectionId, Lane, Start};
 use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, NodeMessage, Path, Refusal, Reply, Role};
 use loom_units::{Moment, Now};
 
@@ -43,7 +43,6 @@ pub(super) struct Session {
     trusted_at: Moment,
     /// When each call in flight arrived, by a hash of its id.
     calls: HashMap<u64, Moment>,
-    subscriptions: HashSet<Path>,
 }
 
 /// What the connection must do about a message, beyond what the lane will say.
@@ -56,7 +55,7 @@ pub(super) enum Reaction {
 
 impl Session {
     pub(super) fn new(id: ConnectionId, grant: Option<Grant>, seat: Option<Seat>, now: Moment) -> Self {
-        Self { id, grant, seat, trusted_at: now, calls: HashMap::default(), subscriptions: HashSet::default() }
+        Self { id, grant, seat, trusted_at: now, calls: HashMap::default() }
     }
 
     pub(super) fn message_limit(&self) -> usize {
@@ -74,11 +73,11 @@ impl Session {
     pub(super) fn receive(&mut self, desk: &mut Desk, message: Result<ClientMessage, Refusal>) -> Reaction {
         match message {
             Ok(ClientMessage::Call(call)) => self.call(desk, call),
-            Ok(ClientMessage::Subscribe { context, from }) => self.subscribe(desk, context, from),
+            Ok(ClientMessage::Subscribe { context, from, incarnation }) => {
+                self.subscribe(desk, context, Start { from, incarnation })
+            }
             Ok(ClientMessage::Unsubscribe(context)) => {
-                if self.subscriptions.remove(&context) {
-                    desk.lane.handle_unsubscribe(self.id, &context);
-                }
+                desk.lane.handle_unsubscribe(self.id, &context);
                 Reaction::Nothing
             }
             Ok(ClientMessage::Auth(token)) => {
@@ -111,20 +110,23 @@ impl Session {
         Reaction::Nothing
     }
 
-    fn subscribe(&mut self, desk: &mut Desk, context: Path, from: Option<u64>) -> Reaction {
+    fn subscribe(&mut self, desk: &mut Desk, context: Path, start: Start) -> Reaction {
         let refuse = |context, error| Reaction::Answer(NodeMessage::Error { context: Some(context), error });
         let caller = match valid(&self.grant, desk) {
             Ok(grant) => &grant.caller,
-            Err(error) => return refuse(context, error),
+            Err(error) => {
+                desk.lane.handle_unsubscribe(self.id, &context);
+                return refuse(context, error);
+            }
         };
         let players_limit = desk.node.config.limits.player_subscriptions;
         let limit = if caller.role == Role::Player { players_limit } else { MAX_TRUSTED_SUBSCRIPTIONS };
-        if self.subscriptions.len() >= limit && !self.subscriptions.contains(&context) {
+        // Only the lane keeps the subscriptions. A second list would lag by the messages that it has yet to send.
+        if desk.lane.other_subscriptions(self.id, &context) >= limit {
             let why = format!("this connection may have {limit} subscriptions");
             return refuse(context, CallError::new(ErrorCode::Forbidden, why));
         }
-        self.subscriptions.insert(context.clone());
-        desk.lane.handle_subscribe(desk.now, self.id, caller, context, from);
+        desk.lane.handle_subscribe(desk.now, self.id, caller, context, start);
         Reaction::Nothing
     }
 
@@ -148,30 +150,18 @@ impl Session {
         self.calls.remove(&self.key(&reply.client, reply.seq))
     }
 
-    /// Notes that the lane refused or ended a subscription.
-    pub(super) fn unsubscribed(&mut self, context: &Path) {
-        self.subscriptions.remove(context);
-    }
-
     /// Called about once a second. A token that has expired takes its subscriptions with it, and then the socket.
-    pub(super) fn review(&mut self, desk: &mut Desk) -> Vec<Reaction> {
+    pub(super) fn review(&mut self, desk: &mut Desk) -> Reaction {
         self.calls.retain(|_, arrived| desk.now.moment - *arrived < LONGEST_CALL);
         if self.calls.is_empty() {
             self.calls.shrink_to_fit();
         }
         let Err(error) = valid(&self.grant, desk) else {
             self.trusted_at = desk.now.moment;
-            return Vec::new();
+            return Reaction::Nothing;
         };
-        let mut reactions = Vec::new();
-        for context in self.subscriptions.drain() {
-            desk.lane.handle_unsubscribe(self.id, &context);
-            reactions.push(Reaction::Answer(NodeMessage::Error { context: Some(context), error: error.clone() }));
-        }
-        if desk.now.moment - self.trusted_at > TOKEN_PATIENCE {
-            reactions.push(Reaction::Evict(error));
-        }
-        reactions
+        desk.lane.revoke_subscriptions(self.id, &error);
+        if desk.now.moment - self.trusted_at > TOKEN_PATIENCE { Reaction::Evict(error) } else { Reaction::Nothing }
     }
 
     fn key(&self, client: &str, seq: u64) -> u64 {

@@ -56,7 +56,11 @@ impl<'a> Reader<'a> {
 
     fn request(&mut self, tag: u8) -> Result<ClientMessage, Fault> {
         Ok(match tag {
-            tag::SUBSCRIBE => ClientMessage::Subscribe { context: self.path()?, from: self.optional_number()? },
+            tag::SUBSCRIBE => ClientMessage::Subscribe {
+                context: self.path()?,
+                from: self.optional_number()?,
+                incarnation: self.added(Self::optional_number)?,
+            },
             tag::UNSUBSCRIBE => ClientMessage::Unsubscribe(self.path()?),
             tag::PING => ClientMessage::Ping,
             tag::AUTH => ClientMessage::Auth(self.string()?.into()),
@@ -74,9 +78,13 @@ impl<'a> Reader<'a> {
                 data: self.payload()?,
             })),
             tag::HELLO => NodeMessage::Hello { node: self.string()?.into(), time: self.number()? },
-            tag::SUBSCRIBED => NodeMessage::Subscribed { context: self.path()?, next: self.number()? },
+            tag::SUBSCRIBED => NodeMessage::Subscribed {
+                context: self.path()?,
+                next: self.number()?,
+                incarnation: self.added(Self::number)?,
+            },
             tag::GAP => NodeMessage::Gap { context: self.path()?, next: self.number()? },
-            tag::ERROR => NodeMessage::Error { context: self.optional_path()?, error: self.error()? },
+            tag::ERROR => self.error_message()?,
             _ => return Ok(None),
         }))
     }
@@ -94,6 +102,20 @@ impl<'a> Reader<'a> {
         Ok(Reply { client, seq, outcome, via: (!via.is_empty()).then(|| via.into()) })
     }
 
+    fn error_message(&mut self) -> Result<NodeMessage, Fault> {
+        let (context, mut error) = (self.optional_path()?, self.error()?);
+        error.moved_to = self.added(Self::optional_path)?;
+        Ok(match (context, self.added(Self::byte)?) {
+            (Some(context), 1) => NodeMessage::Ended { context, error },
+            (context, _) => NodeMessage::Error { context, error },
+        })
+    }
+
+    /// Reads a field that an older sender ends its message without.
+    fn added<T: Default>(&mut self, read: fn(&mut Self) -> Result<T, Fault>) -> Result<T, Fault> {
+        if self.0.is_empty() { Ok(T::default()) } else { read(self) }
+    }
+
     fn error(&mut self) -> Result<CallError, Fault> {
         let (number, retry, after_ms) = (self.number()?, self.byte()? != 0, self.optional_number()?);
         let known = usize::try_from(number).ok().and_then(|index| ErrorCode::ALL.get(index).copied());
@@ -101,6 +123,7 @@ impl<'a> Reader<'a> {
             code: known.unwrap_or(ErrorCode::unknown(retry)),
             message: self.string()?.into(),
             after_ms: after_ms.map(|ms| ms.try_into().unwrap_or(u32::MAX)),
+            moved_to: None,
         })
     }
 

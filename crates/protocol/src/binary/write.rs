@@ -14,9 +14,10 @@ pub(crate) fn seal(start: usize, out: &mut Vec<u8>) {
 pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
     match message {
         ClientMessage::Call(call) => write_call(call, out),
-        ClientMessage::Subscribe { context, from } => Writer(out).message(tag::SUBSCRIBE, |body| {
+        ClientMessage::Subscribe { context, from, incarnation } => Writer(out).message(tag::SUBSCRIBE, |body| {
             body.string(context.as_str());
             body.optional_number(*from);
+            body.optional_number(*incarnation);
         }),
         ClientMessage::Unsubscribe(path) => Writer(out).message(tag::UNSUBSCRIBE, |body| body.string(path.as_str())),
         ClientMessage::Ping => Writer(out).message(tag::PING, |_| {}),
@@ -44,18 +45,23 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             body.string(node);
             body.number(*time);
         }),
-        NodeMessage::Subscribed { context, next } => writer.position(tag::SUBSCRIBED, context, *next),
-        NodeMessage::Gap { context, next } => writer.position(tag::GAP, context, *next),
+        NodeMessage::Subscribed { context, next, incarnation } => writer.message(tag::SUBSCRIBED, |body| {
+            body.string(context.as_str());
+            body.number(*next);
+            body.number(*incarnation);
+        }),
+        NodeMessage::Gap { context, next } => writer.message(tag::GAP, |body| {
+            body.string(context.as_str());
+            body.number(*next);
+        }),
         NodeMessage::Output(output) => writer.message(tag::OUTPUT, |body| {
             body.string(output.context.as_str());
             body.number(output.n);
             body.stamp(output.stamp);
             body.payload(&output.data);
         }),
-        NodeMessage::Error { context, error } => writer.message(tag::ERROR, |body| {
-            body.string(context.as_ref().map_or("", Path::as_str));
-            body.error(error);
-        }),
+        NodeMessage::Ended { context, error } => writer.error_message(Some(context), error, true),
+        NodeMessage::Error { context, error } => writer.error_message(context.as_ref(), error, false),
     }
 }
 
@@ -88,10 +94,12 @@ impl Writer<'_> {
         });
     }
 
-    fn position(&mut self, tag: u8, context: &Path, next: u64) {
-        self.message(tag, |body| {
-            body.string(context.as_str());
-            body.number(next);
+    fn error_message(&mut self, context: Option<&Path>, error: &CallError, ended: bool) {
+        self.message(tag::ERROR, |body| {
+            body.string(context.map_or("", Path::as_str));
+            body.error(error);
+            body.string(error.moved_to.as_ref().map_or("", Path::as_str));
+            body.0.push(ended.into());
         });
     }
 

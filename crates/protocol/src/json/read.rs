@@ -21,7 +21,8 @@ impl Fields<'_> {
         let message = match string("op", self.op).as_deref() {
             Ok("call") => return self.call().map(ClientMessage::Call),
             Ok("subscribe") => path("context", self.context).and_then(|context| {
-                Ok(ClientMessage::Subscribe { context, from: optional("from", self.from, number)? })
+                let incarnation = optional("incarnation", self.incarnation, number)?;
+                Ok(ClientMessage::Subscribe { context, from: optional("from", self.from, number)?, incarnation })
             }),
             Ok("unsubscribe") => path("context", self.context).map(ClientMessage::Unsubscribe),
             Ok("ping") => Ok(ClientMessage::Ping),
@@ -73,8 +74,13 @@ impl Fields<'_> {
                 data: payload(self.data.unwrap_or("null")),
             })),
             "hello" => NodeMessage::Hello { node: string("node", self.node)?.into(), time: time("time", self.time)? },
-            "subscribed" => NodeMessage::Subscribed { context: context()?, next: number("next", self.next)? },
+            "subscribed" => NodeMessage::Subscribed {
+                context: context()?,
+                next: number("next", self.next)?,
+                incarnation: optional("incarnation", self.incarnation, number)?.unwrap_or(0),
+            },
             "gap" => NodeMessage::Gap { context: context()?, next: number("next", self.next)? },
+            "error" if self.ended == Some("true") => NodeMessage::Ended { context: context()?, error: self.error()? },
             "error" => NodeMessage::Error { context: optional("context", self.context, path)?, error: self.error()? },
             _ => return Ok(None),
         }))
@@ -98,9 +104,9 @@ impl Fields<'_> {
     }
 
     fn error(&self) -> Result<CallError, Fault> {
-        let Reason { code, message, retry, after_ms, .. } = reason("error", self.error)?;
+        let Reason { code, message, retry, after_ms, moved_to } = reason("error", self.error)?;
         let known = ErrorCode::ALL.into_iter().find(|known| known.as_str() == code);
-        Ok(CallError { code: known.unwrap_or(ErrorCode::unknown(retry)), message, after_ms })
+        Ok(CallError { code: known.unwrap_or(ErrorCode::unknown(retry)), message, after_ms, moved_to })
     }
 }
 

@@ -6,10 +6,13 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
     let mut text = Text(out);
     match message {
         ClientMessage::Call(call) => return write_call(call, out),
-        ClientMessage::Subscribe { context, from } => {
+        ClientMessage::Subscribe { context, from, incarnation } => {
             text.path(r#"{"op":"subscribe","context":"#, context);
             if let Some(from) = from {
                 text.number(r#","from":"#, *from);
+            }
+            if let Some(incarnation) = incarnation {
+                text.number(r#","incarnation":"#, *incarnation);
             }
         }
         ClientMessage::Unsubscribe(context) => text.path(r#"{"op":"unsubscribe","context":"#, context),
@@ -41,9 +44,12 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             text.string(r#"{"op":"hello","node":"#, node);
             text.number(r#","time":"#, *time);
         }
-        NodeMessage::Subscribed { context, next } => {
+        NodeMessage::Subscribed { context, next, incarnation } => {
             text.path(r#"{"op":"subscribed","context":"#, context);
             text.number(r#","next":"#, *next);
+            if *incarnation > 0 {
+                text.number(r#","incarnation":"#, *incarnation);
+            }
         }
         NodeMessage::Output(output) => {
             text.path(r#"{"op":"output","context":"#, &output.context);
@@ -54,6 +60,11 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
         NodeMessage::Gap { context, next } => {
             text.path(r#"{"op":"gap","context":"#, context);
             text.number(r#","next":"#, *next);
+        }
+        NodeMessage::Ended { context, error } => {
+            text.path(r#"{"op":"error","context":"#, context);
+            text.error(error);
+            text.literal(r#","ended":true"#);
         }
         NodeMessage::Error { context, error } => {
             text.literal(r#"{"op":"error""#);
@@ -160,6 +171,9 @@ impl Text<'_> {
         self.literal(if error.code.is_retryable() { r#","retry":true"# } else { r#","retry":false"# });
         if let Some(after_ms) = error.after_ms {
             self.number(r#","after_ms":"#, after_ms.into());
+        }
+        if let Some(path) = &error.moved_to {
+            self.path(r#","moved_to":"#, path);
         }
         self.literal("}");
     }

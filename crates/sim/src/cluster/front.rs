@@ -48,7 +48,8 @@ impl Cluster {
         self.send_input(id, Input::Client(id, Box::new(message)));
     }
 
-    pub(crate) fn congest(&mut self, id: ConnectionId, congested: bool) {
+    /// Tells the node that a client has stopped reading, or reads again.
+    pub fn congest(&mut self, id: ConnectionId, congested: bool) {
         self.send_input(id, Input::Congestion(id, congested));
     }
 

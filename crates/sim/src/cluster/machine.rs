@@ -8,6 +8,7 @@ use std::time::Duration;
 use loom_engine::Application;
 use loom_lane::{
     ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorResponse, PacketClass, RequestId,
+    Start,
 };
 use loom_protocol::{Caller, ClientMessage, NodeMessage, Role};
 use loom_replica::Completion;
@@ -126,8 +127,8 @@ impl Core {
                 Input::Disk(completion) => lane.handle_disk(now, completion),
                 Input::Client(connection, message) => match *message {
                     ClientMessage::Call(call) => lane.handle_call(now, connection, &caller, call),
-                    ClientMessage::Subscribe { context, from } => {
-                        lane.handle_subscribe(now, connection, &caller, context, from)
+                    ClientMessage::Subscribe { context, from, incarnation } => {
+                        lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation })
                     }
                     ClientMessage::Unsubscribe(context) => lane.handle_unsubscribe(connection, &context),
                     ClientMessage::Auth(_) | ClientMessage::Ping => {}

@@ -53,11 +53,14 @@ impl Exchange {
     }
 }
 
-/// What one subscriber saw. It starts from the first output, and always resumes where it left off.
+/// What one subscriber saw. It starts from the first output, and always resumes where it left off. When its subscription
+/// ends, it subscribes to the next context to live at the same path.
 #[derive(Clone, Debug)]
 pub struct Feed {
     pub(crate) context: Path,
     pub(crate) outputs: Vec<(Moment, Output)>,
+    /// For each end: how many outputs came before it, and where the context went.
+    pub(crate) ends: Vec<(usize, Option<Path>)>,
     /// Whether it was away or cut off for so long that it was rightly told of a gap. It stops there.
     pub(crate) has_lapsed: bool,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use loom_lane::ConnectionId;
-use loom_protocol::{ClientMessage, NodeMessage, Path};
+use loom_protocol::{ClientMessage, ErrorCode, NodeMessage, Path};
 use loom_units::{Moment, Random};
 
 use super::{Feed, Line};
@@ -26,7 +26,7 @@ pub(crate) struct Subscriber {
 
 impl Subscriber {
     pub(crate) fn new(context: Path, random: Random) -> Self {
-        let feed = Feed { context, outputs: Vec::new(), has_lapsed: false };
+        let feed = Feed { context, outputs: Vec::new(), ends: Vec::new(), has_lapsed: false };
         Self { feed, line: Line::default(), is_congested: false, retry_at: Moment(0), random }
     }
 
@@ -45,10 +45,7 @@ impl Subscriber {
         let Some(connection) = self.line.connection else { return };
         if is_new {
             self.is_congested = false;
-            cluster.send(
-                connection,
-                ClientMessage::Subscribe { context: self.feed.context.clone(), from: Some(self.next()) },
-            );
+            self.subscribe(cluster);
         } else if if self.is_congested { self.random.one_in(20) } else { is_restless && self.random.one_in(400) } {
             self.is_congested = !self.is_congested;
             cluster.congest(connection, self.is_congested);
@@ -59,7 +56,7 @@ impl Subscriber {
         let (now, awaited) = (cluster.time(), self.next());
         tracing::info!(target: "calls", "a subscriber to {} gets {message:?}", self.feed.context);
         let is_in_turn = match &message {
-            NodeMessage::Subscribed { next, .. } => *next == awaited,
+            NodeMessage::Subscribed { next, incarnation, .. } => *next == awaited && *incarnation == self.incarnation(),
             NodeMessage::Output(output) => {
                 self.feed.outputs.push((now, (**output).clone()));
                 output.n == awaited
@@ -69,6 +66,11 @@ impl Subscriber {
                 self.line.hang_up(cluster);
                 now - self.feed.outputs.last().map_or(Moment(0), |(at, _)| *at) > RETENTION
             }
+            NodeMessage::Ended { error, .. } => {
+                self.feed.ends.push((self.feed.outputs.len(), error.moved_to.clone()));
+                self.subscribe(cluster);
+                error.code == ErrorCode::NoSuchContext
+            }
             NodeMessage::Error { .. } => {
                 self.retry_at = now + RETRY_WAIT;
                 self.line.hang_up(cluster);
@@ -77,6 +79,17 @@ impl Subscriber {
             NodeMessage::Hello { .. } | NodeMessage::Reply(_) => false,
         };
         demand("outputs", is_in_turn, || format!("a subscriber awaited output {awaited}, and got {message:?}"))
+    }
+
+    fn subscribe(&self, cluster: &mut Cluster) {
+        if let Some(connection) = self.line.connection {
+            let (context, from) = (self.feed.context.clone(), Some(self.next()));
+            cluster.send(connection, ClientMessage::Subscribe { context, from, incarnation: Some(self.incarnation()) });
+        }
+    }
+
+    fn incarnation(&self) -> u64 {
+        self.feed.ends.len() as u64
     }
 
     fn next(&self) -> u64 {

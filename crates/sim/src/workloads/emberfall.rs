@@ -9,7 +9,7 @@ use loom_units::Random;
 
 use super::{Exchange, Feed, Request, Workload};
 use crate::dice::Dice;
-use crate::verdict::Violation;
+use crate::verdict::{Violation, demand};
 
 const REGIONS: u32 = 2;
 const ROOMS: u32 = 3;
@@ -156,6 +156,7 @@ impl Workload for Emberfall {
         let mut history = history(events, exchanges);
         for (subscriber, feed) in (0..).zip(feeds) {
             let room = Room::of(&feed.context).expect("only rooms are watched");
+            demand("ends", feed.ends.is_empty(), || format!("a subscription to {room} was ended"))?;
             let mut sight = |at, seen| history.sight(Sighting { subscriber: subscriber.into(), room, at, seen });
             sight(Time(0), Seen::Subscribed { next: 1 });
             feed.outputs.iter().for_each(|(at, output)| sight(Time(at.0), Seen::output(output)));

@@ -86,6 +86,21 @@ fn a_missing_context_is_refused() {
 }
 
 #[test]
+fn a_subscription_ends_when_its_context_changes_owner_even_if_it_comes_back_at_once() {
+    let Region { path, rooms, mut socket, mut caller, .. } = Region::spread(shared());
+    let [old, new] = rooms.each_ref().map(|room| format!("{room}/player:p"));
+    let mut subscriber = subscribe(&shared().address(4), &old, None, 1);
+    let travels = [[0, 1], [1, 0]]
+        .map(|[from, to]| caller.call(&path, "travel", json!({"player": "p", "from": rooms[from], "to": rooms[to]})));
+    socket.settle_all(&travels);
+    let end = subscriber.receive();
+    assert_eq!([&end["op"], &end["context"]], ["error", &old]);
+    assert_eq!([&end["error"]["code"], &end["error"]["moved_to"]], ["no_such_context", &new]);
+    let again = subscriber.ask(&json!({"op": "subscribe", "context": old}));
+    assert_eq!(again, json!({"op": "subscribed", "context": old, "next": 1, "incarnation": 1}));
+}
+
+#[test]
 fn a_subscriber_misses_nothing_through_moves_and_failover() {
     let mut cluster = LocalCluster::start(options()).unwrap();
     let mut region = Region::spread(&cluster);

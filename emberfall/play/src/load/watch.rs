@@ -71,7 +71,7 @@ impl Watchers {
 
     pub(super) fn handle_message(&mut self, link: LinkId, message: &NodeMessage, now: Time, recorder: &mut Recorder) {
         let (context, seen, next) = match message {
-            NodeMessage::Subscribed { context, next } => (context, Seen::Subscribed { next: *next }, *next),
+            NodeMessage::Subscribed { context, next, .. } => (context, Seen::Subscribed { next: *next }, *next),
             NodeMessage::Gap { context, next } => (context, Seen::Gap { next: *next }, *next),
             NodeMessage::Output(output) => (&output.context, Seen::output(output), output.n + 1),
             _ => return,
@@ -147,7 +147,8 @@ impl Watchers {
 
     fn subscribe(&mut self, link: LinkId, room: Room, watcher: Watcher, network: &mut Network) {
         let context: Path = room.to_string().parse().expect("the runner's names are numbers");
-        let message = ClientMessage::Subscribe { context, from: watcher.next };
+        // A room is never deleted and never changes owner, so it has only one incarnation.
+        let message = ClientMessage::Subscribe { context, from: watcher.next, incarnation: None };
         network.send(link, |encoding, frame| encoding.append_client_message(&message, frame));
         self.linked.insert((link, room), Watcher { confirmed: false, ..watcher });
     }

@@ -33,7 +33,12 @@ impl Bench {
     fn resume(&mut self, from: u64) -> ConnectionId {
         let connection = ConnectionId(self.awaited.len() as u64);
         self.awaited.insert(connection, from);
-        self.subscriptions.subscribe(Moment(0), connection, Path::root(), Some(from));
+        self.subscriptions.subscribe(
+            Moment(0),
+            connection,
+            Path::root(),
+            Start { from: Some(from), incarnation: None },
+        );
         connection
     }
 
@@ -43,10 +48,12 @@ impl Bench {
         let desk = &mut Desk { now: Moment(0), router: &mut self.router, directory, to_clients };
         self.subscriptions.poll(desk);
         if let Some(Letter::FromGateway(_, Message::Watch(watch))) = desk.router.post.local.pop_front() {
-            let (Watch { context, token, from }, output) = (*watch, (Stamp::default(), Default::default()));
+            let (Watch { context, token, from, .. }, output) = (*watch, (Stamp::default(), Default::default()));
             let first = from.unwrap_or(NEXT);
             let outputs = vec![output; (NEXT - first).min(OUTPUTS_PER_FEED) as usize];
-            let feed = Feed { context, token, exists: true, oldest: 1, next: NEXT, first, outputs };
+            let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
+            let feed =
+                Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
             self.subscriptions.handle_feed(desk, feed);
         }
         for (connection, message) in to_clients.iter() {

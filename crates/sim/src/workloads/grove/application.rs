@@ -108,6 +108,7 @@ impl Branch {
                     stir(id);
                     self.outputs.emit(id);
                 }
+                Step::Announce(id) => self.outputs.emit(id),
                 Step::Send(id, to) => {
                     stir(id);
                     cx.send(&postbox(to)).receive(Letter::Sent(id));

@@ -44,15 +44,16 @@ pub(super) fn check(
         replay(&mut decided)?;
         return order(&decided);
     }
-    let mut root = replay(&mut decided)?;
+    replay(&mut decided)?;
     order(&decided)?;
     for feed in feeds {
-        outputs(&decided, feed, complete && !feed.has_lapsed && root.find(&feed.context).is_some())?;
+        outputs(&decided, feed, complete && !feed.has_lapsed)?;
+        ends(&decided, feed, complete && !feed.has_lapsed)?;
     }
     letters(&decided, complete)
 }
 
-fn replay(decided: &mut [Decided<'_>]) -> Result<Branch, Violation> {
+fn replay(decided: &mut [Decided<'_>]) -> Result<(), Violation> {
     let mut root = Branch::default();
     for Decided { event, exchange, outcome, deeds, .. } in decided {
         let expected = root.apply(event, deeds);
@@ -65,7 +66,7 @@ fn replay(decided: &mut [Decided<'_>]) -> Result<Branch, Violation> {
         };
         demand("replay", found == expected, || format!("{exchange}\n  but in stamp order it gives {expected:?}"))?;
     }
-    Ok(root)
+    Ok(())
 }
 
 /// Of two events that conflict on a digest, the one with the later stamp was not answered before the other was sent,
@@ -104,6 +105,25 @@ fn outputs(decided: &[Decided<'_>], feed: &Feed, complete: bool) -> Result<(), V
         }
     }
     seen.next().map_or(Ok(()), |output| Err(Violation::new("outputs", format!("no event emitted {output:?}"))))
+}
+
+/// Each time that a branch leaves the path, the subscriber is told where it went, right after its last output.
+fn ends(decided: &[Decided<'_>], feed: &Feed, complete: bool) -> Result<(), Violation> {
+    let (mut seen, mut emitted) = (feed.ends.iter(), 0);
+    for Decided { exchange, deeds, .. } in decided {
+        for deed in deeds {
+            match deed {
+                Deed::Emitted(at, _) if *at == feed.context => emitted += 1,
+                Deed::Left(at, to) if *at == feed.context => {
+                    let (end, due) = (seen.next(), (emitted, to.clone()));
+                    let is_right = end.map_or(!complete && feed.outputs.len() <= emitted, |end| *end == due);
+                    demand("ends", is_right, || format!("{at} gave {end:?} in place of {due:?} from\n  {exchange}"))?;
+                }
+                _ => {}
+            }
+        }
+    }
+    seen.next().map_or(Ok(()), |end| Err(Violation::new("ends", format!("nothing ended {} at {end:?}", feed.context))))
 }
 
 /// Each letter arrives exactly once, and one branch's letters to one postbox in order.

@@ -55,6 +55,9 @@ pub enum Step {
     Raise(String, String),
     /// Mixes an id, and emits it.
     Emit(u64),
+    /// Only emits an id. Such events need not conflict here, so only a script that makes them conflict elsewhere may
+    /// expect their outputs in stamp order.
+    Announce(u64),
     /// Mixes an id, and sends it to the postbox with this number.
     Send(u64, u64),
     /// Sets a timer that sends an id to the first postbox after so many ms. An odd id's repeats once.
@@ -211,7 +214,8 @@ impl Workload for Grove {
     }
 
     fn watched(&mut self) -> Vec<Path> {
-        let paths = ["/branch:a", "/branch:b", "/branch:a/branch:c", "/branch:b/branch:d"];
+        let paths =
+            ["/branch:a", "/branch:b", "/branch:a/branch:c", "/branch:b/branch:d", "/branch:b/branch:c/branch:a"];
         paths.iter().map(|path| path.parse().expect("these are paths")).collect()
     }
 

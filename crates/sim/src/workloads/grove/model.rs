@@ -26,6 +26,8 @@ pub(super) enum Deed {
     Stirred(Path),
     ReadDigest(Path),
     Emitted(Path, u64),
+    /// The branch at the first path was deleted, or went to the second.
+    Left(Path, Option<Path>),
     Sent {
         from: Path,
         to: u64,
@@ -52,6 +54,7 @@ impl Branch {
             GroveEvent::Survey(at) => Ok(root.find(at).ok_or("no_such_context")?.survey(at, deeds)),
             GroveEvent::Transplant { from, branch, to } => {
                 let moved = root.find(from).and_then(|from| from.branches.remove(branch)).ok_or("missing")?;
+                moved.leave(&child_path(from, branch), Some(child_path(to, branch)), deeds);
                 root.find(to).ok_or("missing")?.adopt(branch, moved).map(|()| Vec::new())
             }
             GroveEvent::Letters(_) => Ok(Vec::new()),
@@ -88,7 +91,7 @@ impl Branch {
             }
             match step {
                 Step::Mix(_) => {}
-                Step::Emit(id) => deeds.push(Deed::Emitted(at.clone(), *id)),
+                Step::Emit(id) | Step::Announce(id) => deeds.push(Deed::Emitted(at.clone(), *id)),
                 &Step::Send(id, to) => deeds.push(Deed::Sent { from: at.clone(), to, id }),
                 Step::Digest => {
                     seen.push(self.digest);
@@ -101,7 +104,11 @@ impl Branch {
                 Step::Ballast(bytes) => self.ballast = *bytes,
                 Step::Create(name) => seen.push(self.adopt(name, Self::default()).is_ok().into()),
                 Step::Delete(name) => {
-                    seen.push(self.branches.remove(name).map(|gone| gone.disarm(deeds)).is_some().into())
+                    seen.push(self.branches.contains_key(name).into());
+                    if let Some(gone) = self.branches.remove(name) {
+                        gone.leave(&child_path(at, name), None, deeds);
+                        gone.disarm(deeds);
+                    }
                 }
                 Step::Call(name, steps) => seen.extend(self.call(at, name, steps, deeds)?),
                 Step::Try(name, steps) => seen.extend(swallow(self.call(at, name, steps, deeds))?),
@@ -112,11 +119,14 @@ impl Branch {
                 }
                 Step::Sink(name, beneath) => {
                     let moved = self.branches.remove(name).ok_or("missing")?;
+                    moved.leave(&child_path(at, name), Some(child_path(&child_path(at, beneath), name)), deeds);
                     self.branches.get_mut(beneath).ok_or("missing")?.adopt(name, moved)?;
                 }
                 Step::Raise(name, beneath) => {
                     let moved = self.branches.get_mut(beneath).and_then(|owner| owner.branches.remove(name));
-                    self.adopt(name, moved.ok_or("missing")?)?;
+                    let moved = moved.ok_or("missing")?;
+                    moved.leave(&child_path(&child_path(at, beneath), name), Some(child_path(at, name)), deeds);
+                    self.adopt(name, moved)?;
                 }
                 Step::Arm(id, _) => {
                     self.timers.push(*id);
@@ -138,6 +148,13 @@ impl Branch {
         }
         self.branches.insert(name.to_owned(), branch);
         Ok(())
+    }
+
+    fn leave(&self, at: &Path, to: Option<Path>, deeds: &mut Vec<Deed>) {
+        for (name, branch) in &self.branches {
+            branch.leave(&child_path(at, name), to.as_ref().map(|to| child_path(to, name)), deeds);
+        }
+        deeds.push(Deed::Left(at.clone(), to));
     }
 
     fn disarm(self, deeds: &mut Vec<Deed>) {

@@ -18,7 +18,7 @@ impl Worker {
                 self.recorder.tally.note("subscription resumed at another node", 1);
                 self.watchers.handle_interruption(link, context, &mut self.calls.routes, &mut self.network);
             }
-            NodeMessage::Error { error, .. } => {
+            NodeMessage::Error { error, .. } | NodeMessage::Ended { error, .. } => {
                 self.recorder.tally.note(&format!("refused: {error}"), 1);
                 self.complaint.get_or_insert_with(|| error.to_string());
             }
