@@ -41,6 +41,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Timers and rolling upgrades, measured](timers-and-upgrades-measured.md): lateness, and an upgrade under load.
 - [The codecs](codecs.md): JSON and binary, and the parser that was not worth keeping.
 - [Order and failover in the clients](client-order-and-failover.md): sending again without reordering.
+- [The ends of subscriptions](ends-of-subscriptions.md): telling a context from the next one at its path.
 - [Reconnect storms](reconnect-storms.md): thousands of sockets on a starved network, and the gaps that they got.
 - [The dashboard](dashboard-heat-map.md): a heat map for 60,000 rooms, and charts without a collector.
 
@@ -50,6 +51,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [The worst window](the-worst-window.md): repair that hurt more than the failure, and the gaps between turns.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
+- [Filters that must match](filters-that-must-match.md): scripts that can't go empty, and two rules that nothing tested.
 - [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.
 - [What three readings found](review-findings.md): input that the simulator never makes.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.

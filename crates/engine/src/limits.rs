@@ -7,7 +7,8 @@
 /// The bytes of one context's own state, without what it owns.
 pub const STATE_BYTES: usize = 128 << 20;
 /// The bytes that one event writes, emits and sends. A change of owner writes the whole subtree twice, and a deletion
-/// the paths and names of its contexts and timers. Its result may take as many again.
+/// the paths and names of its contexts and timers. Either takes about 100 bytes more for each context.
+/// Its result may take as many again.
 pub const EVENT_BYTES: usize = 64 << 20;
 /// The reads, writes, calls and random numbers of one event. This also ends an endless loop that uses its context.
 pub const EVENT_STEPS: u32 = 5_000_000;

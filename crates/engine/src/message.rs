@@ -401,7 +401,7 @@ pub(crate) struct Returned {
 pub struct Resolution {
     pub(crate) attempt: AttemptId,
     /// None for an abort.
-    pub(crate) stamp: Option<Stamp>,
+    pub stamp: Option<Stamp>,
     /// The intents whose effects to apply, in order. The attempt's others are dropped.
     pub(crate) apply: Vec<u64>,
 }
@@ -413,12 +413,13 @@ pub struct Hold {
     pub(crate) age: Age,
     pub(crate) timeouts: u32,
     pub(crate) prefix: Path,
-    pub(crate) step: Step,
+    /// How far it goes.
+    pub step: Step,
 }
 
 /// How far a [`Hold`] goes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Step {
+pub enum Step {
     /// Stop nobody, and answer when the intents that write there now are gone.
     Trial,
     /// Keep new intents out, and answer when none writes there.
@@ -461,6 +462,13 @@ pub struct Chunk {
     pub(crate) batch: ByteBuf,
     /// On the last chunk, sent once the subtree is frozen.
     pub(crate) seal: Option<Seal>,
+}
+
+impl Chunk {
+    /// Whether the move has no chunk after this one.
+    pub fn is_last(&self) -> bool {
+        self.seal.is_some()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

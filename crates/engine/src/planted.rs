@@ -20,6 +20,10 @@ pub enum Bug {
     StaleRead,
     /// Timers fire 500 ms before their time.
     EarlyTimers,
+    /// The outputs of events across shards are numbered in the order in which their decisions arrive.
+    EarlyOutput,
+    /// A snapshot can still be read after a subtree has moved into it.
+    SnapshotOutlivesArrival,
 }
 
 thread_local! {

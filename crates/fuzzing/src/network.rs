@@ -148,7 +148,9 @@ fn peer_link_seeds() -> Vec<Vec<u8>> {
 
 /// Every kind of message between lanes: Raft's, the engines' and the cluster's.
 fn packet(input: &[u8]) {
-    loom_lane::describe_packet(input);
+    for message in loom_lane::read_packet(input) {
+        std::hint::black_box(format!("{message:?}"));
+    }
 }
 
 /// A header, and the tags of each kind of letter with small numbers for its fields.

@@ -27,8 +27,8 @@ use crate::copy::{Copy, Leading};
 pub use crate::driver::*;
 pub use crate::gateway::Start;
 use crate::gateway::{Calls, Desk, ERRANDS, Subscriptions};
-pub use crate::packet::describe_packet;
 use crate::packet::{Letter, Peer};
+pub use crate::packet::{PeerMessage, read_packet};
 use crate::post::Post;
 use crate::router::{Change, Router};
 

@@ -71,9 +71,46 @@ pub(crate) fn open(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Letter
     (VERSION.checked_sub(header.version)? <= 1).then_some((header, letters))
 }
 
-/// A packet's letters as text, for traces and for tests that hold chosen ones back.
-pub fn describe_packet(packet: &[u8]) -> Vec<String> {
-    open(packet).into_iter().flat_map(|(_, letters)| letters).map(|letter| format!("{letter:?}")).collect()
+/// A packet's messages, for traces and for tests that keep chosen ones back.
+pub fn read_packet(packet: &[u8]) -> impl Iterator<Item = PeerMessage> {
+    open(packet).into_iter().flat_map(|(_, letters)| letters).map(PeerMessage)
+}
+
+/// One message of a packet, as an onlooker sees it.
+pub struct PeerMessage(Letter);
+
+impl PeerMessage {
+    /// The message and its shard, if it passes between two replicas.
+    pub fn raft(&self) -> Option<(ShardId, &loom_replica::Message)> {
+        if let Letter::Raft(shard, message) = &self.0 { Some((*shard, message)) } else { None }
+    }
+
+    /// The message, if an engine sends it or is to get it.
+    pub fn engine(&self) -> Option<&loom_engine::Message> {
+        match &self.0 {
+            Letter::FromGateway(_, message) | Letter::ToGateway(_, message) | Letter::Between { message, .. } => {
+                Some(message)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether one engine sends it to another.
+    pub fn is_between_shards(&self) -> bool {
+        matches!(self.0, Letter::Between { .. })
+    }
+
+    /// The records that it spreads, if it is gossip.
+    pub fn gossip(&self) -> Option<&[loom_cluster::Record]> {
+        let Letter::Control(control) = &self.0 else { return None };
+        if let crate::control::Message::Membership(message) = &**control { message.gossip() } else { None }
+    }
+}
+
+impl std::fmt::Debug for PeerMessage {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ mod view;
 
 pub use changes::Changes;
 pub use disk::{Completion, Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
-pub use message::Message;
+pub use message::{Append, Message};
 pub use pages::Pages;
 pub use replica::Replica;
 pub use settings::{Host, Replication, Settings};

@@ -30,6 +30,21 @@ impl Message {
         }
     }
 
+    /// Its contents, if it is an append or a heartbeat.
+    pub fn append(&self) -> Option<&Append> {
+        if let Body::Append(append) = &self.body { Some(append) } else { None }
+    }
+
+    /// Whether it acknowledges an append or a heartbeat.
+    pub fn is_ack(&self) -> bool {
+        matches!(self.body, Body::Ack(_))
+    }
+
+    /// Whether it asks for a vote or a pre-vote.
+    pub fn asks_for_vote(&self) -> bool {
+        matches!(self.body, Body::AskVote { .. })
+    }
+
     /// The message's name in `docs/replication.md`, for traces.
     pub fn name(&self) -> &'static str {
         match &self.body {
@@ -96,15 +111,16 @@ pub(crate) enum Body {
 
 /// New entries or, with none, a heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Append {
+pub struct Append {
     pub(crate) previous: Position,
     /// Each one's term and data.
-    pub(crate) entries: Vec<(u64, Bytes)>,
-    pub(crate) committed: u64,
+    pub entries: Vec<(u64, Bytes)>,
+    /// The index up to which the leader has committed.
+    pub committed: u64,
     /// The last membership that all of its voters are known to hold.
     pub(crate) settled_version: u64,
     /// Admits a silent copy for this term. It may vote once it holds the entry with this index, committed.
-    pub(crate) admission: Option<u64>,
+    pub admission: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -222,6 +222,8 @@ impl<W: Workload> Simulation<W> {
 
     /// Heals the cluster, demands that it finishes all that was begun, and holds the run against every promise.
     pub fn finish(&mut self) -> Result<(), Violation> {
+        let unmatched = self.cluster.unmatched_filters();
+        demand("filters", unmatched.is_empty(), || format!("no packet matched at {}", unmatched.join(", or at ")))?;
         self.heal()?;
         self.await_replies()?;
         self.await_readiness()?;
@@ -288,7 +290,7 @@ impl<W: Workload> Simulation<W> {
         Ok(())
     }
 
-    /// Runs to `limit`, or until a script's sieve first holds a packet.
+    /// Runs to `limit`, or until a script's filter first holds a packet.
     fn advance(&mut self, limit: Moment) -> Result<(), Violation> {
         for client in &mut self.clients {
             client.poll(&mut self.cluster, &mut self.exchanges)?;

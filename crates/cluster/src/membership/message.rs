@@ -16,6 +16,13 @@ pub struct Message {
     pub(super) body: Body,
 }
 
+impl Message {
+    /// The records that it spreads, if it is gossip. A heartbeat has none.
+    pub fn gossip(&self) -> Option<&[Record]> {
+        if let Body::Gossip(delta) = &self.body { Some(&delta.records) } else { None }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Gossip(Delta),

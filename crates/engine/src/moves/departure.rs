@@ -157,7 +157,7 @@ impl Engine {
         state.totals.contexts = state.totals.contexts.saturating_sub(contexts(&tap));
         state.map.give(Route { prefix: prefix.clone(), shard, epoch: stamp.clock }, &mut state.log);
         self.moves.litter.extend(tap.pages.into_keys());
-        self.spoil_snapshots(&prefix);
+        assert!(!self.holds.pin(&prefix), "a snapshot of {prefix} began while it was frozen");
         self.log_decision(attempt, stamp, BTreeMap::from([(shard, Vec::new())]));
     }
 

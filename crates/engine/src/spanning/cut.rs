@@ -277,8 +277,13 @@ impl Engine {
         }
     }
 
-    /// This shard's share of `prefix` is changing, so no snapshot that overlaps it can be read any more.
+    /// A subtree has arrived at `prefix`, perhaps with writes from after a cut, so no snapshot that overlaps it can be
+    /// read any more. A departure needs no such rule: it waits for the snapshots to end, and none begins until it has.
     pub(crate) fn spoil_snapshots(&mut self, prefix: &Path) {
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::SnapshotOutlivesArrival) {
+            return;
+        }
         let granted =
             self.holds.0.iter().filter(|(_, held)| matches!(held.phase, Phase::Holding(_) | Phase::Cut { .. }));
         let spoilt: Vec<_> =

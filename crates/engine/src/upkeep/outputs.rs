@@ -139,6 +139,8 @@ impl Engine {
     /// An event across shards may be resolved here before one that it follows elsewhere. So its outputs wait for
     /// every open intent that may yet emit here with a lower stamp, and all later outputs wait behind them.
     pub(crate) fn emit(&mut self, slot: Slot, stamp: Stamp, data: &[u8], may_be_early: bool) {
+        #[cfg(feature = "planted")]
+        let may_be_early = may_be_early && !crate::planted::is_planted(crate::planted::Bug::EarlyOutput);
         let mut counter = self.output_counter(slot);
         if counter.held > 0 || (may_be_early && self.earliest_emitter(slot) < stamp.clock) {
             let key = join(&[HELD_OUTPUT, &stamp_bytes(stamp), &self.state.tick().clock.to_be_bytes()]);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::filters::Purpose;
 use super::machine::Input;
 use super::{Cluster, Happening, Harm, Packet, Weather};
 use crate::dice::{micros, ms};
@@ -125,9 +126,31 @@ impl Cluster {
         self.network.weather = weather;
     }
 
-    /// Keeps back each packet that `sieve` picks from now on. It replaces any earlier one.
-    pub fn hold(&mut self, sieve: impl FnMut(&Packet) -> bool + 'static) {
-        self.network.sieve = Some(Box::new(sieve));
+    /// Keeps back each packet that `filter` picks from now on, beside those that earlier filters pick. If it never
+    /// picks one, the run fails at its [finish](crate::Simulation::finish). So give each kind of packet its own filter.
+    #[track_caller]
+    pub fn hold(&mut self, filter: impl FnMut(&Packet) -> bool + 'static) {
+        self.network.filters.add(Purpose::Delay, filter);
+    }
+
+    /// Like [`Self::hold`], for packets that may never be sent, or that the script shows are not.
+    pub fn hold_if_any(&mut self, filter: impl FnMut(&Packet) -> bool + 'static) {
+        self.network.filters.add(Purpose::Guard, filter);
+    }
+
+    /// Like [`Self::hold`], but lets the packets pass and keeps a duplicate of each.
+    #[track_caller]
+    pub fn record(&mut self, filter: impl FnMut(&Packet) -> bool + 'static) {
+        self.network.filters.add(Purpose::Record, filter);
+    }
+
+    /// Hands over the packets that have been recorded.
+    pub fn take_recorded(&mut self) -> Vec<Packet> {
+        std::mem::take(&mut self.network.recorded)
+    }
+
+    pub(crate) fn unmatched_filters(&self) -> Vec<String> {
+        self.network.filters.unmatched()
     }
 
     /// The packets that have been kept back.
@@ -135,9 +158,9 @@ impl Cluster {
         &self.network.held
     }
 
-    /// Stops keeping packets back, and hands over those that were: to be dropped, or [released](Self::release).
+    /// Drops all filters, and hands over the packets that were kept back: to be dropped, or [released](Self::release).
     pub fn stop_holding(&mut self) -> Vec<Packet> {
-        self.network.sieve = None;
+        self.network.filters.clear();
         std::mem::take(&mut self.network.held)
     }
 

@@ -12,7 +12,7 @@ use crate::dice::{Dice, micros, ms};
 pub(crate) enum Arrival {
     Message(ConnectionId, NodeMessage),
     Answer(RequestId, OperatorResponse),
-    /// A script's sieve has kept back its first packet, and the script may want to act at this very moment.
+    /// A script's filter has kept back its first packet, and the script may want to act at this very moment.
     Held,
     /// The name of a check that the driver itself makes, and how it failed.
     Broken(&'static str, String),

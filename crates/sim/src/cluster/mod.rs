@@ -3,6 +3,7 @@
 mod agenda;
 mod disk;
 mod faults;
+mod filters;
 mod front;
 mod inspection;
 mod machine;
@@ -257,7 +258,7 @@ impl Cluster {
         self.fingerprint = Random(self.fingerprint ^ tail ^ self.time().0 ^ packet.bytes.len() as u64).next_u64();
         if tracing::enabled!(target: "packets", tracing::Level::INFO) {
             for message in packet.messages() {
-                tracing::info!(target: "packets", "-> n{} {message}", packet.to);
+                tracing::info!(target: "packets", "-> n{} {message:?}", packet.to);
             }
         }
     }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use loom_lane::LinkNews;
+use loom_lane::{LinkNews, PeerMessage};
 use loom_units::{LaneKey, Moment, NodeId};
 
+use super::filters::Filters;
 use super::machine::Input;
 use super::{Arrival, Cluster, Happening, MAX_NODES};
 use crate::dice::{Dice, micros, ms};
@@ -38,9 +39,9 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// Its messages, as `Debug` shows them.
-    pub fn messages(&self) -> Vec<String> {
-        loom_lane::describe_packet(&self.bytes)
+    /// Its messages.
+    pub fn messages(&self) -> impl Iterator<Item = PeerMessage> {
+        loom_lane::read_packet(&self.bytes)
     }
 
     /// The same packet, as if a stale route had sent it to another node.
@@ -48,13 +49,16 @@ impl Packet {
         Self { to, ..self }
     }
 
-    /// Whether one of its messages mentions this, such as `Resolve(`.
-    pub fn mentions(&self, text: &str) -> bool {
-        self.messages().iter().any(|message| message.contains(text))
+    /// Whether it has a message to or from an engine that passes `test`.
+    pub fn has_engine(&self, test: impl Fn(&loom_engine::Message) -> bool) -> bool {
+        self.messages().any(|message| message.engine().is_some_and(&test))
+    }
+
+    /// Whether it has a message between replicas that passes `test`.
+    pub fn has_raft(&self, test: impl Fn(&loom_replica::Message) -> bool) -> bool {
+        self.messages().any(|message| message.raft().is_some_and(|(_, message)| test(message)))
     }
 }
-
-pub(crate) type Sieve = Box<dyn FnMut(&Packet) -> bool>;
 
 #[derive(Default)]
 pub(crate) struct Network {
@@ -62,9 +66,10 @@ pub(crate) struct Network {
     pub(crate) weather: Weather,
     /// By sender, then receiver.
     pub(crate) routes: [[Route; MAX_NODES]; MAX_NODES],
-    /// A script's choice of packets to keep back, and those that it has kept.
-    pub(crate) sieve: Option<Sieve>,
+    /// A script's choice of packets, and those that it has kept back or recorded.
+    pub(crate) filters: Filters,
     pub(crate) held: Vec<Packet>,
+    pub(crate) recorded: Vec<Packet>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -81,7 +86,7 @@ impl Cluster {
         let Some(to) = self.index_of(to) else { return };
         let packet = Packet { from, to, lane, bytes };
         self.note_packet(&packet);
-        if self.network.sieve.as_mut().is_some_and(|sieve| sieve(&packet)) {
+        if self.network.filters.apply(&packet, &mut self.network.recorded) {
             self.arrivals.extend(self.network.held.is_empty().then_some(Arrival::Held));
             return self.network.held.push(packet);
         }

@@ -1,5 +1,6 @@
 //! A follow-up that is on its way while a backup's shards are held, each at a slightly different time.
 
+use loom_engine::Purpose;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Packet, Shape, Simulation, Violation};
 
@@ -17,7 +18,8 @@ fn race(part: Sieve, step: Sieve) -> Result<(), Violation> {
     for (context, node) in [("/", WORLD), ("/branch:a", SENDER), ("/postbox:1", RECEIVER)] {
         stage.place(&path(context), node)?;
     }
-    stage.cluster.hold(move |packet| part(packet) || step(packet));
+    stage.cluster.hold(part);
+    stage.cluster.hold(step);
     stage.call(GroveEvent::Run(path("/branch:a"), vec![Step::Send(1, 1)]))?;
     stage.await_held()?;
     stage.run_for(ms(50))?;
@@ -26,7 +28,7 @@ fn race(part: Sieve, step: Sieve) -> Result<(), Violation> {
     stage.run_until("the backup's step", |this| this.cluster.held().iter().any(step))?;
     stage.run_for(ms(10))?;
     let (steps, parts) = stage.cluster.stop_holding().into_iter().partition(step);
-    stage.cluster.hold(step);
+    stage.cluster.hold_if_any(step);
     stage.cluster.release(parts);
     stage.run_for(ms(40))?;
     stage.cluster.release(steps);
@@ -37,18 +39,24 @@ fn race(part: Sieve, step: Sieve) -> Result<(), Violation> {
     Ok(())
 }
 
+fn acknowledges_follow_up(packet: &Packet) -> bool {
+    packet.messages().any(|it| it.is_between_shards() && matches!(it.engine(), Some(Message::Response(..))))
+}
+
 #[test]
 fn one_that_arrives_after_its_receivers_cut_is_still_in_its_senders_outbox() -> Verdict {
     race(
-        |packet| packet.from == SENDER && packet.mentions("purpose: FollowUp"),
-        |packet| packet.to == SENDER && carries(packet, "Cut("),
+        |packet| {
+            packet.from == SENDER && carries!(packet, Message::Request(request) if request.purpose == Purpose::FollowUp)
+        },
+        |packet| packet.to == SENDER && carries!(packet, Message::Cut(..)),
     )
 }
 
 #[test]
 fn one_that_is_acknowledged_after_its_senders_hold_does_not_block_its_line() -> Verdict {
     race(
-        |packet| packet.from == RECEIVER && packet.to == SENDER && carries(packet, "Response("),
-        |packet| packet.to == RECEIVER && packet.mentions("step: Stop"),
+        |packet| packet.from == RECEIVER && packet.to == SENDER && acknowledges_follow_up(packet),
+        |packet| packet.to == RECEIVER && carries!(packet, Message::Hold(hold) if hold.step == loom_engine::Step::Stop),
     )
 }

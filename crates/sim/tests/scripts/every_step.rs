@@ -27,11 +27,9 @@ const MOST_STEPS: u64 = 64;
 
 /// A message to or from an engine, or an append that has entries.
 fn is_a_step(packet: &Packet) -> bool {
-    let is_append = |message: &String| message.contains("Append(") && !message.contains("entries: []");
-    carries(packet, "")
-        || packet.mentions("Request(")
-        || packet.mentions("Response(")
-        || packet.messages().iter().any(is_append)
+    is_between_shards(packet)
+        || carries!(packet, Message::Request(_) | Message::Response(..))
+        || packet.has_raft(|message| message.append().is_some_and(|append| !append.entries.is_empty()))
 }
 
 /// False if the exchange has fewer steps.
@@ -107,4 +105,14 @@ fn a_move_beside_a_travel_leaves_one_owner_whatever_befalls_any_step() {
         stage.ask(GATEWAY, "move", json!({"context": room_path(1), "node": node_name(SPARE)}));
         stage.send(travel(0, 0, 1));
     });
+}
+
+#[test]
+fn a_script_fails_if_one_of_its_filters_never_matches() -> Verdict {
+    let mut stage = stage()?;
+    hold_all!(stage, Message::Resolve(_));
+    hold_all!(stage, Message::Cut(..));
+    stage.call(travel(0, 0, 1))?;
+    assert_eq!(stage.finish().unwrap_err().check, "filters");
+    Ok(())
 }

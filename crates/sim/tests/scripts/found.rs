@@ -1,5 +1,7 @@
 //! Bugs that a seed found, each reduced to a script. `journal/simulator-bugs.md` tells their stories.
 
+use loom_cluster::{Record, ShardRecord};
+use loom_replica::Append;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Harm, Packet, Shape, Simulation, Violation, node_name};
 use serde_json::json;
@@ -14,7 +16,7 @@ fn a_trial_that_plants_a_context_where_it_uprooted_it_leaves_its_state_alone() -
     grove.place(&moved, SECOND)?;
     grove.call(GroveEvent::Run(moved.clone(), vec![Step::Mix(1)]))?;
     // The first attempt runs out of time, and a trial follows.
-    grove.hold_all("Branch(");
+    hold_all!(grove, Message::Branch(_));
     let transplant = grove.send(GroveEvent::Transplant { from: owner.clone(), branch: "c".into(), to: owner });
     grove.run_for(ms(150))?;
     grove.cluster.stop_holding();
@@ -61,9 +63,17 @@ fn a_machine_declared_lost_at_a_node_that_missed_its_last_restart_stays_lost() -
     stage.finish()
 }
 
+fn is_gossip(packet: &Packet) -> bool {
+    packet.messages().any(|message| message.gossip().is_some())
+}
+
+fn spreads(packet: &Packet, test: fn(&Record) -> bool) -> bool {
+    packet.messages().any(|message| message.gossip().is_some_and(|records| records.iter().any(test)))
+}
+
 /// Keeps back what a node gossips for a while, to be delivered after its death.
 fn late_gossip(stage: &mut Stage, node: usize) -> Result<Vec<Packet>, Violation> {
-    stage.cluster.hold(move |packet| packet.from == node && packet.mentions("Gossip"));
+    stage.cluster.hold(move |packet| packet.from == node && is_gossip(packet));
     stage.run_for(ms(600))?;
     Ok(stage.cluster.stop_holding())
 }
@@ -98,7 +108,9 @@ fn a_late_record_of_a_dead_machine_does_not_undo_its_being_declared_lost() -> Ve
     stage.cluster.kill(SPARE);
     stage.cluster.start(SPARE);
     let mut late = late_gossip(&mut stage, SPARE)?;
-    late.retain(|packet| packet.mentions(r#"name: "n4""#));
+    late.retain(|packet| {
+        spreads(packet, |record| matches!(record, Record::Node(node) if node.name == node_name(SPARE)))
+    });
     // After a blackout every record is one from a note, and the late one outranks them all.
     stage.destroy(SPARE);
     (0..7).for_each(|node| stage.cluster.power_off(node));
@@ -111,7 +123,7 @@ fn half_found(stage: &mut Stage) -> Result<(usize, usize), Violation> {
     // Two members get the first entries, and so believe in the shard. The other two never do.
     let mut believers = Vec::new();
     stage.cluster.hold(move |packet| {
-        if packet.from != founder || !packet.mentions("Append(") {
+        if packet.from != founder || !is_append(packet) {
             return false;
         }
         if believers.len() < 2 && !believers.contains(&packet.to) {
@@ -151,11 +163,14 @@ fn a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit()
     stage.cluster.kill(SPARE);
     stage.cluster.set_lanes(SPARE, 2);
     stage.cluster.start(SPARE);
-    let tells_commit = |packet: &Packet| packet.mentions("committed: 2,") && packet.mentions("admission: Some(2)");
+    let tells_commit = |packet: &Packet| {
+        packet.has_raft(|message| matches!(message.append(), Some(Append { committed: 2, admission: Some(2), .. })))
+    };
     let mut is_founding = false;
     stage.cluster.hold(move |packet| {
-        is_founding |= packet.mentions("term: 0, counter: 1");
-        is_founding && packet.from == SPARE && packet.to != SPARE && (packet.mentions("Gossip") || tells_commit(packet))
+        is_founding |=
+            spreads(packet, |record| matches!(record, Record::Shard(ShardRecord { term: 0, counter: 1, .. })));
+        is_founding && packet.from == SPARE && packet.to != SPARE && (is_gossip(packet) || tells_commit(packet))
     });
     stage.run_until("the first commit", |stage| stage.cluster.held().iter().any(tells_commit))?;
     stage.run_for(ms(20))?;

@@ -7,6 +7,7 @@ mod every_step;
 mod found;
 mod moves;
 mod operations;
+mod outputs;
 mod retries;
 mod spanning;
 mod stage;

@@ -8,7 +8,7 @@ use crate::stage::*;
 #[test]
 fn a_participant_answers_only_once_its_intent_is_committed() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.from == SECOND && packet.mentions("Append("));
+    stage.cluster.hold(|packet| packet.from == SECOND && is_append(packet));
     let journey = stage.send(travel(0, 0, 1));
     stage.run_for(ms(300))?;
     assert!(stage.outcome(journey).is_none());
@@ -22,7 +22,7 @@ fn a_participant_answers_only_once_its_intent_is_committed() -> Verdict {
 #[test]
 fn a_decision_outlives_both_leaders() -> Verdict {
     let mut stage = stage()?;
-    stage.hold_all("Resolve(");
+    hold_all!(stage, Message::Resolve(_));
     let journey = stage.send(travel(0, 0, 1));
     assert!(committed(&stage.reply(journey)?));
     stage.cluster.harm(FIRST, Harm::Wipe);
@@ -36,7 +36,7 @@ fn a_decision_outlives_both_leaders() -> Verdict {
 #[test]
 fn a_decision_and_its_intent_survive_checkpoints_and_a_blackout() -> Verdict {
     let mut stage = stage()?;
-    stage.hold_all("Resolve(");
+    hold_all!(stage, Message::Resolve(_));
     let journey = stage.send(travel(0, 0, 1));
     stage.reply(journey)?;
     // Enough other writes for every copy to checkpoint, and to trim both records from its log.
@@ -54,7 +54,7 @@ fn a_decision_and_its_intent_survive_checkpoints_and_a_blackout() -> Verdict {
 #[test]
 fn a_rerun_does_not_commit_the_first_attempts_intent() -> Verdict {
     let mut stage = stage()?;
-    stage.hold_all("Answer(");
+    hold_all!(stage, Message::Answer(_));
     let grant = stage.send(Event::Grant { room: room(0), player: name(0), gold: 7 });
     stage.await_held()?;
     let first_answer = stage.cluster.stop_holding();
@@ -69,14 +69,14 @@ fn a_rerun_does_not_commit_the_first_attempts_intent() -> Verdict {
 #[test]
 fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.to == FIRST && packet.mentions("Ack("));
+    stage.cluster.hold(|packet| packet.to == FIRST && packet.has_raft(|message| message.is_ack()));
     stage.run_for(ms(150))?;
     let old_acks = stage.cluster.stop_holding();
     // The old leader hears only those, again and again, and so believes that it still leads.
-    stage.cluster.hold(|packet| {
-        let is_cut = (packet.to == FIRST || packet.from == FIRST) && !packet.mentions("stamp: None");
-        is_cut || packet.mentions("stamp: Some") || carries(packet, "Ask") || is_candidacy_of(packet, SECOND)
-    });
+    stage.cluster.hold(|packet| (packet.to == FIRST || packet.from == FIRST) && !is_abort(packet));
+    hold_all!(stage, Message::Resolve(resolution) if resolution.stamp.is_some());
+    hold_all!(stage, Message::Ask { .. });
+    stage.cluster.hold_if_any(|packet| is_candidacy_of(packet, SECOND));
     let journey = stage.send(travel(0, 0, 1));
     for _ in 0..30 {
         stage.cluster.release(old_acks.clone());
@@ -84,7 +84,7 @@ fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     }
     assert!(stage.outcome(journey).is_some_and(committed));
     // The participant has not heard the decision, and a stale route takes its question to the old leader.
-    let question = stage.cluster.held().iter().rfind(|packet| carries(packet, "Ask")).unwrap();
+    let question = stage.cluster.held().iter().rfind(|packet| carries!(packet, Message::Ask { .. })).unwrap();
     stage.cluster.release(vec![question.clone().sent_to(FIRST)]);
     stage.run_for(ms(50))?;
     stage.release_all();
@@ -95,7 +95,8 @@ fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
 #[test]
 fn a_rejection_keeps_its_place_before_what_would_have_changed_it() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| carries(packet, "Resolve(") || is_candidacy_of(packet, REGION));
+    hold_all!(stage, Message::Resolve(_));
+    stage.cluster.hold(|packet| is_candidacy_of(packet, REGION));
     let grant = stage.send(Event::Grant { room: room(0), player: name(1), gold: 7 });
     let refused = stage.reply(grant)?;
     assert!(!committed(&refused));
@@ -111,7 +112,7 @@ fn a_rejection_keeps_its_place_before_what_would_have_changed_it() -> Verdict {
 #[test]
 fn a_wide_read_whose_hold_lapsed_runs_again() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.to == SECOND && carries(packet, "Cut("));
+    stage.cluster.hold(|packet| packet.to == SECOND && carries!(packet, Message::Cut(..)));
     let audit = stage.send(Event::Audit { on: Scope::Region(name(0)) });
     stage.await_held()?;
     let late_cut = stage.cluster.stop_holding();
@@ -124,9 +125,33 @@ fn a_wide_read_whose_hold_lapsed_runs_again() -> Verdict {
 }
 
 #[test]
+fn a_wide_read_does_not_see_a_context_that_came_to_a_shard_after_its_cut() -> Verdict {
+    let mut stage = stage()?;
+    stage.cluster.hold(|packet| packet.to == SECOND && carries!(packet, Message::Cut(..)));
+    stage.cluster.hold(|packet| packet.from == REGION && packet.to == SECOND && carries!(packet, Message::Branch(_)));
+    let audit = stage.send(Event::Audit { on: Scope::Region(name(0)) });
+    stage.await_held()?;
+    // The second room's shard is never cut, so a player whom the first room's snapshot has can enter it. The room then
+    // moves to the shard that has that snapshot.
+    let journey = stage.send(travel(0, 0, 1));
+    assert!(committed(&stage.reply(journey)?));
+    stage.place(&room_path(1), FIRST)?;
+    stage.release_all();
+    stage.reply(audit)?;
+    stage.finish()
+}
+
+#[cfg(feature = "planted")]
+#[test]
+fn a_planted_bug_that_lets_a_snapshot_outlive_an_arrival_is_caught() {
+    loom_engine::planted::plant(Some(loom_engine::planted::Bug::SnapshotOutlivesArrival));
+    assert_eq!(a_wide_read_does_not_see_a_context_that_came_to_a_shard_after_its_cut().unwrap_err().check, "replay");
+}
+
+#[test]
 fn a_wide_read_does_not_trust_a_leader_that_was_deposed_while_it_held() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.from == SECOND && carries(packet, "Holding("));
+    stage.cluster.hold(|packet| packet.from == SECOND && carries!(packet, Message::Holding(_)));
     let audit = stage.send(Event::Audit { on: Scope::Region(name(0)) });
     stage.await_held()?;
     stage.cluster.kill(SECOND);
@@ -141,7 +166,7 @@ fn a_wide_read_does_not_trust_a_leader_that_was_deposed_while_it_held() -> Verdi
 #[test]
 fn an_event_that_waits_for_a_silent_shard_holds_nobody_else_up() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.to == SECOND && carries(packet, ""));
+    stage.cluster.hold(|packet| packet.to == SECOND && is_between_shards(packet));
     let stuck = [Event::SetTax { region: name(0), percent: 9 }, Event::Audit { on: Scope::World }]
         .map(|event| stage.send(event));
     for _ in 0..20 {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use emberfall_check::{Event, Name, Room, Scope};
+pub(crate) use loom_engine::Message;
 use loom_protocol::{Outcome, Path, Stamp};
 use loom_sim::workloads::{Emberfall, Workload};
 use loom_sim::{Packet, Shape, Simulation, Ticket, Violation};
@@ -74,14 +75,38 @@ pub(crate) fn look(at: u32) -> Event {
     Event::Look { room: room(at) }
 }
 
-/// Whether the packet has a message of this kind from one engine to another.
-pub(crate) fn carries(packet: &Packet, kind: &str) -> bool {
-    packet.mentions(&format!("message: {kind}"))
+/// Whether the packet has a message to or from an engine that matches the pattern.
+macro_rules! carries {
+    ($packet:expr, $($pattern:tt)+) => {
+        $packet.has_engine(|message| matches!(message, $($pattern)+))
+    };
+}
+
+/// Keeps back every packet that [`carries`] such a message.
+macro_rules! hold_all {
+    ($stage:expr, $($pattern:tt)+) => {
+        $stage.cluster.hold(|packet| carries!(packet, $($pattern)+))
+    };
+}
+
+pub(crate) use {carries, hold_all};
+
+pub(crate) fn is_between_shards(packet: &Packet) -> bool {
+    packet.messages().any(|message| message.is_between_shards())
+}
+
+pub(crate) fn is_abort(packet: &Packet) -> bool {
+    carries!(packet, Message::Resolve(resolution) if resolution.stamp.is_none())
+}
+
+/// Whether the packet has an append or a heartbeat.
+pub(crate) fn is_append(packet: &Packet) -> bool {
+    packet.has_raft(|message| message.append().is_some())
 }
 
 /// Two shards that one lane leads exchange no packets, so a script that holds theirs must keep them apart.
 pub(crate) fn is_candidacy_of(packet: &Packet, node: usize) -> bool {
-    packet.from == node && packet.mentions("AskVote")
+    packet.from == node && packet.has_raft(|message| message.asks_for_vote())
 }
 
 pub(crate) fn stamp(outcome: &Outcome) -> Stamp {
@@ -99,7 +124,6 @@ pub(crate) trait Script<W: Workload> {
     /// Sends an event from a new client, through a node that no script harms.
     fn send(&mut self, event: W::Event) -> Ticket;
     fn reply(&mut self, ticket: Ticket) -> Result<Outcome, Violation>;
-    fn hold_all(&mut self, kind: &'static str);
     fn await_held(&mut self) -> Verdict;
     fn release_all(&mut self);
 }
@@ -113,10 +137,6 @@ impl<W: Workload> Script<W> for Simulation<W> {
     fn reply(&mut self, ticket: Ticket) -> Result<Outcome, Violation> {
         self.run_until("a reply", |this| this.outcome(ticket).is_some())?;
         Ok(self.outcome(ticket).unwrap().clone())
-    }
-
-    fn hold_all(&mut self, kind: &'static str) {
-        self.cluster.hold(move |packet| carries(packet, kind));
     }
 
     fn await_held(&mut self) -> Verdict {

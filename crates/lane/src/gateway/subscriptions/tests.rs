@@ -18,6 +18,7 @@ const OUTPUTS_PER_FEED: u64 = 1000;
 struct Bench {
     subscriptions: Subscriptions,
     router: Router,
+    existence: Existence,
     /// The number that each connection awaits.
     awaited: HashMap<ConnectionId, u64>,
 }
@@ -27,7 +28,7 @@ impl Bench {
         let mut router = Router::new(Post::new(NODE, 0, 1));
         router.routes.borrow_mut().root = Some(SHARD);
         router.hear(Moment(0), SHARD, NODE);
-        Self { subscriptions: Subscriptions::new(0), router, awaited: HashMap::default() }
+        Self { subscriptions: Subscriptions::new(0), router, existence: Existence::Exists, awaited: HashMap::default() }
     }
 
     fn resume(&mut self, from: u64) -> ConnectionId {
@@ -51,7 +52,8 @@ impl Bench {
             let (Watch { context, token, from, .. }, output) = (*watch, (Stamp::default(), Default::default()));
             let first = from.unwrap_or(NEXT);
             let outputs = vec![output; (NEXT - first).min(OUTPUTS_PER_FEED) as usize];
-            let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
+            let existence = self.existence.clone();
+            let incarnation = Incarnation { number: 0, first: 0, end: None };
             let feed =
                 Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
             self.subscriptions.handle_feed(desk, feed);
@@ -123,4 +125,22 @@ fn a_crowd_far_behind_catches_up_in_short_turns() {
     (0..500).for_each(|_| _ = bench.resume(1));
     (0..200).for_each(|_| assert!(bench.round_trip() < 10_000));
     assert!(bench.all_have_caught_up());
+}
+
+/// A node counts and revokes subscriptions by this list, while the refusal may not have reached its session yet.
+#[test]
+fn a_subscription_that_is_made_again_as_its_refusal_leaves_is_counted_and_can_be_revoked() {
+    let mut bench = Bench::new();
+    bench.existence = Existence::Missing(None);
+    let connection = bench.resume(NEXT);
+    assert_eq!(bench.round_trip(), 1);
+    bench.existence = Existence::Exists;
+    bench.subscriptions.subscribe(Moment(0), connection, Path::root(), Start::default());
+    bench.round_trip();
+    assert_eq!(bench.subscriptions.of(connection).map(HashSet::len), Some(1));
+
+    let mut sent = Vec::new();
+    bench.subscriptions.revoke(connection, &CallError::new(ErrorCode::Unauthorized, ""), &mut sent);
+    assert!(matches!(sent[..], [(_, NodeMessage::Ended { .. })]));
+    assert!(bench.subscriptions.topics.is_empty());
 }
