@@ -76,7 +76,7 @@ impl Error {
     pub fn moved_to(&self) -> Option<&Path> {
         match self {
             Self::Rejected { rejection, .. } => rejection.moved_to.as_ref(),
-            Self::Refused(error) | Self::Ended(error) => error.moved_to.as_ref(),
+            Self::Refused(error) | Self::Ended(error) => error.moved_to.as_deref(),
             _ => None,
         }
     }

@@ -155,7 +155,7 @@ pub struct CallError {
     /// With `no_such_context`: where the context went, if it changed owner lately. Only a gateway sets this, so it
     /// never passes between nodes.
     #[serde(skip)]
-    pub moved_to: Option<Path>,
+    pub moved_to: Option<Box<Path>>,
 }
 
 impl CallError {

@@ -78,7 +78,8 @@ fn binary_frames_are_as_documented() {
 
 #[test]
 fn the_end_of_a_subscription_is_as_documented() {
-    let error = CallError { moved_to: Some("/c:d".parse().unwrap()), ..CallError::new(ErrorCode::NoSuchContext, "m") };
+    let moved_to = Some(Box::new("/c:d".parse().unwrap()));
+    let error = CallError { moved_to, ..CallError::new(ErrorCode::NoSuchContext, "m") };
     let end = NodeMessage::Ended { context: "/a:b".parse().unwrap(), error };
     let error = r#"{"code":"no_such_context","message":"m","retry":false,"moved_to":"/c:d"}"#;
     let expected = format!(r#"{{"op":"error","context":"/a:b","error":{error},"ended":true}}"#);

@@ -48,7 +48,7 @@ fn error() -> impl Strategy<Value = CallError> {
 }
 
 fn subscription_error() -> impl Strategy<Value = CallError> {
-    (error(), option::of(path())).prop_map(|(error, moved_to)| CallError { moved_to, ..error })
+    (error(), option::of(path())).prop_map(|(error, moved_to)| CallError { moved_to: moved_to.map(Box::new), ..error })
 }
 
 fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {

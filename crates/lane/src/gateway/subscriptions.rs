@@ -392,7 +392,7 @@ fn no_such_context(context: &Path, moved_to: Option<Path>) -> CallError {
         Some(path) => format!("{context} has moved to {path}"),
         None => format!("there is no context {context}"),
     };
-    CallError { moved_to, ..CallError::new(ErrorCode::NoSuchContext, why) }
+    CallError { moved_to: moved_to.map(Box::new), ..CallError::new(ErrorCode::NoSuchContext, why) }
 }
 
 #[cfg(test)]

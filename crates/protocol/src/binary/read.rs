@@ -104,7 +104,7 @@ impl<'a> Reader<'a> {
 
     fn error_message(&mut self) -> Result<NodeMessage, Fault> {
         let (context, mut error) = (self.optional_path()?, self.error()?);
-        error.moved_to = self.added(Self::optional_path)?;
+        error.moved_to = self.added(Self::optional_path)?.map(Box::new);
         Ok(match (context, self.added(Self::byte)?) {
             (Some(context), 1) => NodeMessage::Ended { context, error },
             (context, _) => NodeMessage::Error { context, error },

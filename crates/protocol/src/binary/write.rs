@@ -98,7 +98,7 @@ impl Writer<'_> {
         self.message(tag::ERROR, |body| {
             body.string(context.map_or("", Path::as_str));
             body.error(error);
-            body.string(error.moved_to.as_ref().map_or("", Path::as_str));
+            body.string(error.moved_to.as_deref().map_or("", Path::as_str));
             body.0.push(ended.into());
         });
     }

@@ -106,7 +106,12 @@ impl Fields<'_> {
     fn error(&self) -> Result<CallError, Fault> {
         let Reason { code, message, retry, after_ms, moved_to } = reason("error", self.error)?;
         let known = ErrorCode::ALL.into_iter().find(|known| known.as_str() == code);
-        Ok(CallError { code: known.unwrap_or(ErrorCode::unknown(retry)), message, after_ms, moved_to })
+        Ok(CallError {
+            code: known.unwrap_or(ErrorCode::unknown(retry)),
+            message,
+            after_ms,
+            moved_to: moved_to.map(Box::new),
+        })
     }
 }
 

@@ -67,7 +67,7 @@ impl Subscriber {
                 now - self.feed.outputs.last().map_or(Moment(0), |(at, _)| *at) > RETENTION
             }
             NodeMessage::Ended { error, .. } => {
-                self.feed.ends.push((self.feed.outputs.len(), error.moved_to.clone()));
+                self.feed.ends.push((self.feed.outputs.len(), error.moved_to.as_deref().cloned()));
                 self.subscribe(cluster);
                 error.code == ErrorCode::NoSuchContext
             }
