@@ -41,4 +41,5 @@ protects its reads so that it can't be made to do so for ever.
   place in the queue. In a room that travellers never stop entering it would have starved. It now waits only for the
   intents that were there when it began. Found by reading, not by a test.
 - Asking whether a far room exists cost a commit round of its own before the call to it. The question is now assumed
-  to be answered yes, so both leave in one packet, and the run that counts has the true answer.
+  to be answered yes, so both leave in one packet, and the run that counts has the true answer. Guessing every time
+  made a search endless, so [a run now guesses once](same-answers-in-every-placement.md).
