@@ -8,7 +8,7 @@ use std::time::Duration;
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, Now, Random, ShardId};
 
-use crate::events::{Heat, Intake, Jobs};
+use crate::events::{Heat, Intake, Job, Jobs};
 use crate::mail::Mail;
 use crate::moves::Moves;
 use crate::run::{Lent, Runner};
@@ -16,7 +16,7 @@ use crate::spanning::{Decisions, Holds, Intents, Pace};
 use crate::state::{Blocker, Piece, State};
 use crate::stint::Stint;
 use crate::upkeep::{Agenda, Couriers, Outputs, Postponed, Sweep};
-use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Routes, Verdict};
+use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Mode, Routes, Verdict};
 
 /// How often timeouts are checked while anything is waiting.
 const TICK: Duration = Duration::from_millis(10);
@@ -36,6 +36,8 @@ pub struct Engine {
     pub(crate) now: Now,
     pub(crate) uncertainty: Uncertainty,
     pub(crate) random: Random,
+    /// A standalone world says which seed an event gets, so that it is the same on whichever shard the event runs.
+    pub(crate) fixed_seed: Option<u64>,
     pub(crate) state: Lent<State>,
     pub(crate) runner: Runner,
     pub(crate) mail: Mail,
@@ -139,6 +141,7 @@ impl Engine {
             now,
             uncertainty: Uncertainty::default(),
             random,
+            fixed_seed: None,
         })
     }
 
@@ -254,7 +257,13 @@ impl Engine {
         Stint::begin(self.settings.stopwatch, length)
     }
 
-    fn is_waiting(&self) -> bool {
+    /// Whether some event has yet to end here, or to let go of its locks. An open backup does not count.
+    pub(crate) fn is_within_event(&self) -> bool {
+        let is_event = |job: &Lent<Job>| !(job.is_backup() && matches!(job.mode, Mode::Snapshot(_)));
+        self.jobs.parked.values().any(is_event) || !self.intents.is_empty() || !self.decisions.is_empty()
+    }
+
+    pub(crate) fn is_waiting(&self) -> bool {
         !(self.jobs.is_empty()
             && self.intents.is_empty()
             && self.decisions.is_empty()

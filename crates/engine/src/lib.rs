@@ -40,7 +40,7 @@ pub use message::*;
 pub use moves::{Moved, Refusal};
 pub use routes::{Route, Routes};
 pub use run::{CallKind, Parcel, Reach, Scope};
-pub use standalone::Standalone;
+pub use standalone::{Layout, Standalone};
 pub use state::{Committed, Damaged, FieldId, read_map};
 pub use stint::Stopwatch;
 pub use upkeep::Timer;

@@ -1,73 +1,98 @@
-//! The engine without a cluster, for applications' own tests.
+//! Real engines without a cluster, for applications' own tests.
+//!
+//! Shards commit at once, and their messages take no time. Events run one after another, in an order and with a time and
+//! a seed that don't depend on the [`Layout`]. So the same calls must give the same answers in every layout, and any
+//! difference is a bug in Loom, or a handler that breaks the rules.
+
+mod follow_ups;
+mod layout;
+mod shard;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::{Call, Caller, Encoding, Outcome, Output, Path, Payload};
-use loom_units::{LaneKey, Moment, NodeId, Now, ShardId};
+use loom_units::{HashMap, LaneKey, Moment, NodeId, Now, Random, ShardId};
 
-use crate::{
-    Address, Application, Committed, Damaged, Engine, Message, Purpose, Request, Response, Routes, Settings, Watch,
-};
+use self::follow_ups::FollowUps;
+pub(crate) use self::layout::Handovers;
+pub use self::layout::Layout;
+use self::layout::ROOT_SHARD;
+use self::shard::Shard;
+use crate::upkeep::Hint;
+use crate::{Address, Application, Message, Purpose, Request, Response, Routes, Settings, Watch};
 
-const SHARD: ShardId = ShardId(0x100);
 const GATEWAY: Address = Address::Gateway(NodeId(1), LaneKey::FIRST);
-/// Follow-ups that keep causing each other would otherwise hang the test.
-const MAX_ROUNDS: usize = 1_000_000;
+const RETRY_WINDOW: Duration = Duration::from_secs(600);
+/// Follow-ups or timers that keep causing each other would otherwise hang the test.
+const MAX_EVENTS_AT_ONCE: usize = 1_000_000;
+/// The rounds of messages that one event may take, and how long it may wait for timeouts.
+const MAX_ROUNDS: usize = 10_000_000;
+const MAX_WAIT: Duration = Duration::from_secs(60);
 
-/// One shard that owns everything and commits at once, in memory: the real engine, for an application's tests.
+/// A world of shards in memory: the real engine and the real protocol between shards, for an application's tests.
 pub struct Standalone {
-    engine: Engine,
-    pages: Pages,
+    application: Arc<dyn Application>,
+    layout: Layout,
+    routes: Rc<RefCell<Routes>>,
+    /// The root's is the first. The other collections name shards by their place here.
+    shards: Vec<Shard>,
+    places: HashMap<ShardId, usize>,
+    /// `moment` also moves while an event waits for a timeout. `unix_ms`, which handlers see, moves only when told to.
     now: Now,
-    deadline: Moment,
     seq: u64,
-}
+    /// The seed of the next event to start. It changes whenever one ends.
+    seed: u64,
 
-#[derive(Clone, Default)]
-struct Pages(Rc<RefCell<BTreeMap<Vec<u8>, Vec<u8>>>>);
-
-impl Committed for Pages {
-    fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
-        Ok(self.0.borrow().get(page).cloned().unwrap_or_default())
-    }
-
-    fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
-        let pages = self.0.borrow();
-        let keys = pages.range::<[u8], _>((after.map_or(Bound::Included(prefix), Bound::Excluded), Bound::Unbounded));
-        Ok(keys.map(|(key, _)| key).take_while(|key| key.starts_with(prefix)).take(limit).cloned().collect())
-    }
+    /// The shards that have something to do now, and those that wait for a timeout. All others are left alone.
+    busy: BTreeSet<usize>,
+    waiting: BTreeSet<usize>,
+    /// Each shard's earliest timer.
+    timers: BTreeSet<(Hint, usize)>,
+    /// Each with its sender and its receiver.
+    letters: VecDeque<(ShardId, ShardId, Message)>,
+    follow_ups: FollowUps,
+    to_gateway: Vec<Message>,
 }
 
 impl Standalone {
-    /// An empty world whose clock stands at `unix_ms`.
+    /// An empty world of one shard, whose clock stands at `unix_ms`.
     pub fn new(application: Arc<dyn Application>, unix_ms: u64) -> Self {
-        let (pages, now, mut routes) = (Pages::default(), Now { moment: Moment(0), unix_ms }, Routes::default());
-        routes.root = Some(SHARD);
-        let settings = Settings {
-            shard: SHARD,
-            term: 1,
+        Self::with_layout(application, unix_ms, Layout::Together)
+    }
+
+    /// An empty world whose clock stands at `unix_ms`.
+    pub fn with_layout(application: Arc<dyn Application>, unix_ms: u64, layout: Layout) -> Self {
+        let mut routes = Routes::default();
+        routes.root = Some(ROOT_SHARD);
+        let mut world = Self {
             application,
-            beacon: Arc::default(),
-            stopwatch: None,
+            layout,
             routes: Rc::new(RefCell::new(routes)),
-            retry_window: Duration::from_secs(600),
-            resident_bytes: usize::MAX,
-            seed: 0,
+            shards: Vec::new(),
+            places: HashMap::default(),
+            now: Now { moment: Moment(0), unix_ms },
+            seq: 0,
+            seed: Random(0).next_u64(),
+            busy: BTreeSet::new(),
+            waiting: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            letters: VecDeque::new(),
+            follow_ups: FollowUps::default(),
+            to_gateway: Vec::new(),
         };
-        let engine = Engine::open(now, settings, Box::new(pages.clone())).expect("an empty store can be read");
-        Self { engine, pages, now, deadline: now.moment, seq: 0 }
+        world.place_of(ROOT_SHARD);
+        world
     }
 
     /// Admits and runs one event, then every follow-up that it leads to.
     pub fn call(&mut self, caller: &Caller, to: &Path, event: &str, args: Payload) -> Outcome {
         let admitted = match crate::admit_backup_event(caller, event) {
             Some(purpose) => purpose.map(|purpose| (purpose, None)),
-            None => self.engine.settings.application.admit(caller, to, event, &args).map(|home| (Purpose::Event, home)),
+            None => self.application.admit(caller, to, event, &args).map(|home| (Purpose::Event, home)),
         };
         let (purpose, home) = match admitted {
             Ok(admitted) => admitted,
@@ -77,20 +102,32 @@ impl Standalone {
         let (seq, at) = (self.seq, self.now.unix_ms);
         let call = Call { client: "test".into(), seq, at, ack: seq - 1, to: to.clone(), event: event.into(), args };
         let request = Request { ticket: seq, purpose, caller: caller.clone(), call, home, after: None, arrived_ms: at };
-        self.engine.handle(self.now, GATEWAY, Message::Request(Box::new(request)));
+        self.send_request(GATEWAY, Box::new(request));
         let outcome = self.settle().into_iter().find_map(|message| match message {
             Message::Response(_, Response::Done(outcome)) => Some(outcome),
             _ => None,
         });
-        outcome.expect("a lone shard answers every call")
+        outcome.unwrap_or_else(|| panic!("`{event}` at {to} was never answered"))
+    }
+
+    /// Gives the next event the seed and the time that it had elsewhere, to repeat it. No timer fires on the way there.
+    pub fn set_facts(&mut self, seed: u64, unix_ms: u64) {
+        self.seed = seed;
+        self.now.unix_ms = unix_ms;
     }
 
     /// Moves the clock on, firing timers as their times pass.
     pub fn advance(&mut self, by: Duration) {
-        let (start, end) = (self.now, self.now.moment + by);
-        while self.now.moment < end {
-            let moment = self.deadline.max(self.now.moment + Duration::from_millis(1)).min(end);
-            self.now = Now { moment, unix_ms: start.unix_ms + (moment - start.moment).as_millis() as u64 };
+        let start = self.now;
+        let mut passed = Duration::ZERO;
+        while passed < by {
+            let timer = self.timers.first().map(|(hint, _)| hint.due().saturating_sub(start.unix_ms));
+            let timeout = self.next_timeout().map(|timeout| passed + (timeout - self.now.moment));
+            let stop = timer.map(Duration::from_millis).into_iter().chain(timeout).fold(by, Duration::min);
+            let step = stop.max(passed + Duration::from_nanos(1)) - passed;
+            passed += step;
+            self.now.unix_ms = start.unix_ms + passed.as_millis() as u64;
+            self.pass_time(self.now.moment + step);
             self.settle();
         }
     }
@@ -100,7 +137,8 @@ impl Standalone {
         let mut outputs = Vec::new();
         loop {
             let watch = Watch { context: context.clone(), token: 1, from: Some(from), incarnation: None };
-            self.engine.handle(self.now, GATEWAY, Message::Watch(Box::new(watch)));
+            let owner = self.owner(context);
+            self.deliver(GATEWAY, owner, Message::Watch(Box::new(watch)));
             let feed = self.settle().into_iter().find_map(|message| match message {
                 Message::Feed(feed) if feed.token == 1 => Some(feed),
                 _ => None,
@@ -117,40 +155,162 @@ impl Standalone {
         }
     }
 
-    /// Works until nothing is left to do at this time, and returns what was sent to the gateway.
+    /// Runs the event that has begun, and then the timers that are due and the follow-ups, one after another. Returns what
+    /// was sent to the gateway.
     fn settle(&mut self) -> Vec<Message> {
-        let mut answers = Vec::new();
-        for _ in 0..MAX_ROUNDS {
-            self.deadline = self.engine.work(self.now, true);
-            let committing = self.engine.unsealed().is_some();
-            if committing {
-                self.commit();
-            }
-            let letters = std::mem::take(self.engine.outbox());
-            if !committing && letters.is_empty() && self.deadline > self.now.moment {
-                return answers;
-            }
-            for (to, message) in letters {
-                match to {
-                    Address::Shard(_) => self.engine.handle(self.now, Address::Shard(SHARD), message),
-                    Address::Gateway(..) => answers.push(message),
-                }
+        for _ in 0..MAX_EVENTS_AT_ONCE {
+            self.finish_event();
+            if let Some((hint, place)) = self.timers.first().filter(|(hint, _)| hint.due() <= self.now.unix_ms).cloned()
+            {
+                self.wake(place).engine.agenda.allow_next(&hint);
+            } else if let Some((from, request)) = self.follow_ups.take_next() {
+                self.send_request(from, request);
+            } else {
+                return std::mem::take(&mut self.to_gateway);
             }
         }
         panic!("follow-ups or timers keep causing each other without any time passing");
     }
 
-    fn commit(&mut self) {
-        let (batch, mut pages) = (self.engine.seal(), self.pages.0.borrow_mut());
-        for (key, run) in loom_pages::runs(&batch).flatten() {
-            let page = pages.entry(key.to_vec()).or_default();
-            if page.capacity() - page.len() < run.len() {
-                *page = loom_pages::fold(&[page]).expect("the engine wrote it");
-                page.reserve(page.len() + run.len());
+    /// Passes messages on, and waits for timeouts if it must, until nothing of an event is left on any shard.
+    fn finish_event(&mut self) {
+        let began = self.now.moment;
+        for _ in 0..MAX_ROUNDS {
+            while let Some((from, to, message)) = self.letters.pop_front() {
+                let place = self.place_of(to);
+                self.deliver(Address::Shard(from), place, message);
             }
-            page.extend_from_slice(run);
+            for place in std::mem::take(&mut self.busy) {
+                self.turn(place);
+            }
+            if self.busy.is_empty() && self.letters.is_empty() {
+                if !self.waiting.iter().any(|&place| self.shards[place].engine.is_within_event()) {
+                    return;
+                }
+                assert!(self.now.moment - began < MAX_WAIT, "an event is stuck between shards");
+                self.pass_time(self.next_timeout().expect("some shard is waiting"));
+            }
         }
-        self.engine.handle_commit();
+        panic!("shards keep calling each other without any time passing");
+    }
+
+    fn next_timeout(&self) -> Option<Moment> {
+        self.waiting.iter().map(|&place| self.shards[place].deadline).min()
+    }
+
+    fn pass_time(&mut self, until: Moment) {
+        self.now.moment = until;
+        self.busy.extend(self.waiting.iter().filter(|&&place| self.shards[place].deadline <= until));
+    }
+
+    fn turn(&mut self, place: usize) {
+        let now = self.now;
+        if !self.wake(place).turn(now) {
+            self.busy.remove(&place);
+        }
+        self.collect(place);
+        let shard = &mut self.shards[place];
+        if shard.engine.is_waiting() || shard.engine.postponed.len() > 0 {
+            self.waiting.insert(place);
+        } else {
+            self.waiting.remove(&place);
+        }
+        let next_timer = shard.engine.agenda.earliest();
+        if next_timer != shard.next_timer {
+            if let Some(former) = std::mem::replace(&mut shard.next_timer, next_timer.clone()) {
+                self.timers.remove(&(former, place));
+            }
+            self.timers.extend(next_timer.map(|hint| (hint, place)));
+        }
+    }
+
+    /// Makes a shard ready for use, and has it take a turn in this round.
+    fn wake(&mut self, place: usize) -> &mut Shard {
+        self.busy.insert(place);
+        let shard = &mut self.shards[place];
+        shard.catch_up(self.now);
+        shard.engine.fixed_seed = Some(self.seed);
+        shard
+    }
+
+    fn deliver(&mut self, from: Address, place: usize, message: Message) {
+        let now = self.now;
+        self.wake(place).engine.handle(now, from, message);
+        self.collect(place);
+    }
+
+    fn send_request(&mut self, from: Address, request: Box<Request>) {
+        let owner = self.owner(request.home());
+        self.deliver(from, owner, Message::Request(request));
+    }
+
+    /// Takes in what a shard has just done.
+    fn collect(&mut self, place: usize) {
+        self.complete_handovers(place);
+        let engine = &mut self.shards[place].engine;
+        for _ in 0..engine.take_counts().events {
+            self.seed = Random(self.seed).next_u64();
+        }
+        let sender = engine.settings.shard;
+        for (to, message) in std::mem::take(engine.outbox()) {
+            match (to, message) {
+                (Address::Gateway(..), message) => self.to_gateway.push(message),
+                // A redirect would change a follow-up's place in the order, so each goes straight to its receiver.
+                (_, Message::Request(request)) => {
+                    if let Some((from, repeat)) = self.follow_ups.add(Address::Shard(sender), request) {
+                        self.send_request(from, repeat);
+                    }
+                }
+                (_, Message::Release(release)) => {
+                    let receiver = self.layout.shard_of(release.receiver.as_str());
+                    self.letters.push_back((sender, receiver, Message::Release(release)));
+                }
+                (Address::Shard(receiver), message) => self.letters.push_back((sender, receiver, message)),
+            }
+        }
+    }
+
+    /// The shard that owns `path`, once every shard on the way down to it has given it away.
+    fn owner(&mut self, path: &Path) -> usize {
+        if self.layout != Layout::Together {
+            for prefix in path.lineage().collect::<Vec<_>>().into_iter().rev() {
+                let place = self.place_of(self.layout.shard_of(prefix));
+                self.shards[place].check_ownership(path);
+                self.complete_handovers(place);
+            }
+        }
+        self.place_of(self.layout.shard_of(path.as_str()))
+    }
+
+    fn complete_handovers(&mut self, source: usize) {
+        for (route, wanted) in self.shards[source].take_handovers() {
+            self.wake(source);
+            let destination = self.place_of(route.shard);
+            let shard = self.wake(destination);
+            shard.take_over(route);
+            shard.check_ownership(&wanted);
+            self.complete_handovers(destination);
+        }
+    }
+
+    /// Opens the shard if it is new.
+    fn place_of(&mut self, shard: ShardId) -> usize {
+        *self.places.entry(shard).or_insert_with(|| {
+            let settings = Settings {
+                shard,
+                term: 1,
+                application: self.application.clone(),
+                beacon: Arc::default(),
+                stopwatch: None,
+                routes: self.routes.clone(),
+                retry_window: RETRY_WINDOW,
+                resident_bytes: usize::MAX,
+                seed: shard.0,
+            };
+            self.busy.insert(self.shards.len());
+            self.shards.push(Shard::open(self.now, settings, self.layout));
+            self.shards.len() - 1
+        })
     }
 }
 

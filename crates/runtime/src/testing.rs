@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Application, Failure, Placement, Scope, Standalone, Undelivered};
+use loom_engine::{Application, Failure, Layout, Placement, Scope, Standalone, Undelivered};
 use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Role};
 use serde::de::DeserializeOwned;
 pub use serde_json::{Value, json};
@@ -38,10 +38,22 @@ pub struct Declined {
 }
 
 impl<R: Root> Sandbox<R> {
-    /// A world with nothing but its root.
+    /// A world with nothing but its root, in which every context will have a shard of its own.
+    ///
+    /// So every call between contexts is encoded, and handlers are run as often as they may be in a cluster.
     pub fn new() -> Self {
+        Self::with_layout(Layout::Apart)
+    }
+
+    /// A world with all its contexts on one shard. It gives the same answers as [`Self::new`], with the same times and
+    /// random numbers, but each handler runs once and a backtrace shows its callers.
+    pub fn together() -> Self {
+        Self::with_layout(Layout::Together)
+    }
+
+    fn with_layout(layout: Layout) -> Self {
         let code = Arc::new(Build(application::<R>().into()));
-        Self { engine: Standalone::new(code.clone(), START_MS).into(), code, root: PhantomData }
+        Self { engine: Standalone::with_layout(code.clone(), START_MS, layout).into(), code, root: PhantomData }
     }
 
     /// The root's methods, internal ones too. See [`Self::at`].

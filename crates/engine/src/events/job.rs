@@ -163,7 +163,7 @@ impl Engine {
             caller,
             time_ms: self.now.unix_ms,
             maybe_later_ms: self.uncertainty.later_ms,
-            seed: self.random.next_u64(),
+            seed: self.fixed_seed.unwrap_or_else(|| self.random.next_u64()),
             voice,
             upgrades: false,
         }

@@ -6,8 +6,8 @@ use loom_protocol::{CallError, Role, Stamp};
 use super::*;
 use crate::state::layout::{self, EXISTS};
 use crate::{
-    AttemptId, Branch, CallRef, EventFacts, Failure, FieldId, Mode, Placement, Reach, Resolution, Scope, Timer,
-    Undelivered, limits,
+    AttemptId, Branch, CallRef, Committed, Engine, EventFacts, Failure, FieldId, Mode, Placement, Reach, Resolution,
+    Scope, Timer, Undelivered, limits,
 };
 
 /// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel. `store` sets
@@ -85,6 +85,12 @@ fn world() -> Standalone {
     Standalone::new(Arc::new(Obliging), 1_000_000)
 }
 
+/// Has the engine work until it is done, and returns what it has sent. For tests that play its peers themselves.
+fn settle(world: &mut Standalone) -> Vec<Message> {
+    while world.shards[0].turn(world.now) {}
+    world.shards[0].engine.outbox().drain(..).map(|(_, message)| message).collect()
+}
+
 fn player() -> Caller {
     Caller { subject: "someone".into(), role: Role::Player }
 }
@@ -96,24 +102,24 @@ fn args(value: &impl serde::Serialize) -> Payload {
 #[test]
 fn a_path_that_would_not_fit_the_map_is_not_moved() {
     let path = "/a:b".repeat(Cells::MAX_KEY).parse().unwrap();
-    assert!(world().engine.start_move(path, ShardId(0x200), "hot".into(), Vec::new()).is_err());
+    assert!(world().shards[0].engine.start_move(path, ShardId(0x200), "hot".into(), Vec::new()).is_err());
 }
 
 #[test]
 fn a_burst_of_large_results_is_spread_over_entries_in_order() {
     let (mut world, calls) = (world(), 64);
-    world.settle();
+    settle(&mut world);
     for seq in 1..=calls {
         let (at, to, args) = (world.now.unix_ms, Path::root(), args(&(1_usize << 20)));
         let call = Call { client: "burst".into(), seq, at, ack: seq - 1, to, event: "reply".into(), args };
         let after = (seq > 1).then(|| crate::Predecessor { seq: seq - 1, home: None });
         let request =
             Request { ticket: seq, purpose: Purpose::Event, caller: player(), call, home: None, after, arrived_ms: at };
-        world.engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
+        world.shards[0].engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
     }
-    world.engine.work(world.now, true);
-    assert!(world.engine.unsealed().unwrap() < 32 << 20);
-    let answered = world.settle().into_iter().map(|message| match message {
+    world.shards[0].engine.work(world.now, true);
+    assert!(world.shards[0].engine.unsealed().unwrap() < 32 << 20);
+    let answered = settle(&mut world).into_iter().map(|message| match message {
         Message::Response(ticket, Response::Done(Outcome::Ok(..))) => ticket,
         _ => 0,
     });
@@ -139,23 +145,27 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             draws: Vec::new(),
             wants_provisional: false,
         };
-        world.engine.handle(world.now, Address::Shard(coordinator), Message::Branch(Box::new(branch)));
-        world.settle();
+        world.shards[0].engine.handle(world.now, Address::Shard(coordinator), Message::Branch(Box::new(branch)));
+        settle(&mut world);
     }
-    let intents = crate::state::read_table(&world.pages, layout::INTENTS_PAGE).unwrap();
+    let intents = crate::state::read_table(&world.shards[0].pages, layout::INTENTS_PAGE).unwrap();
     let numbers: Vec<_> = intents.scan(&[]).map(|(key, _)| u64::from_be_bytes(key.try_into().unwrap())).collect();
     assert_eq!(numbers.len(), 40);
     // A coordinator repeats its resolution until that is confirmed.
     for _ in 0..3 {
         for (attempt, &number) in attempts.clone().zip(&numbers) {
             let resolution = Resolution { attempt, stamp: Some(Stamp::default()), apply: vec![number] };
-            world.engine.handle(world.now, Address::Shard(coordinator), Message::Resolve(Box::new(resolution)));
+            world.shards[0].engine.handle(
+                world.now,
+                Address::Shard(coordinator),
+                Message::Resolve(Box::new(resolution)),
+            );
         }
-        assert!(world.engine.unsealed().unwrap() < 32 << 20);
-        world.settle();
+        assert!(world.shards[0].engine.unsealed().unwrap() < 32 << 20);
+        settle(&mut world);
     }
-    assert!(world.engine.is_settled());
-    assert!(world.pages.read(&layout::page_key(&Path::root())).unwrap().len() > 40 << 20);
+    assert!(world.shards[0].engine.is_settled());
+    assert!(world.shards[0].pages.read(&layout::page_key(&Path::root())).unwrap().len() > 40 << 20);
 }
 
 #[test]
@@ -234,7 +244,7 @@ fn a_forged_parcel_is_rejected() {
 #[test]
 fn the_sweep_keeps_up_with_addresses_where_no_context_lives() {
     let (mut world, a_second) = (world(), 2000);
-    world.engine.settings.retry_window = Duration::from_secs(2);
+    world.shards[0].engine.settings.retry_window = Duration::from_secs(2);
     for number in 0..20 * a_second {
         world.call(&player(), &format!("/gone:{number:05}").parse().unwrap(), "reply", args(&0));
         world.advance(Duration::from_millis(number % 2));
@@ -248,10 +258,11 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
     let (mut world, window, a_second) = (world(), Duration::from_secs(40), 100);
     for second in 0..400 {
         if second % 5 == 0 {
-            let old = &world.engine.settings;
+            let old = &world.shards[0].engine.settings;
             let (application, beacon, routes) = (old.application.clone(), old.beacon.clone(), old.routes.clone());
             let settings = Settings { term: old.term + 1, retry_window: window, application, beacon, routes, ..*old };
-            world.engine = Engine::open(world.now, settings, Box::new(world.pages.clone())).unwrap();
+            world.shards[0].engine =
+                Engine::open(world.now, settings, Box::new(world.shards[0].pages.clone())).unwrap();
         }
         for number in 0..a_second {
             world.call(&player(), &format!("/gone:{number}-{second}").parse().unwrap(), "reply", args(&0));
@@ -263,7 +274,8 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
 }
 
 fn pages_left(world: &Standalone) -> u64 {
-    world.pages.0.borrow().values().filter(|page| !loom_pages::fold(&[page]).unwrap().is_empty()).count() as u64
+    world.shards[0].pages.0.borrow().values().filter(|page| !loom_pages::fold(&[page]).unwrap().is_empty()).count()
+        as u64
 }
 
 /// Offers a call of a new client at each of these homes, and runs a turn of 20 ms. Returns whose backlogs were reported.
@@ -274,11 +286,11 @@ fn turn_with_calls(world: &mut Standalone, homes: impl Iterator<Item = u64>) -> 
         let call = Call { client, seq: 1, at: world.now.unix_ms, ack: 0, to, event: "reply".into(), args: args(&0) };
         let (ticket, purpose, caller) = (world.seq, Purpose::Event, player());
         let request = Request { ticket, purpose, caller, call, home: None, after: None, arrived_ms: world.now.unix_ms };
-        world.engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
+        world.shards[0].engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
     }
-    world.engine.work(world.now, true);
+    world.shards[0].engine.work(world.now, true);
     world.now.moment = world.now.moment + Duration::from_millis(20);
-    let backlogs = world.engine.outbox().drain(..).filter_map(|(_, message)| match message {
+    let backlogs = world.shards[0].engine.outbox().drain(..).filter_map(|(_, message)| match message {
         Message::Backlog(backlog) => Some(backlog.home),
         _ => None,
     });
@@ -288,7 +300,7 @@ fn turn_with_calls(world: &mut Standalone, homes: impl Iterator<Item = u64>) -> 
 /// Offers more calls than a turn runs, for a second of turns.
 fn backlogs_when_swamped(home_of: impl Fn(u64) -> u64) -> Vec<Option<Path>> {
     let (mut world, mut serials) = (world(), 1..);
-    world.settle();
+    settle(&mut world);
     let mut told: Vec<_> =
         (0..50).flat_map(|_| turn_with_calls(&mut world, serials.by_ref().take(1200).map(&home_of))).collect();
     told.dedup();
@@ -333,9 +345,12 @@ fn old_outputs_are_forgotten_even_with_subscribers_and_sooner_without() {
 #[test]
 fn homes_that_wait_for_another_shard_do_not_shut_the_door_on_a_burst_of_others() {
     let mut world = world();
-    world.settle();
+    settle(&mut world);
     for home in 0..4 {
-        world.engine.intake.update(&format!("/kind:{home}").parse().unwrap(), |home| home.attempts = u32::MAX);
+        world.shards[0]
+            .engine
+            .intake
+            .update(&format!("/kind:{home}").parse().unwrap(), |home| home.attempts = u32::MAX);
     }
     let mut told = Vec::new();
     for bystanders in [[50; 25].as_slice(), &[600, 50, 50]].concat() {
@@ -348,11 +363,12 @@ fn homes_that_wait_for_another_shard_do_not_shut_the_door_on_a_burst_of_others()
 fn a_turn_of_slow_handlers_ends_in_time() {
     thread_local!(static READINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
     let mut world = world();
-    world.settle();
+    settle(&mut world);
     // It is read about once for each call, which so seems to take a millisecond.
-    world.engine.settings.stopwatch = Some(|| loom_units::Moment(READINGS.replace(READINGS.get() + 1) * 1_000_000));
-    world.engine.take_counts();
+    world.shards[0].engine.settings.stopwatch =
+        Some(|| loom_units::Moment(READINGS.replace(READINGS.get() + 1) * 1_000_000));
+    world.shards[0].engine.take_counts();
     turn_with_calls(&mut world, std::iter::repeat_n(0, 2000));
-    let events = world.engine.take_counts().events;
+    let events = world.shards[0].engine.take_counts().events;
     assert!((20..60).contains(&events), "{events}");
 }

@@ -29,6 +29,7 @@ pub(crate) use map::{Map, Piece, descendants};
 pub(crate) use scan::Scan;
 
 use crate::backup::Listing;
+use crate::standalone::Handovers;
 use crate::{AttemptId, Beacon, Route};
 
 /// What a resident page costs beyond its cells.
@@ -63,6 +64,8 @@ pub(crate) struct State {
     /// Once set, nothing more is sealed, so nothing that rests on a misread page is ever shown.
     pub(crate) damaged: bool,
     pub(crate) resident_bytes: usize,
+    /// Only in a standalone world.
+    pub(crate) handovers: Option<Handovers>,
     beacon: Arc<Beacon>,
     index: Index,
     eviction_hand: Slot,
@@ -124,6 +127,7 @@ impl State {
             committed,
             damaged: false,
             resident_bytes: 0,
+            handovers: None,
             beacon,
             index: Index::default(),
             eviction_hand: 0,
@@ -190,8 +194,17 @@ impl State {
         slots.into_iter().for_each(|slot| self.prefetch(slot));
     }
 
+    /// In a standalone world, gives `path` away if it is to be on another shard.
+    pub(crate) fn keep_to_layout(&mut self, path: &Path) {
+        if let Some(handovers) = &mut self.handovers {
+            self.totals.clock += 1;
+            handovers.give_away(path, self.totals.clock, &mut self.map, &mut self.log);
+        }
+    }
+
     #[cold]
     fn load_page(&mut self, path: &Path) -> Option<Slot> {
+        self.keep_to_layout(path);
         if !self.map.owns(path) {
             return None;
         }

@@ -97,6 +97,10 @@ impl Hint {
         Self { due: 0, path: path.clone(), name: String::new() }
     }
 
+    pub(crate) fn due(&self) -> u64 {
+        self.due
+    }
+
     fn key(&self) -> Key {
         join(&[&self.due.to_be_bytes(), self.path.as_str().as_bytes(), b" ", self.name.as_bytes()])
     }
@@ -126,13 +130,30 @@ pub(crate) struct Agenda {
     far: BTreeMap<u64, u64>,
     /// New hints up to this bucket go straight into `near`.
     horizon: u64,
+    /// How many more hints may be acted on. Only a standalone world limits that, to put all shards' timers in one order.
+    allowed: usize,
 }
 
 impl Agenda {
     pub(crate) fn load(state: &State) -> Result<Self, Damaged> {
         let pages = state.committed.keys(AGENDA_PAGES, None, usize::MAX)?;
         let buckets = pages.iter().filter_map(|page| Some((u64::from_be_bytes(*page.last_chunk()?), 0)));
-        Ok(Self { near: BTreeSet::new(), far: buckets.collect(), horizon: 0 })
+        Ok(Self { near: BTreeSet::new(), far: buckets.collect(), horizon: 0, allowed: usize::MAX })
+    }
+
+    pub(crate) fn pause(&mut self) {
+        self.allowed = 0;
+    }
+
+    /// Lets a paused agenda act on what [`Self::earliest`] gave. A bucket is loaded in any case.
+    pub(crate) fn allow_next(&mut self, earliest: &Hint) {
+        self.allowed = usize::from(self.near.first() == Some(earliest));
+    }
+
+    /// The next hint, or one that stands for the start of a bucket that must be loaded first.
+    pub(crate) fn earliest(&self) -> Option<Hint> {
+        let start = |bucket| Hint { due: bucket * BUCKET_MS, path: Path::root(), name: String::new() };
+        self.far.keys().next().map(start).into_iter().chain(self.near.first().cloned()).min()
     }
 
     pub(crate) fn deadline(&self, now: Moment, unix_ms: u64) -> Moment {
@@ -207,9 +228,10 @@ impl Engine {
         let stint = self.stint(Stint::LONG);
         for _ in (0..TURN_BUDGET).take_while(|_| !stint.is_over()) {
             let is_due = self.agenda.near.first().is_some_and(|hint| hint.due <= reached_ms);
-            if !is_due || self.jobs.parked.len() >= MAX_WAITING {
+            if !is_due || self.jobs.parked.len() >= MAX_WAITING || self.agenda.allowed == 0 {
                 return loadable.is_some();
             }
+            self.agenda.allowed -= 1;
             match self.agenda.near.pop_first() {
                 Some(Hint { due: 0, path, .. }) => self.couriers.look_at(path),
                 Some(hint) => {

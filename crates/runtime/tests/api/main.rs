@@ -4,6 +4,7 @@ mod evolution;
 mod fields;
 mod handlers;
 mod later;
+mod placement;
 mod tree;
 
 fn name(text: &str) -> loom::Name {
