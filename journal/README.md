@@ -24,6 +24,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Trusting a disk after a restart](rejoining.md): old and empty disks, and the arguments that lost writes in tests.
 - [Scrubbing](scrubbing.md): finding damage to pages that nobody reads.
 - [The disk](storage.md): one log for the node, one page store for each copy.
+- [Never deleting on a guess](never-deleting-on-a-guess.md): what counts as damage, where damaged files wait, and a library that panics twice.
 
 ## Nodes and the cluster
 - [Membership without a registry](no-registry.md): gossip along fixed rings, placing copies, and founding.

@@ -18,7 +18,7 @@ mod steward;
 
 pub use balancer::{Balancer, Decline, Heat, Holdings, Move, Offer, Sample, Why};
 pub use directory::{Cursor, Directory};
-pub use membership::{Action, Identity, InitError, Membership, Message};
+pub use membership::{Action, FormerCluster, Identity, InitError, Membership, Message};
 pub use overview::{Advice, Capacity, NodeSummary, Overview, ShardState, ShardSummary};
 pub use record::*;
 pub use steward::{Order, Steward};

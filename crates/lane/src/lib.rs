@@ -71,11 +71,12 @@ impl Lane {
         let mut random =
             Random(Random(node.identity.nonce).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
         let host = Host { node: NodeId::of(&node.identity.name), disk, settings: node.tuning.copies.clone() };
-        let saved = host.disk.saved_copies()?.into_iter();
-        let copies = saved
-            .map(|saved| (saved.shard, Copy::new(Replica::open(now.moment, host.clone(), saved, random.next_u64()))));
+        let mut copies = BTreeMap::new();
+        for saved in host.disk.saved_copies()? {
+            copies.insert(saved.shard, Copy::new(Replica::open(now.moment, host.clone(), saved, random.next_u64())?));
+        }
         Ok(Self {
-            copies: copies.collect(),
+            copies,
             router: Router::new(Post::new(host.node, index, node.identity.lanes)),
             calls: Calls::new(random.next_u64()),
             subscriptions: Subscriptions::new(random.next_u64()),

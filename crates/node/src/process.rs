@@ -28,6 +28,7 @@ const ACCEPT_BACKLOG: i32 = 65_535;
 const STOP_LIMIT: Duration = Duration::from_secs(10);
 /// Lets the front write the last HTTP responses.
 const LAST_WORDS: Duration = Duration::from_millis(10);
+const LIMITS_ADVICE: &str = "the node can't start; check its limits on threads, open files and memory";
 
 /// Runs a node until SIGTERM or SIGINT. It sets up logging and starts its own threads: call it from a plain `main`,
 /// and end the process when it returns.
@@ -37,15 +38,11 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
     let (config, ports) = Config::open(args)?;
     let lanes = config.settings.identity.lanes;
 
-    let front = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(lanes.div_ceil(LANES_PER_FRONT_THREAD))
-        .thread_name("front")
-        .enable_all()
-        .build()?;
-    let polls = (0..lanes).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
+    let front = start_front(lanes).context(LIMITS_ADVICE)?;
+    let polls = (0..lanes).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>().context(LIMITS_ADVICE)?;
     let mailboxes =
         polls.iter().map(|poll| Ok(Arc::new(Mailbox::new(Waker::new(poll.registry(), Source::Mailbox.into())?))));
-    let mailboxes = mailboxes.collect::<std::io::Result<Vec<_>>>()?;
+    let mailboxes = mailboxes.collect::<std::io::Result<Vec<_>>>().context(LIMITS_ADVICE)?;
     let storage = open_storage(&config, mailboxes.clone())?;
     let (notify, notices) = mpsc::channel();
     let node =
@@ -70,6 +67,14 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
         std::mem::forget(storage);
     }
     outcome
+}
+
+/// `tokio` panics if it gets no thread.
+fn start_front(lanes: usize) -> anyhow::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(lanes.div_ceil(LANES_PER_FRONT_THREAD)).thread_name("front").enable_all();
+    let Ok(built) = catch_unwind(AssertUnwindSafe(|| builder.build())) else { bail!("can't start a thread") };
+    Ok(built?)
 }
 
 fn log_start(config: &Config) {
@@ -112,7 +117,7 @@ fn spawn(
             }
         });
     });
-    spawned.map(drop).context("can't start a thread")
+    spawned.map(drop).context("can't start a thread").context(LIMITS_ADVICE)
 }
 
 fn open_front(node: &Arc<Node>, ports: Ports) -> anyhow::Result<()> {

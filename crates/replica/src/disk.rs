@@ -35,6 +35,25 @@ pub trait Disk {
     fn read_note(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError>;
     /// Replaces a note, atomically and durably, in order with other notes. [`Completion::Note`] follows.
     fn write_note(&self, name: &str, value: Vec<u8>);
+    /// The damaged files that the node keeps, for all its lanes. A disk without files keeps none.
+    fn set_aside(&self) -> Vec<SetAside> {
+        Vec::new()
+    }
+    /// Queues the removal of one of those. Nothing follows, and asking twice does no harm.
+    fn discard(&self, _item: SetAside) {}
+}
+
+/// The one note that outlives damage to the log, which takes the others with it. Writing it is slow. If it is lost
+/// too, reading it gives [`DiskError::Damaged`].
+pub const CLUSTER_ID_NOTE: &str = "cluster-id";
+
+/// A damaged log or page store that is no longer used, and is kept until its replicas have been rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SetAside {
+    /// Tells it from the others.
+    pub number: u64,
+    /// Whose page store it is, or `None` for a log, which held all of the node's shards.
+    pub shard: Option<ShardId>,
 }
 
 /// Takes a page's key and the page, and says whether to go on.
@@ -76,7 +95,7 @@ pub enum PageJob {
         /// a chunk of a snapshot, which its sender has paced.
         paced: bool,
     },
-    /// Drops the record and every page.
+    /// Drops the record and every page. A store in which the disk has found damage is set aside.
     Clear,
 }
 

@@ -20,7 +20,10 @@ mod settings;
 mod view;
 
 pub use changes::Changes;
-pub use disk::{Completion, Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
+pub use disk::{
+    CLUSTER_ID_NOTE, Completion, Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy,
+    SetAside,
+};
 pub use message::{Append, Message};
 pub use pages::Pages;
 pub use replica::Replica;

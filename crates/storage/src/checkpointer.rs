@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use loom_replica::{Completion, DiskError, Outcome, PageJob};
+use loom_replica::{Completion, DiskError, Outcome, PageJob, SetAside};
 use loom_units::ShardId;
 
 use crate::{RETRY_INTERVAL, Shared};
@@ -25,6 +25,7 @@ const NICENESS: i32 = 5;
 pub(crate) enum Request {
     Pages(ShardId, PageJob),
     PurgeLog,
+    Discard(SetAside),
 }
 
 pub(crate) struct Checkpointer {
@@ -86,6 +87,11 @@ impl Checkpointer {
                     self.queues.push_back(Queue { shard, jobs: [job].into(), progress: None, retry_at: Instant::now() })
                 }
             },
+            Request::Discard(item) => {
+                if let Err(error) = self.shared.set_aside.discard(item) {
+                    tracing::warn!(%error, "damaged data that is no longer needed can't be removed");
+                }
+            }
             Request::PurgeLog if Instant::now() < self.next_purge => {}
             Request::PurgeLog => {
                 if let Err(error) = self.shared.log.purge() {
@@ -121,7 +127,7 @@ impl Checkpointer {
     /// One transaction of the queue's first job. True if it was the last.
     fn step(&mut self, queue: &mut Queue) -> Result<bool, DiskError> {
         let PageJob::Fold { changes, record, .. } = &queue.jobs[0] else {
-            return self.shared.stores.clear(queue.shard).map(|()| true);
+            return self.shared.stores.clear(queue.shard, &self.shared.set_aside).map(|()| true);
         };
         let Progress { keys, .. } = queue.progress.get_or_insert_with(|| Progress {
             began: Instant::now(),

@@ -5,7 +5,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use loom_replica::{CLUSTER_ID_NOTE, DiskError};
+
 use crate::OpenError;
+use crate::guard::{classify, seal, unseal};
 
 /// The version of everything in the folder.
 pub(crate) const FORMAT: &str = "1";
@@ -28,7 +31,8 @@ impl Folder {
             let holder = fs::read_to_string(folder.join("lock")).unwrap_or_default();
             return Err(OpenError::InUse { folder, holder });
         };
-        match read_identity(&folder) {
+        let identity = unless_missing(fs::read(folder.join("identity"))).map_err(refused)?;
+        match identity.as_deref().and_then(parse_identity) {
             Some((found, _)) if found != FORMAT => return Err(OpenError::OtherFormat { folder, found }),
             Some((_, owner)) if owner != node => return Err(OpenError::OtherNode { folder, owner }),
             Some(_) => {}
@@ -39,6 +43,30 @@ impl Folder {
 
     pub(crate) fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// The note that outlives the log.
+    pub(crate) fn read_cluster_id(&self) -> Result<Option<Vec<u8>>, DiskError> {
+        let sealed = unless_missing(fs::read(self.path.join(CLUSTER_ID_NOTE))).map_err(|error| classify(&error))?;
+        sealed.map(|sealed| unseal(CLUSTER_ID_NOTE.as_bytes(), &sealed).map(Vec::from)).transpose()
+    }
+
+    pub(crate) fn write_cluster_id(&self, value: &[u8]) -> io::Result<()> {
+        let path = self.path.join(CLUSTER_ID_NOTE);
+        let draft = path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&seal(CLUSTER_ID_NOTE.as_bytes(), value.to_vec()))?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        flush_listing(&self.path)
+    }
+}
+
+/// Tells a file that is not there from one that can't be used now.
+pub(crate) fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }
 
@@ -63,9 +91,9 @@ fn take_lock(path: &Path) -> io::Result<Option<File>> {
     Ok(None)
 }
 
-/// The format and the node's name, unless the file is missing or damaged.
-fn read_identity(folder: &Path) -> Option<(String, String)> {
-    let text = fs::read_to_string(folder.join("identity")).ok()?;
+/// The format and the node's name, unless the file is damaged.
+fn parse_identity(bytes: &[u8]) -> Option<(String, String)> {
+    let text = str::from_utf8(bytes).ok()?;
     let mut values = text.lines().filter_map(|line| Some(line.split_once(' ')?.1));
     let (format, node) = (values.next()?, values.next()?);
     (text == identity(format, node)).then(|| (format.to_owned(), node.to_owned()))

@@ -1,18 +1,18 @@
 //! Turns the libraries' panics into errors, and seals small values with a checksum.
 //!
-//! Both `raft-engine` and `redb` may panic on a damaged file, and the former does on a failed flush. A node that
-//! died of that would meet the same file at its next start.
+//! Both `raft-engine` and `redb` may panic on a damaged file. The former also does on a failed flush, and when it gets
+//! no thread. So a panic is no proof of damage, and each caller says what it means.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use loom_replica::DiskError;
 
-/// Runs `body`, and reports a panic as damage.
-pub(crate) fn contain<T>(body: impl FnOnce() -> Result<T, DiskError>) -> Result<T, DiskError> {
-    catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| {
+/// Runs `body`, and returns the message of its panic as an error.
+pub(crate) fn contain<T>(body: impl FnOnce() -> T) -> Result<T, String> {
+    catch_unwind(AssertUnwindSafe(body)).map_err(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(DiskError::Damaged(text.unwrap_or("the storage library panicked").to_owned()))
+        format!("the storage library panicked: {}", text.unwrap_or_default())
     })
 }
 

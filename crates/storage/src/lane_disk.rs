@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use loom_replica::{Disk, DiskError, LogEntry, LogJob, PageJob, PageVisitor, SavedCopy};
+use loom_replica::{CLUSTER_ID_NOTE, Disk, DiskError, LogEntry, LogJob, PageJob, PageVisitor, SavedCopy, SetAside};
 use loom_units::ShardId;
 
 use crate::Shared;
@@ -73,10 +73,27 @@ impl Disk for LaneDisk {
     }
 
     fn read_note(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
-        self.shared.log.note(name)
+        if name != CLUSTER_ID_NOTE {
+            return self.shared.log.note(name);
+        }
+        match self.shared.folder.read_cluster_id()? {
+            // Only a member of a cluster has anything to set aside.
+            None if !self.set_aside().is_empty() => Err(DiskError::Damaged("the cluster's id is missing".to_owned())),
+            id => Ok(id),
+        }
     }
 
     fn write_note(&self, name: &str, value: Vec<u8>) {
         self.gathered.borrow_mut().push(Job::Note { lane: self.lane, name: name.to_owned(), value });
+    }
+
+    fn set_aside(&self) -> Vec<SetAside> {
+        self.shared.set_aside.items()
+    }
+
+    fn discard(&self, item: SetAside) {
+        if self.to_pages.send(Request::Discard(item)).is_err() {
+            assert!(self.shared.is_stopping(), "the checkpoint thread has died");
+        }
     }
 }

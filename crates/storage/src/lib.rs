@@ -3,8 +3,10 @@
 //! ```text
 //! DATA/lock           held while a node runs
 //! DATA/identity       the format's version and the node's name
+//! DATA/cluster-id     the cluster that the node belongs to
 //! DATA/log/           one raft-engine log for all shards, and the notes
 //! DATA/pages/ID.redb  one page store for each copy
+//! DATA/set-aside/     damaged logs and page stores, until their replicas have been rebuilt
 //! ```
 //!
 //! The log's thread puts every waiting job of every lane into one flush. The checkpoint threads fold changes into the
@@ -16,9 +18,12 @@ mod folder;
 mod guard;
 mod lane_disk;
 mod log;
+mod log_files;
 mod log_writer;
+mod set_aside;
 mod shelf;
 mod store;
+mod verify;
 mod witness;
 
 use std::path::PathBuf;
@@ -36,6 +41,7 @@ use crate::checkpointer::Checkpointer;
 use crate::folder::Folder;
 use crate::log::Log;
 use crate::log_writer::LogWriter;
+use crate::set_aside::SetAsideFolder;
 use crate::store::Stores;
 use crate::witness::Witness;
 
@@ -77,7 +83,7 @@ impl Options {
     }
 }
 
-/// Why a node can't use its data folder. Damage is not among the reasons: damaged copies are fetched again.
+/// Why a node can't use its data folder. Proven damage is not among the reasons: damaged copies are fetched again.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     /// Another process holds the lock.
@@ -107,8 +113,11 @@ pub enum OpenError {
         /// Its format.
         found: String,
     },
-    /// The operating system refused.
-    #[error("can't use {}: {reason}; check its permissions and free space", .folder.display())]
+    /// The operating system refused, or something else went wrong that is no proof of damage.
+    #[error(
+        "can't use {}: {reason}. No data was removed. Check the folder's permissions and free space, and the node's \
+         limits on threads, open files and memory", .folder.display()
+    )]
     Refused {
         /// The data folder.
         folder: PathBuf,
@@ -145,12 +154,13 @@ pub struct Storage {
 struct Shared {
     log: Log,
     stores: Stores,
+    set_aside: SetAsideFolder,
     lanes: usize,
     report: Box<dyn Fn(usize, Vec<Completion>) + Send + Sync>,
     counters: Counters,
     stopping: AtomicBool,
     /// Last, so that the lock outlives the open files.
-    _folder: Folder,
+    folder: Folder,
 }
 
 impl Shared {
@@ -173,10 +183,13 @@ impl Storage {
         let refused = |reason: String| OpenError::Refused { folder: options.folder.clone(), reason };
         let unreadable = |error: DiskError| refused(error.to_string());
         let folder = Folder::claim(&options.folder, &options.node)?;
-        let log = Log::open(&folder.path().join("log"), options.log_file_bytes, options.lanes).map_err(unreadable)?;
+        let set_aside =
+            SetAsideFolder::open(folder.path().join("set-aside")).map_err(|error| refused(error.to_string()))?;
+        let log = Log::open(&folder.path().join("log"), options.log_file_bytes, options.lanes, &set_aside)
+            .map_err(unreadable)?;
         let logged = log.copies().map_err(unreadable)?;
         let shards: Vec<_> = logged.iter().map(|copy| copy.shard).collect();
-        let stores = Stores::open(folder.path().join("pages"), &shards).map_err(unreadable)?;
+        let stores = Stores::open(folder.path().join("pages"), &shards, &set_aside).map_err(unreadable)?;
         folder::flush_listing(folder.path()).map_err(|error| refused(error.to_string()))?;
 
         let mut witness = Witness::new(options.witness_folder.clone(), NodeId::of(&options.node));
@@ -194,11 +207,12 @@ impl Storage {
         let shared = Arc::new(Shared {
             log,
             stores,
+            set_aside,
             lanes: options.lanes,
             report: Box::new(report),
             counters: Counters::default(),
             stopping: AtomicBool::new(false),
-            _folder: folder,
+            folder,
         });
         let (to_log, log_jobs) = mpsc::channel();
         let (to_pages, page_jobs): (Vec<_>, Vec<_>) =

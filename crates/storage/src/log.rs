@@ -4,15 +4,20 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
-use std::sync::{PoisonError, RwLock};
+use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
-use loom_replica::{DiskError, LogEntry, LogJob, Mark};
+use loom_replica::{CLUSTER_ID_NOTE, DiskError, LogEntry, LogJob, Mark};
 use loom_units::ShardId;
-use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use raft_engine::{Command, Config, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::Entry;
 
+use crate::folder::flush_listing;
 use crate::guard::{classify, close, contain};
+use crate::log_files::LogFiles;
+use crate::set_aside::SetAsideFolder;
+
+type Engine = raft_engine::Engine<LogFiles>;
 
 /// The engine's group for what belongs to no shard. No shard has this id.
 const NODE_GROUP: u64 = 1;
@@ -52,8 +57,13 @@ impl MessageExt for Entries {
 }
 
 impl Log {
-    /// Recovers the log. One that is beyond recovery is replaced by an empty one, like a wiped disk.
-    pub(crate) fn open(folder: &Path, file_bytes: u64, lanes: usize) -> Result<Self, DiskError> {
+    /// Recovers the log. One that is proven damaged is set aside, and an empty one takes its place.
+    pub(crate) fn open(
+        folder: &Path,
+        file_bytes: u64,
+        lanes: usize,
+        set_aside: &SetAsideFolder,
+    ) -> Result<Self, DiskError> {
         let unnamable = || DiskError::Unavailable("the path is not UTF-8".to_owned());
         let config = Config {
             dir: folder.to_str().ok_or_else(unnamable)?.to_owned(),
@@ -66,8 +76,9 @@ impl Log {
         };
         let engine = recover(&config).or_else(|error| {
             let DiskError::Damaged(reason) = &error else { return Err(error) };
-            tracing::error!(reason, "the log is damaged; this node will fetch all its copies again");
-            fs::remove_dir_all(folder).map_err(|error| classify(&error))?;
+            set_aside.add(folder, None, reason).map_err(|error| {
+                DiskError::Unavailable(format!("the log is damaged ({reason}), and can't be set aside: {error}"))
+            })?;
             recover(&config)
         })?;
         Ok(Self { config, engine: RwLock::new(Some(engine)) })
@@ -91,16 +102,14 @@ impl Log {
 
     /// Writes and flushes `jobs` as one atomic batch with the number `serial`. Returns its size.
     pub(crate) fn write(&self, jobs: &[Job], serial: u64) -> Result<usize, DiskError> {
-        let written = self.with(|engine| {
-            let mut batch = encode(engine, jobs, serial).map_err(convert)?;
-            engine.write(&mut batch, true).map_err(|error| DiskError::Unavailable(error.to_string()))
-        });
-        // Only a panic is reported as damage here, and that is how the engine tells of a failed flush.
-        if let Err(DiskError::Damaged(reason)) = written {
-            close(self.engine.write().unwrap_or_else(PoisonError::into_inner).take());
-            return Err(DiskError::Unavailable(reason));
+        match self.with(|engine| Ok(contain(|| engine.write(&mut encode(engine, jobs, serial)?, true))))? {
+            Ok(written) => written.map_err(|error| DiskError::Unavailable(error.to_string())),
+            // That is how the engine tells of a failed flush.
+            Err(panic) => {
+                close(self.engine.write().unwrap_or_else(PoisonError::into_inner).take());
+                Err(DiskError::Unavailable(panic))
+            }
         }
-        written
     }
 
     /// Recycles the files that hold only trimmed entries, and moves long-lived ones out of the way.
@@ -156,18 +165,22 @@ impl Log {
 
     fn with<T>(&self, body: impl FnOnce(&Engine) -> Result<T, DiskError>) -> Result<T, DiskError> {
         match &*self.engine.read().unwrap_or_else(PoisonError::into_inner) {
-            Some(engine) => contain(|| body(engine)),
+            Some(engine) => contain(|| body(engine)).map_err(DiskError::Unavailable)?,
             None => Err(DiskError::Unavailable("the log is being recovered after a failed flush".to_owned())),
         }
     }
 }
 
 fn recover(config: &Config) -> Result<Engine, DiskError> {
-    fs::create_dir_all(&config.dir).map_err(|error| classify(&error))?;
+    let folder = Path::new(&config.dir);
+    fs::create_dir_all(folder).map_err(|error| classify(&error))?;
     // A killed process leaves writes that can be read but were never flushed, and they are about to be relied on.
-    // This also lets a disk that refuses flushes say so, before the engine's panic at one is taken for damage.
-    for_each_file(Path::new(&config.dir), File::sync_data).map_err(|error| classify(&error))?;
-    contain(|| Engine::open(config.clone()).map_err(convert))
+    for_each_file(folder, File::sync_data).map_err(|error| classify(&error))?;
+    let files = Arc::new(LogFiles::new(folder).map_err(|error| classify(&error))?);
+    let opened = contain(|| Engine::open_with_file_system(config.clone(), files)).map_err(DiskError::Unavailable)?;
+    let engine = opened.map_err(convert)?;
+    flush_listing(folder).map_err(|error| classify(&error))?;
+    Ok(engine)
 }
 
 fn encode(engine: &Engine, jobs: &[Job], serial: u64) -> raft_engine::Result<LogBatch> {
@@ -193,6 +206,7 @@ fn encode(engine: &Engine, jobs: &[Job], serial: u64) -> raft_engine::Result<Log
                 states.insert(*group, None);
                 batch.add_command(*group, Command::Clean);
             }
+            Job::Note { name, .. } if name == CLUSTER_ID_NOTE => {}
             Job::Note { name, value, .. } => batch.put(NODE_GROUP, note_key(name), value.clone())?,
         }
     }
@@ -221,10 +235,11 @@ fn note_key(name: &str) -> Vec<u8> {
 }
 
 fn convert(error: raft_engine::Error) -> DiskError {
+    use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
     match error {
-        raft_engine::Error::Io(error) => classify(&error),
-        raft_engine::Error::TryAgain(_) | raft_engine::Error::Other(_) => DiskError::Unavailable(error.to_string()),
-        _ => DiskError::Damaged(error.to_string()),
+        Io(error) => classify(&error),
+        Corruption(_) | Codec(_) | Protobuf(_) => DiskError::Damaged(error.to_string()),
+        _ => DiskError::Unavailable(error.to_string()),
     }
 }
 
@@ -250,7 +265,8 @@ mod tests {
     #[test]
     fn a_log_closed_by_a_failed_flush_recovers_and_tells_which_batch_survived() {
         let folder = tempfile::tempdir().unwrap();
-        let log = Log::open(folder.path(), 1 << 20, 1).unwrap();
+        let set_aside = SetAsideFolder::open(folder.path().join("set-aside")).unwrap();
+        let log = Log::open(&folder.path().join("log"), 1 << 20, 1, &set_aside).unwrap();
         log.write(&[Job::Note { lane: 0, name: "a".to_owned(), value: vec![1] }], 1).unwrap();
         close(log.engine.write().unwrap().take());
         assert!(matches!(log.note("a"), Err(DiskError::Unavailable(_))));

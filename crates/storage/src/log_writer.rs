@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Instant;
 
-use loom_replica::{Completion, DiskError, LogJob, Outcome};
+use loom_replica::{CLUSTER_ID_NOTE, Completion, DiskError, LogJob, Outcome};
 
 use crate::checkpointer::Request;
 use crate::log::Job;
@@ -75,6 +75,16 @@ impl LogWriter {
             let started = Instant::now();
             let bytes = self.shared.log.write(jobs, self.serial + 1)?;
             self.count(bytes as u64, started);
+        }
+        for job in jobs {
+            if let Job::Note { name, value, .. } = job
+                && name == CLUSTER_ID_NOTE
+            {
+                self.shared
+                    .folder
+                    .write_cluster_id(value)
+                    .map_err(|error| DiskError::Unavailable(error.to_string()))?;
+            }
         }
         jobs.iter()
             .try_for_each(|job| match job {

@@ -1,9 +1,14 @@
 //! The page stores: one `redb` file for each copy.
 //!
 //! With a file each, damage stays within one copy, and dropping a copy is one `unlink` that reads none of it.
+//!
+//! A store in which damage was found stays in place, with an empty file `ID.damaged` beside it, until its replica is
+//! cleared. Then it is set aside instead of removed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
+use std::io;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -13,48 +18,61 @@ use loom_replica::{DiskError, PageVisitor};
 use loom_units::ShardId;
 use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
 
-use crate::folder::flush_listing;
-use crate::guard::{classify, close, contain, seal, unseal};
+use crate::folder::{flush_listing, unless_missing};
+use crate::guard::{classify, contain, seal, unseal};
+use crate::set_aside::SetAsideFolder;
 use crate::shelf::{Key, PAGES, PARTS, Shelf};
+use crate::verify::verify;
 
 const RECORDS: TableDefinition<Key, Key> = TableDefinition::new("records");
 const RECORD: &[u8] = b"record";
 /// For each file. Leaders keep their busy pages decoded, and the kernel caches the rest.
-const CACHE_BYTES: usize = 4 << 20;
+pub(crate) const CACHE_BYTES: usize = 4 << 20;
 
 pub(crate) struct Stores {
     folder: PathBuf,
     /// A shard that is not here has no file.
     files: Mutex<HashMap<ShardId, Result<Arc<Store>, DiskError>>>,
+    /// The stores that were found at the start, and must be verified before they are first written.
+    unverified: Mutex<HashSet<ShardId>>,
 }
 
 /// An open file. The option is empty only while it is dropped.
-struct Store(Option<Database>);
+pub(crate) struct Store(Option<Database>);
 
 impl Stores {
-    /// Opens the files of these shards, and removes all others: they are left over from copies that have no log.
-    pub(crate) fn open(folder: PathBuf, shards: &[ShardId]) -> Result<Self, DiskError> {
-        let stores = Self { folder, files: Mutex::default() };
-        let listing = fs::create_dir_all(&stores.folder).and_then(|()| fs::read_dir(&stores.folder));
-        for file in listing.map_err(|error| classify(&error))? {
-            let path = file.map_err(|error| classify(&error))?.path();
-            match shards.iter().find(|&&shard| stores.path(shard) == path) {
-                Some(&shard) => drop(stores.files().insert(shard, Store::open(&path))),
-                None => fs::remove_file(path).map_err(|error| classify(&error))?,
+    /// Opens the files of these shards, and sets the others aside. A replica clears its store before it leaves the log,
+    /// so they belong to a log that was lost.
+    pub(crate) fn open(folder: PathBuf, shards: &[ShardId], set_aside: &SetAsideFolder) -> Result<Self, DiskError> {
+        let stores = Self { folder, files: Mutex::default(), unverified: Mutex::default() };
+        stores.open_files(shards, set_aside).map_err(|error| classify(&error))?;
+        Ok(stores)
+    }
+
+    fn open_files(&self, shards: &[ShardId], set_aside: &SetAsideFolder) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        for entry in fs::read_dir(&self.folder)? {
+            let entry = entry?;
+            let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
+            if let Some(shard) = shard_of(&name, "redb") {
+                if shards.contains(&shard) {
+                    self.files().insert(shard, Store::open(&path));
+                    self.unverified().insert(shard);
+                } else {
+                    set_aside.add(&path, Some(shard), "the log knows nothing of this page store")?;
+                    unless_missing(fs::remove_file(self.damage_marker(shard)))?;
+                }
+            } else if shard_of(&name, "new").is_some() {
+                // A draft never holds a page.
+                fs::remove_file(path)?;
             }
         }
-        flush_listing(&stores.folder).map_err(|error| classify(&error))?;
-        Ok(stores)
+        flush_listing(&self.folder)
     }
 
     /// The record of the last checkpoint: `Some` of nothing if the store is damaged.
     pub(crate) fn record(&self, shard: ShardId) -> Result<Option<Bytes>, DiskError> {
-        let record = self.read(shard, |transaction| {
-            let table = transaction.open_table(RECORDS).map_err(convert)?;
-            let sealed = table.get(RECORD).map_err(convert)?;
-            sealed.map(|sealed| unseal(RECORD, sealed.value()).map(Bytes::copy_from_slice)).transpose()
-        });
-        record.or_else(|error| {
+        self.read(shard, read_record).or_else(|error| {
             let DiskError::Damaged(reason) = &error else { return Err(error) };
             tracing::error!(?shard, reason, "a page store is damaged; this node will fetch the copy again");
             Ok(Some(Bytes::new()))
@@ -78,10 +96,12 @@ impl Stores {
         record: Option<&[u8]>,
         max_bytes: usize,
     ) -> Result<(usize, Duration), DiskError> {
-        let store = self.for_writing(shard)?;
-        let folded = contain(|| store.fold(&mut runs.into_iter().peekable(), record, max_bytes));
+        let store = self.verify_once(shard).and_then(|()| self.for_writing(shard));
+        let store = store.inspect_err(|error| self.mark_if_damaged(shard, error))?;
+        let folded = in_use(|| store.fold(&mut runs.into_iter().peekable(), record, max_bytes));
         drop(store);
         if let Err(error) = &folded {
+            self.mark_if_damaged(shard, error);
             // After a failed write, `redb` refuses reads too, until the file is opened again.
             let closed = self.files().insert(shard, Err(error.clone()));
             drop(closed);
@@ -90,14 +110,41 @@ impl Stores {
         folded
     }
 
-    pub(crate) fn clear(&self, shard: ShardId) -> Result<(), DiskError> {
-        let path = self.path(shard);
-        let removed = if path.exists() { fs::remove_file(path) } else { Ok(()) };
-        removed
-            .and_then(|()| flush_listing(&self.folder))
-            .map_err(|error| DiskError::Unavailable(error.to_string()))?;
+    pub(crate) fn clear(&self, shard: ShardId, set_aside: &SetAsideFolder) -> Result<(), DiskError> {
+        self.remove_file(shard, set_aside).map_err(|error| DiskError::Unavailable(error.to_string()))?;
+        self.unverified().remove(&shard);
         let closed = self.files().remove(&shard);
         drop(closed);
+        Ok(())
+    }
+
+    fn remove_file(&self, shard: ShardId, set_aside: &SetAsideFolder) -> io::Result<()> {
+        let (path, marker) = (self.path(shard), self.damage_marker(shard));
+        // While an earlier store is set aside, this one is an unfinished rebuild, and a bad disk would pile those up.
+        let is_first = set_aside.items().iter().all(|item| item.shard != Some(shard));
+        if is_first && marker.try_exists()? && path.try_exists()? {
+            set_aside.add(&path, Some(shard), "this page store is damaged")?;
+        }
+        unless_missing(fs::remove_file(path))?;
+        unless_missing(fs::remove_file(marker))?;
+        flush_listing(&self.folder)
+    }
+
+    fn mark_if_damaged(&self, shard: ShardId, error: &DiskError) {
+        if let DiskError::Damaged(_) = error
+            && let Err(error) = File::create(self.damage_marker(shard))
+        {
+            tracing::warn!(?shard, %error, "a damaged page store will not be kept once a leader has sent a new one");
+        }
+    }
+
+    /// This waits for the first write, so that a start does not take as long as reading everything.
+    fn verify_once(&self, shard: ShardId) -> Result<(), DiskError> {
+        let is_due = self.unverified().contains(&shard);
+        if is_due {
+            verify(&self.path(shard))?;
+            self.unverified().remove(&shard);
+        }
         Ok(())
     }
 
@@ -127,33 +174,67 @@ impl Stores {
         shard: ShardId,
         body: impl FnOnce(&ReadTransaction) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
-        let Some(store) = self.files().get(&shard).cloned().transpose()? else { return Ok(T::default()) };
-        contain(|| body(&store.database().begin_read().map_err(convert)?))
+        let Some(store) = self.files().get(&shard).cloned() else { return Ok(T::default()) };
+        let read = store.and_then(|store| in_use(|| body(&store.database().begin_read().map_err(convert)?)));
+        read.inspect_err(|error| self.mark_if_damaged(shard, error))
     }
 
     fn files(&self) -> MutexGuard<'_, HashMap<ShardId, Result<Arc<Store>, DiskError>>> {
         self.files.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn unverified(&self) -> MutexGuard<'_, HashSet<ShardId>> {
+        self.unverified.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn path(&self, shard: ShardId) -> PathBuf {
         self.folder.join(format!("{:016x}.redb", shard.0))
     }
+
+    fn damage_marker(&self, shard: ShardId) -> PathBuf {
+        self.path(shard).with_extension("damaged")
+    }
+}
+
+/// The shard whose file has this name.
+pub(crate) fn shard_of(name: &str, extension: &str) -> Option<ShardId> {
+    let id = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
+    (name == format!("{id:016x}.{extension}")).then_some(ShardId(id))
+}
+
+/// Runs a read or write of an open store. `redb` starts no threads and returns the system's refusals as errors, but it
+/// trusts what it reads. So a panic here means that the file breaks its format.
+fn in_use<T>(body: impl FnOnce() -> Result<T, DiskError>) -> Result<T, DiskError> {
+    contain(body).map_err(DiskError::Damaged)?
+}
+
+fn read_record(transaction: &ReadTransaction) -> Result<Option<Bytes>, DiskError> {
+    let table = transaction.open_table(RECORDS).map_err(convert)?;
+    let sealed = table.get(RECORD).map_err(convert)?;
+    sealed.map(|sealed| unseal(RECORD, sealed.value()).map(Bytes::copy_from_slice)).transpose()
 }
 
 impl Store {
+    pub(crate) fn new(database: Database) -> Self {
+        Self(Some(database))
+    }
+
     /// Opens a store, or makes one of an empty file.
     fn open(path: &Path) -> Result<Arc<Self>, DiskError> {
         // A killed process may have left a commit that can be read but was never flushed.
         let file = File::open(path).map_err(|error| classify(&error))?;
         let length = file.sync_data().and_then(|()| file.metadata()).map_err(|error| classify(&error))?.len();
-        contain(|| {
-            let store = Self(Some(Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(convert)?));
+        let opened = contain(|| {
+            let store = Self::new(Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(convert)?);
             if length == 0 {
                 // With its tables made at once, a store that lacks one is damaged.
                 store.fold(&mut std::iter::empty().peekable(), None, 0)?;
             }
+            read_record(&store.database().begin_read().map_err(convert)?)?;
             Ok(Arc::new(store))
-        })
+        });
+        // After a panic, the file's checksums decide whether it is damaged.
+        opened.unwrap_or_else(|panic| verify(path).and(Err(DiskError::Unavailable(panic))))
     }
 
     fn database(&self) -> &Database {
@@ -195,16 +276,27 @@ impl Store {
 }
 
 impl Drop for Store {
+    /// `redb` makes one more commit as it closes, unless the thread is unwinding. In a damaged file that commit can
+    /// panic twice, which aborts the process. No store needs it, since every commit records all that an open needs.
     fn drop(&mut self) {
-        close(self.0.take());
+        let database = self.0.take();
+        let _unwound = contain(move || {
+            let _dropped_while_unwinding = database;
+            resume_unwind(Box::new(()))
+        });
     }
 }
 
 pub(crate) fn convert(error: impl Into<redb::Error>) -> DiskError {
-    use redb::Error::{DatabaseAlreadyOpen, DatabaseClosed, Io, PreviousIo};
+    use redb::Error;
     match error.into() {
-        Io(error) => classify(&error),
-        error @ (PreviousIo | DatabaseAlreadyOpen | DatabaseClosed) => DiskError::Unavailable(error.to_string()),
-        error => DiskError::Damaged(error.to_string()),
+        Error::Io(error) => classify(&error),
+        error @ (Error::Corrupted(_)
+        | Error::UpgradeRequired(_)
+        | Error::TableDoesNotExist(_)
+        | Error::TableIsMultimap(_)
+        | Error::TableTypeMismatch(_)
+        | Error::TypeDefinitionChanged(_)) => DiskError::Damaged(error.to_string()),
+        error => DiskError::Unavailable(error.to_string()),
     }
 }

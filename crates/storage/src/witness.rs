@@ -1,7 +1,7 @@
 //! Remembers, outside the data folder, how far each copy's log was flushed.
 //!
-//! A disk can't tell that it was swapped for an older one, and `raft-engine` takes damage in its newest file for a
-//! torn write and drops all that follows. A few bytes in shared memory outlive the process and expose both.
+//! A disk can't tell that it was swapped for an older one. A few bytes in shared memory outlive the process and expose
+//! that.
 //!
 //! A witness may be missing, which proves nothing. It must never be *behind*, or it would vouch for an old disk. So
 //! it is removed when it can't be written, and it names the boot that wrote it, in case its folder outlives a reboot.
@@ -38,7 +38,7 @@ impl Witness {
 
     /// The witness of a copy whose recovered and flushed log stands at `found`.
     pub(crate) fn recall(&mut self, shard: ShardId, found: Option<Mark>) -> io::Result<Option<Mark>> {
-        let Some([boot, lineage, serial]) = read(&self.path(shard)) else { return Ok(None) };
+        let Some([boot, lineage, serial]) = read(&self.path(shard))? else { return Ok(None) };
         match found {
             _ if Some(boot) != self.boot => Ok(None),
             // The last process died between a write and its note. The copy may acknowledge that write now.
@@ -89,8 +89,17 @@ fn path(folder: &Path, node: NodeId, shard: ShardId) -> PathBuf {
     folder.join(format!("{:016x}-{:016x}", shard.0, node.0))
 }
 
-fn read(path: &Path) -> Option<[u64; 3]> {
-    let bytes = fs::read(path).ok()?;
-    let words: &[[u8; 8]; 3] = unseal(FORMAT, &bytes).ok()?.as_chunks().0.try_into().ok()?;
+/// A witness that can't be read just now must not pass for a missing one, or an old disk would go unnoticed.
+fn read(path: &Path) -> io::Result<Option<[u64; 3]>> {
+    use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    match fs::read(path) {
+        Ok(bytes) => Ok(decode(&bytes)),
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+fn decode(bytes: &[u8]) -> Option<[u64; 3]> {
+    let words: &[[u8; 8]; 3] = unseal(FORMAT, bytes).ok()?.as_chunks().0.try_into().ok()?;
     Some(words.map(u64::from_le_bytes))
 }

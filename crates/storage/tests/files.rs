@@ -2,21 +2,22 @@
 
 mod support;
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use loom_pages::Write;
-use loom_replica::{Disk, DiskError, LogJob, Outcome, PageJob, SavedCopy};
+use loom_replica::{CLUSTER_ID_NOTE, Disk, DiskError, LogJob, Outcome, PageJob, SavedCopy};
 use loom_storage::{OpenError, Options, Storage};
-use loom_units::ShardId;
+use loom_units::{Random, ShardId};
 use support::{Machine, Running, SHARD, append, entry, fold, key, run};
 
 fn saved(machine: &Machine) -> SavedCopy {
     machine.start().disk.saved_copies().unwrap().remove(0)
 }
 
-fn files(folder: &Path) -> Vec<std::path::PathBuf> {
+fn files(folder: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect();
     files.sort();
     files
@@ -122,26 +123,171 @@ fn a_write_that_outran_its_witness_is_noted_at_the_next_start() {
     assert_ne!(fs::read(&witness).unwrap(), earlier);
 }
 
+/// Every file beneath a folder, by its path from there.
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut all = BTreeMap::new();
+    for path in files(folder) {
+        let name = PathBuf::from(path.file_name().unwrap());
+        if path.is_dir() {
+            all.extend(contents(&path).into_iter().map(|(inner, bytes)| (name.join(inner), bytes)));
+        } else {
+            all.insert(name, fs::read(path).unwrap());
+        }
+    }
+    all
+}
+
+/// A stopped node with a page store, a cluster, and a log that ends with this many appends.
+fn used_machine(appends: u64) -> Machine {
+    let machine = Machine::new();
+    let node = machine.start();
+    node.disk.write_note(CLUSTER_ID_NOTE, b"ours".to_vec());
+    node.outcome();
+    for index in 1..=appends {
+        node.log(append([index], 1, index));
+    }
+    node.pages(fold(0..10, Write::Put(b"a", b"b"), "record"));
+    drop(node);
+    machine
+}
+
+const FIRST_LOG_FILE: &str = "data/log/0000000000000001.raftlog";
+
+fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
 #[test]
-fn damage_to_the_log_is_never_silent() {
-    let damaged = |appends: u64, text: &[u8]| {
-        let machine = Machine::new();
+fn a_damaged_log_is_set_aside_whole_and_never_served_in_part() {
+    type Harm = fn(&Machine);
+    let cases: [(&str, u64, Harm); 9] = [
+        ("the middle of the only file", 30, |machine| damage(&machine.path("data/log"), b"state 000010")),
+        ("the last state", 30, |machine| damage(&machine.path("data/log"), b"state 000030")),
+        ("the last entry", 30, |machine| damage(&machine.path("data/log"), b"entry 000030")),
+        ("an old file", 400, |machine| damage(&machine.path("data/log"), b"state 000010")),
+        ("the only file's header", 30, |machine| edit(&machine.path(FIRST_LOG_FILE), |bytes| bytes[33] ^= 1)),
+        ("a zeroed file", 30, |machine| edit(&machine.path(FIRST_LOG_FILE), |bytes| bytes.fill(0))),
+        ("a shortened file", 30, |machine| edit(&machine.path(FIRST_LOG_FILE), |bytes| bytes.truncate(9000))),
+        ("a missing file", 30, |machine| fs::remove_file(machine.path(FIRST_LOG_FILE)).unwrap()),
+        ("a header, with no record of flushes", 30, |machine| {
+            fs::write(machine.path("data/log/FLUSHED"), []).unwrap();
+            edit(&machine.path(FIRST_LOG_FILE), |bytes| bytes[0] ^= 1);
+        }),
+    ];
+    for (what, appends, harm) in cases {
+        let machine = used_machine(appends);
+        harm(&machine);
+        // The witness is gone after a reboot, so the files alone must show the damage.
+        fs::remove_dir_all(machine.path("witness")).unwrap();
+        let (log, pages) = (contents(&machine.path("data/log")), contents(&machine.path("data/pages")));
+        for _ in 0..3 {
+            let node = machine.start();
+            assert!(node.disk.saved_copies().unwrap().is_empty(), "{what}");
+            assert_eq!(node.disk.read_note(CLUSTER_ID_NOTE).unwrap().unwrap(), b"ours", "{what}");
+            let [kept_log, kept_store] = &files(&machine.path("data/set-aside"))[..] else { panic!("{what}") };
+            assert!(contents(kept_log) == log && pages.values().eq([&fs::read(kept_store).unwrap()]), "{what}");
+        }
+
         let node = machine.start();
-        (1..=appends).for_each(|index| drop(node.log(append([index], 1, index))));
-        drop(node);
-        damage(&machine.path("data/log"), text);
-        machine
-    };
-    let cut_short = saved(&damaged(30, b"state 000010"));
+        assert!(matches!(node.log(append(1..=1, 1, 1)), Outcome::Done));
+        for item in node.disk.set_aside() {
+            node.disk.discard(item);
+        }
+        // Removals share a thread with page jobs, so this waits for them.
+        node.pages(PageJob::Clear);
+        assert!(node.disk.set_aside().is_empty() && files(&machine.path("data/set-aside")).is_empty());
+    }
+}
+
+#[test]
+fn a_damaged_entry_is_an_error_when_it_is_read() {
+    let machine = used_machine(30);
+    damage(&machine.path("data/log"), b"entry 000010");
+    assert!(matches!(machine.start().disk.read_entries(SHARD, 10..11, 1), Err(DiskError::Damaged(_))));
+}
+
+/// As after a power loss that took the record, or when an operator removes it to save what can be saved.
+#[test]
+fn without_the_record_of_flushes_the_log_is_cut_short_and_the_witness_shows_it() {
+    let machine = used_machine(30);
+    damage(&machine.path("data/log"), b"state 000010");
+    fs::remove_file(machine.path("data/log/FLUSHED")).unwrap();
+    let cut_short = saved(&machine);
     assert_eq!((cut_short.entries, cut_short.witness.unwrap().serial), (Some(1..=9), 30));
+}
 
-    let bad_entry = damaged(30, b"entry 000010");
-    assert!(matches!(bad_entry.start().disk.read_entries(SHARD, 10..11, 1), Err(DiskError::Damaged(_))));
+#[test]
+fn a_torn_write_is_no_damage() {
+    let machine = used_machine(30);
+    let record = fs::read(machine.path("data/log/FLUSHED")).unwrap();
+    machine.start().log(append([31], 1, 31));
+    fs::write(machine.path("data/log/FLUSHED"), record).unwrap();
+    edit(&machine.path(FIRST_LOG_FILE), |bytes| bytes.truncate(bytes.len() - 20));
+    assert_eq!(saved(&machine).entries, Some(1..=30));
+    assert!(!machine.path("data/set-aside").exists());
+}
 
-    let bad_old_file = damaged(400, b"state 000010");
-    let node = bad_old_file.start();
-    assert!(node.disk.saved_copies().unwrap().is_empty());
-    assert!(matches!(node.log(append(1..=1, 1, 1)), Outcome::Done));
+#[test]
+fn setting_aside_carries_on_after_a_crash_and_keeps_what_is_there() {
+    let machine = used_machine(30);
+    let pages = contents(&machine.path("data/pages"));
+    // The log has been moved, and the page store not yet. The cluster's id is lost as well.
+    fs::create_dir(machine.path("data/set-aside")).unwrap();
+    fs::rename(machine.path("data/log"), machine.path("data/set-aside/1-log")).unwrap();
+    fs::remove_file(machine.path("data/cluster-id")).unwrap();
+    let node = machine.start();
+    assert!(matches!(node.disk.read_note(CLUSTER_ID_NOTE), Err(DiskError::Damaged(_))));
+    node.log(append([1], 1, 1));
+    drop(node);
+    let kept = contents(&machine.path("data/set-aside"));
+    assert!(pages.values().all(|store| kept.values().any(|bytes| bytes == store)));
+
+    damage(&machine.path("data/log"), b"state 000001");
+    assert_eq!(machine.start().disk.set_aside().len(), 3);
+    let later = contents(&machine.path("data/set-aside"));
+    assert!(kept.iter().all(|(path, bytes)| later[path] == *bytes));
+}
+
+#[test]
+fn a_damaged_store_is_set_aside_when_it_is_cleared_but_only_the_first() {
+    let machine = used_machine(1);
+    for needle in [&b"first needle"[..], b"second needle"] {
+        machine.start().pages(fold([5], Write::Put(b"b", needle), "record"));
+        damage(&machine.path("data/pages"), needle);
+        assert!(matches!(machine.start().disk.read_page(SHARD, &key(5)), Err(DiskError::Damaged(_))));
+        // A leader may admit the replica only after another restart.
+        machine.start().pages(PageJob::Clear);
+        let [kept] = &files(&machine.path("data/set-aside"))[..] else { panic!("not one store is set aside") };
+        assert!(fs::read(kept).unwrap().windows(11).any(|text| text == b"irst needle"));
+        assert!(files(&machine.path("data/pages")).is_empty());
+    }
+}
+
+/// An abort ends the whole test program.
+#[test]
+fn no_damage_to_a_page_store_aborts_the_process() {
+    let machine = used_machine(1);
+    let node = machine.start();
+    for round in 0..4 {
+        node.pages(fold(round * 50..300, Write::Put(b"a", b"hay"), "record"));
+    }
+    drop(node);
+    let path = files(&machine.path("data/pages")).remove(0);
+    let whole = fs::read(&path).unwrap();
+    let used: Vec<_> = (0..whole.len()).filter(|&at| at % 4096 < 256 && !matches!(whole[at], 0 | 255)).collect();
+    let mut random = Random(1);
+    for round in 0..500 {
+        let mut bytes = whole.clone();
+        bytes[used[random.below(used.len() as u64) as usize]] ^= 1 << random.below(8);
+        fs::write(&path, bytes).unwrap();
+        let node = machine.start();
+        // Closing a store that was never written is a case of its own.
+        if round % 2 == 0 {
+            node.pages(fold(0..400, Write::Put(b"b", b"c"), "later"));
+        }
+    }
 }
 
 #[test]

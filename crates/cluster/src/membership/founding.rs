@@ -33,6 +33,13 @@ pub enum InitError {
     /// It has been done before.
     #[error("the cluster is already founded. New nodes join by themselves")]
     AlreadyFounded,
+    /// It has been done before, and this node has lost what it knew of that cluster.
+    #[error(
+        "This node belongs to a cluster that is already founded, but its log was damaged or removed. It rejoins by \
+         itself once it meets a node with an intact disk. If there is none, keep the files in each data folder's \
+         `set-aside`, start the nodes with empty data folders, and run `loom init` and `loom restore`."
+    )]
+    LogLost,
     /// Too few machines have met.
     #[error(
         "{needed} machines are needed, and {met} have met. Start more nodes, each with its own --machine, or tolerate fewer losses"
@@ -81,9 +88,10 @@ impl Founding {
         self.next_step = now;
     }
 
-    /// Some node belongs to a cluster, and its charter will reach us soon.
+    /// Some node belongs to a cluster, and its charter will reach us soon unless every log is lost.
     pub(super) fn heard_of_cluster(&mut self, state: &mut State) {
-        self.end(state, Err(InitError::AlreadyFounded));
+        let error = if state.has_lost_log() { InitError::LogLost } else { InitError::AlreadyFounded };
+        self.end(state, Err(error));
     }
 
     pub(super) fn receive(&mut self, now: Moment, from: NodeId, pledge: Pledge, state: &mut State) {
@@ -101,6 +109,7 @@ impl Founding {
                 }
             }
             (Pledge::Give(id), _) => answer(Pledge::Release(id)),
+            (Pledge::Taken(0), _) => self.heard_of_cluster(state),
             (Pledge::Taken(rival), Some(attempt)) if rival < attempt.id => {
                 self.abandon();
                 self.next_step = now + REMINDER;
@@ -111,8 +120,8 @@ impl Founding {
     }
 
     pub(super) fn turn(&mut self, now: Moment, state: &mut State, seeds: &Seeds) -> Moment {
-        if state.cluster().is_some() {
-            self.end(state, Err(InitError::AlreadyFounded));
+        if state.is_founded() {
+            self.heard_of_cluster(state);
             return Moment::NEVER;
         } else if self.request.is_none() && self.pledged.is_none() {
             return Moment::NEVER;

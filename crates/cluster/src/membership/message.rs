@@ -54,7 +54,7 @@ pub(super) struct Delta {
 pub(super) enum Pledge {
     Ask(u64),
     Give(u64),
-    /// The sender is pledged to this other attempt, or is founded already.
+    /// The sender is pledged to this other attempt, or with zero, is founded already.
     Taken(u64),
     /// The attempt has failed for good.
     Release(u64),

@@ -58,6 +58,13 @@ pub struct Identity {
     pub nonce: u64,
 }
 
+/// The cluster that a node belonged to before this start. Its disk remembers that even when the log is lost.
+#[derive(Clone, Copy, Debug)]
+pub struct FormerCluster {
+    /// Its [`Charter::cluster`](crate::Charter::cluster), unless that is lost too.
+    pub id: Option<u64>,
+}
+
 /// What a [`Membership`] asks of its lane.
 #[derive(Debug)]
 pub enum Action {
@@ -123,6 +130,16 @@ impl Membership {
             Some(Speaker { neighbours, seeds, founding, homes, scribe, has_note: note.is_some() })
         });
         Self { state, lanes, speaker: speaker.flatten(), declared_lost: Declarations::default() }
+    }
+
+    /// Call this before the first turn. The node will never help to found a cluster, nor join another.
+    pub fn recall(&mut self, former: FormerCluster) {
+        self.state.former = Some(former);
+    }
+
+    /// Whether the node has lost its note of a cluster that it belongs to, and no other node has told it all again.
+    pub fn has_lost_log(&self) -> bool {
+        self.state.has_lost_log()
     }
 
     /// What this lane knows of the cluster.
@@ -219,13 +236,13 @@ impl Membership {
                 let merged = merge(now, state, &mut delta);
                 let is_current = speaker.neighbours.receive(now, from, nonce, &delta, merged);
                 state.settled |= is_current && delta.complete;
-                speaker.seeds.heard(from, cluster.is_some());
+                speaker.seeds.heard(from, cluster.is_some() && !state.has_lost_log());
             }
-            Body::Pledge(Pledge::Ask(_)) if state.cluster().is_some() => {
+            Body::Pledge(Pledge::Ask(_)) if state.is_founded() => {
                 state.send(from, lane, Body::Pledge(Pledge::Taken(0)));
             }
             // Once either side is founded, a pledge is never released: the charter is on its way.
-            Body::Pledge(_) if cluster.or(state.cluster()).is_some() => {}
+            Body::Pledge(_) if cluster.is_some() || state.is_founded() => {}
             Body::Pledge(pledge) => speaker.founding.receive(now, from, pledge, state),
         }
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use loom_units::{LaneKey, Moment, NodeId, Random};
 
 use super::message::{Body, Message};
-use super::{Action, Identity};
+use super::{Action, FormerCluster, Identity};
 use crate::{Directory, Health, NodeRecord, Record};
 
 /// A dead process leaves a few records in flight. One that outbids us this often is alive.
@@ -21,6 +21,8 @@ pub(super) struct State {
     /// The first lane publishes this. On other lanes it holds only what never changes.
     pub(super) own: NodeRecord,
     pub(super) directory: Directory,
+    /// What the disk said at the start, apart from the note.
+    pub(super) former: Option<FormerCluster>,
     /// Whether the directory has the charter, and all that the cluster knew when we joined.
     pub(super) settled: bool,
     pub(super) random: Random,
@@ -49,6 +51,7 @@ impl State {
             random: Random(identity.nonce ^ own.id().0),
             own,
             directory: Directory::default(),
+            former: None,
             settled: false,
             actions: VecDeque::new(),
             rival: (0, 0),
@@ -56,7 +59,16 @@ impl State {
     }
 
     pub(super) fn cluster(&self) -> Option<u64> {
-        self.directory.charter().map(|charter| charter.cluster)
+        self.directory.charter().map(|charter| charter.cluster).or(self.former.and_then(|former| former.id))
+    }
+
+    /// Whether this node has ever known a cluster, even if it can't tell which.
+    pub(super) fn is_founded(&self) -> bool {
+        self.directory.charter().is_some() || self.former.is_some()
+    }
+
+    pub(super) fn has_lost_log(&self) -> bool {
+        self.directory.charter().is_none() && self.former.is_some()
     }
 
     pub(super) fn send(&mut self, to: NodeId, lane: LaneKey, body: Body) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loom_cluster::{Health, InitError, Place, ShardRecord};
+use loom_cluster::{FormerCluster, Health, InitError, Place, ShardRecord};
 
 use crate::network::{Network, id};
 
@@ -67,6 +67,38 @@ fn a_wiped_node_founds_nothing() {
     assert_eq!(network.nodes[0].inits[1..], [Err(InitError::AlreadyFounded)]);
     assert_eq!(network.directory(0).shards().len(), 5);
     assert!(all_up(&network));
+}
+
+#[test]
+fn nodes_that_lost_their_logs_found_nothing() {
+    for remembers_id in [true, false] {
+        let mut network = Network::founded(5, 1);
+        let id = network.directory(0).charter().map(|charter| charter.cluster).filter(|_| remembers_id);
+        for node in 0..5 {
+            network.wipe(node);
+        }
+        // One is enough to stop the others, whose disks are empty.
+        network.nodes[4].lanes[0].recall(FormerCluster { id });
+        for node in [1, 4] {
+            network.init(node, 2);
+            network.run(5.0);
+        }
+        assert_eq!(network.nodes[1].inits, [Err(InitError::AlreadyFounded)]);
+        assert_eq!(network.nodes[4].inits, [Err(InitError::LogLost)]);
+        assert!(network.directories().all(|directory| directory.charter().is_none()));
+    }
+}
+
+#[test]
+fn a_node_that_lost_its_log_joins_only_its_own_cluster() {
+    let mut network = Network::founded(5, 1);
+    let ours = network.directory(0).charter().unwrap().cluster;
+    for (id, joins) in [(Some(ours), true), (None, true), (Some(ours ^ 1), false)] {
+        network.wipe(4);
+        network.nodes[4].lanes[0].recall(FormerCluster { id });
+        network.run(1.0);
+        assert_eq!(network.nodes[4].lanes[0].has_lost_log(), !joins);
+    }
 }
 
 #[test]

@@ -4,16 +4,17 @@
 mod care;
 mod gauges;
 mod operator;
+mod set_aside;
 mod survey;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use compact_str::format_compact;
-use loom_cluster::{Action, Directory, Health, Membership};
+use loom_cluster::{Action, Directory, FormerCluster, Health, Membership};
 use loom_engine::{Errand, Purpose, Request};
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Path, Payload, Role};
-use loom_replica::{Disk, DiskError, Replica};
+use loom_replica::{CLUSTER_ID_NOTE, Disk, DiskError, Replica};
 use loom_units::{LaneKey, Moment, NodeId, Now, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +91,9 @@ pub(crate) struct Control {
     next_reminder: Moment,
     /// Whether the disk is writing the note, and the newer one that waits for that.
     saving: Option<Option<Vec<u8>>>,
+    /// The cluster's id as the disk has it, apart from the note.
+    saved_cluster: Option<u64>,
+    next_discard: Moment,
     /// Nothing is due before this, unless something arrives. It keeps all this off the path of events.
     due: Moment,
 }
@@ -102,8 +106,13 @@ impl Control {
             None | Some(Err(DiskError::Damaged(_))) => None,
             Some(note) => note?,
         };
+        let former = if lane == 0 { read_former_cluster(disk)? } else { None };
+        let mut membership = Membership::new(now.moment, identity, lane, note.as_deref());
+        if let Some(former) = former {
+            membership.recall(former);
+        }
         Ok(Self {
-            membership: Membership::new(now.moment, identity, lane, note.as_deref()),
+            membership,
             stopping: false,
             operator: OperatorDesk::new(NodeId::of(&identity.name), identity.nonce),
             slow_gauges: SlowGauges::default(),
@@ -114,6 +123,8 @@ impl Control {
             briefed_shape: 0,
             next_reminder: Moment::NEVER,
             saving: None,
+            saved_cluster: former.and_then(|former| former.id),
+            next_discard: now.moment,
             due: now.moment,
         })
     }
@@ -157,6 +168,20 @@ impl Control {
                 self.saving = Some(None);
             }
         }
+        // After the note: a crash in between must not look like the loss of a log.
+        let cluster = self.directory().charter().map(|charter| charter.cluster);
+        if let Some(id) = cluster.filter(|_| cluster != self.saved_cluster) {
+            disk.write_note(CLUSTER_ID_NOTE, id.to_le_bytes().to_vec());
+            self.saved_cluster = cluster;
+        }
+    }
+}
+
+fn read_former_cluster(disk: &dyn Disk) -> Result<Option<FormerCluster>, DiskError> {
+    match disk.read_note(CLUSTER_ID_NOTE) {
+        Ok(note) => Ok(note.map(|bytes| FormerCluster { id: bytes.try_into().ok().map(u64::from_le_bytes) })),
+        Err(DiskError::Damaged(_)) => Ok(Some(FormerCluster { id: None })),
+        Err(error) => Err(error),
     }
 }
 
@@ -220,6 +245,7 @@ impl Lane {
         }
         self.refresh_gauges(now.moment);
         self.tell_copies_of_health();
+        self.discard_what_is_rebuilt(now.moment);
         self.control.due = due.min(self.brief_copies(now.moment));
         self.control.due
     }

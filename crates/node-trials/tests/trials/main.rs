@@ -1,6 +1,7 @@
 //! Real node processes, and clients that speak the protocol by hand so that they can get it wrong.
 
 mod bad_input;
+mod damage;
 mod handlers;
 mod hogs;
 mod interface;

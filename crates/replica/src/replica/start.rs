@@ -14,11 +14,13 @@ pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 
 impl Replica {
     /// Starts a copy that the disk holds. `seed` must differ at every call, also across restarts: the nonce comes
-    /// from it.
-    pub fn open(now: Moment, host: Host, saved: SavedCopy, seed: u64) -> Self {
+    /// from it. A damaged copy starts as an empty one. It fails, with nothing written, if the disk can't be read now.
+    pub fn open(now: Moment, host: Host, saved: SavedCopy, seed: u64) -> Result<Self, DiskError> {
         let mut replica = Self::empty(now, host, saved.shard, seed);
-        if let Err(error) = replica.recover(now, &saved) {
-            replica.set_aside(now, &error.to_string());
+        match replica.recover(now, &saved) {
+            Ok(()) => {}
+            Err(DiskError::Damaged(reason)) => replica.set_aside(now, &reason),
+            Err(error @ DiskError::Unavailable(_)) => return Err(error),
         }
         if replica.standing != Standing::Voter {
             tracing::warn!(shard = ?saved.shard, standing = ?replica.standing, "this copy is silent until it rejoins");
@@ -26,7 +28,7 @@ impl Replica {
         // What was read may only have reached the system's cache. Nothing is acknowledged before this is flushed.
         replica.writer.insist();
         replica.plant_voting();
-        replica
+        Ok(replica)
     }
 
     /// Starts a new shard, on one of its voters. The others make their copies when they hear from it; all must answer.

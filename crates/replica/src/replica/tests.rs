@@ -172,3 +172,39 @@ fn the_formats_stay_as_they_are() {
     let message = Message { from_nonce: 1, to_nonce: 2, term: 3, standing: Standing::Unproven, body };
     assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8]);
 }
+
+/// Stores nothing, and can't read its log just now.
+struct BusyDisk;
+
+impl Disk for BusyDisk {
+    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
+        Ok(Vec::new())
+    }
+    fn submit_log(&self, _: ShardId, _: LogJob) {
+        panic!("the log was written");
+    }
+    fn submit_pages(&self, _: ShardId, _: PageJob) {
+        panic!("the page store was written");
+    }
+    fn read_entries(&self, _: ShardId, _: Range<u64>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+        Err(DiskError::Unavailable("out of memory".into()))
+    }
+    fn read_page(&self, _: ShardId, _: &[u8]) -> Result<Vec<u8>, DiskError> {
+        Ok(Vec::new())
+    }
+    fn scan_pages(&self, _: ShardId, _: &[u8], _: &mut PageVisitor<'_>) -> Result<(), DiskError> {
+        Ok(())
+    }
+    fn read_note(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        Ok(None)
+    }
+    fn write_note(&self, _: &str, _: Vec<u8>) {}
+}
+
+#[test]
+fn a_failed_read_at_the_start_is_no_damage() {
+    let state = saved::encode(&State { mark: Mark::default(), promises: Promises::NONE, committed: 1, last_index: 1 });
+    let saved = SavedCopy { shard: SHARD, state, entries: Some(1..=1), record: None, witness: None };
+    let host = Host { node: NodeId(1), disk: Rc::new(BusyDisk), settings: Settings::default() };
+    assert!(matches!(Replica::open(Moment(0), host, saved, 1), Err(DiskError::Unavailable(_))));
+}

@@ -197,7 +197,7 @@ impl World {
         if std::mem::take(&mut self.nodes[node].is_down) {
             let saved = self.nodes[node].disk.saved_copies().unwrap().pop();
             let (host, seed) = (self.host(node), self.random.next_u64());
-            self.nodes[node].replica = saved.map(|saved| Replica::open(self.now, host, saved, seed));
+            self.nodes[node].replica = saved.map(|saved| Replica::open(self.now, host, saved, seed).unwrap());
         }
     }
 

@@ -148,7 +148,7 @@ impl Platter {
         self.witness.clear();
     }
 
-    /// What opening the data folder does: page stores without a log are removed.
+    /// What opening the data folder does: page stores without a log are set aside, and never used again.
     pub(crate) fn recover(&mut self) {
         let Image { logs, stores, .. } = &mut self.image;
         stores.retain(|shard, _| logs.contains_key(shard));

@@ -155,7 +155,9 @@ impl OperatorDesk {
         let (job, limit) = match request {
             Request::Status => {
                 let (directory, me, isolated) = (directory.clone(), self.me, membership.is_isolated(now));
-                effects.push(Effect::Report(id, Box::new(move || status::status(&directory, me, isolated))));
+                let has_lost_log = membership.has_lost_log();
+                let report = move || status::status(&directory, me, isolated, has_lost_log);
+                effects.push(Effect::Report(id, Box::new(report)));
                 return Ok(None);
             }
             _ if self.tasks.len() >= MAX_TASKS => {

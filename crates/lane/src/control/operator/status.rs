@@ -1,6 +1,6 @@
 //! The answers that come from the directory alone.
 
-use loom_cluster::{Advice, Directory, Health, NodeRecord, Overview, Place, ShardState, ShardSummary};
+use loom_cluster::{Advice, Directory, Health, InitError, NodeRecord, Overview, Place, ShardState, ShardSummary};
 use loom_protocol::operator::{NodeStatus, Placement};
 use loom_units::{NodeId, ShardId};
 use serde_json::{Value, json};
@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::control::{name_of, rounded};
 
 /// A node that is `isolated` hears no other, so it vouches for nothing.
-pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool) -> Value {
+pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost_log: bool) -> Value {
     let overview = Overview::of(directory);
     let charter = directory.charter();
     let mut nodes: Vec<_> = directory.nodes().collect();
@@ -42,10 +42,15 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool) -> Value
     });
     let awaited: Vec<_> = overview.awaited.iter().filter_map(|&id| directory.node(id)).collect();
     let capacity = overview.capacity;
+    let advice = if has_lost_log {
+        vec![InitError::LogLost.to_string()]
+    } else {
+        advice(directory, &overview, &awaited, isolated)
+    };
     json!({
         "ready": overview.ready && !isolated,
         "tolerates": if isolated { 0 } else { overview.tolerates },
-        "founded": charter.is_some(),
+        "founded": charter.is_some() || has_lost_log,
         "tolerate": charter.map(|charter| charter.tolerate),
         "cluster": charter.map(|charter| format!("{:016x}", charter.cluster)),
         "node": name_of(directory, me),
@@ -62,7 +67,7 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool) -> Value
             },
         },
         "awaited": awaited.iter().map(|node| json!({ "node": node.name, "machine": node.machine })).collect::<Vec<_>>(),
-        "advice": advice(directory, &overview, &awaited, isolated),
+        "advice": advice,
     })
 }
 
