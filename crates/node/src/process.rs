@@ -33,6 +33,7 @@ const LIMITS_ADVICE: &str = "the node can't start; check its limits on threads, 
 /// Runs a node until SIGTERM or SIGINT. It sets up logging and starts its own threads: call it from a plain `main`,
 /// and end the process when it returns.
 pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<()> {
+    loom_units::set_hash_secret(rand::random());
     let args = args.with_file()?;
     logging::start(&args)?;
     let (config, ports) = Config::open(args)?;

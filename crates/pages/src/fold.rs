@@ -1,5 +1,6 @@
 //! Drops the writes that later ones undo. Every copy does this to every write, so it is kept lean.
 
+use loom_units::table_hash;
 use smallvec::{SmallVec, smallvec};
 
 use crate::key;
@@ -130,7 +131,7 @@ impl<'a> Latest<'a> {
 
 #[inline]
 fn probe(table: &[u32], cells: &[(&[u8], &[u8])], key: &[u8]) -> usize {
-    let mut at = key::hash(key) as usize & (table.len() - 1);
+    let mut at = table_hash(key) as usize & (table.len() - 1);
     while table[at] != 0 && !key::same(cells[table[at] as usize - 1].0, key) {
         at = (at + 1) & (table.len() - 1);
     }

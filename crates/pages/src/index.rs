@@ -4,7 +4,7 @@
 //! instructions. A general hash map takes its steps one after another. This one shows them, so that a caller with many
 //! keys can take each step for all of them at once.
 
-use crate::key;
+use loom_units::table_hash;
 
 /// A hash table of places in a list of pages that its owner keeps.
 #[derive(Debug, Default)]
@@ -22,7 +22,7 @@ impl KeyHash {
     /// Hashes a key.
     #[inline]
     pub fn of(key: &[u8]) -> Self {
-        Self((key::hash(key) >> 32) as u32)
+        Self((table_hash(key) >> 32) as u32)
     }
 }
 

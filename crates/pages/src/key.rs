@@ -45,7 +45,8 @@ pub(crate) fn head(key: &[u8]) -> u128 {
     }
 }
 
-/// Never stored.
+/// Never stored. It only spares comparisons within one leaf, so keys that are made to collide gain little, and it needs
+/// no secret.
 #[inline]
 pub(crate) fn hash(key: &[u8]) -> u64 {
     let mut hasher = foldhash::fast::FixedState::default().build_hasher();

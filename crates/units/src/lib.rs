@@ -1,7 +1,9 @@
 //! Identifiers, time and randomness for Loom's I/O-free crates.
 //!
-//! Those crates never read a clock, draw from the system's randomness or use a randomly keyed hash map, so that a
+//! Those crates never read a clock, draw from the system's randomness or use a hash map that keys itself, so that a
 //! seed reproduces a simulated run. This crate has what they use instead.
+
+mod hashing;
 
 use std::fmt;
 use std::ops::{Add, Sub};
@@ -9,10 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// A hash map whose iteration order depends only on what was done to it.
-pub type HashMap<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
-/// The set that goes with [`HashMap`].
-pub type HashSet<K> = hashbrown::HashSet<K, foldhash::fast::FixedState>;
+pub use hashing::{HashMap, HashSet, TableHasher, TableHashing, set_hash_secret, stable_digest, table_hash};
 
 /// A node. It follows from the node's name, so it survives the loss of the node's disk. Never zero.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,0 +1,111 @@
+//! Hashes for tables whose keys clients choose: paths, client names and the keys of cells.
+//!
+//! A client that could predict these hashes could give a table thousands of keys with the same one, and make every
+//! lookup walk them all. So a node keys them with a secret, which it draws as it starts. The simulator and the test kit
+//! draw none, and get the same hashes on every run and every thread.
+
+use std::hash::{BuildHasher, Hasher};
+use std::sync::OnceLock;
+
+use foldhash::SharedSeed;
+use foldhash::fast::FoldHasher;
+use siphasher::sip::{SipHasher13, SipHasher24};
+
+/// A hash map whose iteration order depends only on what was done to it, and on the process's secret if it has one.
+pub type HashMap<K, V> = hashbrown::HashMap<K, V, TableHashing>;
+/// The set that goes with [`HashMap`].
+pub type HashSet<K> = hashbrown::HashSet<K, TableHashing>;
+
+static SECRET: OnceLock<Secret> = OnceLock::new();
+static NO_SECRET: Secret = Secret::new([0; 4]);
+
+struct Secret {
+    for_bytes: (u64, u64),
+    for_numbers: (u64, SharedSeed),
+}
+
+impl Secret {
+    const fn new(random: [u64; 4]) -> Self {
+        Self { for_bytes: (random[0], random[1]), for_numbers: (random[2], SharedSeed::from_u64(random[3])) }
+    }
+
+    #[inline]
+    fn current() -> &'static Self {
+        SECRET.get().unwrap_or(&NO_SECRET)
+    }
+
+    #[inline]
+    fn hash(&self, bytes: &[u8]) -> u64 {
+        SipHasher13::new_with_keys(self.for_bytes.0, self.for_bytes.1).hash(bytes)
+    }
+}
+
+/// Gives this process its secret. Only the first call counts, and it must come before any result of [`table_hash`] is
+/// kept. A [`HashMap`] that exists already goes on without the secret.
+pub fn set_hash_secret(random: [u64; 4]) {
+    SECRET.get_or_init(|| Secret::new(random));
+}
+
+/// The hash of a key, for a table that is not a [`HashMap`]. It differs between processes, so it is never stored or sent.
+#[inline]
+pub fn table_hash(key: &[u8]) -> u64 {
+    Secret::current().hash(key)
+}
+
+/// A hash that is the same in every version and on every machine, and that can stand for a name which a client chose.
+/// Unlike with [`stable_hash`](crate::stable_hash), no way is known to match a given name but to try about 2^64 others.
+#[inline]
+pub fn stable_digest(bytes: &[u8]) -> u64 {
+    SipHasher24::new().hash(bytes)
+}
+
+/// How a [`HashMap`] hashes its keys.
+#[derive(Clone, Copy)]
+pub struct TableHashing(&'static Secret);
+
+impl Default for TableHashing {
+    #[inline]
+    fn default() -> Self {
+        Self(Secret::current())
+    }
+}
+
+impl BuildHasher for TableHashing {
+    type Hasher = TableHasher;
+
+    #[inline]
+    fn build_hasher(&self) -> TableHasher {
+        let (seed, shared) = &self.0.for_numbers;
+        TableHasher { secret: self.0, numbers: FoldHasher::with_seed(*seed, shared) }
+    }
+}
+
+/// Reduces each string to a number with SipHash, which is made to withstand chosen input, and mixes numbers with the
+/// much cheaper `foldhash`. Most tables are keyed by numbers that a node chose, and so pay nothing for the secret.
+pub struct TableHasher {
+    secret: &'static Secret,
+    numbers: FoldHasher<'static>,
+}
+
+macro_rules! mix_numbers {
+    ($($write:ident($number:ty))*) => {
+        $(#[inline]
+        fn $write(&mut self, number: $number) {
+            self.numbers.$write(number);
+        })*
+    };
+}
+
+impl Hasher for TableHasher {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.numbers.write_u64(self.secret.hash(bytes));
+    }
+
+    mix_numbers!(write_u8(u8) write_u16(u16) write_u32(u32) write_u64(u64) write_u128(u128) write_usize(usize));
+
+    #[inline]
+    fn finish(&self) -> u64 {
+        self.numbers.finish()
+    }
+}
