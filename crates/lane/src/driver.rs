@@ -13,6 +13,8 @@ pub trait Driver {
     fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, packet: Vec<u8>);
     /// Sends a message to a client.
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage);
+    /// Tells that a connection has subscribed from this many outputs in the past, for a driver that limits clients' rates.
+    fn note_replay(&mut self, _connection: ConnectionId, _outputs: u64) {}
     /// Closes a client's connection, which should then try another node. [`crate::Lane::handle_close`] follows.
     fn close_client(&mut self, connection: ConnectionId);
     /// Answers an operator's request.

@@ -117,12 +117,20 @@ impl Lane {
 
         let cluster = self.cluster_id();
         self.router.post.flush(cluster, own_time.unix_ms, driver);
+        for (connection, outputs) in self.subscriptions.replays.drain(..) {
+            driver.note_replay(connection, outputs);
+        }
         for (connection, message) in self.to_clients.drain(..) {
             if connection == ERRANDS {
                 self.control.wake().handle_errand(now.moment, message);
                 deadline = now.moment;
             } else {
                 driver.send_client(connection, &message);
+            }
+        }
+        for (connection, reply, repeats) in self.calls.repeated_replies.drain(..) {
+            for _ in 0..repeats {
+                driver.send_client(connection, &reply);
             }
         }
         let unwanted = self.subscriptions.stranded.drain().chain(self.calls.unruly.drain());
@@ -133,6 +141,11 @@ impl Lane {
     /// The time that this node and its peers agree on, for `hello`, `Date` and tokens.
     pub fn cluster_time(&self, now: Now) -> u64 {
         self.clocks.for_clients(now.moment)
+    }
+
+    /// About how much memory the gateway keeps for a connection's clients, beside their open calls.
+    pub fn connection_bytes(&self, connection: ConnectionId) -> usize {
+        self.calls.connection_bytes(connection)
     }
 
     /// How long a commit has lately taken, in the slowest of the shards that this lane leads.

@@ -59,6 +59,12 @@ pub struct NodeArgs {
     /// How many HTTP connections, and WebSockets still without a token, one address may have [default: 1024]
     #[arg(long, env = "LOOM_ADDRESS_CONNECTIONS", value_name = "N")]
     pub address_connections: Option<usize>,
+    /// How many messages a second one address may send without a token, or 0 for any number [default: 2000]
+    #[arg(long, env = "LOOM_ADDRESS_RATE", value_name = "N")]
+    pub address_rate: Option<u32>,
+    /// How much memory one address's WebSockets without a token may take, in MiB [default: 16]
+    #[arg(long, env = "LOOM_ADDRESS_MIB", value_name = "MIB")]
+    pub address_mib: Option<usize>,
     /// How many WebSockets and HTTP calls one player may have at this node [default: 16]
     #[arg(long, env = "LOOM_PLAYER_CONNECTIONS", value_name = "N")]
     pub player_connections: Option<usize>,
@@ -68,6 +74,15 @@ pub struct NodeArgs {
     /// How many subscriptions a player's WebSocket may have [default: 64]
     #[arg(long, env = "LOOM_PLAYER_SUBSCRIPTIONS", value_name = "N")]
     pub player_subscriptions: Option<usize>,
+    /// How many messages a second one player may send to this node, or 0 for any number [default: 500]
+    #[arg(long, env = "LOOM_PLAYER_RATE", value_name = "N")]
+    pub player_rate: Option<u32>,
+    /// How much memory one player's WebSockets may take, in MiB [default: 64]
+    #[arg(long, env = "LOOM_PLAYER_MIB", value_name = "MIB")]
+    pub player_mib: Option<usize>,
+    /// How much memory one server's or operator's WebSockets may take, in MiB [default: 1024 for each core]
+    #[arg(long, env = "LOOM_SERVER_MIB", value_name = "MIB")]
+    pub server_mib: Option<usize>,
     /// After how long a handler is taken never to return, in ms [default: 2000]
     #[arg(long, env = "LOOM_HANDLER_LIMIT_MS", value_name = "MS")]
     pub handler_limit_ms: Option<u64>,
@@ -125,6 +140,11 @@ impl NodeArgs {
             player_connections: self.player_connections.or(file.player_connections),
             player_calls: self.player_calls.or(file.player_calls),
             player_subscriptions: self.player_subscriptions.or(file.player_subscriptions),
+            address_rate: self.address_rate.or(file.address_rate),
+            address_mib: self.address_mib.or(file.address_mib),
+            player_rate: self.player_rate.or(file.player_rate),
+            player_mib: self.player_mib.or(file.player_mib),
+            server_mib: self.server_mib.or(file.server_mib),
             handler_limit_ms: self.handler_limit_ms.or(file.handler_limit_ms),
             gather_us: self.gather_us.or(file.gather_us),
             batch_us: self.batch_us.or(file.batch_us),

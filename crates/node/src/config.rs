@@ -1,6 +1,7 @@
 //! Turns a command line into checked settings, with every default filled in and both ports claimed.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::NodeArgs;
+use crate::clients::Quota;
 
 /// A lane is selected by one byte.
 const MAX_LANES: usize = 256;
@@ -43,8 +45,10 @@ pub(crate) struct Keys {
 pub(crate) struct Limits {
     pub(crate) client_connections: usize,
     pub(crate) peer_handshakes: usize,
-    pub(crate) address_connections: usize,
-    pub(crate) player_connections: usize,
+    pub(crate) address: Quota,
+    pub(crate) player: Quota,
+    /// For operators too.
+    pub(crate) server: Quota,
     pub(crate) player_calls: usize,
     pub(crate) player_subscriptions: usize,
 }
@@ -58,7 +62,6 @@ pub(crate) struct Ports {
 impl Config {
     pub(crate) fn open(args: NodeArgs) -> anyhow::Result<(Self, Ports)> {
         let keys = keys(&args)?;
-        let limits = limits(&args);
         ensure!(args.insecure || !args.allow_faults, "--allow-faults is for tests, and needs --insecure");
         let name = required(args.name.clone(), "name")?;
         ensure!(loom_protocol::is_name(&name), "a node's name is 1 to 64 of `A-Z a-z 0-9 _ . -`");
@@ -67,6 +70,7 @@ impl Config {
         let lanes = args.cores.unwrap_or(available.min(MAX_LANES));
         ensure!((1..=MAX_LANES).contains(&lanes), "--cores must be from 1 to {MAX_LANES}");
         let tuning = tuning(&args, lanes);
+        let limits = limits(&args, lanes);
         for seed in &args.seeds {
             let port = seed.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
             ensure!(port.is_some(), "the seed `{seed}` is not HOST:PORT");
@@ -139,14 +143,24 @@ fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
     tuning
 }
 
-fn limits(args: &NodeArgs) -> Limits {
+fn limits(args: &NodeArgs, lanes: usize) -> Limits {
+    let bytes = |mib: usize| mib.saturating_mul(1 << 20);
     let descriptors = raise_descriptor_limit();
     let reserved = RESERVED_DESCRIPTORS.min(descriptors / 2);
     Limits {
         client_connections: descriptors - reserved,
         peer_handshakes: reserved / 2,
-        address_connections: args.address_connections.unwrap_or(1024),
-        player_connections: args.player_connections.unwrap_or(16),
+        address: Quota {
+            connections: args.address_connections.unwrap_or(1024),
+            rate: NonZeroU32::new(args.address_rate.unwrap_or(2000)),
+            memory_bytes: bytes(args.address_mib.unwrap_or(16)),
+        },
+        player: Quota {
+            connections: args.player_connections.unwrap_or(16),
+            rate: NonZeroU32::new(args.player_rate.unwrap_or(500)),
+            memory_bytes: bytes(args.player_mib.unwrap_or(64)),
+        },
+        server: Quota { memory_bytes: bytes(args.server_mib.unwrap_or(1024 * lanes)), ..Quota::UNLIMITED },
         player_calls: args.player_calls.unwrap_or(256),
         player_subscriptions: args.player_subscriptions.unwrap_or(64),
     }

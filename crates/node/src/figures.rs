@@ -35,6 +35,7 @@ pub(crate) struct ClientFigures {
     pub(crate) outputs: u64,
     /// Connections that the node ended for misbehaving or not reading.
     pub(crate) evicted: u64,
+    pub(crate) throttled: u64,
     pub(crate) latency: Latencies,
 }
 

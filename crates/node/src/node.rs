@@ -27,7 +27,7 @@ pub(crate) struct Node {
     pub(crate) front: tokio::runtime::Handle,
     /// Only for its counters. The main thread owns it, and closes it.
     pub(crate) storage: Weak<Storage>,
-    pub(crate) census: Arc<Census>,
+    pub(crate) census: Census,
     /// The nodes to which there is a link now.
     pub(crate) linked: Mutex<HashSet<NodeId>>,
     pub(crate) faults: RwLock<Faults>,
@@ -92,7 +92,7 @@ impl Node {
     ) -> Self {
         Self {
             id: NodeId::of(&config.settings.identity.name),
-            census: Arc::new(Census::new(config.limits)),
+            census: Census::new(config.limits),
             config,
             application,
             lanes: mailboxes.into_iter().map(LaneHandle::new).collect(),

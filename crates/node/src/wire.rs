@@ -12,6 +12,8 @@ use mio::{Interest, Registry, Token};
 pub(crate) const READ_BYTES: usize = 256 << 10;
 /// How much is encrypted for one write.
 const SEAL_BYTES: usize = 256 << 10;
+/// The most that one write without TLS takes.
+const WRITE_BYTES: usize = 1 << 20;
 
 pub(crate) struct Wire {
     socket: TcpStream,
@@ -23,6 +25,7 @@ pub(crate) struct Wire {
     unsent: Vec<u8>,
     /// How much of `unsent` has in fact left.
     sent: usize,
+    tls_overhead: u64,
 }
 
 /// The buffers that a lane's sockets share.
@@ -44,7 +47,16 @@ impl Wire {
             tls.set_buffer_limit(None);
         }
         let socket = TcpStream::from_std(socket);
-        Self { socket, tls, readable: true, writable: true, hung_up: false, unsent: Vec::new(), sent: 0 }
+        Self {
+            socket,
+            tls,
+            readable: true,
+            writable: true,
+            hung_up: false,
+            unsent: Vec::new(),
+            sent: 0,
+            tls_overhead: 0,
+        }
     }
 
     pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -102,9 +114,15 @@ impl Wire {
                 reader.consume(length);
             }
             if raw.is_empty() || tls.read_tls(&mut raw)? == 0 {
+                self.tls_overhead = (self.tls_overhead + length as u64).saturating_sub(scratch.decrypted.len() as u64);
                 return Ok(&mut scratch.decrypted);
             }
         }
+    }
+
+    /// How many of the bytes that were ever read have yielded no data. That includes a TLS record whose end has not come.
+    pub(crate) fn tls_overhead(&self) -> u64 {
+        self.tls_overhead
     }
 
     /// Where to append bytes for the next [`Self::flush`].
@@ -123,8 +141,13 @@ impl Wire {
 
     /// Writes as much as the kernel takes, and returns how much that was.
     pub(crate) fn flush(&mut self) -> io::Result<usize> {
+        self.flush_about(usize::MAX)
+    }
+
+    /// The same, but it stops once `limit` bytes are written.
+    pub(crate) fn flush_about(&mut self, limit: usize) -> io::Result<usize> {
         let mut total = 0;
-        while self.writable && !self.is_flushed() {
+        while self.writable && !self.is_flushed() && total < limit {
             match self.write_once() {
                 Ok(0) => return Err(ErrorKind::WriteZero.into()),
                 Ok(length) => total += length,
@@ -142,7 +165,7 @@ impl Wire {
     fn write_once(&mut self) -> io::Result<usize> {
         let rest = &self.unsent[self.sent..];
         let Some(tls) = &mut self.tls else {
-            return self.socket.write(rest).inspect(|length| self.sent += length);
+            return self.socket.write(&rest[..rest.len().min(WRITE_BYTES)]).inspect(|length| self.sent += length);
         };
         if !tls.wants_write() {
             self.sent += tls.writer().write(&rest[..rest.len().min(SEAL_BYTES)])?;
@@ -150,10 +173,10 @@ impl Wire {
         tls.write_tls(&mut self.socket)
     }
 
-    /// Gives the send buffer back if it is empty.
+    /// Gives back the room in the send buffer, if most of it is unused.
     pub(crate) fn shrink(&mut self) {
-        if self.unsent.is_empty() {
-            self.unsent = Vec::new();
+        if self.unsent.len() <= self.unsent.capacity() / 4 {
+            self.unsent.shrink_to_fit();
         }
     }
 }

@@ -12,7 +12,7 @@
 //! assert_eq!(out, br#"[{"op":"hello","node":"n3","time":7}]"#);
 //! ```
 
-use crate::{Call, ClientMessage, Encoding, NodeMessage, Refusal, binary, json};
+use crate::{Call, ClientMessage, Encoding, FrameCursor, NodeMessage, Refusal, binary, json};
 
 /// Where an open frame begins in its buffer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -107,12 +107,11 @@ impl Encoding {
     /// Reads a client's frame, and passes each message, or the reason to refuse it, to `each` in order. A bad
     /// message does not spoil its neighbours. If the frame itself is broken, the last thing passed says so.
     pub fn decode_client_frame(self, frame: &[u8], mut each: impl FnMut(Result<ClientMessage, Refusal>)) {
-        let result = match self {
-            Self::Json => json::read_frame(frame, |fields| each(fields.into_client_message())),
-            Self::Binary => binary::read_frame(frame, |tag, body| each(binary::read_client_message(tag, body))),
-        };
-        if let Err(BadFrame(why)) = result {
-            each(Err(Refusal::of_frame(why)));
+        let mut cursor = FrameCursor::new(self);
+        while !cursor.is_finished() {
+            if let Some(message) = cursor.step(frame).message {
+                each(message);
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 pub mod backup;
 mod binary;
+mod cursor;
 mod frame;
 mod http;
 mod json;
@@ -13,6 +14,7 @@ mod refusal;
 mod stamp;
 mod transcode;
 
+pub use cursor::{FrameCursor, FrameStep};
 pub use frame::{BadFrame, FrameStart};
 pub use http::{EventId, decode_http_call, encode_http_reply};
 pub use message::*;

@@ -20,7 +20,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use self::answered::Answered;
-use self::bars::out_of_turn;
+use self::bars::{BarredClients, out_of_turn};
 use self::sending::dispatch;
 use self::timeouts::SCAN_EVERY;
 use super::Desk;
@@ -42,9 +42,11 @@ pub(crate) struct Calls {
     bytes: usize,
     lines: HashMap<LineKey, Line>,
     /// The connections that are open, each with those of its clients whose lines are barred.
-    connections: HashMap<ConnectionId, HashSet<CompactString>>,
+    connections: HashMap<ConnectionId, BarredClients>,
     /// The connections that the lane is to close.
     pub(crate) unruly: HashSet<ConnectionId>,
+    /// The replies that the lane is to send again, each so many times, since their calls were repeated while open.
+    pub(crate) repeated_replies: Vec<(ConnectionId, NodeMessage, u32)>,
     answered: Answered,
     doors: Doors,
     refusals: Refusals,
@@ -103,6 +105,7 @@ impl Calls {
             lines,
             connections,
             unruly,
+            repeated_replies: Vec::new(),
             answered: Answered::default(),
             doors: Doors::default(),
             refusals: Refusals::default(),
@@ -115,6 +118,10 @@ impl Calls {
 
     pub(crate) fn len(&self) -> usize {
         self.open.len()
+    }
+
+    pub(crate) fn connection_bytes(&self, connection: ConnectionId) -> usize {
+        self.connections.get(&connection).map_or(0, BarredClients::bytes) + self.answered.bytes(connection)
     }
 
     pub(crate) fn turned_away(&self) -> u64 {
@@ -131,7 +138,7 @@ impl Calls {
         let mut is_first = false;
         let barred_clients = self.connections.entry(connection).or_insert_with(|| {
             is_first = true;
-            HashSet::default()
+            BarredClients::default()
         });
         let is_fresh = self.doors.is_fresh(desk.now, connection, is_first);
         let line = self.lines.entry(key.clone()).or_default();
@@ -216,7 +223,7 @@ impl Calls {
         let took_effect = !matches!(outcome, Outcome::Error(_));
         let retryable = matches!(&outcome, Outcome::Error(error) if error.code.is_retryable());
         self.bytes -= open.request().call.args.bytes.len();
-        answer(desk, open, outcome, via);
+        answer(desk, &mut self.repeated_replies, open, outcome, via);
 
         let hashbrown::hash_map::EntryRef::Occupied(mut entry) = self.lines.entry_ref(&key) else { return };
         let line = entry.get_mut();
@@ -247,10 +254,19 @@ impl Calls {
     }
 }
 
-fn answer(desk: &mut Desk<'_>, open: Open, outcome: Outcome, via: Option<CompactString>) {
+fn answer(
+    desk: &mut Desk<'_>,
+    repeated_replies: &mut Vec<(ConnectionId, NodeMessage, u32)>,
+    open: Open,
+    outcome: Outcome,
+    via: Option<CompactString>,
+) {
     let Some(Request { call, .. }) = open.request.map(|request| *request) else { return };
     let reply = NodeMessage::Reply(Reply { client: call.client, seq: call.seq, outcome, via });
-    desk.to_clients.extend(std::iter::repeat_n((open.connection, reply), open.copies as usize));
+    if open.copies > 1 && open.connection != ERRANDS {
+        repeated_replies.push((open.connection, reply.clone(), open.copies - 1));
+    }
+    desk.to_clients.push((open.connection, reply));
 }
 
 fn via(desk: &Desk<'_>, shard: ShardId) -> Option<CompactString> {

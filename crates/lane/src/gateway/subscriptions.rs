@@ -37,6 +37,8 @@ pub(crate) struct Subscriptions {
     congested: HashSet<ConnectionId>,
     /// The connections that the lane is to close.
     pub(crate) stranded: HashSet<ConnectionId>,
+    /// How many old outputs new subscribers have asked for, which the lane is to tell its driver.
+    pub(crate) replays: Vec<(ConnectionId, u64)>,
     last_token: u64,
     deadline: Moment,
 }
@@ -90,8 +92,8 @@ pub struct Start {
 
 impl Subscriptions {
     pub(crate) fn new(seed: u64) -> Self {
-        let (topics, by_connection, congested, stranded) = Default::default();
-        Self { topics, by_connection, congested, stranded, last_token: seed >> 1, deadline: Moment::NEVER }
+        let (topics, by_connection, congested, stranded, replays) = Default::default();
+        Self { topics, by_connection, congested, stranded, replays, last_token: seed >> 1, deadline: Moment::NEVER }
     }
 
     pub(crate) fn subscribe(&mut self, now: Moment, connection: ConnectionId, context: Path, start: Start) {
@@ -173,7 +175,7 @@ impl Subscriptions {
             if matches!(feed.existence, Existence::Unknown) && feed.outputs.is_empty() {
                 pause = PAUSE;
             }
-            let mut gone = topic.confirm(desk, &feed);
+            let mut gone = topic.confirm(desk, &feed, &mut self.replays);
             let incarnation = feed.incarnation.clone();
             topic.deliver(desk, feed, &self.congested);
             gone.extend(topic.end(desk, &context, &incarnation));
@@ -285,7 +287,12 @@ impl Topic {
     }
 
     /// Answers the new subscribers for whom this answer tells enough. Returns those who are refused.
-    fn confirm(&mut self, desk: &mut Desk<'_>, feed: &Feed) -> Vec<ConnectionId> {
+    fn confirm(
+        &mut self,
+        desk: &mut Desk<'_>,
+        feed: &Feed,
+        replays: &mut Vec<(ConnectionId, u64)>,
+    ) -> Vec<ConnectionId> {
         let mut refused = Vec::new();
         self.subscribers.retain_mut(|subscriber| {
             let Cursor::Starting { start, asked: true } = subscriber.cursor else { return true };
@@ -302,6 +309,9 @@ impl Topic {
                 }
                 _ => {
                     subscriber.cursor = Cursor::At { n: next, incarnation };
+                    if next < feed.next {
+                        replays.push((subscriber.connection, feed.next.saturating_sub(next.max(feed.oldest))));
+                    }
                     desk.to_clients
                         .push((subscriber.connection, NodeMessage::Subscribed { context, next, incarnation }));
                     true

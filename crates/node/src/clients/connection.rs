@@ -3,13 +3,13 @@
 use std::io;
 
 use loom_lane::ConnectionId;
-use loom_protocol::{CallError, Encoding, ErrorCode, NodeMessage};
+use loom_protocol::{CallError, ClientMessage, Encoding, ErrorCode, FrameCursor, FrameStep, NodeMessage};
 use loom_units::Moment;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::session::{Desk, Reaction, Session};
 use super::websocket::{Incoming, Reader, Violation, Writer};
-use super::{Arrival, Seat};
+use super::{Arrival, Seat, cost};
 use crate::figures::ClientFigures;
 use crate::wire::{Carry, Scratch, Wire};
 
@@ -25,12 +25,23 @@ const STALLED_REVIEWS: u8 = 15;
 const LINGER_REVIEWS: u8 = 2;
 /// How many errors without an event or a context it may earn between reviews. Each costs more than its cause.
 const MAX_BAD_MESSAGES: u16 = 256;
+/// A connection that had to wait for its caller's rate before this many reviews in a row is closed. It is longer than any
+/// debt lasts, so only a caller that keeps sending too much gets there.
+const THROTTLED_REVIEWS: u8 = 10;
+/// What a message or a frame counts for at least in a turn's budget: the size of a small call.
+const LEAST_WORK_BYTES: usize = 48;
+/// The part of a connection's TLS overhead that is not charged, since it may be one record that has not all come.
+const FREE_TLS_BYTES: u64 = 17 << 10;
 
 pub(super) struct Connection {
     pub(super) session: Session,
     pub(super) wire: Wire,
     carry: Carry,
+    /// The carry may have whole frames, so the socket is not read yet.
+    has_unread_frames: bool,
     reader: Reader,
+    /// A WebSocket message that was not served to its end. It comes before the carry.
+    unfinished: Option<Box<Unfinished>>,
     writer: Writer,
     /// The reviews since our close frame.
     closing: Option<u8>,
@@ -38,9 +49,32 @@ pub(super) struct Connection {
     stalled: u8,
     bad_messages: u16,
     is_congested: bool,
+    /// It waits for the next tick, since its caller is over its rate.
+    pub(super) is_throttled: bool,
+    was_throttled: bool,
+    throttled_reviews: u8,
+    /// How much of the wire's TLS overhead has been charged.
+    charged_tls_bytes: u64,
+    /// How many of its next outputs are charged, since it asked for that many old ones.
+    pub(super) replayed_outputs: u64,
+    /// What the gateway kept for it at the last review.
+    gateway_bytes: usize,
     pub(super) awaits_read: bool,
     pub(super) awaits_flush: bool,
     _seat: Seat,
+}
+
+struct Unfinished {
+    frame: Vec<u8>,
+    cursor: FrameCursor,
+}
+
+/// One connection's part of a turn.
+struct Visit<'a, 'b> {
+    desk: &'a mut Desk<'b>,
+    figures: &'a mut ClientFigures,
+    /// What is left of its budget, in bytes of small calls.
+    bytes_left: usize,
 }
 
 impl Connection {
@@ -53,14 +87,22 @@ impl Connection {
         Self {
             session: Session::new(id, grant, callers_seat, desk.now.moment),
             wire,
+            has_unread_frames: !early_bytes.is_empty(),
             carry: Carry::holding(early_bytes),
             reader: Reader::default(),
+            unfinished: None,
             writer,
             closing: None,
             is_finished: false,
             stalled: 0,
             bad_messages: 0,
             is_congested: false,
+            is_throttled: false,
+            was_throttled: false,
+            throttled_reviews: 0,
+            charged_tls_bytes: FREE_TLS_BYTES,
+            replayed_outputs: 0,
+            gateway_bytes: 0,
             awaits_read: false,
             awaits_flush: false,
             _seat: seat,
@@ -68,10 +110,14 @@ impl Connection {
     }
 
     pub(super) fn wants_read(&self) -> bool {
-        self.wire.is_readable() && self.wire.backlog() < DEAF_BYTES
+        (self.wire.is_readable() || self.has_unserved_input()) && !self.is_throttled && self.wire.backlog() < DEAF_BYTES
     }
 
-    /// Reads once, and returns how many bytes came.
+    fn has_unserved_input(&self) -> bool {
+        self.has_unread_frames || self.unfinished.is_some()
+    }
+
+    /// Serves about `limit` bytes of input, however large its frames are, and returns what that counts for in the turn.
     pub(super) fn read(
         &mut self,
         desk: &mut Desk,
@@ -79,47 +125,140 @@ impl Connection {
         limit: usize,
         figures: &mut ClientFigures,
     ) -> io::Result<usize> {
-        let fresh = self.wire.read(scratch, limit)?;
-        let length = fresh.len();
+        let now = desk.now.moment;
+        if self.session.is_over_rate(now) {
+            self.is_throttled = true;
+            self.was_throttled = true;
+            figures.throttled += 1;
+            return Ok(0);
+        }
+        let mut fresh: &mut [u8] = &mut [];
+        let mut read_bytes = 0;
+        if !self.has_unserved_input() {
+            fresh = self.wire.read(scratch, limit)?;
+            let tls_bytes = self.wire.tls_overhead().saturating_sub(self.charged_tls_bytes);
+            self.charged_tls_bytes += tls_bytes;
+            let cost = cost::FRAME + fresh.len() as u64 + tls_bytes * cost::TLS_BYTE;
+            self.session.charge(now, cost);
+            read_bytes = fresh.len() + tls_bytes as usize;
+        }
+
+        let mut visit = Visit { desk, figures, bytes_left: limit };
+        if let Some(mut unfinished) = self.unfinished.take()
+            && !self.serve(&mut visit, &unfinished.frame, &mut unfinished.cursor)
+        {
+            self.unfinished = Some(unfinished);
+        } else {
+            self.read_frames(&mut visit, fresh);
+        }
+        let served_bytes = limit - visit.bytes_left;
+        self.count_memory(figures);
+        if self.closing.is_some() {
+            self.drop_input();
+        }
+        Ok(read_bytes.max(served_bytes))
+    }
+
+    fn read_frames(&mut self, visit: &mut Visit, fresh: &mut [u8]) {
         let (mut carry, mut reader) = (std::mem::take(&mut self.carry), std::mem::take(&mut self.reader));
+        self.has_unread_frames = false;
         let parsed = carry.feed(fresh, |bytes| {
             let mut used = 0;
-            while self.closing.is_none() {
-                let limit = self.session.message_limit();
-                match reader.read(&mut bytes[used..], limit, |incoming| self.receive(desk, incoming, figures))? {
-                    Some(length) => used += length,
-                    None => return Ok::<_, Violation>(used),
+            while used < bytes.len() && self.closing.is_none() {
+                if !self.may_go_on(visit) || self.unfinished.is_some() {
+                    self.has_unread_frames = true;
+                    break;
                 }
+                let limit = self.session.message_limit();
+                let Some(length) = reader.read(&mut bytes[used..], limit, |incoming| self.receive(visit, incoming))?
+                else {
+                    break;
+                };
+                used += length;
+                self.spend(visit, LEAST_WORK_BYTES / 4, cost::FRAME);
             }
-            Ok(bytes.len())
+            Ok::<_, Violation>(used)
         });
         match parsed {
             Ok(()) => (self.carry, self.reader) = (carry, reader),
             Err(violation) => {
                 let code = if violation == Violation::Malformed { ErrorCode::BadRequest } else { ErrorCode::TooLarge };
-                self.react(Reaction::Evict(CallError::new(code, violation.to_string())), figures);
+                self.react(Reaction::Evict(CallError::new(code, violation.to_string())), visit.figures);
             }
         }
-        Ok(length)
     }
 
-    fn receive(&mut self, desk: &mut Desk, incoming: Incoming, figures: &mut ClientFigures) {
+    fn receive(&mut self, visit: &mut Visit, incoming: Incoming) {
         match incoming {
-            Incoming::Ping(payload) => self.writer.pong(payload, self.wire.buffer()),
+            Incoming::Ping(payload) => {
+                self.writer.pong(payload, self.wire.buffer());
+                self.spend(visit, LEAST_WORK_BYTES, cost::MESSAGE);
+            }
             Incoming::Close => self.close(CloseCode::Normal),
             Incoming::Message(encoding, frame) if encoding == self.writer.encoding() => {
-                encoding.decode_client_frame(frame, |message| {
-                    if self.closing.is_none() {
-                        let reaction = self.session.receive(desk, message);
-                        self.react(reaction, figures);
-                    }
-                });
+                let mut cursor = FrameCursor::new(encoding);
+                if !self.serve(visit, &frame, &mut cursor) {
+                    self.unfinished = Some(Box::new(Unfinished { frame: frame.into_owned(), cursor }));
+                }
             }
             Incoming::Message(encoding, _) => {
                 let kind = if encoding == Encoding::Json { "text" } else { "binary" };
                 let why = format!("{} has no {kind} frames", self.writer.encoding().subprotocol());
-                self.react(Reaction::Evict(CallError::new(ErrorCode::BadRequest, why)), figures);
+                self.react(Reaction::Evict(CallError::new(ErrorCode::BadRequest, why)), visit.figures);
             }
+        }
+    }
+
+    /// Serves a frame's messages for as long as the turn and the caller's rate allow. Returns whether it came to the end.
+    fn serve(&mut self, visit: &mut Visit, frame: &[u8], cursor: &mut FrameCursor) -> bool {
+        while !cursor.is_finished() && self.closing.is_none() {
+            if !self.may_go_on(visit) {
+                return false;
+            }
+            let FrameStep { bytes, message } = cursor.step(frame);
+            let Some(message) = message else {
+                // Checksums and white space go by many times faster than calls.
+                self.spend(visit, bytes / 16, 0);
+                continue;
+            };
+            let cost = match &message {
+                Ok(ClientMessage::Auth(_)) => cost::TOKEN,
+                Ok(ClientMessage::Subscribe { .. }) => cost::SUBSCRIPTION,
+                _ => cost::MESSAGE,
+            };
+            let reaction = self.session.receive(visit.desk, message);
+            self.spend(visit, bytes.max(LEAST_WORK_BYTES * (cost / cost::MESSAGE) as usize), cost);
+            self.react(reaction, visit.figures);
+        }
+        true
+    }
+
+    #[inline]
+    fn may_go_on(&self, visit: &Visit) -> bool {
+        visit.bytes_left > 0 && !self.session.is_over_rate(visit.desk.now.moment)
+    }
+
+    /// Counts work against both the turn and the caller.
+    #[inline]
+    fn spend(&mut self, visit: &mut Visit, turn_bytes: usize, cost: u64) {
+        visit.bytes_left = visit.bytes_left.saturating_sub(turn_bytes);
+        self.session.charge(visit.desk.now.moment, cost);
+    }
+
+    /// A closing connection serves nothing more.
+    fn drop_input(&mut self) {
+        self.carry = Carry::default();
+        self.has_unread_frames = false;
+        self.reader = Reader::default();
+        self.unfinished = None;
+    }
+
+    /// Brings the caller's account up to date, and closes the connection if it takes too much.
+    #[inline]
+    fn count_memory(&mut self, figures: &mut ClientFigures) {
+        let bytes = self.held() + self.session.open_call_bytes() + self.gateway_bytes;
+        if let Err(error) = self.session.seat.set_memory(bytes) {
+            self.react(Reaction::Evict(error), figures);
         }
     }
 
@@ -155,7 +294,17 @@ impl Connection {
             NodeMessage::Output(_) => figures.outputs += 1,
             _ => {}
         }
+        let backlog = self.wire.backlog();
         self.append(message);
+        let bytes = (self.wire.backlog() - backlog) as u64;
+        // Live outputs are the application's doing, and not the caller's.
+        if !matches!(message, NodeMessage::Output(_)) {
+            self.session.charge(now, bytes);
+        } else if self.replayed_outputs > 0 {
+            self.replayed_outputs -= 1;
+            self.session.charge(now, cost::REPLAYED_OUTPUT + bytes);
+        }
+        self.count_memory(figures);
     }
 
     fn append(&mut self, message: &NodeMessage) {
@@ -172,23 +321,26 @@ impl Connection {
         }
     }
 
-    /// Sends what it can. Returns whether the connection is congested, if that changed.
-    pub(super) fn flush(&mut self, figures: &mut ClientFigures) -> io::Result<Option<bool>> {
+    /// Sends what it can, up to about `limit` bytes. Returns how many, and whether the connection is congested, if that
+    /// changed.
+    pub(super) fn flush(&mut self, limit: usize, figures: &mut ClientFigures) -> io::Result<(usize, Option<bool>)> {
         let has_overflowed = self.wire.backlog() > MAX_UNSENT_BYTES;
         self.writer.seal(self.wire.buffer());
         if has_overflowed {
             figures.evicted += 1;
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        if self.wire.flush()? > 0 {
+        let written = self.wire.flush_about(limit)?;
+        if written > 0 {
             self.stalled = 0;
+            self.count_memory(figures);
         }
         if self.closing.is_some() && self.wire.is_flushed() && !std::mem::replace(&mut self.is_finished, true) {
             self.wire.finish();
         }
         let mark = if self.is_congested { CONGESTED_BYTES / 4 } else { CONGESTED_BYTES };
         let is_congested = self.wire.backlog() > mark;
-        Ok((std::mem::replace(&mut self.is_congested, is_congested) != is_congested).then_some(is_congested))
+        Ok((written, (std::mem::replace(&mut self.is_congested, is_congested) != is_congested).then_some(is_congested)))
     }
 
     /// Called about once a second. False if the connection must go.
@@ -205,12 +357,19 @@ impl Connection {
         }
         let reaction = self.session.review(desk);
         self.react(reaction, figures);
+        self.gateway_bytes = desk.lane.connection_bytes(self.session.id);
+        self.count_memory(figures);
+        self.throttled_reviews = if std::mem::take(&mut self.was_throttled) { self.throttled_reviews + 1 } else { 0 };
+        if self.throttled_reviews >= THROTTLED_REVIEWS {
+            self.react(Reaction::Evict(self.session.seat.over_rate_error()), figures);
+        }
         figures.evicted += u64::from(self.stalled >= STALLED_REVIEWS);
         self.stalled < STALLED_REVIEWS
     }
 
     /// The bytes that are buffered for it, in both directions.
     pub(super) fn held(&self) -> usize {
-        self.carry.len() + self.reader.held() + self.wire.backlog()
+        let unfinished = self.unfinished.as_ref().map_or(0, |unfinished| unfinished.frame.capacity());
+        self.carry.len() + self.reader.held() + unfinished + self.wire.backlog()
     }
 }

@@ -1,15 +1,19 @@
 //! One lane's clients: its share of the WebSockets, and the HTTP calls that the front passed on.
 //!
 //! Connections are read in rotation and within a budget. What is over the budget stays in the kernel, so overload
-//! reaches clients as TCP backpressure, and neither other nodes nor quiet clients wait behind a loud one.
+//! reaches clients as TCP backpressure, and neither other nodes nor quiet clients wait behind a loud one. A frame
+//! that is larger than the budget is served over several turns, and a caller that is over its rate is not read at all.
 
+mod account;
 mod census;
 mod connection;
+mod in_flight;
 mod session;
 pub(crate) mod websocket;
 
 use std::collections::VecDeque;
 
+pub(crate) use account::{Quota, cost};
 pub(crate) use census::{Census, Seat};
 use foldhash::HashMap;
 use loom_keys::Grant;
@@ -35,6 +39,9 @@ const BYTES_PER_TURN: usize = 96 << 10;
 const BYTES_PER_READ: usize = 384;
 /// How many connections are written to in one turn. An output to a crowd must not hold up Raft's heartbeats.
 const WRITES_PER_TURN: usize = 512;
+/// How much is written to one connection, and to all together, in one turn.
+const CONNECTION_WRITTEN_BYTES_PER_TURN: usize = 1 << 20;
+const WRITTEN_BYTES_PER_TURN: usize = 8 << 20;
 /// When a lane's connections hold more than this in buffers, those with more than their share are dropped.
 const MAX_HELD_BYTES: usize = 512 << 20;
 /// A connection's id is a serial number, with its place in the slab in the low bits.
@@ -50,7 +57,7 @@ pub(crate) struct Arrival {
     pub(crate) encoding: Encoding,
     pub(crate) grant: Option<Grant>,
     /// The grant's seat, or else the address's.
-    pub(crate) callers_seat: Option<Seat>,
+    pub(crate) callers_seat: Seat,
     pub(crate) seat: Seat,
 }
 
@@ -59,6 +66,8 @@ pub(crate) struct Clients {
     connections: Slab<Connection>,
     to_read: VecDeque<usize>,
     to_flush: VecDeque<usize>,
+    /// The connections that wait for their callers' rates, until the next tick.
+    throttled: Vec<usize>,
     http_calls: HashMap<ConnectionId, (Moment, oneshot::Sender<Reply>)>,
     answered_http_calls: Vec<ConnectionId>,
     serial: u64,
@@ -139,6 +148,9 @@ impl Clients {
             match connection.read(desk, scratch, CONNECTION_BYTES_PER_TURN, &mut self.figures) {
                 Ok(length) => {
                     budget = budget.saturating_sub(length.max(BYTES_PER_READ));
+                    if connection.is_throttled {
+                        self.throttled.push(place);
+                    }
                     // A pong goes ahead of any crowd that waits for an output.
                     if !connection.wire.is_flushed() && !std::mem::replace(&mut connection.awaits_flush, true) {
                         self.to_flush.push_front(place);
@@ -166,6 +178,13 @@ impl Clients {
         }
     }
 
+    pub(crate) fn note_replay(&mut self, id: ConnectionId, outputs: u64) {
+        let place = id.0 as usize & OVER_HTTP;
+        if let Some(connection) = self.connections.get_mut(place).filter(|connection| connection.session.id == id) {
+            connection.replayed_outputs = connection.replayed_outputs.saturating_add(outputs);
+        }
+    }
+
     pub(crate) fn close(&mut self, id: ConnectionId) {
         let place = id.0 as usize & OVER_HTTP;
         if let Some(connection) = self.connections.get_mut(place).filter(|connection| connection.session.id == id) {
@@ -179,18 +198,23 @@ impl Clients {
         for id in self.answered_http_calls.drain(..) {
             lane.handle_close(id);
         }
-        let mut relieved = false;
-        for _ in 0..WRITES_PER_TURN {
-            let Some(place) = self.to_flush.pop_front() else { break };
+        let (mut relieved, mut budget) = (false, WRITTEN_BYTES_PER_TURN);
+        for _ in 0..WRITES_PER_TURN.min(self.to_flush.len()) {
+            let Some(place) = self.to_flush.pop_front_if(|_| budget > 0) else { break };
             let Some(connection) = self.connections.get_mut(place) else { continue };
             if self.is_draining && !connection.session.has_open_calls() {
                 connection.close(CloseCode::Away);
             }
-            let Ok(congestion) = connection.flush(&mut self.figures) else {
+            let Ok((written, congestion)) = connection.flush(CONNECTION_WRITTEN_BYTES_PER_TURN, &mut self.figures)
+            else {
                 self.remove(place, lane);
                 continue;
             };
-            connection.awaits_flush = false;
+            budget = budget.saturating_sub(written);
+            connection.awaits_flush = !connection.wire.is_flushed() && !connection.wire.is_blocked();
+            if connection.awaits_flush {
+                self.to_flush.push_back(place);
+            }
             if let Some(is_congested) = congestion {
                 lane.handle_congestion(connection.session.id, is_congested);
                 relieved |= !is_congested;
@@ -207,6 +231,12 @@ impl Clients {
     }
 
     pub(crate) fn tick(&mut self, desk: &mut Desk) {
+        for place in std::mem::take(&mut self.throttled) {
+            if let Some(connection) = self.connections.get_mut(place) {
+                connection.is_throttled = false;
+                self.schedule(place);
+            }
+        }
         for place in (self.rounds.part..self.connections.capacity()).step_by(TICKS_PER_SECOND) {
             let Some(connection) = self.connections.get_mut(place) else { continue };
             let held = connection.held();

@@ -1,21 +1,18 @@
 //! What a WebSocket's caller may do: its token, its limits, and the calls that it has open.
 
-use std::hash::BuildHasher;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use loom_keys::Grant;
 use loom_lane::{ConnectionId, Lane, Start};
 use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, NodeMessage, Path, Refusal, Reply, Role};
 use loom_units::{Moment, Now};
 
-use super::Seat;
+use super::in_flight::InFlight;
+use super::{Seat, cost};
 use crate::node::Node;
 
 /// How long a socket may stay open without a valid token.
 const TOKEN_PATIENCE: Duration = Duration::from_secs(10);
-/// Lanes answer within five seconds. This only guards against a count that drifts.
-const LONGEST_CALL: Duration = Duration::from_secs(10);
 /// For the server and operator roles, whose connections carry many clients. Players' limits are settings.
 const MAX_TRUSTED_CALLS: usize = 1 << 18;
 const MAX_TRUSTED_SUBSCRIPTIONS: usize = 1 << 17;
@@ -38,11 +35,12 @@ pub(super) struct Session {
     /// The last valid token's. It may have expired since.
     grant: Option<Grant>,
     /// The address's seat until there is a token, and then the caller's.
-    seat: Option<Seat>,
+    pub(super) seat: Seat,
+    /// What is left of [`cost::FIRST_MESSAGES`].
+    prepaid: u64,
     /// When a token was last known to be valid, or the socket opened.
     trusted_at: Moment,
-    /// When each call in flight arrived, by a hash of its id.
-    calls: HashMap<u64, Moment>,
+    calls: InFlight,
 }
 
 /// What the connection must do about a message, beyond what the lane will say.
@@ -54,8 +52,27 @@ pub(super) enum Reaction {
 }
 
 impl Session {
-    pub(super) fn new(id: ConnectionId, grant: Option<Grant>, seat: Option<Seat>, now: Moment) -> Self {
-        Self { id, grant, seat, trusted_at: now, calls: HashMap::default() }
+    pub(super) fn new(id: ConnectionId, grant: Option<Grant>, seat: Seat, now: Moment) -> Self {
+        let prepaid = if grant.is_none() { cost::FIRST_MESSAGES } else { 0 };
+        Self { id, grant, seat, prepaid, trusted_at: now, calls: InFlight::default() }
+    }
+
+    #[inline]
+    pub(super) fn charge(&mut self, now: Moment, cost: u64) {
+        let covered = cost.min(self.prepaid);
+        self.prepaid -= covered;
+        self.seat.account().charge(now, cost - covered);
+    }
+
+    /// Whether nothing more may be read for now.
+    #[inline]
+    pub(super) fn is_over_rate(&self, now: Moment) -> bool {
+        self.prepaid == 0 && !self.seat.account().debt(now).is_zero()
+    }
+
+    /// The size of the arguments of its open calls.
+    pub(super) fn open_call_bytes(&self) -> usize {
+        self.calls.bytes()
     }
 
     pub(super) fn message_limit(&self) -> usize {
@@ -99,13 +116,12 @@ impl Session {
             }
         };
         let limit = if caller.role == Role::Player { desk.node.config.limits.player_calls } else { MAX_TRUSTED_CALLS };
-        if self.calls.len() >= limit {
-            let error =
-                CallError::new(ErrorCode::Overloaded, format!("this connection may have {limit} calls in flight"));
-            desk.lane.handle_refused_call(self.id, caller, &call.client, call.seq, error);
-        } else {
-            self.calls.entry(self.key(&call.client, call.seq)).or_insert(desk.now.moment);
+        if self.calls.add(&call, desk.now.moment, limit) {
             desk.lane.handle_call(desk.now, self.id, caller, call);
+        } else {
+            let why = format!("this connection may have {limit} calls in flight, and as many repeats of them");
+            let error = CallError::new(ErrorCode::Overloaded, why);
+            desk.lane.handle_refused_call(self.id, caller, &call.client, call.seq, error);
         }
         Reaction::Nothing
     }
@@ -134,7 +150,12 @@ impl Session {
         let Some(keys) = &desk.node.config.keys else { return Ok(()) };
         let grant = keys.tokens.check(token, desk.cluster_time).map_err(|why| unauthorized(why.to_string()))?;
         match &self.grant {
-            None => self.seat = desk.node.census.seat_caller(&grant.caller)?,
+            None => {
+                let by_address = std::mem::replace(&mut self.seat, desk.node.census.seat_caller(&grant.caller)?);
+                by_address.account().refund(cost::HANDSHAKE);
+                self.prepaid = 0;
+                self.charge(desk.now.moment, cost::HANDSHAKE);
+            }
             // Otherwise the new caller would get the replies and outputs that the old one asked for.
             Some(earlier) if earlier.caller != grant.caller => {
                 return Err(unauthorized("a connection keeps its subject and role: open another for this token"));
@@ -147,25 +168,18 @@ impl Session {
 
     /// Notes a reply, and returns when its call arrived.
     pub(super) fn answered(&mut self, reply: &Reply) -> Option<Moment> {
-        self.calls.remove(&self.key(&reply.client, reply.seq))
+        self.calls.answer(reply)
     }
 
     /// Called about once a second. A token that has expired takes its subscriptions with it, and then the socket.
     pub(super) fn review(&mut self, desk: &mut Desk) -> Reaction {
-        self.calls.retain(|_, arrived| desk.now.moment - *arrived < LONGEST_CALL);
-        if self.calls.is_empty() {
-            self.calls.shrink_to_fit();
-        }
+        self.calls.review(desk.now.moment);
         let Err(error) = valid(&self.grant, desk) else {
             self.trusted_at = desk.now.moment;
             return Reaction::Nothing;
         };
         desk.lane.revoke_subscriptions(self.id, &error);
         if desk.now.moment - self.trusted_at > TOKEN_PATIENCE { Reaction::Evict(error) } else { Reaction::Nothing }
-    }
-
-    fn key(&self, client: &str, seq: u64) -> u64 {
-        self.calls.hasher().hash_one((client, seq))
     }
 }
 

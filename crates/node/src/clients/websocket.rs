@@ -3,6 +3,7 @@
 //! `tungstenite` reads and writes the frames' headers. Its connection type is not used, because it copies every
 //! message and keeps each socket's buffers at the largest size that they ever had.
 
+use std::borrow::Cow;
 use std::io::Cursor;
 
 use loom_protocol::{Encoding, FrameStart, NodeMessage};
@@ -18,7 +19,7 @@ const MAX_CONTROL_BYTES: u64 = 125;
 #[derive(Debug, PartialEq)]
 pub(crate) enum Incoming<'a> {
     /// A whole message: JSON if it came as text.
-    Message(Encoding, &'a [u8]),
+    Message(Encoding, Cow<'a, [u8]>),
     Ping(&'a [u8]),
     Close,
 }
@@ -31,20 +32,36 @@ pub(crate) enum Violation {
     Malformed,
 }
 
-/// Joins a message's fragments.
+/// Joins a message's fragments, and the parts of a frame that comes in several reads.
 #[derive(Default)]
 pub(crate) struct Reader {
     fragments: Option<(Encoding, Vec<u8>)>,
+    /// The frame whose header has been read, and only some of its payload.
+    arriving: Option<Arriving>,
+}
+
+struct Arriving {
+    bytes_left: usize,
+    /// Turned so that it begins at the next byte.
+    mask: [u8; 4],
+    is_final: bool,
 }
 
 impl Reader {
-    /// Reads the frame at the start of `bytes` and returns its length, or `None` if more is needed.
+    /// Reads the frame at the start of `bytes`, or what there is of a long one. Returns how much that was, or `None` if
+    /// more is needed. The work is in proportion to that, however large the message that it completes.
     pub(crate) fn read(
         &mut self,
         bytes: &mut [u8],
         limit: usize,
         take: impl FnOnce(Incoming),
     ) -> Result<Option<usize>, Violation> {
+        if bytes.is_empty() {
+            return Ok(None);
+        }
+        if let Some(arriving) = self.arriving.take() {
+            return Ok(Some(self.add(arriving, bytes, take)));
+        }
         let mut cursor = Cursor::new(&*bytes);
         let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(|_| Violation::Malformed)? else {
             return Ok(None);
@@ -55,43 +72,64 @@ impl Reader {
             return Err(Violation::Malformed);
         }
         let mask = header.mask.ok_or(Violation::Malformed)?;
-        if !is_control && length > limit.saturating_sub(self.held()) as u64 {
+        let joined = self.fragments.as_ref().map_or(0, |(_, message)| message.len());
+        if !is_control && length > limit.saturating_sub(joined) as u64 {
             return Err(Violation::TooLarge(limit));
         }
-        let start = cursor.position() as usize;
-        let Some(payload) = bytes.get_mut(start..start + length as usize) else { return Ok(None) };
-        unmask(payload, mask);
+        let (start, length) = (cursor.position() as usize, length as usize);
+        let rest = &mut bytes[start..];
+        let is_whole = rest.len() >= length;
+        if !is_whole && length as u64 <= MAX_CONTROL_BYTES {
+            return Ok(None);
+        }
 
         match (header.opcode, self.fragments.as_mut()) {
-            (OpCode::Control(Control::Ping), _) => take(Incoming::Ping(payload)),
-            (OpCode::Control(Control::Close), _) => take(Incoming::Close),
-            (OpCode::Control(_), _) => {}
+            (OpCode::Control(control), _) => {
+                match control {
+                    Control::Ping => take(Incoming::Ping(unmask(&mut rest[..length], mask))),
+                    Control::Close => take(Incoming::Close),
+                    _ => {}
+                }
+                return Ok(Some(start + length));
+            }
             (OpCode::Data(kind @ (Data::Text | Data::Binary)), None) => {
                 let encoding = if kind == Data::Text { Encoding::Json } else { Encoding::Binary };
-                if header.is_final {
-                    take(Incoming::Message(encoding, payload));
-                } else {
-                    self.fragments = Some((encoding, payload.to_vec()));
+                if header.is_final && is_whole {
+                    take(Incoming::Message(encoding, unmask(&mut rest[..length], mask).into()));
+                    return Ok(Some(start + length));
                 }
+                self.fragments = Some((encoding, Vec::with_capacity(length)));
             }
-            (OpCode::Data(Data::Continue), Some((encoding, message))) => {
-                message.extend_from_slice(payload);
-                if header.is_final {
-                    take(Incoming::Message(*encoding, message));
-                    self.fragments = None;
-                }
-            }
+            (OpCode::Data(Data::Continue), Some((_, message))) => message.reserve(length),
             (OpCode::Data(_), _) => return Err(Violation::Malformed),
         }
-        Ok(Some(start + payload.len()))
+        Ok(Some(start + self.add(Arriving { bytes_left: length, mask, is_final: header.is_final }, rest, take)))
+    }
+
+    /// Adds what `bytes` has of a frame's payload to its message, and returns how much that was.
+    fn add(&mut self, mut arriving: Arriving, bytes: &mut [u8], take: impl FnOnce(Incoming)) -> usize {
+        let length = arriving.bytes_left.min(bytes.len());
+        let (encoding, mut message) = self.fragments.take().expect("a frame that is arriving belongs to a message");
+        message.extend_from_slice(unmask(&mut bytes[..length], arriving.mask));
+        arriving.bytes_left -= length;
+        arriving.mask.rotate_left(length % 4);
+        if arriving.bytes_left == 0 && arriving.is_final {
+            take(Incoming::Message(encoding, message.into()));
+            return length;
+        }
+        self.fragments = Some((encoding, message));
+        if arriving.bytes_left > 0 {
+            self.arriving = Some(arriving);
+        }
+        length
     }
 
     pub(crate) fn held(&self) -> usize {
-        self.fragments.as_ref().map_or(0, |(_, message)| message.len())
+        self.fragments.as_ref().map_or(0, |(_, message)| message.capacity())
     }
 }
 
-fn unmask(payload: &mut [u8], mask: [u8; 4]) {
+fn unmask(payload: &mut [u8], mask: [u8; 4]) -> &[u8] {
     let (words, rest) = payload.as_chunks_mut();
     for word in words {
         *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
@@ -99,6 +137,7 @@ fn unmask(payload: &mut [u8], mask: [u8; 4]) {
     for (byte, mask) in rest.iter_mut().zip(mask) {
         *byte ^= mask;
     }
+    payload
 }
 
 /// Gathers a turn's messages into one frame, in the socket's own send buffer.
@@ -198,9 +237,22 @@ mod tests {
             }
             Ok(seen)
         };
-        let expected = [Incoming::Ping(b"p"), Incoming::Message(Encoding::Json, b"hello, world")];
+        let expected = [Incoming::Ping(b"p"), Incoming::Message(Encoding::Json, b"hello, world".into())];
         assert_eq!(read_all(12), Ok(expected.map(|incoming| format!("{incoming:?}")).to_vec()));
         assert_eq!(read_all(11), Err(Violation::TooLarge(11)));
+    }
+
+    #[test]
+    fn a_long_frame_is_taken_as_it_comes_wherever_it_is_cut() {
+        let payload: Vec<u8> = (0..=255).collect();
+        let frame = masked(Frame::message(payload.clone(), OpCode::Data(Data::Binary), true));
+        for cut in 8..frame.len() {
+            let (mut reader, mut frame, mut is_seen) = (Reader::default(), frame.clone(), false);
+            assert_eq!(reader.read(&mut frame[..cut], 256, |_| unreachable!()), Ok(Some(cut)));
+            let take = |got: Incoming| is_seen = got == Incoming::Message(Encoding::Binary, (&payload).into());
+            assert_eq!(reader.read(&mut frame[cut..], 256, take), Ok(Some(frame.len() - cut)));
+            assert!(is_seen && reader.held() == 0);
+        }
     }
 
     #[test]

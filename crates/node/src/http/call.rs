@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::{JSON, Request, Response, authenticate, read_body, respond};
+use super::{JSON, Request, Response, Sender, read_body, respond};
 use crate::mailbox::Mail;
 use crate::node::Node;
 
@@ -41,10 +41,14 @@ impl Names {
     }
 }
 
-pub(super) async fn answer(node: &Node, names: &Names, request: Request) -> Result<Response, CallError> {
-    let caller = authenticate(node, &request)?.caller;
-    let _seat = node.census.seat_caller(&caller)?;
-    let body = read_body(request, MAX_BODY_BYTES).await?;
+pub(super) async fn answer(
+    node: &Node,
+    names: &Names,
+    sender: &Sender,
+    request: Request,
+) -> Result<Response, CallError> {
+    let caller = sender.grant.caller.clone();
+    let body = read_body(sender, request, MAX_BODY_BYTES).await?;
     let mut is_minted = false;
     let decoded = loom_protocol::decode_http_call(&body, || {
         is_minted = true;

@@ -42,6 +42,7 @@ const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_repair_bytes_sent", "What those came to on the wire.", |lane| lane.gauges.repair_bytes_sent),
     ("loom_outputs_sent", "Outputs sent to subscribers.", |lane| lane.clients.outputs),
     ("loom_clients_evicted", "WebSockets ended for misbehaving or not reading.", |lane| lane.clients.evicted),
+    ("loom_clients_throttled", "Times that a WebSocket had to wait for its rate.", |lane| lane.clients.throttled),
     ("loom_peer_messages_sent", "Packets sent to other nodes.", |lane| lane.peers.messages_out),
     ("loom_peer_messages_received", "Packets from other nodes.", |lane| lane.peers.messages_in),
     ("loom_peer_messages_dropped", "Packets dropped at a full queue or a failed dial.", |lane| lane.peers.dropped),

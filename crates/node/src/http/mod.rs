@@ -10,6 +10,7 @@ mod upgrade;
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -29,10 +30,10 @@ use tokio::time::timeout;
 
 use self::call::Names;
 use self::upgrade::Upgrade;
-use crate::clients::Seat;
+use crate::clients::{Seat, cost};
 use crate::logging::Throttle;
 use crate::node::Node;
-use crate::stream;
+use crate::{clock, stream};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// How long a connection may take over a request's head, counted from the last response. Longer than common clients
@@ -51,8 +52,29 @@ type Response = hyper::Response<Full<Bytes>>;
 struct Visit {
     node: Arc<Node>,
     names: Arc<Names>,
+    /// Absent on an insecure node.
+    by_address: Option<Seat>,
+    has_had_request: AtomicBool,
     /// Set once a request was granted an upgrade.
     upgrade: Mutex<Option<Upgrade>>,
+}
+
+/// The sender of a request that has a valid token, and is within its subject's limits.
+struct Sender {
+    grant: Grant,
+    seat: Seat,
+}
+
+/// The body of a response, which keeps its request's seat until it is sent. So a caller that reads none can't pile them up.
+struct Unsent {
+    body: Bytes,
+    _seat: Seat,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
 }
 
 /// Serves the client port.
@@ -61,9 +83,10 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
     let names = Arc::new(Names::default());
     loop {
         let (socket, from) = stream::next_connection(&listener).await;
-        if let Some(seats) = seats(&node, from) {
-            let visit = Visit { node: node.clone(), names: names.clone(), upgrade: Mutex::default() };
-            tokio::spawn(visit.serve(socket, seats));
+        if let Some((seat, by_address)) = seats(&node, from) {
+            let (has_had_request, upgrade) = Default::default();
+            let visit = Visit { node: node.clone(), names: names.clone(), by_address, has_had_request, upgrade };
+            tokio::spawn(visit.serve(socket, seat));
         } else if let Some(skipped) = REFUSALS.pass() {
             tracing::warn!(%from, skipped, "refused a client: over the open-file limit, or --address-connections");
         }
@@ -76,10 +99,13 @@ fn seats(node: &Node, from: IpAddr) -> Option<(Seat, Option<Seat>)> {
 }
 
 impl Visit {
-    async fn serve(self, socket: TcpStream, (seat, by_address): (Seat, Option<Seat>)) {
+    async fn serve(self, socket: TcpStream, seat: Seat) {
+        if let Some(by_address) = &self.by_address {
+            by_address.account().pay(cost::HANDSHAKE).await;
+        }
         let tls = self.node.tls().map(|tls| &tls.for_clients);
         let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, stream::accept(socket, tls)).await else { return };
-        let service = service_fn(|request| async { Ok::<_, Infallible>(self.respond(request).await) });
+        let service = service_fn(|request| async { Ok::<_, Infallible>(self.serve_request(request).await) });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEAD_LIMIT)
@@ -88,13 +114,46 @@ impl Visit {
             .serve_connection(TokioIo::new(stream), service);
         let _client_misbehaved = connection.with_upgrades().await;
         if let Some(upgrade) = self.upgrade.into_inner() {
-            upgrade.finish(&self.node, seat, by_address).await;
+            upgrade.finish(&self.node, seat, self.by_address).await;
         }
     }
 
-    async fn respond(&self, request: Request) -> Response {
+    /// Answers a request, and charges it to its sender, or else to its address.
+    async fn serve_request(&self, request: Request) -> Response {
+        let is_first = !self.has_had_request.swap(true, Relaxed);
+        let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+        let head_bytes = headers.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len());
+        let sender = authenticate(&self.node, &request)
+            .and_then(|grant| Ok(Sender { seat: self.node.census.seat_caller(&grant.caller)?, grant }));
+        if let Ok(sender) = &sender {
+            sender.seat.account().charge(clock::moment(), if is_first { cost::HANDSHAKE } else { cost::TOKEN });
+            if is_first && let Some(by_address) = &self.by_address {
+                by_address.account().refund(cost::HANDSHAKE);
+            }
+        }
+
+        let (head, body) = self.respond(request, sender.as_ref().map_err(Clone::clone)).await.into_parts();
+        let Ok(mut body) = body.collect().await.map(|whole| whole.to_bytes());
+        let bytes = (head_bytes + body.len()) as u64;
+        match (sender, &self.by_address) {
+            (Ok(sender), _) => {
+                sender.seat.account().charge(clock::moment(), bytes);
+                match &mut *self.upgrade.lock() {
+                    Some(upgrade) => upgrade.sender = Some(sender),
+                    None => body = Bytes::from_owner(Unsent { body, _seat: sender.seat }),
+                }
+            }
+            // It has waited for its turn already, before the handshake.
+            (Err(_), Some(by_address)) if is_first => by_address.account().charge(clock::moment(), bytes),
+            (Err(_), Some(by_address)) => by_address.account().pay(cost::TOKEN + bytes).await,
+            (Err(_), None) => {}
+        }
+        Response::from_parts(head, Full::new(body))
+    }
+
+    async fn respond(&self, request: Request, sender: Result<&Sender, CallError>) -> Response {
         let is_cross_origin = request.headers().contains_key(header::ORIGIN);
-        let mut response = self.route(request).await.unwrap_or_else(|error| refusal(&error));
+        let mut response = self.route(request, sender).await.unwrap_or_else(|error| refusal(&error));
         let (status, headers) = (response.status(), response.headers_mut());
         let now = SystemTime::UNIX_EPOCH + Duration::from_millis(self.node.cluster_time());
         headers.extend(httpdate::fmt_http_date(now).try_into().map(|date: HeaderValue| (header::DATE, date)));
@@ -114,29 +173,32 @@ impl Visit {
         response
     }
 
-    async fn route(&self, request: Request) -> Result<Response, CallError> {
+    async fn route(&self, request: Request, sender: Result<&Sender, CallError>) -> Result<Response, CallError> {
         let (node, uri) = (&self.node, request.uri().clone());
         match (request.method().clone(), uri.path()) {
-            (Method::POST, "/v1/call") => call::answer(node, &self.names, request).await,
+            (Method::POST, "/v1/call") => call::answer(node, &self.names, sender?, request).await,
             (Method::GET, "/v1/ws") => {
+                // Browsers can't set headers on a WebSocket, and send `auth` instead.
+                if request.headers().contains_key(header::AUTHORIZATION) {
+                    sender?;
+                }
                 let (response, upgrade) = Upgrade::begin(node, request)?;
                 *self.upgrade.lock() = Some(upgrade);
                 Ok(response)
             }
             (Method::GET, "/v1/schema") => {
-                authenticate(node, &request)?;
+                sender?;
                 Ok(respond(200, JSON, node.application.schema()))
             }
             (Method::GET | Method::HEAD, "/healthz") => Ok(operator::health(node)),
             (Method::GET, "/metrics") => {
-                require_operator(node, &request)?;
+                require_operator(sender?)?;
                 Ok(respond(200, metrics::CONTENT_TYPE, metrics::render(node)))
             }
             (Method::OPTIONS, _) => Ok(respond(204, JSON, "")),
             (_, "/v1/call" | "/v1/ws" | "/v1/schema" | "/healthz" | "/metrics") => Ok(wrong_method()),
             (Method::GET | Method::POST, path) if let Some(endpoint) = path.strip_prefix("/v1/") => {
-                require_operator(node, &request)?;
-                operator::answer(node, endpoint, request).await
+                operator::answer(node, require_operator(sender?)?, endpoint, request).await
             }
             (Method::GET | Method::HEAD, path) => Ok(dashboard::file(path, &request)),
             _ => Ok(wrong_method()),
@@ -158,14 +220,14 @@ fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
     grant.map_err(|why| CallError::new(ErrorCode::Unauthorized, why.to_string()))
 }
 
-fn require_operator(node: &Node, request: &Request) -> Result<(), CallError> {
-    match authenticate(node, request)?.caller.role {
-        Role::Operator => Ok(()),
+fn require_operator(sender: &Sender) -> Result<&Sender, CallError> {
+    match sender.grant.caller.role {
+        Role::Operator => Ok(sender),
         _ => Err(CallError::new(ErrorCode::Forbidden, "this needs a token with the operator role")),
     }
 }
 
-async fn read_body(request: Request, limit: usize) -> Result<Vec<u8>, CallError> {
+async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<Vec<u8>, CallError> {
     let read = async {
         let (mut incoming, mut body, mut length) = (request.into_body(), Vec::new(), 0);
         while length <= limit + MAX_DISCARDED_BYTES
@@ -173,6 +235,7 @@ async fn read_body(request: Request, limit: usize) -> Result<Vec<u8>, CallError>
         {
             let data = frame.ok()?.into_data().unwrap_or_default();
             length += data.len();
+            sender.seat.account().pay(cost::FRAME + data.len() as u64).await;
             if length <= limit {
                 body.extend_from_slice(&data);
             }

@@ -8,7 +8,7 @@ use loom_protocol::{CallError, ErrorCode};
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
-use super::{JSON, Request, Response, read_body, respond};
+use super::{JSON, Request, Response, Sender, read_body, respond};
 use crate::clock;
 use crate::mailbox::Mail;
 use crate::node::Node;
@@ -17,11 +17,16 @@ const MAX_BODY_BYTES: usize = 32 << 20;
 /// A lane that has published nothing for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
-pub(super) async fn answer(node: &Node, endpoint: &str, request: Request) -> Result<Response, CallError> {
+pub(super) async fn answer(
+    node: &Node,
+    sender: &Sender,
+    endpoint: &str,
+    request: Request,
+) -> Result<Response, CallError> {
     let malformed = |error| CallError::new(ErrorCode::BadRequest, format!("the body is malformed: {error}"));
     let changes = request.method() == Method::POST;
     let arguments = if changes {
-        let body = read_body(request, MAX_BODY_BYTES).await?;
+        let body = read_body(sender, request, MAX_BODY_BYTES).await?;
         if body.trim_ascii().is_empty() { json!({}) } else { serde_json::from_slice(&body).map_err(malformed)? }
     } else {
         let query = form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes());

@@ -3,11 +3,10 @@
 use hyper::header::{self, HeaderValue};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
-use loom_keys::Grant;
 use loom_protocol::{CallError, Encoding, ErrorCode};
 use tungstenite::handshake::server::create_response_with_body;
 
-use super::{Request, Response, authenticate};
+use super::{Request, Response, Sender};
 use crate::clients::{Arrival, Seat};
 use crate::mailbox::Mail;
 use crate::node::Node;
@@ -16,8 +15,8 @@ use crate::stream::{self, Stream};
 pub(super) struct Upgrade {
     pending: OnUpgrade,
     encoding: Encoding,
-    grant: Option<Grant>,
-    seat_for_grant: Option<Seat>,
+    /// Absent if the request had no token.
+    pub(super) sender: Option<Sender>,
 }
 
 impl Upgrade {
@@ -40,19 +39,15 @@ impl Upgrade {
             response.headers_mut().insert(header::SEC_WEBSOCKET_PROTOCOL, chosen);
         }
 
-        // Browsers can't set headers on a WebSocket, and send `auth` instead.
-        let (mut grant, mut seat_for_grant) = (None, None);
-        if node.config.keys.is_none() || request.headers().contains_key(header::AUTHORIZATION) {
-            seat_for_grant = node.census.seat_caller(&grant.insert(authenticate(node, &request)?).caller)?;
-        }
-        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, grant, seat_for_grant }))
+        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, sender: None }))
     }
 
     pub(super) async fn finish(self, node: &Node, seat: Seat, by_address: Option<Seat>) {
-        let Self { pending, encoding, grant, seat_for_grant } = self;
+        let Self { pending, encoding, sender } = self;
         let Ok(Ok(parts)) = pending.await.map(|upgraded| upgraded.downcast::<TokioIo<Stream>>()) else { return };
         let Ok(wire) = stream::into_wire(parts.io.into_inner()) else { return };
-        let callers_seat = if grant.is_some() { seat_for_grant } else { by_address };
+        let (grant, seat_for_grant) = sender.map(|sender| (sender.grant, sender.seat)).unzip();
+        let Some(callers_seat) = seat_for_grant.or(by_address) else { return };
         let arrival = Arrival { wire, early_bytes: parts.read_buf.to_vec(), encoding, grant, callers_seat, seat };
         node.next_mailbox().post(Mail::WebSocket(Box::new(arrival)));
     }

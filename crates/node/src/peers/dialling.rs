@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::{BadHandshake, Hello, Purpose};
 use super::retransmission;
+use crate::clients::cost;
 use crate::logging::Throttle;
 use crate::mailbox::Mail;
 use crate::node::Node;
@@ -46,14 +47,25 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
     let handshakes = Arc::new(Semaphore::new(node.config.limits.peer_handshakes));
     loop {
         let (socket, from) = stream::next_connection(&listener).await;
+        let by_address = node.config.keys.as_ref().map(|_| node.census.seat_peer_address(from));
+        if matches!(by_address, Some(None)) {
+            continue;
+        }
         let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
-        let node = node.clone();
+        let (node, by_address) = (node.clone(), by_address.flatten());
         tokio::spawn(async move {
-            if let Ok(Err(error)) = timeout(HANDSHAKE_LIMIT, answer(&node, socket)).await
-                && is_worth_telling(&error)
-                && let Some(skipped) = REFUSALS.pass()
-            {
-                tracing::warn!(%from, skipped, "refused a connection to the peer port: {error}");
+            if let Some(seat) = &by_address {
+                seat.account().pay(cost::HANDSHAKE).await;
+            }
+            match (timeout(HANDSHAKE_LIMIT, answer(&node, socket)).await, by_address) {
+                // Only strangers are limited.
+                (Ok(Ok(())), Some(seat)) => seat.account().refund(cost::HANDSHAKE),
+                (Ok(Err(error)), _) if is_worth_telling(&error) => {
+                    if let Some(skipped) = REFUSALS.pass() {
+                        tracing::warn!(%from, skipped, "refused a connection to the peer port: {error}");
+                    }
+                }
+                _ => {}
             }
             drop(permit);
         });

@@ -74,6 +74,10 @@ impl Driver for Outlet {
         self.clients.send(connection, message, self.now);
     }
 
+    fn note_replay(&mut self, connection: ConnectionId, outputs: u64) {
+        self.clients.note_replay(connection, outputs);
+    }
+
     fn close_client(&mut self, connection: ConnectionId) {
         self.clients.close(connection);
     }

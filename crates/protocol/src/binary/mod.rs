@@ -3,7 +3,7 @@
 mod read;
 mod write;
 
-pub(crate) use read::{read_client_message, read_frame, read_node_message};
+pub(crate) use read::{Cursor, read_frame, read_node_message};
 pub(crate) use write::{seal, write_call, write_client_message, write_node_message};
 
 /// The first byte of every frame.

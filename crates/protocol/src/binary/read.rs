@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::{VERSION, tag};
 use crate::refusal::{checked_call, malformed};
 use crate::{
-    BadFrame, Call, CallError, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Output, Path, Payload,
-    Refusal, Rejection, Reply, Stamp,
+    BadFrame, Call, CallError, ClientMessage, Encoding, ErrorCode, FrameStep, NodeMessage, Outcome, Output, Path,
+    Payload, Refusal, Rejection, Reply, Stamp,
 };
 
 /// What is wrong with a message, in words for the sender.
@@ -14,22 +14,70 @@ type Fault = &'static str;
 
 const CUT_SHORT: Fault = "a message is cut short";
 
+/// The most that one step adds to a checksum.
+const CHECKED_BYTES_PER_STEP: usize = 16 << 10;
+
 /// Checks a frame, and passes each message's tag and body to `each`.
 pub(crate) fn read_frame(frame: &[u8], mut each: impl FnMut(u8, &[u8])) -> Result<(), BadFrame> {
-    let Some((sealed @ [VERSION, messages @ ..], checksum)) = frame.split_last_chunk() else {
-        return Err(BadFrame(format!("not a frame of version {VERSION} of `loom.binary`")));
-    };
-    if crc32fast::hash(sealed) != u32::from_le_bytes(*checksum) {
-        return Err(BadFrame("the frame's checksum is wrong".into()));
-    }
-    let mut reader = Reader(messages);
-    while let Ok(tag) = reader.byte() {
-        each(tag, reader.sized().map_err(|fault| BadFrame(fault.into()))?);
+    let (sealed, checksum) = split(frame)?;
+    compare(crc32fast::hash(sealed), checksum)?;
+    let mut reader = Reader(&sealed[1..]);
+    while !reader.0.is_empty() {
+        let (tag, body) = reader.tagged()?;
+        each(tag, body);
     }
     Ok(())
 }
 
-pub(crate) fn read_client_message(tag: u8, body: &[u8]) -> Result<ClientMessage, Refusal> {
+/// A frame's version and messages, and the checksum that it gives for them.
+fn split(frame: &[u8]) -> Result<(&[u8], u32), BadFrame> {
+    match frame.split_last_chunk() {
+        Some((sealed @ [VERSION, ..], checksum)) => Ok((sealed, u32::from_le_bytes(*checksum))),
+        _ => Err(BadFrame(format!("not a frame of version {VERSION} of `loom.binary`"))),
+    }
+}
+
+fn compare(found: u32, given: u32) -> Result<(), BadFrame> {
+    if found == given { Ok(()) } else { Err(BadFrame("the frame's checksum is wrong".into())) }
+}
+
+/// A place in a client's frame, which is gone over twice: no message is read before the checksum is found right.
+#[derive(Debug, Default)]
+pub(crate) struct Cursor {
+    checksum: u32,
+    checked: usize,
+    /// How many bytes of messages are left, once all have been checked.
+    unread: Option<usize>,
+}
+
+impl Cursor {
+    pub(crate) fn is_finished(&self) -> bool {
+        self.unread == Some(0)
+    }
+
+    #[inline]
+    pub(crate) fn step(&mut self, frame: &[u8]) -> Result<FrameStep, BadFrame> {
+        let (sealed, checksum) = split(frame)?;
+        let Some(unread) = self.unread else {
+            let part = &sealed[self.checked..sealed.len().min(self.checked + CHECKED_BYTES_PER_STEP)];
+            let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
+            hasher.update(part);
+            self.checksum = hasher.finalize();
+            self.checked += part.len();
+            if self.checked == sealed.len() {
+                compare(self.checksum, checksum)?;
+                self.unread = Some(sealed.len() - 1);
+            }
+            return Ok(FrameStep { bytes: part.len(), message: None });
+        };
+        let mut reader = Reader(&sealed[sealed.len() - unread..]);
+        let (tag, body) = reader.tagged()?;
+        self.unread = Some(reader.0.len());
+        Ok(FrameStep { bytes: unread - reader.0.len(), message: Some(read_client_message(tag, body)) })
+    }
+}
+
+fn read_client_message(tag: u8, body: &[u8]) -> Result<ClientMessage, Refusal> {
     let mut reader = Reader(body);
     if tag != tag::CALL {
         return reader.request(tag).map_err(Refusal::of_frame);
@@ -47,6 +95,12 @@ pub(crate) fn read_node_message(tag: u8, body: &[u8]) -> Result<Option<NodeMessa
 struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {
+    /// The next message's tag and body.
+    #[inline]
+    fn tagged(&mut self) -> Result<(u8, &'a [u8]), BadFrame> {
+        self.byte().and_then(|tag| Ok((tag, self.sized()?))).map_err(|fault| BadFrame(fault.into()))
+    }
+
     fn call(&mut self, client: &str, seq: u64) -> Result<Call, Fault> {
         let (at, ack, to, event) = (self.number()?, self.number()?, self.path()?, self.string()?.into());
         let args = Some(self.payload()?).filter(|args| !args.bytes.is_empty());

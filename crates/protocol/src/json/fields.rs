@@ -54,7 +54,7 @@ pub(crate) fn read_message(text: &[u8]) -> Result<Fields<'_>, BadFrame> {
     serde_json::from_slice(text).map_err(not_json)
 }
 
-fn not_json(error: serde_json::Error) -> BadFrame {
+pub(super) fn not_json(error: serde_json::Error) -> BadFrame {
     BadFrame(format!("not JSON: {error}"))
 }
 

@@ -1,9 +1,11 @@
 //! The `loom.json` encoding.
 
+mod cursor;
 mod fields;
 mod read;
 mod write;
 
+pub(crate) use cursor::Cursor;
 pub(crate) use fields::{read_frame, read_message};
 pub(crate) use write::{
     write_call, write_client_message, write_integer, write_node_message, write_reply, write_string,

@@ -11,6 +11,8 @@ use crate::ConnectionId;
 
 /// A connection with more clients than this has them forgotten, and begins again.
 const MAX_CLIENTS: usize = MAX_OPEN;
+/// A name of the greatest length, and its entry in a table that has just grown.
+const CLIENT_BYTES: usize = 144;
 
 #[derive(Default)]
 pub(super) struct Answered(HashMap<ConnectionId, HashMap<CompactString, u64>>);
@@ -28,6 +30,11 @@ impl Answered {
 
     pub(super) fn covers(&self, (connection, client): &LineKey, seq: u64) -> bool {
         self.0.get(connection).and_then(|clients| clients.get(client)).is_some_and(|&latest| seq <= latest)
+    }
+
+    /// About how much memory a connection's clients take here.
+    pub(super) fn bytes(&self, connection: ConnectionId) -> usize {
+        self.0.get(&connection).map_or(0, |clients| clients.len() * CLIENT_BYTES)
     }
 
     pub(super) fn forget(&mut self, connection: ConnectionId) {

@@ -5,7 +5,7 @@
 
 use compact_str::CompactString;
 use loom_protocol::{CallError, ErrorCode, NodeMessage, Reply};
-use loom_units::HashSet;
+use loom_units::HashMap;
 
 use super::{Calls, ERRANDS, Line, LineKey, MAX_IN_LINE, MAX_OPEN, answer};
 use crate::ConnectionId;
@@ -13,6 +13,28 @@ use crate::gateway::Desk;
 
 /// A bar can't be forgotten while its connection lasts, so one with more barred lines than this is closed.
 const MAX_BARRED_LINES: usize = MAX_OPEN;
+/// What a barred client takes at most, with its entries in two tables that have just grown; and each of its barred calls.
+const CLIENT_BYTES: usize = 768;
+const CALL_BYTES: usize = 24;
+
+/// Those of a connection's clients whose lines are barred, each with its number of barred calls.
+#[derive(Default)]
+pub(super) struct BarredClients {
+    clients: HashMap<CompactString, usize>,
+    calls: usize,
+}
+
+impl BarredClients {
+    fn note(&mut self, client: &str, calls: usize) {
+        let before = if calls == 0 { self.clients.remove(client) } else { self.clients.insert(client.into(), calls) };
+        self.calls = self.calls + calls - before.unwrap_or(0);
+    }
+
+    /// About how much memory they take.
+    pub(super) fn bytes(&self) -> usize {
+        self.clients.len() * CLIENT_BYTES + self.calls * CALL_BYTES
+    }
+}
 
 impl Calls {
     /// Answers a call that was never opened.
@@ -46,7 +68,7 @@ impl Calls {
             line.barred.insert(seq);
             let open = self.open.remove(place);
             self.bytes -= open.request().call.args.bytes.len();
-            answer(desk, open, out_of_turn().into(), None);
+            answer(desk, &mut self.repeated_replies, open, out_of_turn().into(), None);
         }
         // The client sends all its unanswered calls again, lowest first, so the lowest are the ones that matter.
         while line.barred.len() > MAX_IN_LINE {
@@ -54,8 +76,8 @@ impl Calls {
         }
         match self.connections.get_mut(&key.0).filter(|_| key.0 != ERRANDS) {
             Some(barred_clients) => {
-                barred_clients.insert(key.1);
-                self.unruly.extend((barred_clients.len() > MAX_BARRED_LINES).then_some(key.0));
+                barred_clients.note(&key.1, line.barred.len());
+                self.unruly.extend((barred_clients.clients.len() > MAX_BARRED_LINES).then_some(key.0));
             }
             None => self.forget_bars(&key),
         }
@@ -74,7 +96,7 @@ impl Calls {
     /// The connection's open calls run their course, unheard.
     pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
         self.answered.forget(connection);
-        for client in self.connections.remove(&connection).into_iter().flatten() {
+        for client in self.connections.remove(&connection).unwrap_or_default().clients.into_keys() {
             self.forget_bars(&(connection, client));
         }
     }
@@ -88,11 +110,9 @@ impl Line {
     }
 
     /// Returns whether the call was barred.
-    pub(super) fn unbar(&mut self, seq: u64, client: &str, barred_clients: &mut HashSet<CompactString>) -> bool {
+    pub(super) fn unbar(&mut self, seq: u64, client: &str, barred_clients: &mut BarredClients) -> bool {
         let was_barred = self.barred.remove(&seq);
-        if self.barred.is_empty() {
-            barred_clients.remove(client);
-        }
+        barred_clients.note(client, self.barred.len());
         was_barred
     }
 }

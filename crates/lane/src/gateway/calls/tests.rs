@@ -221,3 +221,18 @@ fn a_call_without_an_answer_bars_its_line_though_a_later_one_has_had_one() {
         assert!(!gets_in(calls, desk, ("a", 3), "/"));
     });
 }
+
+#[test]
+fn barred_clients_are_counted_and_too_many_close_their_connection() {
+    with_gateway(|calls, desk| {
+        for client in 0..=MAX_OPEN {
+            assert!(calls.unruly.is_empty());
+            calls.refuse(desk, (CONNECTION, client.to_string().into()), 1, loom_engine::overloaded("full", 0));
+            desk.to_clients.clear();
+        }
+        assert!(calls.unruly.contains(&CONNECTION));
+        assert!(calls.connection_bytes(CONNECTION) > MAX_OPEN * size_of::<(LineKey, Line)>());
+        calls.handle_close(CONNECTION);
+        assert!(calls.lines.is_empty() && calls.connection_bytes(CONNECTION) == 0);
+    });
+}

@@ -1,0 +1,57 @@
+//! Reads a client's frame one message at a time, so that a node can put the rest of a large one off.
+
+use crate::{BadFrame, ClientMessage, Encoding, Refusal, binary, json};
+
+/// A place in a client's frame. Each step must be given the same frame.
+#[derive(Debug)]
+pub struct FrameCursor(Place);
+
+#[derive(Debug)]
+enum Place {
+    Json(json::Cursor),
+    Binary(binary::Cursor),
+    End,
+}
+
+/// What one step through a frame found.
+#[derive(Debug)]
+pub struct FrameStep {
+    /// How many of the frame's bytes it went over. That is one message, or a bounded part of the work on a checksum.
+    pub bytes: usize,
+    /// The next message, or the reason to refuse it, if the step came to one.
+    pub message: Option<Result<ClientMessage, Refusal>>,
+}
+
+impl FrameCursor {
+    /// The start of a frame.
+    pub fn new(encoding: Encoding) -> Self {
+        Self(match encoding {
+            Encoding::Json => Place::Json(json::Cursor::default()),
+            Encoding::Binary => Place::Binary(binary::Cursor::default()),
+        })
+    }
+
+    /// Whether the frame has been read to its end, or to a fault.
+    pub fn is_finished(&self) -> bool {
+        match &self.0 {
+            Place::Json(cursor) => cursor.is_finished(),
+            Place::Binary(cursor) => cursor.is_finished(),
+            Place::End => true,
+        }
+    }
+
+    /// Goes on through a frame that is not finished. A bad message does not spoil its neighbours. If the frame itself is
+    /// broken, the last step says so.
+    #[inline]
+    pub fn step(&mut self, frame: &[u8]) -> FrameStep {
+        let step = match &mut self.0 {
+            Place::Json(cursor) => cursor.step(frame),
+            Place::Binary(cursor) => cursor.step(frame),
+            Place::End => Ok(FrameStep { bytes: 0, message: None }),
+        };
+        step.unwrap_or_else(|BadFrame(why)| {
+            self.0 = Place::End;
+            FrameStep { bytes: frame.len(), message: Some(Err(Refusal::of_frame(why))) }
+        })
+    }
+}

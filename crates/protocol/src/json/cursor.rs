@@ -1,0 +1,63 @@
+//! Steps through the brackets and commas of a client's frame, and leaves each message to `serde_json`.
+
+use super::fields::{Fields, not_json};
+use crate::{BadFrame, FrameStep};
+
+/// The most white space that one step skips.
+const BLANKS_PER_STEP: usize = 16 << 10;
+
+#[derive(Debug, Default)]
+pub(crate) struct Cursor {
+    at: usize,
+    expects: Expects,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Expects {
+    #[default]
+    Frame,
+    FirstMessage,
+    Message,
+    Comma,
+    End,
+    Nothing,
+}
+
+impl Cursor {
+    pub(crate) fn is_finished(&self) -> bool {
+        self.expects == Expects::Nothing
+    }
+
+    #[inline]
+    pub(crate) fn step(&mut self, frame: &[u8]) -> Result<FrameStep, BadFrame> {
+        let start = self.at;
+        while self.at - start < BLANKS_PER_STEP && !self.is_finished() {
+            self.expects = match (self.expects, frame.get(self.at)) {
+                (same, Some(b' ' | b'\t' | b'\n' | b'\r')) => same,
+                (Expects::Frame, Some(b'[')) => Expects::FirstMessage,
+                (Expects::FirstMessage | Expects::Comma, Some(b']')) => Expects::End,
+                (Expects::Comma, Some(b',')) => Expects::Message,
+                (Expects::End, None) => Expects::Nothing,
+                (Expects::Frame, _) => {
+                    let fields: Fields = serde_json::from_slice(&frame[self.at..]).map_err(not_json)?;
+                    self.expects = Expects::Nothing;
+                    return Ok(FrameStep { bytes: frame.len() - start, message: Some(fields.into_client_message()) });
+                }
+                (Expects::FirstMessage | Expects::Message, Some(_)) => {
+                    let mut values = serde_json::Deserializer::from_slice(&frame[self.at..]).into_iter::<Fields>();
+                    let fields = values.next().ok_or_else(broken_array)?.map_err(not_json)?;
+                    self.at += values.byte_offset();
+                    self.expects = if frame[self.at..] == *b"]" { Expects::Nothing } else { Expects::Comma };
+                    return Ok(FrameStep { bytes: self.at - start, message: Some(fields.into_client_message()) });
+                }
+                _ => return Err(broken_array()),
+            };
+            self.at += 1;
+        }
+        Ok(FrameStep { bytes: self.at - start, message: None })
+    }
+}
+
+fn broken_array() -> BadFrame {
+    BadFrame("not JSON: an array is `[`, messages with commas between them, and `]`".into())
+}
