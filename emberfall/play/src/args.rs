@@ -94,6 +94,10 @@ pub(crate) struct OwnClusterArgs {
     /// Use TLS and tokens, with keys made for this run.
     #[arg(long, conflicts_with = "delay_ms")]
     pub secure: bool,
+    /// Make those keys in this new folder, and list the nodes' addresses in its file `nodes`, so that other clients can
+    /// take part.
+    #[arg(long, value_name = "FOLDER", requires = "secure")]
+    pub keys: Option<PathBuf>,
     /// Run the nodes from this build of Emberfall, such as an older one.
     #[arg(long, value_name = "FILE")]
     pub binary: Option<PathBuf>,

@@ -1,5 +1,6 @@
 //! Real node processes, and clients that speak the protocol by hand so that they can get it wrong.
 
+mod attacks;
 mod bad_input;
 mod damage;
 mod handlers;

@@ -65,12 +65,16 @@ impl Trial {
     }
 
     pub(crate) fn secure(nodes: usize, flags: &[&str]) -> Self {
+        Self::secure_with_cores(nodes, 1, flags)
+    }
+
+    pub(crate) fn secure_with_cores(nodes: usize, cores: usize, flags: &[&str]) -> Self {
         let keys = Keys::new();
         let authority = std::fs::read_to_string(loom_keys::authority_certificate(keys.folder.path())).unwrap();
         let access = Some(Access { authority, token: keys.token("admin", Role::Operator) });
         let flags = [flags, &["--keys", keys.folder.path().to_str().unwrap()]].concat();
         let flags = flags.into_iter().map(String::from).collect();
-        let options = Options { nodes, flags, access, allow_faults: false, ..Options::new(PROGRAM) };
+        let options = Options { nodes, cores, flags, access, allow_faults: false, ..Options::new(PROGRAM) };
         Self { cluster: LocalCluster::start(options).unwrap(), keys: Some(keys) }
     }
 

@@ -49,10 +49,11 @@ impl OwnMachines {
             "secure nodes take no orders to cut their links: drop `--secure`, or the `cut`"
         );
         let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
-        let keys = args.secure.then(tempfile::tempdir).transpose()?;
-        let access = keys.as_ref().map(|keys| make_keys(&binary, keys.path())).transpose()?;
+        let temporary_keys = (args.secure && args.keys.is_none()).then(tempfile::tempdir).transpose()?;
+        let keys = args.keys.as_deref().or(temporary_keys.as_ref().map(TempDir::path));
+        let access = keys.map(|keys| make_keys(&binary, keys)).transpose()?;
         let mut flags = args.node_flags.clone();
-        flags.extend(keys.iter().map(|keys| format!("--keys={}", keys.path().display())));
+        flags.extend(keys.map(|keys| format!("--keys={}", keys.display())));
         let mut cluster = LocalCluster::start(Options {
             nodes: scenario.nodes,
             cores: scenario.cores,
@@ -65,7 +66,11 @@ impl OwnMachines {
             ..Options::new(binary)
         })?;
         args.delay_ms.into_iter().try_for_each(|ms| cluster.delay_links(Duration::from_millis(ms)))?;
-        Ok((Self { cluster, disk_copies: BTreeMap::new(), _keys: keys }, access))
+        if let Some(folder) = &args.keys {
+            let addresses: Vec<_> = (0..scenario.nodes).map(|node| cluster.address(node)).collect();
+            std::fs::write(folder.join("nodes"), addresses.join(","))?;
+        }
+        Ok((Self { cluster, disk_copies: BTreeMap::new(), _keys: temporary_keys }, access))
     }
 
     pub(super) fn obey(&mut self, order: Order, names: &[String]) -> Result<()> {

@@ -1,0 +1,256 @@
+//! Each attack of the `hostile` program, by a player and by a stranger at once; and what an offender is told.
+
+use std::io::Write;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use loom_protocol::Role;
+use serde_json::{Value, json};
+
+use crate::support::{Socket, Trial, code, eventually};
+
+const PLAYER_RATE: f64 = 50.0;
+const ADDRESS_RATE: f64 = 100.0;
+/// A caller may be this far ahead of its rate, with its burst and its debt.
+const SECONDS_AHEAD: f64 = 15.0;
+/// No answer to any of these attacks is longer.
+const ANSWER_BYTES: f64 = 512.0;
+/// As how many messages a new connection counts.
+const HANDSHAKE: f64 = 10.0;
+const MEMORY: &str = "process_resident_memory_bytes";
+
+fn launch(trial: &Trial, attack: &str, source: &str, token: Option<&str>) -> Child {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_hostile"));
+    command.args(["--nodes", &trial.cluster.address(0), "--source", source, "--attacks", attack]);
+    command.args(["--event", "whoami", "--sockets", "8", "--seconds", "2"]);
+    command.arg("--ca").arg(loom_keys::authority_certificate(trial.keys().folder.path()));
+    command.args(token.iter().flat_map(|token| ["--token", token]));
+    command.stdout(Stdio::piped()).spawn().unwrap()
+}
+
+/// The attackers get no more than their rates and take little memory, and a server that shares the stranger's address
+/// is never refused.
+fn withstands(attack: &str) {
+    let trial = Trial::secure(1, &[&format!("--player-rate={PLAYER_RATE}"), &format!("--address-rate={ADDRESS_RATE}")]);
+    let mut bystander = trial.socket(0, "bystander");
+    for _ in 0..20 {
+        bystander.call("shout", json!({"bytes": 10}));
+    }
+    let (memory, start) = (trial.metric(MEMORY), Instant::now());
+    let token = trial.keys().token("mallory", Role::Player);
+    let mut attackers = [launch(&trial, attack, "127.0.0.2", Some(&token)), launch(&trial, attack, "127.0.0.1", None)];
+    for total in 1.. {
+        let call = bystander.prepare("/", "count", json!({}));
+        bystander.send(&call);
+        assert_eq!(bystander.next().unwrap()["ok"], total);
+        if attackers.iter_mut().all(|attacker| attacker.try_wait().unwrap().is_some()) {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+
+    let seconds = SECONDS_AHEAD + start.elapsed().as_secs_f64();
+    // What a player is refused counts against its address.
+    for (attacker, rate) in attackers.into_iter().zip([PLAYER_RATE + ADDRESS_RATE, ADDRESS_RATE]) {
+        let tally: Value = serde_json::from_slice(&attacker.wait_with_output().unwrap().stdout).unwrap();
+        let figure = |name: &str| tally[name].as_f64().unwrap();
+        assert!(figure("opened") > 0.0, "{tally}");
+        assert!(figure("opened") * HANDSHAKE + figure("bytes_received") / ANSWER_BYTES < rate * seconds, "{tally}");
+        // Each socket's share of the kernel's buffers is sent, though the node has not read it.
+        let buffered = figure("opened") * f64::from(8 << 20);
+        assert!(figure("bytes_sent") < rate * seconds * 4096.0 + buffered, "{tally}");
+    }
+    assert!(trial.metric(MEMORY) - memory < 150e6);
+}
+
+macro_rules! attacks {
+    ($($test:ident: $attack:literal,)*) => {
+        $(#[test]
+        fn $test() {
+            withstands($attack);
+        })*
+    };
+}
+
+attacks! {
+    repeats_of_an_open_call_hurt_nobody_else: "repeats",
+    pings_hurt_nobody_else: "pings",
+    websocket_pings_hurt_nobody_else: "websocket-pings",
+    empty_frames_hurt_nobody_else: "empty-frames",
+    fresh_client_names_hurt_nobody_else: "fresh-names",
+    refused_calls_hurt_nobody_else: "refused-calls",
+    bad_frames_hurt_nobody_else: "bad-frames",
+    large_messages_hurt_nobody_else: "large-messages",
+    auth_messages_hurt_nobody_else: "auth",
+    subscribing_over_and_over_hurts_nobody_else: "subscriptions",
+    unread_replies_hurt_nobody_else: "unread-replies",
+    http_calls_hurt_nobody_else: "http-calls",
+    handshakes_hurt_nobody_else: "handshakes",
+}
+
+fn pings(count: usize) -> Value {
+    vec![json!({"op": "ping"}); count].into()
+}
+
+/// Reads until the node closes the connection. Returns how many messages came, and the last.
+fn read_to_end(socket: &mut Socket) -> (usize, Value) {
+    let messages: Vec<_> = std::iter::from_fn(|| socket.next()).collect();
+    (messages.len(), messages.last().cloned().unwrap_or_default())
+}
+
+#[test]
+fn a_player_that_stays_over_its_rate_is_told_so_and_gains_nothing_by_connecting_again() {
+    let trial = Trial::secure_with_cores(1, 2, &["--player-rate=20"]);
+    let start = Instant::now();
+    let mut sockets = [trial.player("greedy"), trial.player("greedy")];
+    for socket in &mut sockets {
+        socket.send(&pings(2000));
+    }
+    let mut answered = 0;
+    for socket in &mut sockets {
+        let (count, last) = read_to_end(socket);
+        assert_eq!(code(&last), "overloaded");
+        assert!(last["error"]["message"].as_str().unwrap().contains("20 messages a second"), "{last}");
+        answered += count;
+    }
+    assert!(answered > 150, "it has its burst");
+    assert!((answered as f64) < 20.0 * (11.0 + start.elapsed().as_secs_f64()), "both lanes share one rate");
+
+    drop(sockets);
+    let (token, mut again) = (trial.keys().token("greedy", Role::Player), None);
+    eventually("a new connection", || {
+        again = trial.try_socket(0, Some(&token)).ok();
+        again.is_some()
+    });
+    let mut again = again.unwrap();
+    again.send(&pings(100));
+    for _ in 0..100 {
+        if again.next().is_none() {
+            break;
+        }
+        answered += 1;
+    }
+    assert!((answered as f64) < 20.0 * (11.0 + start.elapsed().as_secs_f64()), "it has no second burst");
+}
+
+#[test]
+fn honest_players_behind_one_address_and_servers_never_wait_for_a_rate() {
+    let trial = Trial::secure(1, &["--address-rate=20"]);
+    // Together they open far more connections than their address could, and each has a failover's burst.
+    for name in 0..60 {
+        let token = trial.keys().token(&format!("player{name}"), Role::Player);
+        let mut player = trial.try_socket(0, (name % 2 == 0).then_some(&token)).unwrap();
+        player.send(&json!({"op": "auth", "token": token}));
+        player.call("whoami", json!({}));
+        let calls: Vec<_> = (0..200).map(|_| player.prepare("/", "whoami", json!({}))).collect();
+        player.send(&calls.into());
+        for _ in 0..200 {
+            assert_eq!(code(&player.next().unwrap()), "no error");
+        }
+    }
+    let mut server = trial.socket(0, "server");
+    server.send(&pings(20_000));
+    for _ in 0..20_000 {
+        assert_eq!(server.next().unwrap()["op"], "hello");
+    }
+    eventually("new figures", || trial.metric("loom_websockets") == 1.0);
+    assert_eq!(trial.metric("loom_clients_throttled_total"), 0.0);
+}
+
+#[test]
+fn a_token_is_read_at_once_though_a_stranger_has_used_up_the_rate_of_its_address() {
+    let trial = Trial::secure(1, &["--address-rate=5"]);
+    let (mut honest, mut stranger) = (trial.try_socket(0, None).unwrap(), trial.try_socket(0, None).unwrap());
+    stranger.send(&pings(3000));
+    for _ in 0..20 {
+        stranger.next();
+    }
+    honest.send(&json!({"op": "auth", "token": trial.keys().token("honest", Role::Player)}));
+    honest.send(&pings(1000));
+    for _ in 0..1000 {
+        assert_eq!(honest.next().unwrap()["op"], "hello");
+    }
+}
+
+#[test]
+fn a_large_frame_is_served_over_many_turns_and_each_repeat_in_it_is_answered() {
+    const REPEATS: usize = 30_000;
+    let trial = Trial::insecure(1);
+    let mut socket = trial.socket(0, "c");
+    socket.count();
+    let call = socket.prepare("/", "count", json!({}));
+    socket.send(&vec![call; REPEATS].into());
+    for _ in 0..REPEATS {
+        assert_eq!(socket.next().unwrap()["ok"], 2);
+    }
+
+    // A turn ends with a write, so if the frame were served in one, no reply could come among its pings' answers.
+    let Value::Array(mut messages) = pings(200_000) else { unreachable!() };
+    messages.insert(0, socket.prepare("/", "no_such_event", json!({})));
+    socket.send(&messages.into());
+    let place = std::iter::from_fn(|| socket.next()).position(|message| message["op"] == "reply");
+    assert!(place.unwrap() < 5000, "{place:?}");
+}
+
+#[test]
+fn repeats_of_a_call_with_a_large_result_take_no_more_than_their_callers_memory() {
+    let trial = Trial::secure(1, &["--player-mib=8", "--server-mib=8"]);
+    let memory = trial.metric(MEMORY);
+    for mut socket in [trial.player("greedy"), trial.socket(0, "greedy")] {
+        let call = socket.prepare("/", "answer", json!({"bytes": 1_000_000}));
+        socket.send(&vec![call; 500].into());
+        let (count, _) = read_to_end(&mut socket);
+        assert!(count < 300, "{count}");
+    }
+    assert!(trial.metric(MEMORY) - memory < 150e6);
+    assert_eq!(trial.player("bystander").count(), 1);
+}
+
+#[test]
+fn what_the_gateway_keeps_for_client_names_counts_against_their_subject() {
+    let trial = Trial::secure(1, &["--player-mib=1", "--player-calls=1", "--player-rate=0"]);
+    let mut socket = trial.player("many");
+    let call = socket.prepare("/", "whoami", json!({}));
+    let named = |name: usize| {
+        let mut call = call.clone();
+        call["client"] = name.to_string().into();
+        call
+    };
+    socket.send(&(0..5000).map(named).collect());
+    let (_, last) = read_to_end(&mut socket);
+    assert!(last["error"]["message"].as_str().unwrap().contains("1 MiB"), "{last}");
+}
+
+#[test]
+fn unfinished_messages_count_against_their_address_over_all_lanes() {
+    let trial = Trial::secure_with_cores(1, 2, &["--address-mib=1"]);
+    let mut modest = trial.try_socket(0, None).unwrap();
+    let mut strangers: Vec<_> = (0..24).map(|_| trial.try_socket(0, None).unwrap()).collect();
+    for stranger in &mut strangers {
+        let start_of_frame = [&[0x81, 0xfe, 0xff, 0xff, 0, 0, 0, 0][..], &[b' '; 60_000]].concat();
+        stranger.raw.get_mut().write_all(&start_of_frame).unwrap();
+    }
+    modest.send(&json!({"op": "auth", "token": trial.keys().token("modest", Role::Player)}));
+    assert_eq!(modest.count(), 1);
+    // The others are closed later, for want of a token.
+    assert!(strangers.iter_mut().rev().any(|stranger| code(&stranger.next().unwrap()) == "overloaded"));
+}
+
+#[test]
+fn old_outputs_count_against_the_rate_and_live_ones_do_not() {
+    let trial = Trial::secure(1, &["--player-rate=10"]);
+    let (mut live, mut shouter) = (trial.player("live"), trial.socket(0, "shouter"));
+    live.subscribe("/");
+    for n in 1..=60 {
+        shouter.call("shout", json!({"bytes": 16_000}));
+        assert_eq!(live.next().unwrap()["n"], n);
+    }
+    let call = json!({"to": "/", "event": "whoami"}).to_string();
+    let status = |name| trial.http("POST /v1/call", Some(&trial.keys().token(name, Role::Player)), &call).status;
+    assert_eq!(status("live"), 200);
+
+    let mut late = trial.player("late");
+    late.send(&json!({"op": "subscribe", "context": "/", "from": 1}));
+    assert_eq!(std::iter::from_fn(|| late.next()).nth(60).unwrap()["n"], 60);
+    assert_eq!(status("late"), 429);
+}
