@@ -123,12 +123,18 @@ fn returns(method: &Method) -> TokenStream {
     quote_spanned!(ty.span()=> ::loom::generated::Returns::<#ty>)
 }
 
-/// The arm that checks a client's call. Arguments are decoded only where a rule or a home needs them.
+/// The arm that checks a client's call. Only the arguments that its rule or its home mentions are decoded.
 fn admission(method: &Method) -> Option<TokenStream> {
-    let (event, name, decode) = (method.event()?, method.name(), method.decode());
-    let rule = event.allow.as_ref().map_or(quote!(false), |rule| quote!({ #decode let caller = __caller; #rule }));
+    let (event, name) = (method.event()?, method.name());
+    let rule = event.allow.as_ref().map_or(quote!(false), |rule| {
+        let decode = method.decode_for(rule);
+        quote!({ #decode let caller = __caller; #rule })
+    });
     let home = match &event.home {
-        Some(home) => quote_spanned!(home.span()=> { #decode ::loom::generated::home(__caller, &#home) }),
+        Some(home) => {
+            let decode = method.decode_for(home);
+            quote_spanned!(home.span()=> { #decode ::loom::generated::home(__caller, &#home) })
+        }
         None => quote!(::std::option::Option::None),
     };
     Some(quote! {

@@ -7,6 +7,7 @@ mod context;
 mod data;
 mod events;
 mod method;
+mod round_trip;
 
 use proc_macro::TokenStream;
 use quote::ToTokens;
@@ -55,10 +56,11 @@ pub fn events(options: TokenStream, item: TokenStream) -> TokenStream {
 /// Makes a struct or enum fit to be an argument, a result, an output or a stored value.
 ///
 /// It derives `Clone`, `Debug`, `PartialEq`, `Serialize`, `Deserialize` and `JsonSchema`, so `#[serde(..)]` applies.
+/// Options with which a value would not be read back as it was written, such as `skip`, are errors.
 #[proc_macro_attribute]
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
     syn::parse_macro_input!(options as syn::parse::Nothing);
-    expand(item, |item| Ok(data::data(&item)))
+    expand(item, |item| Ok(data::data(item)))
 }
 
 /// Makes an enum the reasons for which events are rejected.
@@ -89,6 +91,19 @@ fn description(attributes: &[syn::Attribute]) -> String {
 /// An item's `#[cfg]` attributes. A macro is shown the item whether or not they hold.
 fn conditions(attributes: &[syn::Attribute]) -> proc_macro2::TokenStream {
     attributes.iter().filter(|attribute| attribute.path().is_ident("cfg")).flat_map(ToTokens::to_token_stream).collect()
+}
+
+/// Whether code may refer to `name`: as an identifier, or between the braces of a format string.
+fn mentions(code: &impl ToTokens, name: &str) -> bool {
+    use proc_macro2::TokenTree;
+    use syn::ext::IdentExt;
+
+    code.to_token_stream().into_iter().any(|token| match token {
+        TokenTree::Group(group) => mentions(&group.stream(), name),
+        TokenTree::Ident(ident) => ident.unraw() == name,
+        TokenTree::Literal(text) => text.to_string().split_once('{').is_some_and(|(_, rest)| rest.contains(name)),
+        TokenTree::Punct(_) => false,
+    })
 }
 
 /// Spells out `Self`, in a type that is copied to where `Self` means something else.

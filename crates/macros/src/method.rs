@@ -6,7 +6,7 @@ use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Attribute, Error, Expr, FnArg, Ident, ImplItemFn, Meta, Pat, PatType, Result, ReturnType, Type, Visibility};
 
-use crate::without_self;
+use crate::{mentions, without_self};
 
 /// A method that Loom calls.
 pub(crate) struct Method {
@@ -150,11 +150,7 @@ impl Method {
     /// The definition of [`Self::arguments_type`], unless it is the author's.
     pub(crate) fn arguments_struct(&self) -> Option<TokenStream> {
         let ident = self.arguments_type();
-        let fields = self.arguments().map(|argument| {
-            let (ident, ty) = (&argument.ident, argument.owned_type());
-            let default = argument.optional.then(|| quote!(#[serde(default)]));
-            quote!(#default #ident: #ty)
-        });
+        let fields = self.arguments().map(Argument::field);
         let schema = self
             .event()
             .map(|_| quote!(#[derive(::loom::schemars::JsonSchema)] #[schemars(crate = "::loom::schemars", inline)]));
@@ -175,6 +171,35 @@ impl Method {
         let idents = self.arguments().map(|argument| &argument.ident);
         let pattern = if self.whole().is_some() { quote!(#(#idents)*) } else { quote!(#ty { #(#idents),* }) };
         quote!(let #pattern: #ty = ::loom::generated::decode_arguments(__args)?;)
+    }
+
+    /// Like [`Self::decode`], but only for the arguments that `expression` mentions. The rest are passed over.
+    pub(crate) fn decode_for(&self, expression: &Expr) -> TokenStream {
+        let is_needed = |argument: &&Argument| mentions(expression, &argument.ident.unraw().to_string());
+        let needed: Vec<&Argument> = self.arguments().filter(is_needed).collect();
+        if needed.is_empty() {
+            return TokenStream::new();
+        }
+        if needed.len() == self.arguments().count() {
+            return self.decode();
+        }
+        // A binary client may give a field by its position. The rule must see the same value as the method does, so
+        // the other fields keep their places.
+        let fields = self.arguments().map(|argument| {
+            let ident = &argument.ident;
+            if is_needed(&argument) {
+                argument.field()
+            } else {
+                quote!(#[serde(default)] #ident: ::loom::serde::de::IgnoredAny)
+            }
+        });
+        let idents = needed.iter().map(|argument| &argument.ident);
+        quote! {
+            #[derive(::loom::serde::Deserialize)]
+            #[serde(crate = "::loom::serde")]
+            struct __Needed { #(#fields),* }
+            let __Needed { #(#idents,)* .. } = ::loom::generated::decode_arguments(__args)?;
+        }
     }
 
     /// An expression that encodes the variables of the arguments.
@@ -264,6 +289,13 @@ impl Parameter {
 }
 
 impl Argument {
+    /// Its field in a struct into which arguments are decoded.
+    fn field(&self) -> TokenStream {
+        let (ident, ty) = (&self.ident, self.owned_type());
+        let default = self.optional.then(|| quote!(#[serde(default)]));
+        quote!(#default #ident: #ty)
+    }
+
     fn owned_type(&self) -> TokenStream {
         match &self.ty {
             Type::Reference(reference) => match &*reference.elem {

@@ -7,6 +7,9 @@ mod frame;
 mod http;
 mod json;
 mod message;
+#[doc(hidden)]
+pub mod message_pack;
+mod nesting;
 pub mod operator;
 mod path;
 mod payload;
@@ -18,6 +21,7 @@ pub use cursor::{FrameCursor, FrameStep};
 pub use frame::{BadFrame, FrameStart};
 pub use http::{EventId, decode_http_call, encode_http_reply};
 pub use message::*;
+pub use nesting::{ARGUMENT_DEPTH, VALUE_DEPTH};
 pub use path::{BadPath, Path, is_name};
 pub use payload::BadPayload;
 pub use refusal::{MAX_CLIENT_BYTES, Refusal};

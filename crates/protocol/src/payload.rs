@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Encoding, Payload, transcode};
+use crate::{Encoding, Payload, VALUE_DEPTH, transcode};
 
 /// A value that can't be encoded, or bytes that are not the value wanted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,20 +27,33 @@ impl Payload {
 
     /// Encodes a value.
     pub fn from_value<T: Serialize + ?Sized>(encoding: Encoding, value: &T) -> Result<Self, BadPayload> {
-        let bytes = match encoding {
-            Encoding::Json => serde_json::to_vec(value).map_err(BadPayload::from_error),
-            Encoding::Binary => rmp_serde::to_vec_named(value).map_err(BadPayload::from_error),
-        }?;
+        let mut bytes = Vec::with_capacity(128);
+        match encoding {
+            Encoding::Json => serde_json::to_writer(&mut bytes, value).map_err(BadPayload::from_error)?,
+            Encoding::Binary => {
+                // Nodes use the human-readable forms of serde in both encodings.
+                let mut writer = rmp_serde::Serializer::new(&mut bytes).with_struct_map().with_human_readable();
+                value.serialize(&mut writer).map_err(BadPayload::from_error)?;
+            }
+        }
         Ok(Self { encoding, bytes })
     }
 
     /// Decodes the value.
     pub fn to_value<'a, T: Deserialize<'a>>(&'a self) -> Result<T, BadPayload> {
+        if self.is_deeper_than(VALUE_DEPTH) {
+            return Err(BadPayload(format!("the value nests more than {VALUE_DEPTH} deep")));
+        }
         match self.encoding {
-            Encoding::Json => serde_json::from_slice(&self.bytes).map_err(BadPayload::from_error),
+            Encoding::Json => {
+                let mut reader = serde_json::Deserializer::from_slice(&self.bytes);
+                reader.disable_recursion_limit();
+                T::deserialize(&mut reader)
+                    .and_then(|value| reader.end().map(|()| value))
+                    .map_err(BadPayload::from_error)
+            }
             Encoding::Binary => {
-                let mut reader = rmp_serde::Deserializer::from_read_ref(&self.bytes);
-                reader.set_max_depth(MAX_DECODED_DEPTH);
+                let mut reader = rmp_serde::Deserializer::from_read_ref(&self.bytes).with_human_readable();
                 T::deserialize(&mut reader).map_err(BadPayload::from_error)
             }
         }
@@ -48,9 +61,9 @@ impl Payload {
 
     /// The value as a JSON client sees it. Unlike [`Payload::to_value`], this copes with keys that are not strings.
     pub fn to_json(&self) -> Result<serde_json::Value, BadPayload> {
-        let mut text = Vec::new();
-        self.write_as(Encoding::Json, &mut text)?;
-        serde_json::from_slice(&text).map_err(BadPayload::from_error)
+        let mut text = Self { encoding: Encoding::Json, bytes: Vec::new() };
+        self.write_as(Encoding::Json, &mut text.bytes)?;
+        text.to_value()
     }
 
     /// Appends the value in `encoding`, converting it only if it is in the other. On failure `out` is unchanged.
@@ -70,6 +83,3 @@ impl Payload {
         written.inspect_err(|_| out.truncate(start))
     }
 }
-
-/// Decoding recurses, so nesting is bounded, at the depth that `serde_json` allows.
-const MAX_DECODED_DEPTH: usize = 128;

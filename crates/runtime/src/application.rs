@@ -8,7 +8,7 @@ use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
 
 use crate::access::{Admission, permit};
 use crate::context::{mark_current, stored_version};
-use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
+use crate::encoding::{EMPTY_MAP, check_depth, decode_arguments, encode};
 use crate::fields::{FieldVisitor, inspect_names};
 use crate::invocation::{Invocation, Mode, flatten};
 use crate::{Applicant, Context, Root, Undelivered, finding, schema};
@@ -126,6 +126,7 @@ impl Kinds {
 
 impl Application for Kinds {
     fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Admission {
+        check_depth(args)?;
         let caller = Applicant { caller, target: to };
         match self.at(to) {
             Some(_) if event == finding::FIND && to.is_root() => self.admit_search(caller, args),

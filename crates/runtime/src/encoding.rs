@@ -1,37 +1,52 @@
 //! Values as bytes: MessagePack with named fields, so that old and new builds can read each other's.
 //!
 //! The human-readable forms of serde are used throughout, so that a value looks the same to a JSON client as to a
-//! binary one.
+//! binary one. What Loom itself reads back differs from what clients get only where plain MessagePack would lose
+//! something: see [`Form`].
+//!
+//! Each limit on nesting leaves room above the one before, so that an argument can be stored inside a larger value, a
+//! stored value can be returned inside a larger one, and whatever was written can be read:
+//! [`ARGUMENT_DEPTH`] < [`STATE_DEPTH`] < [`VALUE_DEPTH`] < [`READ_DEPTH`].
 
 mod depth;
+mod guard;
+mod read;
 mod sink;
+#[cfg(test)]
+mod tests;
 mod write;
 
-use loom_protocol::{CallError, Encoding, ErrorCode, Payload};
+use loom_engine::{Scope, limits};
+use loom_protocol::{ARGUMENT_DEPTH, CallError, Encoding, ErrorCode, Payload, VALUE_DEPTH};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::depth::TooDeep;
+use self::guard::Guard;
+pub use self::guard::decode_boxed;
+use self::read::{Decoder, ReadError};
 use self::sink::{Buffer, Sink, Tally};
 use self::write::{Form, WriteError, write, write_map_header};
+use crate::invocation::fail;
 
 /// An empty MessagePack map.
 pub(crate) const EMPTY_MAP: u8 = 0x80;
 
-/// How deeply values may nest. The decoder recurses, and a client must not be able to exhaust a lane's stack.
-const MAX_DEPTH: usize = 128;
+/// How many levels a stored value may have.
+const STATE_DEPTH: u16 = 256;
 
-/// How much of a decoder's complaint is passed on. It may quote the input.
-const MAX_COMPLAINT_CHARS: usize = 300;
+/// How many levels are decoded. Earlier builds stored enums of any depth, so this is as high as a lane's stack allows
+/// with ease.
+const READ_DEPTH: u16 = 4096;
 
-/// Says that the nil after it is inside a `Some`. MessagePack never uses this byte.
-const SOME: u8 = 0xc1;
+// A `Parcel` has three levels for each context on a path, and the shortest segment of a path is `/a:b`.
+const _: () = assert!(3 * limits::PATH_BYTES / "/a:b".len() + 32 <= VALUE_DEPTH as usize);
 
 /// The key by which `serde_json` marks text that is JSON already. Its `Value` parses whatever stands under this key.
 const RAW_JSON: &str = "$serde_json::private::RawValue";
 
-/// How deeply a value may nest that is passed, returned or emitted.
-const VALUE_DEPTH: u16 = 100;
+/// How much of a decoder's complaint is passed on. It may quote the input.
+const MAX_COMPLAINT_CHARS: usize = 300;
 
 /// At least as many bytes as `value` takes as an argument or a result of a call to another shard. If this succeeds,
 /// so does encoding it there, and decoding it. Nothing is allocated or written.
@@ -48,33 +63,91 @@ pub fn measure(value: &(impl Serialize + ?Sized)) -> Result<usize, TooDeep> {
     }
 }
 
-/// Shows `value`, encoded, to `consume`. Most stored values and outputs are small, and never leave the stack.
+/// Shows `value`, encoded for a cell, to `store`. If it could not be read back, the event fails instead.
 #[inline]
-pub(crate) fn with_encoded(value: &impl Serialize, consume: impl FnOnce(&[u8])) {
+pub(crate) fn with_stored<T: Serialize + DeserializeOwned>(scope: &Scope, value: &T, store: impl FnOnce(&[u8])) {
     let mut buffer = Buffer::new();
-    encode_into(&mut buffer, value);
-    consume(buffer.bytes());
+    if let Err(error) = write(&mut buffer, value, Form::Exact, STATE_DEPTH) {
+        unwritable(scope, &error, "STATE_DEPTH");
+    }
+    if buffer.is_in_doubt() {
+        check_readable::<T>(scope, buffer.bytes());
+    }
+    store(buffer.bytes());
 }
 
-#[inline]
-fn encode_into(bytes: &mut impl Sink, value: &(impl Serialize + ?Sized)) {
-    // A panic is how a handler fails.
-    write(bytes, value, Form::Public, u16::MAX).unwrap_or_else(|error| panic!("{error}"));
+#[cold]
+fn check_readable<T: DeserializeOwned>(scope: &Scope, bytes: &[u8]) {
+    if let Err(error) = decode::<T>(bytes) {
+        fail(scope, format_args!("a value was not stored, because it could not be read back: {error}"));
+    }
 }
 
-/// One value as MessagePack.
+/// Shows `value`, encoded for clients, to `emit`. Most outputs are small, and never leave the stack.
 #[inline]
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn with_public(scope: &Scope, value: &impl Serialize, emit: impl FnOnce(&[u8])) {
+    let mut buffer = Buffer::new();
+    write_public(scope, &mut buffer, value);
+    emit(buffer.bytes());
+}
+
+/// One value, encoded for clients.
+#[inline]
+pub(crate) fn encode_public(scope: &Scope, value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(64);
-    encode_into(&mut bytes, value);
+    write_public(scope, &mut bytes, value);
     bytes
 }
 
 #[inline]
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, rmp_serde::decode::Error> {
-    let mut deserializer = rmp_serde::Deserializer::from_read_ref(bytes).with_human_readable();
-    deserializer.set_max_depth(MAX_DEPTH);
-    T::deserialize(&mut deserializer)
+fn write_public(scope: &Scope, sink: &mut impl Sink, value: &impl Serialize) {
+    if let Err(error) = write(sink, value, Form::Public, VALUE_DEPTH) {
+        unwritable(scope, &error, "VALUE_DEPTH");
+    }
+}
+
+#[cold]
+fn unwritable(scope: &Scope, error: &WriteError, limit: &str) -> ! {
+    match error {
+        WriteError::TooDeep(_) => fail(scope, format_args!("passed the limit {limit}")),
+        WriteError::Other(_) => fail(scope, error),
+    }
+}
+
+/// One value, encoded for another context. It may be a `Result` around a value that [`measure`] accepts.
+#[inline]
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(64);
+    write_exact(&mut bytes, value, VALUE_DEPTH + 1);
+    bytes
+}
+
+#[inline]
+fn write_exact(bytes: &mut Vec<u8>, value: &(impl Serialize + ?Sized), levels: u16) {
+    // A panic is how a handler fails where there is no scope at hand.
+    write(bytes, value, Form::Exact, levels).unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[inline]
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ReadError> {
+    T::deserialize(Guard::new(&mut Decoder::new(bytes)))
+}
+
+#[inline]
+fn decode_json<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    let mut reader = serde_json::Deserializer::from_str(text);
+    reader.disable_recursion_limit();
+    let value = T::deserialize(Guard::new(&mut reader))?;
+    reader.end().map(|()| value)
+}
+
+/// Refuses a client's arguments if they nest too deeply, without decoding them.
+#[inline]
+pub(crate) fn check_depth(args: &Payload) -> Result<(), CallError> {
+    if args.is_deeper_than(ARGUMENT_DEPTH) {
+        return Err(bad_arguments(format_args!("they nest more than {ARGUMENT_DEPTH} deep")));
+    }
+    Ok(())
 }
 
 /// A call's arguments, which must be an object. Unknown fields are ignored, and no arguments are an empty object.
@@ -82,7 +155,7 @@ pub fn decode_arguments<T: DeserializeOwned>(args: &Payload) -> Result<T, CallEr
     let bytes = if args.encoding == Encoding::Json { args.bytes.trim_ascii() } else { &args.bytes };
     match (args.encoding, bytes) {
         (Encoding::Json, [b'{', ..]) => match str::from_utf8(bytes) {
-            Ok(text) => serde_json::from_str(text).map_err(bad_arguments),
+            Ok(text) => decode_json(text).map_err(bad_arguments),
             Err(error) => Err(bad_arguments(error)),
         },
         (Encoding::Binary, [0x80..=0x8f | 0xde | 0xdf, ..]) => decode(bytes).map_err(bad_arguments),
@@ -109,26 +182,13 @@ impl Arguments {
 
     /// Adds one.
     pub fn with(mut self, name: &str, value: &impl Serialize) -> Self {
-        encode_into(&mut self.0, name);
-        encode_into(&mut self.0, value);
+        write_exact(&mut self.0, name, 0);
+        write_exact(&mut self.0, value, VALUE_DEPTH);
         self
     }
 
     /// The map.
     pub fn finish(self) -> Vec<u8> {
         self.0
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_value_is_encoded_alike_on_either_side_of_the_stack_buffers_end() {
-        for length in 0..300 {
-            let value = ("x".repeat(length), 70_000, "y");
-            with_encoded(&value, |bytes| assert_eq!(bytes, encode(&value)));
-        }
     }
 }

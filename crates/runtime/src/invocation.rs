@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Context;
-use crate::encoding::{EMPTY_MAP, encode};
+use crate::encoding::{EMPTY_MAP, encode, encode_public};
 use crate::link::carry;
 
 /// Why a method may fail. Written by [`#[loom::refusal]`](macro@crate::refusal).
@@ -80,7 +80,7 @@ impl<T, E> Returns<Result<T, E>> {
         E: Refuse,
     {
         match mode {
-            Mode::Event => method().map(|result| encode_result(&result)).map_err(|refusal| refusal.rejection()),
+            Mode::Event => method().map(|result| encode_result(scope, &result)).map_err(|refusal| refusal.rejection()),
             Mode::Owner => Ok(encode(&Self::attempt(scope, method))),
         }
     }
@@ -115,7 +115,7 @@ pub trait Plain<R> {
         R: Serialize + 'static,
     {
         match mode {
-            Mode::Event => Ok(encode_result(&method())),
+            Mode::Event => Ok(encode_result(scope, &method())),
             Mode::Owner => Ok(encode(&Self::attempt(scope, method))),
         }
     }
@@ -133,8 +133,8 @@ impl<R> Plain<R> for Returns<R> {}
 
 /// No result is `{}`, not null, so that a later version can add to it.
 #[inline]
-fn encode_result<T: Serialize + 'static>(result: &T) -> Vec<u8> {
-    if TypeId::of::<T>() == TypeId::of::<()>() { vec![EMPTY_MAP] } else { encode(result) }
+fn encode_result<T: Serialize + 'static>(scope: &Scope, result: &T) -> Vec<u8> {
+    if TypeId::of::<T>() == TypeId::of::<()>() { vec![EMPTY_MAP] } else { encode_public(scope, result) }
 }
 
 fn result_schema<T: JsonSchema + 'static>(generator: &mut SchemaGenerator) -> Schema {

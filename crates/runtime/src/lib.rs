@@ -75,7 +75,7 @@ pub mod generated {
     pub use crate::access::{Admission, home, permit};
     pub use crate::context::{Within, check_fields, check_version, enter, split_last};
     pub use crate::cx::cx;
-    pub use crate::encoding::{Arguments, TooDeep, decode_arguments, encode, measure};
+    pub use crate::encoding::{Arguments, TooDeep, decode_arguments, decode_boxed, encode, measure};
     pub use crate::fields::FieldVisitor;
     pub use crate::invocation::{Invocation, Mode, Plain, Returns, unknown_event};
     pub use crate::link::{Link, call_here};

@@ -2,12 +2,13 @@
 
 use std::fmt::{self, Display};
 
+use loom_protocol::message_pack::SOME;
 use rmp::Marker;
 use serde::ser::{self, Serialize};
 
+use super::RAW_JSON;
 use super::depth::{Depth, TooDeep};
 use super::sink::Sink;
-use super::{RAW_JSON, SOME};
 
 /// Who will read the bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -212,6 +213,7 @@ impl<'a, S: Sink> ser::Serializer for Encoder<'a, S> {
 
     #[inline]
     fn serialize_u128(self, number: u128) -> Written {
+        self.sink.doubt();
         self.serialize_bytes(&number.to_be_bytes())
     }
 
@@ -333,6 +335,9 @@ impl<'a, S: Sink> ser::Serializer for Encoder<'a, S> {
 
     #[inline]
     fn serialize_map(self, length: Option<usize>) -> Result<Items<'a, S>, WriteError> {
+        if length.is_none() {
+            self.sink.doubt();
+        }
         self.open(Shape::Map, length)
     }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::encoding::{decode, with_encoded};
+use crate::encoding::{decode, with_stored};
 use crate::invocation::fail;
 
 #[derive(Clone, Copy)]
@@ -31,8 +31,8 @@ impl<'a> Cell<'a> {
 
     /// Callers read the cell first, unless they mean to discard whatever it holds.
     #[inline]
-    pub(crate) fn write(self, value: &impl Serialize) {
-        with_encoded(value, |bytes| self.scope.put(self.field, self.key, bytes));
+    pub(crate) fn write(self, value: &(impl Serialize + DeserializeOwned)) {
+        with_stored(self.scope, value, |bytes| self.scope.put(self.field, self.key, bytes));
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 
 use super::{Field, FieldVisitor};
-use crate::encoding::with_encoded;
+use crate::encoding::with_public;
 
 /// What a context tells its subscribers, usually an enum.
 pub struct Outputs<T> {
@@ -19,7 +19,7 @@ impl<T: Serialize> Outputs<T> {
     /// Sends `output` to every subscriber, if the event commits.
     #[inline]
     pub fn emit(&self, output: T) {
-        with_encoded(&output, |bytes| self.scope.emit(bytes));
+        with_public(&self.scope, &output, |bytes| self.scope.emit(bytes));
     }
 }
 

@@ -4,8 +4,10 @@ mod evolution;
 mod fields;
 mod handlers;
 mod later;
+mod nesting;
 mod placement;
 mod tree;
+mod values;
 
 fn name(text: &str) -> loom::Name {
     text.parse().unwrap()

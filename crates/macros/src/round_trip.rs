@@ -1,0 +1,106 @@
+//! Finds the serde attributes with which a value would not be read back as it was written.
+//!
+//! Such a value would change when it is stored or crosses shards, but not in a call within one shard.
+
+use proc_macro2::TokenStream;
+use quote::ToTokens;
+use syn::punctuated::Punctuated;
+use syn::{Attribute, Data, DeriveInput, Error, Field, Fields, Meta, MetaNameValue, Token, Type};
+
+use crate::mentions;
+
+/// What the `#[serde(..)]` attributes of a type, a variant or a field say. Serde itself reports malformed ones.
+pub(crate) struct Options(Vec<Meta>);
+
+impl Options {
+    pub(crate) fn of(attributes: &[Attribute]) -> Self {
+        let lists = attributes.iter().filter(|attribute| attribute.path().is_ident("serde"));
+        let parsed =
+            lists.filter_map(|list| list.parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated).ok());
+        Self(parsed.flatten().collect())
+    }
+
+    pub(crate) fn has(&self, name: &str) -> bool {
+        self.get(name).is_some()
+    }
+
+    fn get(&self, name: &str) -> Option<&Meta> {
+        self.0.iter().find(|option| option.path().is_ident(name))
+    }
+}
+
+/// A compile error for each mistake in `item`.
+pub(crate) fn mistakes(item: &DeriveInput) -> TokenStream {
+    let options = Options::of(&item.attrs);
+    let mut found = Mistakes(TokenStream::new());
+    found.check_names(&options, &["rename_all", "rename_all_fields"]);
+    match &item.data {
+        Data::Struct(data) => found.check_fields(&data.fields, options.has("default"), false),
+        Data::Enum(data) => {
+            let is_buffered = options.has("untagged")
+                || (options.has("tag") && !options.has("content"))
+                || data.variants.iter().any(|variant| Options::of(&variant.attrs).has("untagged"));
+            for variant in &data.variants {
+                let options = Options::of(&variant.attrs);
+                found.check_names(&options, &["rename", "rename_all"]);
+                if let Some(option) = options.get("skip_deserializing") {
+                    found.add(option, "this variant could be stored, but never read back");
+                }
+                found.check_fields(&variant.fields, false, is_buffered);
+            }
+        }
+        Data::Union(_) => {}
+    }
+    found.0
+}
+
+struct Mistakes(TokenStream);
+
+impl Mistakes {
+    fn add(&mut self, at: impl ToTokens, message: &str) {
+        self.0.extend(Error::new_spanned(at, message).into_compile_error());
+    }
+
+    /// `is_buffered` says that serde reads these fields through a buffer of its own, before it knows their types.
+    fn check_fields(&mut self, fields: &Fields, has_default: bool, is_buffered: bool) {
+        for field in fields {
+            let options = Options::of(&field.attrs);
+            self.check_names(&options, &["rename"]);
+            let skip = ["skip", "skip_serializing", "skip_deserializing"].iter().find_map(|name| options.get(name));
+            if let Some(skip) = skip.filter(|_| !is_a(field, "PhantomData")) {
+                self.add(skip, "this field would be lost when the value is stored or crosses shards");
+            }
+            let is_decoded_by_hand = options.has("with") || options.has("deserialize_with");
+            if let Some(condition) = options.get("skip_serializing_if") {
+                let is_optional = is_a(field, "Option") && !is_decoded_by_hand;
+                if field.ident.is_none() {
+                    self.add(condition, "the fields of a tuple are read by position, so none may be left out");
+                } else if !(has_default || is_optional || options.has("default") || options.has("flatten")) {
+                    self.add(condition, "a field that may be left out needs `#[serde(default)]` to be read back");
+                }
+            }
+            let is_wide = ["u128", "i128"].iter().any(|name| mentions(&field.ty, name));
+            if is_wide && !is_decoded_by_hand && (is_buffered || options.has("flatten")) {
+                let message = "serde can't read a 128-bit integer in an untagged, internally tagged or flattened type";
+                self.add(&field.ty, message);
+            }
+        }
+    }
+
+    fn check_names(&mut self, options: &Options, renamings: &[&str]) {
+        for renaming in renamings {
+            let Some(Meta::List(list)) = options.get(renaming) else { continue };
+            let Ok(ways) = list.parse_args_with(Punctuated::<MetaNameValue, Token![,]>::parse_terminated) else {
+                continue;
+            };
+            let names: Vec<String> = ways.iter().map(|way| way.value.to_token_stream().to_string()).collect();
+            if !matches!(&names[..], [written, read] if written == read) && !options.has("alias") {
+                self.add(list, "what is written under one name can't be read back under another");
+            }
+        }
+    }
+}
+
+fn is_a(field: &Field, name: &str) -> bool {
+    matches!(&field.ty, Type::Path(ty) if ty.path.segments.last().is_some_and(|last| last.ident == name))
+}

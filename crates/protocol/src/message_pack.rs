@@ -1,0 +1,149 @@
+//! Reads MessagePack piece by piece. There is no recursion here, so no input can overflow the stack.
+
+/// Says that the nil after it is inside a Rust `Some`, so that `Some(None)` can be told from `None`. MessagePack never
+/// uses this byte. It occurs in stored state and in calls between contexts, but not in results or outputs.
+pub const SOME: u8 = 0xc1;
+
+/// A whole value, or the beginning of one that has items.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Token<'a> {
+    /// No value.
+    Nil,
+    /// [`SOME`]. The value follows.
+    Some,
+    /// True or false.
+    Bool(bool),
+    /// An integer in one of the unsigned formats.
+    Unsigned(u64),
+    /// An integer in one of the signed formats.
+    Signed(i64),
+    /// A float of 32 bits.
+    F32(f32),
+    /// A float of 64 bits.
+    F64(f64),
+    /// A string, which has not been checked to be UTF-8.
+    Text(&'a [u8]),
+    /// Bytes.
+    Bytes(&'a [u8]),
+    /// This many items follow.
+    Array(u32),
+    /// This many keys follow, each with its value.
+    Map(u32),
+    /// An extension type. Loom has none.
+    Extension,
+}
+
+impl Token<'_> {
+    /// How many values follow that belong to this one.
+    #[inline]
+    pub fn items(self) -> u64 {
+        match self {
+            Self::Some => 1,
+            Self::Array(length) => length.into(),
+            Self::Map(length) => 2 * u64::from(length),
+            _ => 0,
+        }
+    }
+}
+
+/// The bytes that have not been read yet. Each method returns `None` if they end too soon.
+#[derive(Clone, Copy, Debug)]
+pub struct Tokens<'a>(&'a [u8]);
+
+impl<'a> Tokens<'a> {
+    /// Starts at the first of `bytes`.
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    /// How many bytes have not been read.
+    #[inline]
+    pub fn bytes_left(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The first byte of the next token.
+    #[inline]
+    pub fn peek(&self) -> Option<u8> {
+        self.0.first().copied()
+    }
+
+    /// Reads one token.
+    #[inline(always)]
+    pub fn read(&mut self) -> Option<Token<'a>> {
+        let [marker] = self.array()?;
+        Some(match marker {
+            0x00..=0x7f => Token::Unsigned(marker.into()),
+            0x80..=0x8f => Token::Map((marker & 0x0f).into()),
+            0x90..=0x9f => Token::Array((marker & 0x0f).into()),
+            0xa0..=0xbf => Token::Text(self.take((marker & 0x1f).into())?),
+            _ => return self.read_rarer(marker),
+        })
+    }
+
+    /// Passes over one whole value.
+    pub fn skip(&mut self) -> Option<()> {
+        let mut values_left: u64 = 1;
+        while values_left > 0 {
+            values_left = (values_left - 1).checked_add(self.read()?.items())?;
+        }
+        Some(())
+    }
+
+    #[inline]
+    fn read_rarer(&mut self, marker: u8) -> Option<Token<'a>> {
+        Some(match marker {
+            0xc0 => Token::Nil,
+            SOME => Token::Some,
+            0xc2 | 0xc3 => Token::Bool(marker == 0xc3),
+            0xc4..=0xc6 => Token::Bytes(self.sized(marker - 0xc4)?),
+            0xc7..=0xc9 => {
+                let length = self.length(marker - 0xc7)?;
+                self.extension(length as usize)?
+            }
+            0xca => Token::F32(f32::from_be_bytes(self.array()?)),
+            0xcb => Token::F64(f64::from_be_bytes(self.array()?)),
+            0xcc => Token::Unsigned(u8::from_be_bytes(self.array()?).into()),
+            0xcd => Token::Unsigned(u16::from_be_bytes(self.array()?).into()),
+            0xce => Token::Unsigned(u32::from_be_bytes(self.array()?).into()),
+            0xcf => Token::Unsigned(u64::from_be_bytes(self.array()?)),
+            0xd0 => Token::Signed(i8::from_be_bytes(self.array()?).into()),
+            0xd1 => Token::Signed(i16::from_be_bytes(self.array()?).into()),
+            0xd2 => Token::Signed(i32::from_be_bytes(self.array()?).into()),
+            0xd3 => Token::Signed(i64::from_be_bytes(self.array()?)),
+            0xd4..=0xd8 => self.extension(1 << (marker - 0xd4))?,
+            0xd9..=0xdb => Token::Text(self.sized(marker - 0xd9)?),
+            0xdc | 0xdd => Token::Array(self.length(marker - 0xdb)?),
+            0xde | 0xdf => Token::Map(self.length(marker - 0xdd)?),
+            _ => Token::Signed((marker as i8).into()),
+        })
+    }
+
+    #[inline]
+    fn take(&mut self, length: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..length)
+    }
+
+    #[inline]
+    fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.take(N)?.try_into().ok()
+    }
+
+    /// A length of `1 << width` bytes.
+    fn length(&mut self, width: u8) -> Option<u32> {
+        Some(self.take(1 << width)?.iter().fold(0, |sum, &byte| sum << 8 | u32::from(byte)))
+    }
+
+    /// A length, and that many bytes.
+    fn sized(&mut self, width: u8) -> Option<&'a [u8]> {
+        let length = self.length(width)?;
+        self.take(length as usize)
+    }
+
+    /// A byte that names the type, and `length` more.
+    fn extension(&mut self, length: usize) -> Option<Token<'a>> {
+        self.take(1)?;
+        self.take(length).map(|_| Token::Extension)
+    }
+}

@@ -1,0 +1,249 @@
+//! Bounds the recursion of a decoder, in either encoding.
+//!
+//! A scan of the bytes can't do that alone. Options and newtypes recurse without taking a byte, and `serde_json::Value`
+//! starts a new parser on the string under [`RAW_JSON`].
+
+use std::cell::Cell;
+use std::fmt;
+
+use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Visitor};
+
+use super::depth::{Depth, TooDeep};
+use super::{RAW_JSON, READ_DEPTH};
+
+/// Wraps a deserializer, and in turn all that it is given and hands out, to carry the depth along.
+pub(super) struct Guard<T> {
+    inner: T,
+    place: Place,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    depth: Depth,
+    is_key: bool,
+}
+
+impl<T> Guard<T> {
+    #[inline]
+    pub(super) fn new(deserializer: T) -> Self {
+        Place { depth: Depth::limit(READ_DEPTH), is_key: false }.guard(deserializer)
+    }
+}
+
+impl Place {
+    #[inline]
+    fn guard<T>(self, inner: T) -> Guard<T> {
+        Guard { inner, place: self }
+    }
+
+    #[inline]
+    fn enter<E: de::Error>(self) -> Result<Self, E> {
+        Ok(Self { depth: self.depth.enter().map_err(too_deep)?, is_key: false })
+    }
+
+    #[inline]
+    fn wrap<E: de::Error>(self) -> Result<Self, E> {
+        Ok(Self { depth: self.depth.wrap().map_err(too_deep)?, ..self })
+    }
+
+    #[inline]
+    fn check_text<E: de::Error>(self, text: &str) -> Result<(), E> {
+        if self.is_key && text == RAW_JSON {
+            return Err(E::custom(format_args!("the key `{RAW_JSON}` is reserved")));
+        }
+        Ok(())
+    }
+}
+
+#[cold]
+fn too_deep<E: de::Error>(_: TooDeep) -> E {
+    E::custom("the value nests too deeply")
+}
+
+/// Decodes a boxed field that a type may reach without taking any input, as the only field of an untagged variant.
+///
+/// For untagged, internally tagged and flattened types, serde decodes from a buffer of its own, out of a [`Guard`]'s
+/// sight. So `#[loom::data]` has such fields count their own nesting.
+pub fn decode_boxed<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
+    thread_local! {
+        static OPEN: Cell<u16> = const { Cell::new(0) };
+        /// Set from when the limit is met until the outermost field ends. An untagged enum would otherwise try each
+        /// of its variants again at every level.
+        static GAVE_UP: Cell<bool> = const { Cell::new(false) };
+    }
+
+    struct Open;
+
+    impl Drop for Open {
+        fn drop(&mut self) {
+            OPEN.set(OPEN.get() - 1);
+        }
+    }
+
+    let open = OPEN.get();
+    GAVE_UP.set(open == READ_DEPTH || (open > 0 && GAVE_UP.get()));
+    if GAVE_UP.get() {
+        return Err(too_deep(TooDeep));
+    }
+    OPEN.set(open + 1);
+    let _open = Open;
+    T::deserialize(deserializer)
+}
+
+macro_rules! guards_the_visitor {
+    ($($method:ident($($name:ident: $ty:ty),*))*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, $($name: $ty,)* visitor: V) -> Result<V::Value, Self::Error> {
+            self.inner.$method($($name,)* self.place.guard(visitor))
+        }
+    )*};
+}
+
+type Names = &'static [&'static str];
+
+impl<'de, D: Deserializer<'de>> Deserializer<'de> for Guard<D> {
+    type Error = D::Error;
+
+    guards_the_visitor! {
+        deserialize_any() deserialize_ignored_any() deserialize_bool() deserialize_f32() deserialize_f64()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_char() deserialize_str() deserialize_string() deserialize_identifier()
+        deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_seq() deserialize_map()
+        deserialize_unit() deserialize_unit_struct(name: &'static str)
+        deserialize_tuple(length: usize) deserialize_tuple_struct(name: &'static str, length: usize)
+        deserialize_struct(name: &'static str, fields: Names) deserialize_enum(name: &'static str, variants: Names)
+    }
+
+    #[inline]
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &'static str, visitor: V) -> Result<V::Value, D::Error> {
+        // A `RawValue` is the rightful user of the reserved key, and only keeps the text.
+        if name == RAW_JSON {
+            self.inner.deserialize_newtype_struct(name, visitor)
+        } else {
+            self.inner.deserialize_newtype_struct(name, self.place.guard(visitor))
+        }
+    }
+}
+
+macro_rules! passes_on {
+    ($($method:ident($($value:ident: $ty:ty)?))*) => {$(
+        #[inline]
+        fn $method<E: de::Error>(self, $($value: $ty)?) -> Result<V::Value, E> {
+            self.inner.$method($($value)?)
+        }
+    )*};
+}
+
+macro_rules! checks_text {
+    ($($method:ident($ty:ty))*) => {$(
+        #[inline]
+        fn $method<E: de::Error>(self, text: $ty) -> Result<V::Value, E> {
+            self.place.check_text(&text)?;
+            self.inner.$method(text)
+        }
+    )*};
+}
+
+macro_rules! descends {
+    ($($method:ident($trait:ident) => $step:ident,)*) => {$(
+        #[inline]
+        fn $method<A: de::$trait<'de>>(self, access: A) -> Result<V::Value, A::Error> {
+            self.inner.$method(self.place.$step()?.guard(access))
+        }
+    )*};
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Guard<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.expecting(f)
+    }
+
+    passes_on! {
+        visit_unit() visit_none() visit_bool(it: bool) visit_char(it: char) visit_f32(it: f32) visit_f64(it: f64)
+        visit_u8(it: u8) visit_u16(it: u16) visit_u32(it: u32) visit_u64(it: u64) visit_u128(it: u128)
+        visit_i8(it: i8) visit_i16(it: i16) visit_i32(it: i32) visit_i64(it: i64) visit_i128(it: i128)
+        visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8]) visit_byte_buf(it: Vec<u8>)
+    }
+
+    checks_text!(visit_str(&str) visit_borrowed_str(&'de str) visit_string(String));
+
+    descends! {
+        visit_some(Deserializer) => wrap,
+        visit_newtype_struct(Deserializer) => wrap,
+        visit_seq(SeqAccess) => enter,
+        visit_map(MapAccess) => enter,
+        visit_enum(EnumAccess) => enter,
+    }
+}
+
+impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Guard<S> {
+    type Value = S::Value;
+
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
+        self.inner.deserialize(self.place.guard(deserializer))
+    }
+}
+
+impl<'de, A: de::SeqAccess<'de>> de::SeqAccess<'de> for Guard<A> {
+    type Error = A::Error;
+
+    #[inline]
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+        self.inner.next_element_seed(self.place.guard(seed))
+    }
+
+    #[inline]
+    fn size_hint(&self) -> Option<usize> {
+        self.inner.size_hint()
+    }
+}
+
+impl<'de, A: de::MapAccess<'de>> de::MapAccess<'de> for Guard<A> {
+    type Error = A::Error;
+
+    #[inline]
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+        self.inner.next_key_seed(Place { is_key: true, ..self.place }.guard(seed))
+    }
+
+    #[inline]
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
+        self.inner.next_value_seed(self.place.guard(seed))
+    }
+
+    #[inline]
+    fn size_hint(&self) -> Option<usize> {
+        self.inner.size_hint()
+    }
+}
+
+impl<'de, A: de::EnumAccess<'de>> de::EnumAccess<'de> for Guard<A> {
+    type Error = A::Error;
+    type Variant = Guard<A::Variant>;
+
+    #[inline]
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
+        let (name, variant) = self.inner.variant_seed(self.place.guard(seed))?;
+        Ok((name, self.place.guard(variant)))
+    }
+}
+
+impl<'de, A: de::VariantAccess<'de>> de::VariantAccess<'de> for Guard<A> {
+    type Error = A::Error;
+
+    guards_the_visitor!(tuple_variant(length: usize) struct_variant(fields: Names));
+
+    #[inline]
+    fn unit_variant(self) -> Result<(), A::Error> {
+        self.inner.unit_variant()
+    }
+
+    #[inline]
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
+        self.inner.newtype_variant_seed(self.place.guard(seed))
+    }
+}

@@ -1,0 +1,207 @@
+//! No value nests so deeply that it overflows a stack or can't be read back, and no deep value is decoded for a rule.
+
+use loom::prelude::*;
+use loom::serde::{Deserialize, Deserializer, Serialize};
+use loom::testing::{START_MS, Sandbox, Value as Json, json};
+use loom::{Caller, Path, Role};
+use loom_engine::Standalone;
+use loom_protocol::{Encoding, Outcome, Payload};
+
+const ENCODINGS: [Encoding; 2] = [Encoding::Json, Encoding::Binary];
+const RAW_JSON: &str = "$serde_json::private::RawValue";
+
+#[loom::data]
+enum Filter {
+    All,
+    Not(Box<Filter>),
+}
+
+/// Decodes itself again without taking any input. It is not `#[loom::data]`, so only the decoder can stop that.
+#[derive(Serialize, Deserialize, loom::schemars::JsonSchema)]
+struct List(Option<Box<List>>);
+
+/// With [`Bracket`], does the same twice over, and inside serde's own buffer.
+#[loom::data]
+#[serde(untagged)]
+enum Term<T> {
+    Leaf(T),
+    Round(Box<Bracket<T>>),
+    Square(Box<Bracket<T>>),
+}
+
+#[loom::data]
+struct Bracket<T>(Term<T>);
+
+/// Must never be decoded.
+#[derive(Serialize, loom::schemars::JsonSchema)]
+struct Costly;
+
+impl<'de> Deserialize<'de> for Costly {
+    fn deserialize<D: Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        panic!("an argument was decoded that the rule has no use for");
+    }
+}
+
+#[loom::context]
+struct Wall {
+    posts: Recent<Json, 4>,
+    heap: Value<Json>,
+    news: Outputs<Json>,
+}
+
+#[loom::events]
+impl Wall {
+    #[event(allow = caller.is(&who))]
+    fn search(&self, who: Name, _filter: Filter) -> Name {
+        who
+    }
+
+    #[event(allow = true)]
+    fn walk(&self, _list: Option<List>, _term: Option<Term<u8>>) {}
+
+    #[event(allow = caller.is(format!("{from}")))]
+    fn give(&self, to: Name, from: Name, _costly: Option<Costly>) -> (Name, Name) {
+        (from, to)
+    }
+
+    #[event(allow = true)]
+    fn post(&self, value: Json) -> Vec<(u64, Json)> {
+        self.posts.push(value);
+        self.posts.entries()
+    }
+
+    #[event]
+    fn heap_up(&self) {
+        self.heap.update(|heap| *heap = Json::Array(vec![heap.take()]));
+    }
+
+    #[event]
+    fn label(&self, key: String) {
+        self.heap.set(Json::from_iter([(key, 1)]));
+    }
+
+    #[event]
+    fn heap(&self) -> Vec<Json> {
+        vec![self.heap.get()]
+    }
+
+    #[event]
+    fn make(&self, cx: &Cx<Self>, levels: usize, to: String) -> Json {
+        match &*to {
+            "emit" => self.news.emit(nested(levels)),
+            "send" => cx.send(&cx.address()).ignore(nested(levels)),
+            _ => return nested(levels),
+        }
+        Json::Null
+    }
+
+    #[internal]
+    fn ignore(&self, _value: Json) {}
+}
+
+fn nested(levels: usize) -> Json {
+    (0..levels).fold(json!(0), |inner, _| Json::Array(vec![inner]))
+}
+
+/// The result of a player's call, or the code of what it got instead.
+fn call(player: &str, event: &str, args: Payload) -> Result<Json, String> {
+    let mut world = Standalone::new(loom::application::<Wall>(), START_MS);
+    match world.call(&Caller { subject: player.into(), role: Role::Player }, &Path::root(), event, args) {
+        Outcome::Ok(_, result) => Ok(result.to_json().unwrap()),
+        Outcome::Rejected(_, rejection) => Err(rejection.code.into()),
+        Outcome::Error(error) => Err(error.code.as_str().into()),
+    }
+}
+
+fn call_in(encoding: Encoding, event: &str, args: &Json) -> Result<Json, String> {
+    call("ada", event, Payload::from_value(encoding, args).unwrap())
+}
+
+#[test]
+fn variants_count_as_levels() {
+    let search = |player, nots: usize| {
+        let json = format!(r#"{{"who":"ada","_filter":{}"All"{}}}"#, r#"{"Not":"#.repeat(nots), "}".repeat(nots));
+        let binary = [&b"\x82\xa3who\xa3ada\xa7_filter"[..], &b"\x81\x01".repeat(nots), b"\x00"].concat();
+        [(Encoding::Json, json.into_bytes()), (Encoding::Binary, binary)]
+            .map(|(encoding, bytes)| call(player, "search", Payload { encoding, bytes }))
+    };
+    assert_eq!(search("ada", 127), [Ok(json!("ada")), Ok(json!("ada"))]);
+    for (player, nots) in [("ada", 128), ("ada", 500_000), ("eve", 500_000)] {
+        assert_eq!(search(player, nots), [Err("bad_request".into()), Err("bad_request".into())]);
+    }
+}
+
+#[test]
+fn recursion_that_takes_no_input_ends() {
+    // A lane's stack is as large.
+    let lane = std::thread::Builder::new().stack_size(64 << 20).spawn(|| {
+        for encoding in ENCODINGS {
+            assert_eq!(call_in(encoding, "walk", &json!({"_list": 5})), Err("bad_request".into()));
+            assert_eq!(call_in(encoding, "walk", &json!({"_term": "x"})), Err("bad_request".into()));
+            assert_eq!(call_in(encoding, "walk", &json!({"_list": null, "_term": 5})), Ok(json!({})));
+        }
+    });
+    lane.unwrap().join().unwrap();
+}
+
+#[test]
+fn a_rule_decodes_only_the_arguments_that_it_names() {
+    for encoding in ENCODINGS {
+        let args = json!({"to": "ada", "from": "bob", "_costly": [[1]]});
+        assert_eq!(call_in(encoding, "give", &args), Err("forbidden".into()));
+    }
+}
+
+#[test]
+fn a_rule_sees_the_same_arguments_as_the_method_if_they_are_given_by_position() {
+    let args = Payload { encoding: Encoding::Binary, bytes: b"\x82\x00\xa3eve\x01\xa3ada".into() };
+    assert_eq!(call("eve", "give", args.clone()), Err("forbidden".into()));
+    assert_eq!(call("ada", "give", args), Ok(json!(["ada", "eve"])));
+}
+
+#[test]
+fn the_deepest_argument_can_be_stored_and_returned_inside_other_values() {
+    for encoding in ENCODINGS {
+        assert_eq!(call_in(encoding, "post", &json!({"value": nested(127)})), Ok(json!([[1, nested(127)]])));
+        assert_eq!(call_in(encoding, "post", &json!({"value": nested(128)})), Err("bad_request".into()));
+        let brackets = format!("\\\"{}", "[".repeat(200));
+        assert_eq!(call_in(encoding, "post", &json!({"value": brackets})), Ok(json!([[1, brackets]])));
+    }
+}
+
+#[test]
+fn a_write_that_is_too_deep_fails_and_leaves_the_field_readable() {
+    let wall = Sandbox::<Wall>::new();
+    for _ in 0..256 {
+        wall.root().heap_up();
+    }
+    let declined = wall.call("/", "heap_up", json!({})).unwrap_err();
+    assert!(declined.code == "handler_failed" && declined.message.contains("STATE_DEPTH"), "{declined}");
+    assert!(wall.call("/", "heap", json!({})).is_ok());
+}
+
+#[test]
+fn results_outputs_and_follow_ups_have_one_limit() {
+    let wall = Sandbox::<Wall>::new();
+    for to in ["return", "emit", "send"] {
+        assert!(wall.call("/", "make", json!({"levels": 600, "to": to})).is_ok());
+        let declined = wall.call("/", "make", json!({"levels": 601, "to": to})).unwrap_err();
+        assert!(declined.code == "handler_failed" && declined.message.contains("VALUE_DEPTH"), "{declined}");
+    }
+}
+
+/// `serde_json::Value` parses the string under this key if it comes first, as it does once the keys have been sorted.
+#[test]
+fn the_key_that_serde_json_reserves_is_neither_taken_nor_stored() {
+    let hidden_depth = Json::from_iter([(RAW_JSON, nested(120).to_string())]);
+    for encoding in ENCODINGS {
+        assert_eq!(call_in(encoding, "post", &json!({"value": hidden_depth})), Err("bad_request".into()));
+    }
+    let escaped = br#"{"value":{"a":1,"\u0024serde_json::private::RawValue":5}}"#;
+    let escaped = Payload { encoding: Encoding::Json, bytes: escaped.into() };
+    assert_eq!(call("ada", "post", escaped), Err("bad_request".into()));
+
+    let wall = Sandbox::<Wall>::new();
+    assert_eq!(wall.call("/", "label", json!({"key": RAW_JSON})).unwrap_err().code, "handler_failed");
+    assert!(wall.call("/", "heap", json!({})).is_ok());
+}
