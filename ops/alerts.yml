@@ -74,6 +74,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A handler panicked or never returned at {{ $labels.instance }}."
+      - alert: LoomDeadLetters
+        expr: sum(loom_dead_letters) > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} rejected follow-ups wait to be retried or discarded."
+      - alert: LoomTimersRejected
+        expr: increase(loom_timers_rejected_total[5m]) > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "A timer's event was rejected at {{ $labels.instance }}."
       - alert: LoomSocketsRunningOut
         expr: loom_websockets / loom_connection_limit > 0.8
         for: 5m

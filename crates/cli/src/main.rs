@@ -4,6 +4,7 @@ mod advice;
 mod backup;
 mod change;
 mod connection;
+mod dead_letters;
 mod events;
 mod look;
 mod new;
@@ -69,6 +70,8 @@ enum Command {
         #[arg(long, default_value_t = 20)]
         limit: u32,
     },
+    /// List, retry or discard the follow-ups that were rejected and not handled
+    DeadLetters(dead_letters::DeadLettersArgs),
     /// Show recent moves, automatic ones too
     Moves,
     /// Show recent changes of leader
@@ -132,6 +135,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Tree(args) => look::tree(args, cluster, screen).await,
         Command::Where { context } => look::locate(&context, cluster, screen).await,
         Command::Waits { limit } => look::waits(limit, cluster, screen).await,
+        Command::DeadLetters(args) => dead_letters::run(args, cluster, screen).await,
         Command::Moves => look::moves(cluster, screen).await,
         Command::Failovers => look::failovers(cluster, screen).await,
         Command::Schema => look::schema(cluster, screen).await,

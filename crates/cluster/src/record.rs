@@ -161,6 +161,8 @@ pub struct Load {
     pub resident_bytes: u64,
     /// The share of the memory allowed for resident contexts that is taken, 0 to 1.
     pub memory: f32,
+    /// How many dead letters it keeps.
+    pub dead_letters: u64,
 }
 
 /// An operator's word on where some contexts should live.
@@ -210,7 +212,8 @@ fn the_format_is_pinned() {
         draining: true,
         adopting: vec![ShardId(5)],
     };
-    let load = Load { cpu: 0.5, events_per_s: 2.0, contexts: 9, apart: 10, resident_bytes: 11, memory: 0.0 };
+    let load =
+        Load { cpu: 0.5, events_per_s: 2.0, contexts: 9, apart: 10, resident_bytes: 11, memory: 0.0, dead_letters: 12 };
     let founding = ShardRecord::founding(ShardId(2), NodeId(3), vec![NodeId(4)]);
     let shard = ShardRecord { leader: NodeId(5), strikes: 6, healthy: vec![(NodeId(7), 8)], load, ..founding };
     let rule = RuleRecord { target: "t".into(), version: 2, place: Some(Place::Pinned("n".into())) };
@@ -219,7 +222,7 @@ fn the_format_is_pinned() {
         (Record::Node(node), &[1, 1, b'n', 2, 3, 2, 1, b'c', 1, b'p', 1, b'm', 0, 4, 1, 1, 5]),
         (
             Record::Shard(shard),
-            &[2, 2, 0, 1, 1, 4, 0, 5, 3, 0, 6, 1, 7, 8, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0],
+            &[2, 2, 0, 1, 1, 4, 0, 5, 3, 0, 6, 1, 7, 8, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0, 12],
         ),
         (Record::Rule(rule), &[3, 1, b't', 2, 1, 3, 1, b'n']),
     ];

@@ -10,6 +10,9 @@ use sha2::{Digest, Sha256};
 use crate::Scope;
 use crate::events::Job;
 
+/// The follow-up that carries an [`Undelivered`], as MessagePack, to a sender that has changed owner since it sent that.
+pub const RETURNED: &str = "loom.returned";
+
 /// An application's code, shared by all lanes of a node.
 pub trait Application: Send + Sync {
     /// Checks a client's call from the call alone (`unknown_event`, `forbidden`, perhaps `bad_request`), at the node
@@ -27,6 +30,8 @@ pub trait Application: Send + Sync {
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure>;
 
     /// Tells the sender's handler that one of its follow-ups was rejected. Called like [`Self::invoke`].
+    ///
+    /// After a failure the follow-up is kept as a dead letter, with the failure's message as the reason.
     fn report(&self, scope: Scope, undelivered: &Undelivered) -> Result<(), Failure>;
 
     /// Where the author wants contexts of this kind.
@@ -57,7 +62,7 @@ pub enum Failure {
 /// A follow-up event that its receiver rejected.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Undelivered {
-    /// The receiver.
+    /// The address to which it was sent.
     pub to: Path,
     /// The event's name.
     pub event: String,

@@ -15,7 +15,7 @@ use crate::run::{Lent, Runner};
 use crate::spanning::{Decisions, Holds, Intents, Pace};
 use crate::state::{Blocker, Piece, State};
 use crate::stint::Stint;
-use crate::upkeep::{Agenda, Couriers, Outputs, Postponed, Sweep};
+use crate::upkeep::{Agenda, Couriers, DeadLetterCount, Outputs, Postponed, Sweep};
 use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Mode, Routes, Verdict};
 
 /// How often timeouts are checked while anything is waiting.
@@ -59,6 +59,7 @@ pub struct Engine {
     pub(crate) agenda: Agenda,
     pub(crate) couriers: Couriers,
     pub(crate) postponed: Postponed,
+    pub(crate) dead_letter_count: DeadLetterCount,
     pub(crate) sweep: Sweep,
 }
 
@@ -102,6 +103,8 @@ pub struct Counts {
     pub cross_shard_events: u64,
     /// Calls answered `overloaded`.
     pub overloaded: u64,
+    /// Timers whose events were rejected.
+    pub timers_rejected: u64,
 }
 
 impl Engine {
@@ -120,6 +123,7 @@ impl Engine {
             decisions: Decisions::load(&state)?,
             moves: Moves::load(&mut state, now.moment)?,
             agenda: Agenda::load(&state)?,
+            dead_letter_count: DeadLetterCount::load(&state)?,
             jobs: Jobs::new(&mut random),
             heat: Heat::new(now.moment),
             sweep: Sweep::load(&state, now.moment)?,
@@ -163,7 +167,7 @@ impl Engine {
     fn handle_from_shard(&mut self, from: ShardId, message: Message) {
         match message {
             Message::Response(ticket, response) => self.take_delivery_response(from, ticket, response),
-            Message::Release(release) => self.take_release(&release),
+            Message::Release(release) => self.take_release(*release),
             Message::Branch(branch) => self.take_branch(from, *branch),
             Message::Answer(answer) => self.take_answer(from, *answer),
             Message::Resolve(resolution) => self.take_resolution(&resolution),

@@ -12,7 +12,7 @@
 //! | `spanning` | events across shards: coordinator, participant, and the cut of a wide read |
 //! | `moves` | both ends of a live move |
 //! | `backup` | a snapshot that stays open, and is read in chunks |
-//! | `upkeep` | what outlasts an event: outputs, timers, follow-ups, forgetting |
+//! | `upkeep` | what outlasts an event: outputs, timers, follow-ups, dead letters, forgetting |
 
 mod application;
 mod backup;
@@ -43,4 +43,4 @@ pub use run::{CallKind, Parcel, Reach, Scope};
 pub use standalone::{Layout, Standalone};
 pub use state::{Committed, Damaged, FieldId, read_map};
 pub use stint::Stopwatch;
-pub use upkeep::Timer;
+pub use upkeep::{DeadLetter, DeadLetterId, DeadLetterListing, Remedy, Timer};

@@ -28,3 +28,6 @@ pub const PATH_BYTES: usize = 700;
 pub const TIMERS: i128 = 100_000;
 /// The follow-up events that one context has sent, and that have not yet been applied.
 pub const PENDING_FOLLOW_UPS: i128 = 100_000;
+/// The bytes of the dead letters of one address. From here on it can send no more follow-ups, until an operator has
+/// retried or discarded some. Those that it has sent already are still kept if they are rejected.
+pub const DEAD_LETTER_BYTES: usize = 16 << 20;

@@ -11,7 +11,7 @@ use loom_units::{LaneKey, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Failure, Refusal, Route};
+use crate::{Failure, Refusal, Remedy, Route};
 
 /// Who sent a message, or is to get it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -180,6 +180,13 @@ pub enum Errand {
     },
     /// One of the events that read a backup, which the call names. Its result is MessagePack.
     Backup,
+    /// Retries or discards dead letters of the address, even if no context is there. Gives `{"found":…}`.
+    DeadLetters {
+        /// Which ones.
+        numbers: Vec<u64>,
+        /// What to do with them.
+        remedy: Remedy,
+    },
 }
 
 /// What became of a [`Request`].
@@ -200,6 +207,7 @@ pub enum Response {
 pub struct Release {
     pub(crate) sender: Path,
     pub(crate) receiver: Path,
+    pub(crate) client: CompactString,
     pub(crate) ack: u64,
     pub(crate) at: u64,
 }
@@ -475,4 +483,5 @@ impl Chunk {
 pub(crate) struct Seal {
     pub(crate) expired_before: u64,
     pub(crate) contexts: u64,
+    pub(crate) dead_letters: u64,
 }

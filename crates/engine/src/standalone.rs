@@ -23,7 +23,7 @@ pub use self::layout::Layout;
 use self::layout::ROOT_SHARD;
 use self::shard::Shard;
 use crate::upkeep::Hint;
-use crate::{Address, Application, Message, Purpose, Request, Response, Routes, Settings, Watch};
+use crate::{Address, Application, DeadLetter, Message, Purpose, Request, Response, Routes, Settings, Watch};
 
 const GATEWAY: Address = Address::Gateway(NodeId(1), LaneKey::FIRST);
 const RETRY_WINDOW: Duration = Duration::from_secs(600);
@@ -153,6 +153,24 @@ impl Standalone {
                 data: Payload { encoding: Encoding::Binary, bytes: data.into_vec() },
             }));
         }
+    }
+
+    /// Every dead letter, in the order of their ids.
+    pub fn dead_letters(&mut self) -> Vec<DeadLetter> {
+        let mut letters = Vec::new();
+        for Shard { engine, .. } in &mut self.shards {
+            let mut after = None;
+            while engine.dead_letters() > 0 {
+                let listing = engine.list_dead_letters(&Path::root(), after.as_ref(), usize::MAX);
+                letters.extend(listing.letters);
+                after = listing.stopped_at;
+                if after.is_none() {
+                    break;
+                }
+            }
+        }
+        letters.sort_by(|a, b| a.id.cmp(&b.id));
+        letters
     }
 
     /// Runs the event that has begun, and then the timers that are due and the follow-ups, one after another. Returns what

@@ -131,6 +131,8 @@ pub struct Gauges {
     pub copies: u64,
     /// Contexts in the shards that it leads.
     pub contexts: u64,
+    /// Dead letters in the shards that it leads.
+    pub dead_letters: u64,
     /// Memory taken by resident contexts.
     pub resident_bytes: u64,
     /// Calls of this lane's connections that await an answer.
@@ -143,6 +145,8 @@ pub struct Gauges {
     pub cross_shard_events: u64,
     /// Calls that it answered `overloaded`.
     pub overloaded: u64,
+    /// Timers whose events were rejected.
+    pub timers_rejected: u64,
     /// Elections that it won.
     pub elections: u64,
     /// Subtrees that it moved away.

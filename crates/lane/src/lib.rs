@@ -166,6 +166,7 @@ impl Lane {
             shards_led: engines().count() as u64,
             copies: self.copies.len() as u64,
             contexts: engines().map(Engine::contexts).sum(),
+            dead_letters: engines().map(Engine::dead_letters).sum(),
             resident_bytes: engines().map(|engine| engine.resident_bytes() as u64).sum(),
             postponed: engines().map(|engine| engine.postponed() as u64).sum(),
             open_calls: self.calls.len() as u64,
@@ -303,5 +304,6 @@ impl Gauges {
         self.events += counts.events;
         self.cross_shard_events += counts.cross_shard_events;
         self.overloaded += counts.overloaded;
+        self.timers_rejected += counts.timers_rejected;
     }
 }

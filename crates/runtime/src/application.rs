@@ -3,8 +3,8 @@
 use std::any::TypeId;
 use std::sync::Arc;
 
-use loom_engine::{Application, Failure, FieldId, Placement, Scope};
-use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
+use loom_engine::{Application, Failure, FieldId, Placement, RETURNED, Scope};
+use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload, Rejection};
 
 use crate::access::{Admission, permit};
 use crate::context::{mark_current, stored_version};
@@ -15,8 +15,6 @@ use crate::{Applicant, Context, Root, Undelivered, finding, schema};
 
 /// Tells a context on another shard that it has just been created.
 pub(crate) const CREATED: &str = "loom.created";
-/// Carries a rejected follow-up to a sender that has changed owner since it sent it.
-const RETURNED: &str = "loom.returned";
 
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
 ///
@@ -102,25 +100,14 @@ impl Kinds {
         Ok(Some(wanted.bucket()))
     }
 
-    /// Tells the context at `scope` that its follow-up was rejected, or passes the news on if it has changed owner.
-    fn return_to_sender(&self, scope: &Scope, undelivered: Undelivered) -> Invocation {
+    /// Tells the context at `scope` that its follow-up was rejected. If this fails, the engine keeps a dead letter.
+    fn return_to_sender(&self, scope: &Scope, undelivered: &Undelivered) -> Invocation {
         let sender = scope.path();
-        let why = if undelivered.event() == RETURNED {
-            "its sender's `#[on_rejected]` method failed"
-        } else if scope.exists(&sender) {
-            match self.at(&sender).and_then(|kind| (kind.report)(scope, &undelivered)) {
-                Some(invocation) => return invocation,
-                None => "its sender has no `#[on_rejected]` method for it",
-            }
-        } else if let Some(moved_to) = scope.moved_to() {
-            scope.send(&moved_to, RETURNED, encode(&undelivered.0));
-            return Ok(Ok(vec![EMPTY_MAP]));
-        } else {
-            "its sender is gone"
-        };
-        let loom_engine::Undelivered { to, event, rejection, .. } = undelivered.0;
-        tracing::warn!(%sender, %to, event, code = %rejection.code, rejection.message, "a follow-up was rejected, and {why}");
-        Ok(Ok(vec![EMPTY_MAP]))
+        if !scope.exists(&sender) {
+            return Ok(Err(unhandled("its sender is gone")));
+        }
+        let report = self.at(&sender).and_then(|kind| (kind.report)(scope, undelivered));
+        report.unwrap_or_else(|| Ok(Err(unhandled("its sender has no `#[on_rejected]` method for it"))))
     }
 }
 
@@ -151,7 +138,7 @@ impl Application for Kinds {
             Some(_) if method == finding::FIND && path.is_root() => finding::find(&scope, args),
             Some(_) if method == finding::RELIST && path.is_root() => finding::relist_at_root(&scope, args),
             Some(_) if method == RETURNED => {
-                decode_arguments(args).and_then(|undelivered| self.return_to_sender(&scope, Undelivered(undelivered)))
+                decode_arguments(args).and_then(|undelivered| self.return_to_sender(&scope, &Undelivered(undelivered)))
             }
             Some(kind) => (kind.invoke)(&scope, method, args),
             None if method == finding::RELIST && finding::is_bucket(&path) => finding::relist_at_bucket(&scope, args),
@@ -163,7 +150,15 @@ impl Application for Kinds {
     }
 
     fn report(&self, scope: Scope, undelivered: &loom_engine::Undelivered) -> Result<(), Failure> {
-        flatten(self.return_to_sender(&scope, Undelivered(undelivered.clone()))).map(drop)
+        let sender = scope.path();
+        if undelivered.event == RETURNED {
+            return Err(Failure::Rejected(unhandled("the rejection could not be returned")));
+        } else if !scope.exists(&sender) && scope.moved_to().is_some() {
+            // The sender has changed owner, and this follow-up goes after it like any other.
+            scope.send(&sender, RETURNED, encode(undelivered));
+            return Ok(());
+        }
+        flatten(self.return_to_sender(&scope, &Undelivered(undelivered.clone()))).map(drop)
     }
 
     fn placement(&self, kind: &str) -> Placement {
@@ -177,6 +172,10 @@ impl Application for Kinds {
     fn inspect(&self, scope: Scope) -> String {
         self.at(&scope.path()).map_or_else(|| serde_json::json!({}), |kind| (kind.inspect)(&scope)).to_string()
     }
+}
+
+fn unhandled(why: &str) -> Rejection {
+    Rejection::new("handler_failed", why)
 }
 
 fn no_events(path: &Path) -> CallError {

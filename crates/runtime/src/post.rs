@@ -115,7 +115,7 @@ impl Post for Alarm<'_> {
 pub struct Undelivered(pub(crate) loom_engine::Undelivered);
 
 impl Undelivered {
-    /// The receiver.
+    /// The address to which it was sent, even if it followed its receiver to another.
     pub fn to(&self) -> &Path {
         &self.0.to
     }

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Application, Failure, Layout, Placement, Scope, Standalone, Undelivered};
+use loom_engine::{Application, DeadLetter, Failure, Layout, Placement, Scope, Standalone, Undelivered};
 use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Role};
 use serde::de::DeserializeOwned;
 pub use serde_json::{Value, json};
@@ -99,6 +99,11 @@ impl<R: Root> Sandbox<R> {
     pub fn inspect(&self, context: &str) -> Value {
         let direct = Direct { engine: &self.engine, to: parse(context) };
         serde_json::from_str(&direct.post::<String>(INSPECT, Vec::new())).expect("an application inspects in JSON")
+    }
+
+    /// The follow-ups that were rejected and not handled, as `loom dead-letters --json` shows them.
+    pub fn dead_letters(&self) -> Vec<Value> {
+        self.engine.borrow_mut().dead_letters().iter().map(DeadLetter::to_json).collect()
     }
 
     /// Moves the clock on, firing timers as their times pass.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use loom_engine::Standalone;
+use loom_engine::{DeadLetter, Standalone};
 use loom_protocol::backup::{self, Chunk, Import, Opened, Read};
 use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role};
 use loom_units::Moment;
@@ -25,6 +25,7 @@ pub(crate) fn check<W: Workload>(
     events: &[W::Event],
     exchanges: &[Exchange],
     now: Moment,
+    may_have_forgotten: bool,
 ) -> Result<(), Violation> {
     let stamp = backup.opened.stamp;
     let is_earlier = |exchange: &Exchange| matches!(&exchange.ending, Some((_, Outcome::Ok(own, _) | Outcome::Rejected(own, _))) if *own < stamp);
@@ -50,6 +51,8 @@ pub(crate) fn check<W: Workload>(
         events.push(event);
     }
     let verdict = workload.check(&events, &exchanges, &[], true);
+    let kept: Vec<_> = world.dead_letters().iter().map(DeadLetter::to_json).collect();
+    let verdict = verdict.and_then(|()| workload.check_dead_letters(&events, &exchanges, &kept, may_have_forgotten));
     verdict.map_err(|violation| Violation::new("backups", format!("restored as of {stamp}: {violation}")))
 }
 

@@ -15,7 +15,7 @@ use crate::simulation::Simulation;
 use crate::storm::Storm;
 use crate::trace::trace;
 use crate::verdict::Violation;
-use crate::workloads::{Emberfall, Grove, Guild, Harbor, Workload};
+use crate::workloads::{Caravan, Emberfall, Grove, Guild, Harbor, Workload};
 
 /// What a run did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,6 +60,9 @@ impl fmt::Display for Failure {
 /// From here on, even seeds play the harbor (finding by name), and odd ones the guild (upgrades).
 pub const FIRST_AUTHORING_SEED: u64 = 1_000_000_000;
 
+/// From here on, seeds play the caravan (follow-ups to contexts that change owner, and dead letters).
+pub const FIRST_CARAVAN_SEED: u64 = 7_000_000_000;
+
 /// One run. Below [`FIRST_AUTHORING_SEED`], even seeds play Emberfall, and odd ones the grove.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, false)
@@ -72,6 +75,7 @@ pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
 
 fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
+        _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
         (true, true) => run::<Emberfall>(seed, backups),
         (true, false) => run::<Grove>(seed, backups),
         (false, true) => run::<Harbor>(seed, backups),

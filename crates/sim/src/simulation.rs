@@ -238,7 +238,8 @@ impl<W: Workload> Simulation<W> {
             self.await_replies()?;
             let feeds: Vec<_> = self.subscribers.iter().map(|subscriber| &subscriber.feed).collect();
             self.workload.check(&self.events, &self.exchanges, &feeds, false)?;
-            match self.workload.check(&self.events, &self.exchanges, &feeds, true) {
+            let verdict = self.workload.check(&self.events, &self.exchanges, &feeds, true);
+            match verdict.and_then(|()| self.check_dead_letters()) {
                 Err(_) if self.cluster.time() < deadline => self.run_for(SETTLING)?,
                 verdict => break verdict?,
             }
@@ -247,14 +248,52 @@ impl<W: Workload> Simulation<W> {
         self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("copies", evidence)))
     }
 
+    /// Lists every dead letter through the operator's API, a few at a time.
+    pub fn dead_letters(&mut self) -> Result<Vec<Value>, Violation> {
+        let (mut letters, mut after) = (Vec::new(), Value::Null);
+        loop {
+            let is_whole = |answer: &OperatorResponse| answer.body["missing_shards"] == json!([]);
+            let mut answer = self.insist("dead-letters", json!({"after": after, "limit": 50}), is_whole)?;
+            letters.extend(answer["dead_letters"].as_array().into_iter().flatten().cloned());
+            after = answer["next"].take();
+            if after.is_null() {
+                return Ok(letters);
+            }
+        }
+    }
+
+    fn check_dead_letters(&mut self) -> Result<(), Violation> {
+        if !W::HAS_DEAD_LETTERS {
+            return Ok(());
+        }
+        let kept = self.dead_letters()?;
+        self.workload.check_dead_letters(&self.events, &self.exchanges, &kept, self.may_have_forgotten())?;
+        let counted = self.insist("status", json!({}), |answer| answer.status == 200)?["dead_letters"].take();
+        demand("letters", counted == kept.len(), || {
+            format!("{counted} dead letters are counted, and {} listed", kept.len())
+        })
+    }
+
+    /// Whether a forwarding address may have lapsed.
+    fn may_have_forgotten(&self) -> bool {
+        self.cluster.time() - Moment(0) >= self.retry_window
+    }
+
     /// After [`Self::finish`], restores and judges each backup, and returns how many. None can be judged if an event
     /// expired, since nobody knows whether that came before it.
     pub fn check_backups(&self) -> Result<u64, Violation> {
         let is_known = self.exchanges.iter().all(|exchange| !matches!(exchange.ending, Some((_, Outcome::Error(_)))));
         let mut backups = self.archivist.iter().flat_map(|archivist| &archivist.finished).filter(|_| is_known);
         backups.try_fold(0, |count, backup| {
-            restoration::check(&self.workload, backup, &self.events, &self.exchanges, self.cluster.time())
-                .map(|()| count + 1)
+            restoration::check(
+                &self.workload,
+                backup,
+                &self.events,
+                &self.exchanges,
+                self.cluster.time(),
+                self.may_have_forgotten(),
+            )
+            .map(|()| count + 1)
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use loom_sim::{FIRST_AUTHORING_SEED, for_each_seed, run_seed, run_seed_with_backups};
+use loom_sim::{FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, for_each_seed, run_seed, run_seed_with_backups};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -58,6 +58,16 @@ fn a_seed_reproduces_its_run_exactly() {
 fn names_are_found_and_state_is_upgraded_through_any_storm() {
     let mut failures = Vec::new();
     for_each_seed(FIRST_AUTHORING_SEED..FIRST_AUTHORING_SEED + 100, cores(), run_seed, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn follow_ups_find_travelling_contexts_or_are_kept_through_any_storm() {
+    let mut failures = Vec::new();
+    for_each_seed(FIRST_CARAVAN_SEED..FIRST_CARAVAN_SEED + 100, cores(), run_seed_with_backups, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));
         ControlFlow::Continue(())
     });

@@ -1,6 +1,7 @@
 //! The `loom` command against real nodes. This program is also those nodes, which is why it has a `main` of its own.
 
 mod backups;
+mod dead_letters;
 mod everyday;
 mod shell;
 mod vault;
@@ -24,6 +25,7 @@ macro_rules! trials {
 fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
         return match std::env::var(APPLICATION).as_deref() {
+            Ok("caravan") => loom::main::<loom_trials::caravan::Caravan>(),
             Ok("harbor") => loom::main::<loom_trials::harbor::Harbor>(),
             Ok("vault") => loom::main::<vault::Vault>(),
             _ => loom::main::<emberfall::World>(),
@@ -35,6 +37,7 @@ fn main() -> ExitCode {
         backups::a_damaged_partial_or_foreign_file_changes_nothing,
         backups::follow_ups_and_timers_in_flight_happen_once,
         backups::long_values_and_long_listings_survive,
+        dead_letters::they_are_kept_through_failures_and_a_restore_and_retried_once,
         everyday::a_cluster_is_founded_played_and_looked_into,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,

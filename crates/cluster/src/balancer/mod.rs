@@ -56,6 +56,8 @@ pub struct Sample {
     pub resident_bytes: u64,
     /// How many contexts the shard has.
     pub contexts: u64,
+    /// How many dead letters it keeps.
+    pub dead_letters: u64,
     /// Whether a subtree is on its way to it.
     pub is_receiving: bool,
     /// How many events it ran.

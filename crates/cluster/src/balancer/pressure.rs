@@ -97,6 +97,7 @@ impl Pressure {
             cpu: blend(self.load.cpu, sample.cpu, QUICK),
             events_per_s: if events_per_s < 0.05 { 0.0 } else { events_per_s },
             contexts: sample.contexts,
+            dead_letters: sample.dead_letters,
             resident_bytes: sample.resident_bytes,
             memory: sample.memory,
             apart: self.load.apart,

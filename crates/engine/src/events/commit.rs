@@ -5,7 +5,7 @@ use loom_protocol::{Encoding, Outcome, Payload, Rejection, Stamp};
 
 use super::{Job, Origin, records};
 use crate::run::Lent;
-use crate::state::layout::{DORMANT, EXISTS, STATE, TIMER};
+use crate::state::layout::{DEAD_LETTER_TALLY, DORMANT, EXISTS, STATE, TIMER};
 use crate::state::{Effect, Kind, Slot};
 use crate::{Engine, Errand, Failure, Mode, Response};
 
@@ -49,11 +49,15 @@ impl Engine {
                     return self.retire(job);
                 }
             }
+            (Origin::Report { key, undelivered }, Outcome::Rejected(_, why)) => {
+                self.keep_dead_letter(slot, key, undelivered, &why.message);
+            }
+            (Origin::Timer(timer), Outcome::Rejected(_, why)) => {
+                tracing::warn!(context = %job.to, timer = timer.name, method = %job.method, code = %why.code, why.message, "a timer's event was rejected");
+                self.counts.timers_rejected += 1;
+            }
             (Origin::Report { key, .. }, _) => self.remove_follow_up(slot, key),
             _ => {}
-        }
-        if let (Origin::Timer(_) | Origin::Report { .. }, Outcome::Rejected(_, why)) = (&job.origin, &outcome) {
-            tracing::warn!(context = %job.to, method = %job.method, code = %why.code, why.message, "an event with no caller was rejected");
         }
         self.counts.events += u64::from(!is_errand);
         self.sweep.note_activity(self.now.moment);
@@ -101,6 +105,10 @@ impl Engine {
     fn notice(&mut self, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
         if key == DORMANT && new.is_none() {
             return self.agenda.wake(&mut self.state, slot);
+        }
+        if key == DEAD_LETTER_TALLY {
+            let state = &mut *self.state;
+            return self.dead_letter_count.note_tally(&state.pages[slot].path, old, new, &mut state.log);
         }
         if !key.starts_with(STATE) || key.get(1).is_none_or(|&byte| byte >= 0x80) {
             return;

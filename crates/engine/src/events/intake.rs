@@ -26,6 +26,7 @@ use super::backlog::{Load, Service};
 use super::{Asker, CallOrigin, Origin, records};
 use crate::state::Piece;
 use crate::stint::Stint;
+use crate::upkeep::Journey;
 use crate::{Address, Engine, Message, Purpose, Request, Response};
 
 /// A turn takes fewer calls from queues than a node reads in one, so that a flood ends up in its own queue and not in a
@@ -350,8 +351,10 @@ impl Engine {
                     job.expires = expires;
                     return;
                 }
+                let sought =
+                    if records::is_follow_up(&client) { Journey::from_client_name(&call.client) } else { None };
                 let (seq, at, ack) = (call.seq, call.at, call.ack);
-                Origin::Call(CallOrigin { askers: smallvec![asker], client, seq, at, ack, after })
+                Origin::Call(CallOrigin { askers: smallvec![asker], client, seq, at, ack, after, sought })
             }
         };
         let facts = self.new_facts(caller, voice);

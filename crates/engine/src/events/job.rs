@@ -12,7 +12,7 @@ use crate::run::{Calls, Lent};
 use crate::spanning::Cut;
 use crate::state::layout::Key;
 use crate::state::{Access, Blocker, Holder, Slot};
-use crate::upkeep::Hint;
+use crate::upkeep::{Hint, Journey};
 use crate::{
     Address, Age, AttemptId, CallRef, DrawCounts, Engine, Errand, EventFacts, IntentRef, Mode, Predecessor, Undelivered,
 };
@@ -92,6 +92,8 @@ pub(crate) struct CallOrigin {
     pub(crate) ack: u64,
     /// Until it has been seen to have taken effect.
     pub(crate) after: Option<Predecessor>,
+    /// For a follow-up that has been redirected: the context that it is after.
+    pub(crate) sought: Option<Journey>,
 }
 
 pub(crate) struct BranchOrigin {

@@ -11,6 +11,7 @@ use crate::application::fingerprint;
 use crate::run::{Ending, Handlers, Lent};
 use crate::state::{Blocker, Slot, Stops};
 use crate::stint::Stint;
+use crate::upkeep::{Redirect, Whereabouts};
 use crate::{Engine, Failure, Message, Mode, Response, Verdict};
 
 /// Jobs that have waited for a lock or an answer, run in one turn. Others may be waiting for them, so they go first.
@@ -56,6 +57,9 @@ impl Engine {
         }
         if job.is_backup() {
             return self.serve_backup(job, slot);
+        }
+        if job.is_remedy() {
+            return self.apply_remedy(job, slot);
         }
         let verdict =
             if self.verdicts.is_empty() { None } else { self.verdicts.get(&fingerprint(&job)).map(|known| known.0) };
@@ -168,7 +172,7 @@ impl Engine {
             Ok(Known::Nothing) if call.at > self.now.unix_ms.saturating_add(self.uncertainty.later_ms + window) => {
                 CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
             }
-            Ok(Known::Nothing) if call.after.is_some() => return self.check_predecessor(job),
+            Ok(Known::Nothing) if call.after.is_some() => return self.check_predecessor(job, slot),
             Ok(Known::Nothing) => return Ok(()),
             Err(_) => {
                 self.state.damaged = true;
@@ -179,10 +183,20 @@ impl Engine {
         Err(Stop::Over)
     }
 
-    fn check_predecessor(&mut self, job: &mut Job) -> Result<(), Stop> {
+    fn check_predecessor(&mut self, job: &mut Job, slot: Slot) -> Result<(), Stop> {
         let Origin::Call(call @ super::CallOrigin { after: Some(after), .. }) = &job.origin else { return Ok(()) };
         let known = self.state.open(after.home.as_ref().unwrap_or(job.home()));
         let known = known.map(|slot| records::look_up(&self.state.pages[slot].cells, &call.client, after.seq));
+        if let Some(Ok(Known::Outcome(outcome))) = &known
+            && Redirect::from_outcome(outcome).is_some()
+        {
+            // The predecessor is still on its way, so this follow-up may go after it, and must not end here.
+            if let Whereabouts::Moved(_) = Whereabouts::of(&self.state.pages[slot].cells, call.sought) {
+                return Ok(());
+            }
+            self.respond_now(job, Response::Bounced);
+            return Err(Stop::Over);
+        }
         if matches!(known, Some(Ok(Known::Outcome(_) | Known::GivenUp))) {
             if let Origin::Call(call) = &mut job.origin {
                 call.after = None;

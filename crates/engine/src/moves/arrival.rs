@@ -10,8 +10,9 @@ use loom_protocol::{Path, Stamp};
 use loom_units::{HashMap, Moment};
 
 use super::{ERASE_BUDGET, Refusal, erase};
-use crate::state::layout::{ARRIVALS_PAGE, decode, encode, page_key, parse_page_key};
+use crate::state::layout::{ARRIVALS_PAGE, DEAD_LETTER_TALLY, decode, encode, page_key, parse_page_key};
 use crate::state::{Barrier, Piece, Scan, State, Stops, read_table};
+use crate::upkeep::index_sender;
 use crate::{Address, Age, AttemptId, Chunk, Damaged, Engine, Message, Offer, Route, Seal};
 
 const MAX_ARRIVALS: usize = 32;
@@ -172,6 +173,9 @@ impl Engine {
             for write in writes(run) {
                 if let (Write::Put(cell, value), None) = (write.ok()?, chunk) {
                     self.agenda.note_arrival(&path, cell, value, &mut self.state.log);
+                    if cell == DEAD_LETTER_TALLY {
+                        index_sender(&path, &mut self.state.log);
+                    }
                 }
             }
             if chunk.is_none() {
@@ -198,6 +202,7 @@ impl Engine {
         }
         state.totals.expired_before = state.totals.expired_before.max(seal.expired_before);
         state.totals.contexts += seal.contexts;
+        self.dead_letter_count.change(0, seal.dead_letters, &mut state.log);
         self.spoil_snapshots(&piece.prefix);
 
         let route = Route { prefix: piece.prefix, shard: self.settings.shard, epoch: stamp.clock };

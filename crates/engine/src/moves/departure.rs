@@ -138,7 +138,14 @@ impl Engine {
         departure.last_heard = self.now.moment;
         departure.phase = Phase::Copying(Scan::new(&self.state, page_key(&departure.piece.prefix)), None);
         let piece = departure.piece.clone();
-        self.state.log.taps.push(Tap { attempt, piece, batch: Batch::default(), pages: HashMap::default() });
+        let tap = Tap {
+            attempt,
+            piece,
+            batch: Batch::default(),
+            pages: HashMap::default(),
+            dead_letters: HashMap::default(),
+        };
+        self.state.log.taps.push(tap);
     }
 
     pub(crate) fn take_stored(&mut self, attempt: AttemptId, chunks: u64) {
@@ -155,6 +162,7 @@ impl Engine {
             state.log.taps.extract_if(.., |tap| tap.attempt == attempt).next().expect("a frozen move has its tap");
         assert!(tap.batch.is_empty(), "{prefix} was written to while it was frozen");
         state.totals.contexts = state.totals.contexts.saturating_sub(contexts(&tap));
+        self.dead_letter_count.change(tap.dead_letters.values().sum(), 0, &mut state.log);
         state.map.give(Route { prefix: prefix.clone(), shard, epoch: stamp.clock }, &mut state.log);
         self.moves.litter.extend(tap.pages.into_keys());
         assert!(!self.holds.pin(&prefix), "a snapshot of {prefix} began while it was frozen");
@@ -238,7 +246,11 @@ impl Engine {
     fn freeze(&mut self, attempt: AttemptId, departure: &mut Departure) {
         let barriers = self.state.barriers.iter_mut();
         barriers.filter(|barrier| barrier.owner == attempt).for_each(|barrier| barrier.stops = Stops::Everything);
-        let seal = Seal { expired_before: self.state.totals.expired_before, contexts: contexts(self.tap(attempt)) };
+        let seal = Seal {
+            expired_before: self.state.totals.expired_before,
+            contexts: contexts(self.tap(attempt)),
+            dead_letters: self.tap(attempt).dead_letters.values().sum(),
+        };
         self.send_chunk(attempt, departure, Some(seal));
         departure.phase = Phase::Frozen(self.now.moment);
     }

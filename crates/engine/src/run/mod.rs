@@ -194,6 +194,7 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, with: &Handlers<'_>) -> 
         Origin::Report { undelivered, .. } => Task::Report(undelivered.clone()),
         Origin::Errand { errand, .. } => Task::Errand { inspect: **errand == Errand::Inspect },
     };
+    scope.check_receiver().map_err(Failure::Rejected)?;
     if let Task::Timer(name) = &task {
         // The timer is spent even if its handler fails, unless the run is postponed.
         if !scope.spend_timer(name) {

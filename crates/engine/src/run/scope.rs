@@ -7,9 +7,12 @@ use std::rc::Rc;
 use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
 
 use super::{CallKind, Interrupt, Run};
-use crate::state::layout::{self, Key, OUTBOX_COUNT, TIMER, TIMER_COUNT, VOICE, join, read_counter};
+use crate::events::{Origin, records};
+use crate::state::layout::{
+    self, DEAD_LETTER_TALLY, EXISTS, Key, OUTBOX_COUNT, TIMER, TIMER_COUNT, VOICE, join, read_counter,
+};
 use crate::state::{FieldId, Kind, Slot, Usage};
-use crate::upkeep::{FollowUp, line_key};
+use crate::upkeep::{FollowUp, Tally, Whereabouts, line_key};
 use crate::{Failure, Timer, limits};
 
 /// One context, within one run. Cheap to clone (an `Rc` and an index).
@@ -246,10 +249,31 @@ impl Scope {
     pub fn send(&self, to: &Path, method: &str, args: Vec<u8>) {
         let (mut run, slot) = self.own_page();
         run.check_limit(to.as_str().len() <= limits::PATH_BYTES, "PATH_BYTES");
+        let dead_letters = Tally::from_cell(run.state.pages[slot].cells.get(DEAD_LETTER_TALLY));
+        run.check_limit(dead_letters.bytes < limits::DEAD_LETTER_BYTES, "DEAD_LETTER_BYTES");
         run.count_one_more(slot, OUTBOX_COUNT, limits::PENDING_FOLLOW_UPS, "PENDING_FOLLOW_UPS");
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         let follow_up = FollowUp { to: to.clone(), method: method.into(), args };
         run.write(slot, Kind::Send, &line_key(to), &layout::encode(&follow_up));
+    }
+
+    /// Ends a follow-up before its handler starts, if its receiver is no longer at this address.
+    #[inline]
+    pub(super) fn check_receiver(&self) -> Result<(), Rejection> {
+        let sought = match &self.run().job.origin {
+            Origin::Call(call) if records::is_follow_up(&call.client) => call.sought,
+            _ => return Ok(()),
+        };
+        let (mut run, slot) = self.own_page();
+        // This read waits for an event that has brought the context here, and has not been resolved on this shard yet.
+        match Whereabouts::of(run.read(slot, EXISTS, Usage::Read), sought) {
+            Whereabouts::Here => Ok(()),
+            Whereabouts::Moved(redirect) => Err(redirect.into_rejection()),
+            Whereabouts::Unknown => {
+                let why = format!("the context went to {}, and is no longer there", run.job.to);
+                Err(Rejection::new("no_such_context", why))
+            }
+        }
     }
 
     /// Sets this context's timer `name`, replacing any of that name.

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{CallKind, Interrupt, Reach, Scope, handler_failed};
-use crate::state::layout::{self, CHILD, EXISTS, FORWARDING, Key, STATE, TIMER, join};
+use crate::state::layout::{self, CHILD, EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, STATE, TIMER, join};
 use crate::state::{Kind, Usage};
-use crate::upkeep::{END_BYTES, Forwarding};
+use crate::upkeep::{END_BYTES, Forwarding, Journey, displaced_forwardings};
 use crate::{Failure, limits};
 
 /// Starts the names of the methods that every context has, and that only another shard can call.
@@ -217,7 +217,10 @@ impl Scope {
         });
         let (mut run, slot) = self.own_page();
         let mut cells = Vec::new();
+        let page = &run.state.pages[slot];
+        let journey = Journey::on_leaving(&page.cells, &page.path, run.job.facts.seed);
         if let Fate::Carried(_) = fate {
+            run.write(slot, Kind::Put, JOURNEY, &layout::encode(&journey));
             run.state.pages[slot].cells.encode(STATE, &mut cells);
         }
         // Clearing is free, but a parcel must fit a packet, and the log names each timer that leaves the agenda.
@@ -231,7 +234,7 @@ impl Scope {
         run.charge(END_BYTES);
         if let Fate::Carried(Some(to)) = fate {
             let forwarding = Forwarding { to: to.clone(), since_ms: run.job.facts.time_ms };
-            run.write(slot, Kind::Put, FORWARDING, &layout::encode(&forwarding));
+            run.write(slot, Kind::Put, FORWARDING, &layout::encode(&(forwarding, journey)));
         }
         if matches!(fate, Fate::Deleted) { Parcel::default() } else { Parcel(cells.into(), children) }
     }
@@ -263,6 +266,9 @@ impl Scope {
             run.write(slot, Kind::Fill, STATE, cells);
         }
         if run.state.pages[slot].cells.get(FORWARDING).is_some() {
+            if let Some(earlier) = displaced_forwardings(&run.state.pages[slot].cells) {
+                run.write(slot, Kind::Put, EARLIER_FORWARDINGS, &earlier);
+            }
             run.write(slot, Kind::Remove, FORWARDING, &[]);
         }
         drop(run);

@@ -22,6 +22,8 @@ pub(crate) const DECISIONS_PAGE: &[u8] = b"!decisions";
 pub(crate) const ARRIVALS_PAGE: &[u8] = b"!arrivals";
 pub(crate) const SWEEP_PAGE: &[u8] = b"!sweep";
 pub(crate) const AGENDA_PAGES: &[u8] = b"!agenda";
+/// This page holds the count of dead letters. Followed by a context's page key, it is an entry of their index.
+pub(crate) const DEAD_LETTER_PAGES: &[u8] = b"!dead";
 
 /// The cells of the context itself, which go with it to a new owner. Fields follow with their top bit set.
 pub(crate) const STATE: &[u8] = &[0];
@@ -29,6 +31,8 @@ pub(crate) const EXISTS: &[u8] = &[0, 1];
 pub(crate) const CHILD: &[u8] = &[0, 2];
 pub(crate) const TIMER: &[u8] = &[0, 3];
 pub(crate) const TIMER_COUNT: &[u8] = &[0, 4];
+/// Only in a context that has changed owner.
+pub(crate) const JOURNEY: &[u8] = &[0, 0x10];
 
 // The cells of the address, which stay when the context is deleted or changes owner.
 pub(crate) const CLIENT: &[u8] = &[0x10];
@@ -48,6 +52,9 @@ pub(crate) const VOICE: &[u8] = &[0x18];
 pub(crate) const DORMANT: &[u8] = &[0x19];
 /// While a restore is under way: the start of a long value.
 pub(crate) const STAGED: &[u8] = &[0x1a];
+pub(crate) const EARLIER_FORWARDINGS: &[u8] = &[0x40];
+pub(crate) const DEAD_LETTER: &[u8] = &[0x41];
+pub(crate) const DEAD_LETTER_TALLY: &[u8] = &[0x42];
 
 /// Names a field within its context. The top bit of the first byte is set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

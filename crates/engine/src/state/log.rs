@@ -5,8 +5,9 @@ use loom_protocol::Path;
 use loom_units::HashMap;
 
 use super::Piece;
-use super::layout::{EXISTS, Key, page_key};
+use super::layout::{DEAD_LETTER_TALLY, EXISTS, Key, page_key};
 use crate::AttemptId;
+use crate::upkeep::Tally;
 
 /// Gathers the next log entry. Batches are numbered from 1 within an engine's life.
 #[derive(Default)]
@@ -28,6 +29,8 @@ pub(crate) struct Tap {
     pub(crate) batch: Batch,
     /// Every page that went through, and whether it holds a context that exists.
     pub(crate) pages: HashMap<Key, bool>,
+    /// How many dead letters those pages have that have any.
+    pub(crate) dead_letters: HashMap<Key, u64>,
 }
 
 impl Tap {
@@ -36,10 +39,26 @@ impl Tap {
         self.batch.extend(page, run);
         let mut keys = writes(run).flatten().map(Write::key).take_while(|&key| key <= EXISTS);
         *self.pages.entry_ref(page).or_default() |= keys.any(|key| key == EXISTS);
+        for write in writes(run).flatten() {
+            self.note_dead_letters(page, write);
+        }
+    }
+
+    fn note_dead_letters(&mut self, page: &[u8], write: Write<'_>) {
+        match write {
+            Write::Put(DEAD_LETTER_TALLY, tally) => {
+                self.dead_letters.insert(page.into(), Tally::from_cell(Some(tally)).count);
+            }
+            Write::Remove(DEAD_LETTER_TALLY) => {
+                self.dead_letters.remove(page);
+            }
+            _ => {}
+        }
     }
 
     pub(crate) fn write(&mut self, page: &[u8], write: Write<'_>) {
         self.batch.write(page, write);
+        self.note_dead_letters(page, write);
         let exists = self.pages.entry_ref(page).or_default();
         match write {
             Write::Put(EXISTS, _) => *exists = true,

@@ -3,20 +3,26 @@
 //! A follow-up is a cell in its sender's outbox, in one *line* for each receiver. The sender is then a client like
 //! any other: the cell's key gives the `seq`, retry records make it apply once, and each names the one before it. The
 //! cell is removed when the outcome is known, which for a rejection is in the event that tells the sender.
+//!
+//! A follow-up whose receiver has changed owner is [redirected](super::forwarding). Its cell keeps its place, and notes
+//! where it goes next. Only cells that go to the same place are in flight together, from the first on, and a receiver
+//! runs none whose predecessor it has redirected. So none is applied before all earlier ones have their final outcomes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use compact_str::CompactString;
 use loom_pages::Write;
 use loom_protocol::{Call, Caller, Encoding, Outcome, Path, Payload, Role};
 use loom_units::{HashMap, Moment, ShardId, stable_hash};
 use serde::{Deserialize, Serialize};
 
-use super::Hint;
+use super::dead_letters::unreadable;
+use super::{Hint, Redirect};
 use crate::events::{Origin, records};
-use crate::state::Slot;
-use crate::state::layout::{DORMANT, Key, OUTBOX, OUTBOX_COUNT, decode, join, read_counter, write_counter};
-use crate::{Address, Engine, Message, Predecessor, Purpose, Release, Request, Response, Undelivered};
+use crate::state::layout::{DORMANT, Key, OUTBOX, OUTBOX_COUNT, decode, encode, join, read_counter, write_counter};
+use crate::state::{Slot, Stops};
+use crate::{Address, Damaged, Engine, Message, Predecessor, Purpose, Release, Request, Response, Undelivered};
 
 /// Follow-ups in flight on one line.
 const WINDOW: usize = 128;
@@ -30,12 +36,57 @@ pub(crate) struct FollowUp {
     pub(crate) args: Payload,
 }
 
+/// What an outbox cell holds.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Pending {
+    pub(super) follow_up: FollowUp,
+    pub(super) redirect: Option<Redirect>,
+}
+
+impl Pending {
+    /// A cell ends after the follow-up until that is redirected.
+    pub(super) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
+        let (follow_up, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
+        Ok(Self { follow_up, redirect: if rest.is_empty() { None } else { Some(decode(rest)?) } })
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        match &self.redirect {
+            Some(redirect) => encode(&(&self.follow_up, redirect)).into_vec(),
+            None => encode(&self.follow_up).into_vec(),
+        }
+    }
+
+    fn original_destination(&self) -> Destination {
+        Destination { address: self.follow_up.to.clone(), client: CompactString::default() }
+    }
+
+    fn destination(&self, queue: &[u8]) -> Destination {
+        match &self.redirect {
+            Some(Redirect { to, journey }) => {
+                Destination { address: to.clone(), client: journey.client_name(queue).into() }
+            }
+            None => self.original_destination(),
+        }
+    }
+}
+
+/// Where a follow-up is sent, and the client's name under which its outcome is recorded there.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Destination {
+    address: Path,
+    client: CompactString,
+}
+
 /// What the keys of one line's cells start with. Their `seq` follows.
+///
+/// Clients choose paths, so two receivers may share a key. They then only wait for each other, since each cell names
+/// its own receiver.
 pub(crate) fn line_key(receiver: &Path) -> Key {
     join(&[OUTBOX, &stable_hash(receiver.as_str().as_bytes()).to_be_bytes()])
 }
 
-fn split_key(cell: &[u8]) -> (&[u8], u64) {
+pub(super) fn split_key(cell: &[u8]) -> (&[u8], u64) {
     cell.split_last_chunk().map_or((cell, 0), |(line, seq)| (line, u64::from_be_bytes(*seq)))
 }
 
@@ -50,18 +101,28 @@ pub(crate) struct Couriers {
     /// Senders whose lines are not known yet.
     unexamined: Vec<Path>,
     tickets: HashMap<u64, LineId>,
+    /// Releases that came while their receivers could not be written.
+    deferred_releases: Vec<Release>,
 }
 
 #[derive(Default)]
 struct Line {
     /// The first of the line's cells, in order.
     sent: VecDeque<Sent>,
-    /// The receiver, and where the calls went.
-    route: Option<(Path, ShardId)>,
-    last_seq: u64,
+    /// The destination of all that is in flight, and where the calls went.
+    route: Option<(Destination, ShardId)>,
+    /// The destinations that have retry records to release, each with the last `seq` that went there.
+    unreleased: BTreeMap<Destination, u64>,
     reporting: bool,
     /// When to start over, for want of an answer.
     deadline: Moment,
+}
+
+impl Line {
+    fn note_record(&mut self, destination: Destination, seq: u64) {
+        let last = self.unreleased.entry(destination).or_default();
+        *last = seq.max(*last);
+    }
 }
 
 struct Sent {
@@ -72,7 +133,7 @@ struct Sent {
 
 impl Couriers {
     pub(crate) fn is_empty(&self) -> bool {
-        self.lines.is_empty() && self.unexamined.is_empty()
+        self.lines.is_empty() && self.unexamined.is_empty() && self.deferred_releases.is_empty()
     }
 
     pub(super) fn look_at(&mut self, sender: Path) {
@@ -128,14 +189,18 @@ impl Engine {
 
     pub(crate) fn remove_follow_up(&mut self, slot: Slot, key: &[u8]) {
         self.state.write(slot, Write::Remove(key));
-        let left = read_counter(self.state.pages[slot].cells.get(OUTBOX_COUNT)).unwrap_or(0) - 1;
-        if left > 0 {
-            self.state.write(slot, Write::Put(OUTBOX_COUNT, &write_counter(left)));
-        } else {
-            self.state.write(slot, Write::Remove(OUTBOX_COUNT));
-        }
+        self.count_follow_ups(slot, -1);
         if self.state.pages[slot].cells.scan(OUTBOX).next().is_none() {
             Hint::of_outbox(&self.state.pages[slot].path).erase(&mut self.state.log);
+        }
+    }
+
+    pub(super) fn count_follow_ups(&mut self, slot: Slot, change: i128) {
+        let count = read_counter(self.state.pages[slot].cells.get(OUTBOX_COUNT)).unwrap_or(0) + change;
+        if count > 0 {
+            self.state.write(slot, Write::Put(OUTBOX_COUNT, &write_counter(count)));
+        } else {
+            self.state.write(slot, Write::Remove(OUTBOX_COUNT));
         }
     }
 
@@ -193,11 +258,25 @@ impl Engine {
             self.couriers.tickets.remove(&ticket);
             let key = join(&[&id.1, &seq.to_be_bytes()]);
             let Some(cell) = self.state.pages[slot].cells.get(&key) else { continue };
-            if let (Outcome::Rejected(_, rejection), Ok(FollowUp { to, method, args })) = (outcome, decode(cell)) {
-                line.reporting = true;
-                report = Some((key, Box::new(Undelivered { to, event: method, args, rejection: *rejection })));
-            } else {
+            let redirect = Redirect::from_outcome(&outcome);
+            let Outcome::Rejected(_, rejection) = outcome else {
                 self.remove_follow_up(slot, &key);
+                continue;
+            };
+            // A cell that can't be decoded stays, and is dealt with when it is next to be sent.
+            let Ok(mut pending) = Pending::decode(cell) else { continue };
+            match redirect {
+                // The sender has been on another shard meanwhile, which took the follow-up further.
+                Some(new) if pending.redirect.as_ref().is_some_and(|known| !new.is_later_than(known)) => {}
+                Some(new) => {
+                    pending.redirect = Some(new);
+                    self.state.write(slot, Write::Put(&key, &pending.encode()));
+                }
+                None => {
+                    let FollowUp { to, method, args } = pending.follow_up;
+                    line.reporting = true;
+                    report = Some((key, Box::new(Undelivered { to, event: method, args, rejection: *rejection })));
+                }
             }
         }
         if !line.reporting && !self.postponed.stops_follow_ups(id) {
@@ -209,36 +288,47 @@ impl Engine {
     /// Calls wait for a commit: the follow-up must not leave before it is safe, nor `ack` before the removals are.
     fn fill_window(&mut self, id: &LineId, slot: Slot, line: &mut Line) {
         let (sender, at) = (&id.0, self.now.unix_ms);
-        let cells = self.state.pages[slot].cells.scan(&id.1).take(WINDOW);
-        let mut cells = cells.map(|(key, follow_up)| (split_key(key).1, follow_up)).peekable();
-        let Some(ack) = cells.peek().map(|(first, _)| first - 1) else {
-            if let Some((receiver, shard)) = line.route.take() {
-                let release = Release { sender: sender.clone(), receiver, ack: line.last_seq, at };
-                self.mail.send_after_commit(Address::Shard(shard), Message::Release(Box::new(release)));
-            }
+        let first = self.state.pages[slot].cells.scan(&id.1).next().map(|(key, _)| split_key(key).1);
+        let Some(ack) = first.map(|first| first.saturating_sub(1)) else {
+            self.release_records(sender, line, u64::MAX);
             return self.couriers.forget_sent(line);
         };
-        let sent_through = line.sent.back().map_or(0, |sent| sent.seq);
-        for (seq, follow_up) in cells.filter(|&(seq, _)| seq > sent_through) {
-            let Ok(FollowUp { to, method, args }) = decode(follow_up) else { break };
+        let sent_through = line.sent.back().map(|sent| sent.seq);
+        let mut undecodable = None;
+        let cells = self.state.pages[slot].cells.scan(&id.1).take(WINDOW).map(|(key, cell)| (split_key(key).1, cell));
+        for (seq, cell) in cells.filter(|&(seq, _)| Some(seq) > sent_through) {
+            let Ok(pending) = Pending::decode(cell) else {
+                undecodable = Some((join(&[&id.1, &seq.to_be_bytes()]), unreadable(sender, cell)));
+                break;
+            };
+            let destination = pending.destination(&id.1);
+            let shard = match &line.route {
+                _ if line.sent.is_empty() => self.likely_owner(&destination.address),
+                Some((current, shard)) if *current == destination => *shard,
+                _ => break,
+            };
             if line.sent.is_empty() {
-                (line.route, line.deadline) =
-                    (Some((to.clone(), self.likely_owner(&to))), self.now.moment + RESEND_AFTER);
+                line.route = Some((destination.clone(), shard));
+                line.deadline = self.now.moment + RESEND_AFTER;
             }
-            let Some((_, shard)) = line.route else { break };
+            if pending.redirect.is_some() {
+                // An earlier leader may have been the one to send it there.
+                line.note_record(pending.original_destination(), seq);
+            }
+            line.note_record(destination.clone(), seq);
             let ticket = self.random.next_u64();
             let request = Request {
                 ticket,
                 purpose: Purpose::FollowUp,
                 caller: Caller { subject: sender.as_str().into(), role: Role::Server },
                 call: Call {
-                    client: "".into(),
+                    client: destination.client,
                     seq,
                     at,
                     ack,
-                    to,
-                    event: method.into(),
-                    args: Payload { encoding: Encoding::Binary, ..args },
+                    to: destination.address,
+                    event: pending.follow_up.method.into(),
+                    args: Payload { encoding: Encoding::Binary, ..pending.follow_up.args },
                 },
                 home: None,
                 after: line.sent.back().map(|sent| Predecessor { seq: sent.seq, home: None }),
@@ -247,7 +337,22 @@ impl Engine {
             self.mail.send_after_commit(Address::Shard(shard), Message::Request(Box::new(request)));
             self.couriers.tickets.insert(ticket, id.clone());
             line.sent.push_back(Sent { ticket, seq, outcome: None });
-            line.last_seq = line.last_seq.max(seq);
+        }
+        self.release_records(sender, line, ack);
+        if let Some((key, undelivered)) = undecodable {
+            self.keep_dead_letter(slot, &key, &undelivered, "it was never sent");
+            self.couriers.activate(id.clone());
+        }
+    }
+
+    /// Tells the destinations at which every follow-up has a `seq` up to `settled` that their records can go.
+    ///
+    /// The record of a redirect stays until then too, since it is what keeps the next follow-up from overtaking.
+    fn release_records(&mut self, sender: &Path, line: &mut Line, settled: u64) {
+        for (Destination { address, client }, ack) in line.unreleased.extract_if(.., |_, last| *last <= settled) {
+            let shard = self.likely_owner(&address);
+            let release = Release { sender: sender.clone(), receiver: address, client, ack, at: self.now.unix_ms };
+            self.mail.send_after_commit(Address::Shard(shard), Message::Release(Box::new(release)));
         }
     }
 
@@ -268,7 +373,7 @@ impl Engine {
                 }
             }
             Response::Elsewhere(hint) => {
-                if let Some((receiver, _)) = &line.route {
+                if let Some((Destination { address: receiver, .. }, _)) = &line.route {
                     self.settings.routes.borrow_mut().correct(from, receiver, hint.map(|hint| *hint));
                 }
                 line.deadline = Moment::default();
@@ -285,12 +390,20 @@ impl Engine {
             line.sent.drain(..).for_each(|sent| drop(couriers.tickets.remove(&sent.ticket)));
             couriers.active.push(id.clone());
         }
+        for release in std::mem::take(&mut couriers.deferred_releases) {
+            self.take_release(release);
+        }
     }
 
     /// If this is lost, the last records stay until the sender's next follow-up acknowledges them.
-    pub(crate) fn take_release(&mut self, release: &Release) {
-        let client = records::client_key(true, release.sender.as_str(), "");
-        let slot = self.state.open_for_upkeep(&release.receiver);
+    pub(crate) fn take_release(&mut self, release: Release) {
+        // A backup may have cut the sender's shard already. Then it has the follow-up, and must have the outcome too.
+        let receiver = release.receiver.as_str();
+        if self.state.stopped_by(receiver, Stops::Writes).or(self.state.frozen_by(receiver)).is_some() {
+            return self.couriers.deferred_releases.push(release);
+        }
+        let client = records::client_key(true, release.sender.as_str(), &release.client);
+        let slot = self.state.open(&release.receiver);
         if let Some(slot) = slot.filter(|&slot| self.state.pages[slot].cells.get(&client).is_some()) {
             records::remember(&mut self.state, slot, &client, release.at, release.ack, None);
         }

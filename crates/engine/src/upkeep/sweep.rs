@@ -9,6 +9,7 @@ use loom_protocol::Path;
 use loom_units::Moment;
 use serde::{Deserialize, Serialize};
 
+use super::forwarding::forget_earlier;
 use super::incarnations::Incarnations;
 use crate::events::records;
 use crate::state::layout::{FORWARDING, SWEEP_PAGE, decode, encode, page_key, parse_page_key};
@@ -150,6 +151,7 @@ impl Engine {
             if forwarding.is_some_and(|forwarding| forwarding.since_ms < cutoff) {
                 self.state.write(slot, Write::Remove(FORWARDING));
             }
+            forget_earlier(&mut self.state, slot, cutoff);
         }
         // A context that nobody has used since the last pass leaves memory, even if there is room.
         self.state.set_aside(slot, was_used, chunk.is_none());

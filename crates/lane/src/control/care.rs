@@ -163,6 +163,12 @@ impl Lane {
         let (mut findings, limit): (Vec<_>, _) = match question {
             Question::Moves => return moves.iter().cloned().collect(),
             Question::Failovers => return failovers.iter().cloned().collect(),
+            Question::DeadLetters { subtree, after, limit } => {
+                let engines = self.copies.iter_mut().filter_map(|(&shard, copy)| Some((shard, copy.engine()?)));
+                let listings =
+                    engines.map(|(shard, it)| (shard, it.list_dead_letters(subtree, after.as_ref(), *limit)));
+                return listings.map(|(shard, listing)| Finding::DeadLetters { shard, listing }).collect();
+            }
             Question::Tree { context, depth, .. } => {
                 let of_shard = |(&shard, care): (_, &Care)| {
                     let roots: Vec<_> = roots(&care.map, shard).cloned().collect();
@@ -238,6 +244,7 @@ impl Care {
             elapsed,
             resident_bytes: leading.engine.resident_bytes() as u64,
             contexts: leading.engine.contexts(),
+            dead_letters: leading.engine.dead_letters(),
             is_receiving: leading.engine.is_receiving(),
             events: std::mem::take(&mut leading.events),
             calls: taken.busiest.into_iter().map(|(home, rate)| (home, rate * elapsed.as_secs_f32())).collect(),

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_cluster::{Directory, Heat, NodeRecord};
+use loom_engine::{DeadLetter, DeadLetterId, DeadLetterListing};
 use loom_protocol::Path;
 use loom_units::{LaneKey, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ pub(crate) enum Question {
     Waits { limit: usize },
     Moves,
     Failovers,
+    DeadLetters { subtree: Path, after: Option<DeadLetterId>, limit: usize },
 }
 
 /// One line of a lane's answer.
@@ -59,6 +61,11 @@ pub(crate) enum Finding {
         term: u64,
         was_handed_over: bool,
     },
+    /// From each shard that the lane leads, even if it has none.
+    DeadLetters {
+        shard: ShardId,
+        listing: DeadLetterListing,
+    },
 }
 
 #[derive(Debug)]
@@ -67,6 +74,8 @@ pub(super) struct Survey {
     awaited: BTreeSet<(NodeId, LaneKey)>,
     findings: Vec<(NodeId, Finding)>,
     names: Names,
+    /// The shards that may own something.
+    shards: BTreeSet<ShardId>,
 }
 
 /// The report is written on another thread, which has no directory.
@@ -92,7 +101,8 @@ impl Survey {
         let ask = |&(node, lane): &_| Effect::Send(node, lane, Message::Ask { ticket, question: question.clone() });
         effects.extend(awaited.iter().map(ask));
         let names = directory.nodes().map(|(id, node)| (id, node.name.clone())).collect();
-        Self { question, awaited, findings: Vec::new(), names }
+        let shards = directory.shards().filter(|shard| shard.is_founded()).map(|shard| shard.id).collect();
+        Self { question, awaited, findings: Vec::new(), names, shards }
     }
 
     pub(super) fn receive(&mut self, from: (NodeId, LaneKey), findings: Vec<Finding>) {
@@ -113,6 +123,7 @@ impl Survey {
             Question::Waits { limit } => json!({ "waits": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
             Question::Moves => json!({ "moves": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
+            Question::DeadLetters { limit, .. } => self.dead_letters(*limit),
         };
         let missing: BTreeSet<_> = self.awaited.iter().map(|&(node, _)| names.get(&node)).collect();
         report["missing"] = json!(missing);
@@ -125,6 +136,28 @@ impl Survey {
         findings.sort_by(|(_, a), (_, b)| a.rank().total_cmp(&b.rank()));
         let dropped = findings.len().saturating_sub(limit);
         findings.into_iter().skip(dropped).map(|(node, finding)| finding.to_json(*node, names))
+    }
+
+    /// Merges the shards' listings, as far as all of them reach.
+    fn dead_letters(&self, limit: usize) -> Value {
+        let (mut letters, mut silent) = (BTreeMap::new(), self.shards.clone());
+        let mut next: Option<&DeadLetterId> = None;
+        for (_, finding) in &self.findings {
+            let Finding::DeadLetters { shard, listing } = finding else { continue };
+            silent.remove(shard);
+            letters.extend(listing.letters.iter().map(|letter| (&letter.id, letter)));
+            next = next.into_iter().chain(&listing.stopped_at).min();
+        }
+        let mut letters: Vec<_> = letters.into_values().filter(|it| next.is_none_or(|next| it.id <= *next)).collect();
+        if letters.len() > limit {
+            letters.truncate(limit);
+            next = letters.last().map(|letter| &letter.id);
+        }
+        json!({
+            "dead_letters": letters.into_iter().map(DeadLetter::to_json).collect::<Vec<_>>(),
+            "next": next.map(ToString::to_string),
+            "missing_shards": silent.iter().map(|shard| format!("{:016x}", shard.0)).collect::<Vec<_>>(),
+        })
     }
 
     fn tree(&self, top: &Path, limit: usize, names: &Names) -> Value {
@@ -161,6 +194,7 @@ impl Finding {
             Self::Here { events_per_s, .. } | Self::Beneath { events_per_s, .. } => events_per_s.into(),
             Self::Wait { waited_ms, .. } => waited_ms.into(),
             Self::Move { at, .. } | Self::Failover { at, .. } => at as f64,
+            Self::DeadLetters { .. } => 0.0,
         }
     }
 
@@ -185,6 +219,7 @@ impl Finding {
                 "term": term,
                 "why": if *was_handed_over { "handover" } else { "failure" },
             }),
+            Self::DeadLetters { listing, .. } => listing.letters.iter().map(DeadLetter::to_json).collect(),
         }
     }
 }
@@ -239,6 +274,7 @@ mod tests {
         let survey = Survey {
             question: Question::Moves,
             awaited: BTreeSet::new(),
+            shards: BTreeSet::new(),
             findings: findings.into_iter().flatten().collect(),
             names: (1..4).map(|node| (NodeId(node), format!("n{node}"))).collect(),
         };

@@ -99,7 +99,8 @@ impl<T: Context> Children<T> {
         self.scope.delete_child(T::KIND, name)
     }
 
-    /// Takes a child out, for `new_owner` to [`attach`](Self::attach). Calls to its old path are told where it went.
+    /// Takes a child out, for `new_owner` to [`attach`](Self::attach). Calls to its old path are told where it went,
+    /// and follow-ups go after it.
     pub fn detach<O>(&self, name: &Name, new_owner: &Address<O>) -> Option<Parcel<T>>
     where
         T: OwnedBy<O>,

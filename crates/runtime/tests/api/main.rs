@@ -2,6 +2,7 @@
 
 mod evolution;
 mod fields;
+mod forwarding;
 mod handlers;
 mod later;
 mod nesting;

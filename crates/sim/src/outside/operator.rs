@@ -12,6 +12,8 @@ use crate::verdict::{Violation, demand};
 pub(crate) struct Operator {
     requests: HashMap<RequestId, (&'static str, Option<OperatorResponse>)>,
     pub(crate) moves: u64,
+    /// The ids of the dead letters in the latest listing.
+    pub(crate) dead_letters: Vec<Value>,
 }
 
 impl Operator {
@@ -22,7 +24,9 @@ impl Operator {
         endpoint: &'static str,
         arguments: Value,
     ) -> RequestId {
-        let changes = matches!(endpoint, "init" | "move" | "drain" | "lost") || !arguments["place"].is_null();
+        let changes =
+            matches!(endpoint, "init" | "move" | "drain" | "lost" | "dead-letters/retry" | "dead-letters/discard")
+                || !arguments["place"].is_null();
         let id = cluster.request(node, changes, endpoint, arguments.clone());
         trace!("the operator asks n{node} for {endpoint} {arguments} as {id:?}");
         self.requests.insert(id, (endpoint, None));
@@ -38,6 +42,9 @@ impl Operator {
         let OperatorResponse { status, body } = &response;
         trace!("the operator gets for {id:?}: {status} {body}");
         self.moves += u64::from(*endpoint == "move" && *status == 200);
+        if let ("dead-letters", Some(letters)) = (*endpoint, body["dead_letters"].as_array()) {
+            self.dead_letters = letters.iter().map(|letter| letter["id"].clone()).collect();
+        }
         let is_sensible = answer.is_none() && matches!(status, 200 | 404 | 409 | 412 | 429 | 503);
         demand("operator", is_sensible, || format!("{endpoint} was answered {answer:?}, then {status} {body}"))?;
         *answer = Some(response);

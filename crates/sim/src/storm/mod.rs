@@ -51,6 +51,9 @@ impl<'a, W: Workload> Storm<'a, W> {
             if self.every(ms(2000)) {
                 self.look_around();
             }
+            if W::HAS_DEAD_LETTERS && self.every(ms(100)) {
+                self.retry_dead_letter();
+            }
             if self.every(ms(500)) {
                 let node = self.any_node();
                 self.simulation.cluster.back_up(node);
@@ -135,6 +138,17 @@ impl<'a, W: Workload> Storm<'a, W> {
         let endpoint = self.random.pick(&["status", "where", "tree", "top", "waits", "moves", "failovers", "inspect"]);
         let (context, asked) = (self.simulation.workload.draw_context(), self.any_node());
         self.simulation.ask(asked, endpoint, json!({"context": context}));
+    }
+
+    /// Asks two nodes at once to retry the same one, and then for a new listing.
+    fn retry_dead_letter(&mut self) {
+        let nodes = [self.any_node(), self.any_node()];
+        if let Some(id) = self.random.any(self.simulation.operator.dead_letters.iter().cloned()) {
+            for node in nodes {
+                self.simulation.ask(node, "dead-letters/retry", json!({"ids": [id]}));
+            }
+        }
+        self.simulation.ask(nodes[0], "dead-letters", json!({"limit": 100}));
     }
 
     fn check_waits(&self) -> Result<(), Violation> {

@@ -1,5 +1,6 @@
 //! The applications that the simulated cluster runs, each with its traffic and its model.
 
+mod caravan;
 mod emberfall;
 mod grove;
 mod guild;
@@ -10,7 +11,9 @@ use std::sync::Arc;
 use loom_engine::Application;
 use loom_protocol::Path;
 use loom_units::Random;
+use serde_json::Value;
 
+pub use self::caravan::{Caravan, CaravanEvent, Seat};
 pub use self::emberfall::Emberfall;
 pub use self::grove::{Grove, GroveEvent, Step};
 pub use self::guild::{Guild, GuildEvent};
@@ -22,6 +25,9 @@ use crate::verdict::Violation;
 pub trait Workload {
     /// What a client may ask for.
     type Event: Clone;
+
+    /// Whether its follow-ups may end as dead letters. If so, the operator retries some during a storm.
+    const HAS_DEAD_LETTERS: bool = false;
 
     /// A workload that draws from `random`.
     fn new(random: Random) -> Self;
@@ -49,4 +55,15 @@ pub trait Workload {
         feeds: &[&Feed],
         complete: bool,
     ) -> Result<(), Violation>;
+    /// With [`Self::HAS_DEAD_LETTERS`], holds those that are `kept` in the end against the closing reads. With
+    /// `may_have_forgotten`, the run has outlasted its first forwarding addresses.
+    fn check_dead_letters(
+        &self,
+        _events: &[Self::Event],
+        _exchanges: &[Exchange],
+        _kept: &[Value],
+        _may_have_forgotten: bool,
+    ) -> Result<(), Violation> {
+        Ok(())
+    }
 }

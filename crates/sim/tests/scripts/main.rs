@@ -4,6 +4,7 @@
 
 mod backups;
 mod every_step;
+mod follow_ups;
 mod found;
 mod moves;
 mod operations;

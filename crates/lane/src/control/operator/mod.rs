@@ -59,6 +59,7 @@ enum Job {
     Where(Path, Trip),
     Inspect(Path, Trip),
     Move(Path, String, Trip),
+    DeadLetters(Path, Errand, Trip),
     Drain(Drain),
     Survey(Survey),
 }
@@ -100,7 +101,9 @@ impl OperatorDesk {
 
     pub(super) fn handle_errand(&mut self, now: Moment, ticket: u64, outcome: Outcome) {
         let job = self.tasks.get_mut(&ticket).map(|task| &mut task.job);
-        if let Some(Job::Where(_, trip) | Job::Inspect(_, trip) | Job::Move(.., trip)) = job {
+        if let Some(Job::Where(_, trip) | Job::Inspect(_, trip) | Job::Move(.., trip) | Job::DeadLetters(.., trip)) =
+            job
+        {
             if matches!(&outcome, Outcome::Error(error) if error.code.is_retryable()) {
                 *trip = Trip::ToSend;
             } else {
@@ -182,6 +185,9 @@ impl OperatorDesk {
             Request::Where(context) => (Job::Where(context, Trip::ToSend), LOOKUP_LIMIT),
             Request::Inspect(context) => (Job::Inspect(context, Trip::ToSend), LOOKUP_LIMIT),
             Request::Move { context, node } => (Job::Move(context, node, Trip::ToSend), MOVE_LIMIT),
+            Request::DeadLetters { sender, numbers, remedy } => {
+                (Job::DeadLetters(sender, Errand::DeadLetters { numbers, remedy }, Trip::ToSend), MOVE_LIMIT)
+            }
             Request::Drain(name) => {
                 let node = running_node(directory, &name)?;
                 if !directory.nodes().any(|(_, other)| other.takes_work() && other.name != name) {
@@ -234,6 +240,7 @@ impl Task {
                 }
             },
             Job::Move(context, _, trip) => trip.result(context)?.map(|(_, body)| body),
+            Job::DeadLetters(sender, errand, trip) => travel(trip, sender, errand.clone())?.map(|(_, body)| body),
             Job::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 if node.nonce != drain.nonce {
@@ -262,6 +269,7 @@ impl Trip {
             }
             Self::Back(Outcome::Rejected(_, rejection)) => Err(match rejection.code.as_str() {
                 "no_such_context" => Refusal::new(404, "no_such_context", format!("there is no context {context}")),
+                "bad_request" => Refusal::bad_request(&rejection.message),
                 "refused" => Refusal::new(409, "node_full", &rejection.message),
                 _ => Refusal::unavailable(&rejection.message),
             }),

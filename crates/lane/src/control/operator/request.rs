@@ -1,6 +1,8 @@
 //! Reads an operator's request, and checks all that can be checked without knowing the cluster.
 
 use loom_cluster::Place;
+use loom_engine::limits::PATH_BYTES;
+use loom_engine::{DeadLetterId, Remedy};
 use loom_protocol::{Path, is_name};
 use serde_json::Value;
 
@@ -24,6 +26,7 @@ pub(super) enum Request {
     Lost(String),
     Salvage(String),
     Rules,
+    DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
     SetRule { target: String, place: Option<Place> },
     Survey { question: Question, whole_cluster: bool },
 }
@@ -45,6 +48,15 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "lost") => Self::Lost(arguments.text("node")?.into()),
             (true, "salvage") => Self::Salvage(arguments.text("shard")?.into()),
             (true, "rules") => Self::SetRule { target: arguments.target()?, place: arguments.place()? },
+            (true, "dead-letters/retry") => {
+                arguments.dead_letters(Remedy::Retry { to: arguments.optional_path("to")? })?
+            }
+            (true, "dead-letters/discard") => arguments.dead_letters(Remedy::Discard)?,
+            (false, "dead-letters") => survey(Question::DeadLetters {
+                subtree: arguments.optional_path("context")?.unwrap_or_else(Path::root),
+                after: if arguments.0["after"].is_null() { None } else { Some(dead_letter_id(&arguments.0["after"])?) },
+                limit: list_length()?.max(1),
+            }),
             (false, "rules") => Self::Rules,
             (false, "status") => Self::Status,
             (false, "where") => Self::Where(arguments.path("context")?),
@@ -57,7 +69,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "top") => survey(Question::Top { limit: list_length()? }),
             (false, "waits") => survey(Question::Waits { limit: list_length()? }),
             (false, "tree") => survey(Question::Tree {
-                context: if arguments.0["context"].is_null() { Path::root() } else { arguments.path("context")? },
+                context: arguments.optional_path("context")?.unwrap_or_else(Path::root),
                 depth: arguments.number("depth", 1, DEEPEST_TREE)? as usize,
                 limit: arguments.number("limit", LARGEST_TREE as u64, LARGEST_TREE as u64)? as usize,
             }),
@@ -69,6 +81,10 @@ impl TryFrom<&OperatorRequest> for Request {
     }
 }
 
+fn dead_letter_id(value: &Value) -> Result<DeadLetterId, Refusal> {
+    value.as_str().unwrap_or_default().parse::<DeadLetterId>().map_err(Refusal::bad_request)
+}
+
 struct Arguments<'a>(&'a Value);
 
 impl Arguments<'_> {
@@ -78,6 +94,24 @@ impl Arguments<'_> {
 
     fn path(&self, name: &str) -> Result<Path, Refusal> {
         self.text(name)?.parse().map_err(|error| Refusal::bad_request(format!("`{name}`: {error}")))
+    }
+
+    fn optional_path(&self, name: &str) -> Result<Option<Path>, Refusal> {
+        if self.0[name].is_null() { Ok(None) } else { self.path(name).map(Some) }
+    }
+
+    fn dead_letters(&self, remedy: Remedy) -> Result<Request, Refusal> {
+        let wrong = || Refusal::bad_request(format!("`ids` must list 1 to {LONGEST_LIST} dead letters of one sender"));
+        let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= LONGEST_LIST).ok_or_else(wrong)?;
+        let ids = ids.iter().map(dead_letter_id).collect::<Result<Vec<_>, _>>()?;
+        let sender = ids.first().ok_or_else(wrong)?.sender.clone();
+        if ids.iter().any(|id| id.sender != sender) {
+            return Err(wrong());
+        }
+        if matches!(&remedy, Remedy::Retry { to: Some(to) } if to.as_str().len() > PATH_BYTES) {
+            return Err(Refusal::bad_request(format!("`to` may have {PATH_BYTES} bytes at most")));
+        }
+        Ok(Request::DeadLetters { sender, numbers: ids.iter().map(|id| id.number).collect(), remedy })
     }
 
     /// A query has its numbers as strings.
@@ -126,6 +160,9 @@ mod tests {
             (true, "init", json!([]), 400),
             (false, "init", json!({}), 404),
             (true, "move", json!({ "context": "room", "node": "n1" }), 400),
+            (true, "dead-letters/retry", json!({ "ids": [] }), 400),
+            (true, "dead-letters/discard", json!({ "ids": ["/a:1@1", "/a:2@1"] }), 400),
+            (false, "dead-letters", json!({ "after": "/a:1" }), 400),
             (true, "drain", json!({ "node": 3 }), 400),
             (false, "tree", json!({ "depth": "deep" }), 400),
             (true, "rules", json!({ "target": "/", "place": "apart" }), 400),

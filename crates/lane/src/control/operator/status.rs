@@ -56,6 +56,7 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost
         "node": name_of(directory, me),
         "nodes": nodes.collect::<Vec<_>>(),
         "shards": overview.shards.iter().map(|summary| shard(directory, summary)).collect::<Vec<_>>(),
+        "dead_letters": dead_letters(&overview),
         "capacity": {
             "cores": capacity.cores,
             "cores_used": rounded(capacity.cores_used, 2),
@@ -69,6 +70,10 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost
         "awaited": awaited.iter().map(|node| json!({ "node": node.name, "machine": node.machine })).collect::<Vec<_>>(),
         "advice": advice,
     })
+}
+
+fn dead_letters(overview: &Overview) -> u64 {
+    overview.shards.iter().map(|shard| shard.record.load.dead_letters).sum()
 }
 
 fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
@@ -117,6 +122,11 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
     }
     if overview.capacity.advice == Advice::NeedsMore && overview.ready {
         advice.push("The cluster is short of machines. Start more nodes; they join by themselves.".into());
+    }
+    if let count @ 1.. = dead_letters(overview) {
+        advice.push(format!(
+            "Follow-ups that were rejected and not handled: {count}. To see them, run: loom dead-letters"
+        ));
     }
     advice
 }

@@ -1,0 +1,217 @@
+//! Follow-ups whose receivers change owner at the worst moment, and the dead letters of those that are rejected.
+
+use loom_engine::{Message, Purpose};
+use loom_protocol::Outcome;
+use loom_sim::workloads::{Caravan, CaravanEvent, Seat};
+use loom_sim::{Packet, Shape, Simulation, Violation};
+use loom_trials::caravan::{Diary, Fallback};
+use serde_json::{Value, json};
+
+use crate::stage::{SPARE, Script, Verdict, WORLD, carries, committed, ms, path};
+
+type Stage = Simulation<Caravan>;
+
+/// Camp 0, 1 and 2 are on the nodes with those numbers.
+const OLD_CAMP: usize = 0;
+const NEW_CAMP: usize = 1;
+const SENDERS_CAMP: usize = 2;
+
+const SENDER: Seat = Seat(2, 2, 3);
+/// The receiver, before and after it has hopped to the wagon of another rider.
+const OLD: Seat = Seat(0, 0, 1);
+const NEW: Seat = Seat(1, 1, 1);
+
+fn stage_in(shape: &Shape) -> Result<Stage, Violation> {
+    let mut stage = Stage::found(shape, 1)?;
+    stage.run_for(ms(1500))?;
+    for (context, node) in [("/", WORLD), ("/camp:0", OLD_CAMP), ("/camp:1", NEW_CAMP), ("/camp:2", SENDERS_CAMP)] {
+        stage.place(&path(context), node)?;
+    }
+    Ok(stage)
+}
+
+fn stage() -> Result<Stage, Violation> {
+    stage_in(&Shape::of(7))
+}
+
+fn act(stage: &mut Stage, event: CaravanEvent) -> Verdict {
+    let ticket = stage.send(event);
+    let outcome = stage.reply(ticket)?;
+    assert!(committed(&outcome), "{event:?} gave {outcome:?}");
+    Ok(())
+}
+
+fn write(stage: &mut Stage, to: Seat, first: u64, count: u64, fallback: Fallback) -> Verdict {
+    act(stage, CaravanEvent::Write { from: SENDER, to, first, count, fallback })
+}
+
+/// The letters that the rider who is now at `seat` has got.
+fn received(stage: &mut Stage, seat: Seat) -> Result<Vec<u64>, Violation> {
+    let Outcome::Ok(_, result) = stage.call(CaravanEvent::Diaries)? else { panic!("the diaries can't be read") };
+    let diaries: Vec<Diary> = result.to_value().unwrap();
+    let is_there = |diary: &Diary| diary.visited.last().is_some_and(|address| *address.path() == seat.path());
+    Ok(diaries.into_iter().find(is_there).unwrap().received)
+}
+
+fn is_follow_up(packet: &Packet) -> bool {
+    carries!(packet, Message::Request(request) if request.purpose == Purpose::FollowUp)
+}
+
+fn is_follow_up_to(packet: &Packet, node: usize) -> bool {
+    packet.to == node && is_follow_up(packet)
+}
+
+fn is_answer_from(packet: &Packet, node: usize) -> bool {
+    packet.from == node && packet.to == SENDERS_CAMP && carries!(packet, Message::Response(..))
+}
+
+fn remedy(stage: &mut Stage, endpoint: &'static str, arguments: Value) -> Result<Value, Violation> {
+    Ok(stage.insist(endpoint, arguments, |answer| answer.status == 200)?["found"].take())
+}
+
+#[test]
+fn a_later_one_does_not_overtake_when_the_receiver_comes_back() -> Verdict {
+    let mut stage = stage()?;
+    act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
+    stage.cluster.hold(|packet| is_answer_from(packet, OLD_CAMP));
+    write(&mut stage, OLD, 1, 1, Fallback::TakeBack)?;
+    stage.await_held()?;
+    act(&mut stage, CaravanEvent::Hop(NEW, OLD))?;
+    write(&mut stage, OLD, 2, 2, Fallback::TakeBack)?;
+    stage.run_for(ms(100))?;
+    stage.release_all();
+    stage.finish()?;
+    assert_eq!(received(&mut stage, OLD)?, [1, 2, 3]);
+    Ok(())
+}
+
+#[test]
+fn they_pass_a_namesake_who_has_taken_the_address_in_between() -> Verdict {
+    let (first, namesake) = (Seat(0, 0, 0), Seat(1, 0, 0));
+    let (between, last) = (Seat(1, 1, 0), Seat(0, 0, 0));
+    let mut stage = stage()?;
+    act(&mut stage, CaravanEvent::Hop(first, between))?;
+    stage.cluster.hold(|packet| is_follow_up_to(packet, NEW_CAMP));
+    write(&mut stage, first, 1, 3, Fallback::TakeBack)?;
+    stage.await_held()?;
+    act(&mut stage, CaravanEvent::Hop(between, last))?;
+    act(&mut stage, CaravanEvent::Hop(namesake, between))?;
+    stage.release_all();
+    stage.finish()?;
+    assert_eq!(received(&mut stage, last)?, [1, 2, 3]);
+    Ok(())
+}
+
+#[test]
+fn one_waits_for_a_receiver_whose_arrival_is_not_yet_resolved() -> Verdict {
+    let mut stage = stage()?;
+    stage.cluster.hold(|packet| packet.to == NEW_CAMP && carries!(packet, Message::Resolve(_)));
+    act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
+    write(&mut stage, OLD, 1, 1, Fallback::Nothing)?;
+    stage.run_for(ms(200))?;
+    stage.release_all();
+    stage.finish()?;
+    assert_eq!(received(&mut stage, NEW)?, [1]);
+    Ok(())
+}
+
+#[test]
+fn any_leader_on_the_way_may_fail_with_more_than_a_window_under_way() -> Verdict {
+    for answering in [OLD_CAMP, NEW_CAMP] {
+        for victim in [OLD_CAMP, NEW_CAMP, SENDERS_CAMP] {
+            let mut stage = stage()?;
+            act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
+            stage.cluster.hold(move |packet| is_answer_from(packet, answering));
+            write(&mut stage, OLD, 0, 300, Fallback::TakeBack)?;
+            stage.await_held()?;
+            stage.cluster.kill(victim);
+            stage.cluster.stop_holding();
+            stage.finish()?;
+            assert_eq!(received(&mut stage, NEW)?, Vec::from_iter(0..300));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn one_that_outlasts_the_forwarding_address_is_kept_and_can_be_sent_on() -> Verdict {
+    let mut shape = Shape::of(7);
+    shape.tuning.retry_window = ms(4000);
+    let mut stage = stage_in(&shape)?;
+    stage.cluster.hold(is_follow_up);
+    write(&mut stage, OLD, 1, 1, Fallback::Nothing)?;
+    act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
+    stage.run_for(ms(12_000))?;
+    stage.cluster.stop_holding();
+    stage.run_for(ms(1000))?;
+    let kept = stage.dead_letters()?;
+    assert!(kept.len() == 1 && kept[0]["code"] == "no_such_context", "{kept:?}");
+
+    assert_eq!(remedy(&mut stage, "dead-letters/retry", json!({"ids": [kept[0]["id"]], "to": NEW.path()}))?, 1);
+    stage.finish()?;
+    assert_eq!(received(&mut stage, NEW)?, [1]);
+    Ok(())
+}
+
+#[test]
+fn dead_letters_outlast_a_move_and_a_failover_and_are_retried_once() -> Verdict {
+    let mut stage = stage()?;
+    act(&mut stage, CaravanEvent::Rest(OLD, true))?;
+    write(&mut stage, OLD, 0, 60, Fallback::Nothing)?;
+    write(&mut stage, OLD, 60, 60, Fallback::Fail)?;
+    stage.run_for(ms(3000))?;
+    stage.place(&path("/camp:2"), SPARE)?;
+    stage.cluster.kill(SPARE);
+    stage.insist("status", json!({}), |answer| answer.body["dead_letters"] == 120)?;
+    let ids: Vec<Value> = stage.dead_letters()?.iter().map(|letter| letter["id"].clone()).collect();
+    assert_eq!(ids.len(), 120);
+
+    act(&mut stage, CaravanEvent::Rest(OLD, false))?;
+    act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
+    assert_eq!(remedy(&mut stage, "dead-letters/retry", json!({"ids": ids}))?, 120);
+    assert_eq!(remedy(&mut stage, "dead-letters/retry", json!({"ids": ids}))?, 0);
+    stage.finish()?;
+    assert_eq!(received(&mut stage, NEW)?, Vec::from_iter(0..120));
+    Ok(())
+}
+
+#[test]
+fn a_listing_goes_through_more_senders_than_a_shard_reads_at_once() -> Verdict {
+    let mut stage = stage()?;
+    act(&mut stage, CaravanEvent::Rest(OLD, true))?;
+    let client = stage.add_client(None);
+    for rider in 10..410 {
+        let from = Seat(1 + rider / 300, 7, rider);
+        stage.submit(client, CaravanEvent::Join(from));
+        stage
+            .submit(client, CaravanEvent::Write { from, to: OLD, first: rider, count: 1, fallback: Fallback::Nothing });
+    }
+    stage.insist("status", json!({}), |answer| answer.body["dead_letters"] == 400)?;
+    // This leaves the first shard with nothing but hints that are out of date.
+    stage.place(&path("/camp:1"), SPARE)?;
+    assert_eq!(stage.dead_letters()?.len(), 400);
+    stage.finish()
+}
+
+/// The receiver's shard is cut after the sender's. In between, the sender learns of a redirect, delivers the follow-up
+/// at a shard that has been cut too, and releases the first shard's record of it.
+#[test]
+fn a_backup_that_has_one_in_the_outbox_also_has_its_redirect() -> Verdict {
+    let is_last_cut = |packet: &Packet| packet.to == OLD_CAMP && carries!(packet, Message::Cut(..));
+    let mut stage = stage()?;
+    act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
+    stage.cluster.hold(move |packet| is_answer_from(packet, OLD_CAMP) || is_last_cut(packet));
+    write(&mut stage, OLD, 1, 1, Fallback::TakeBack)?;
+    stage.await_held()?;
+    stage.start_backups(0);
+    stage.run_until("the cut", |this| this.cluster.held().iter().any(is_last_cut))?;
+    stage.run_for(ms(10))?;
+    let (cuts, answers) = stage.cluster.stop_holding().into_iter().partition(is_last_cut);
+    stage.cluster.release(answers);
+    stage.run_for(ms(40))?;
+    stage.cluster.release(cuts);
+    stage.run_for(ms(300))?;
+    stage.finish()?;
+    assert!(stage.check_backups()? > 0);
+    Ok(())
+}
