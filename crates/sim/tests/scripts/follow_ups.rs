@@ -200,7 +200,8 @@ fn a_backup_that_has_one_in_the_outbox_also_has_its_redirect() -> Verdict {
     let is_last_cut = |packet: &Packet| packet.to == OLD_CAMP && carries!(packet, Message::Cut(..));
     let mut stage = stage()?;
     act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
-    stage.cluster.hold(move |packet| is_answer_from(packet, OLD_CAMP) || is_last_cut(packet));
+    stage.cluster.hold(|packet| is_answer_from(packet, OLD_CAMP));
+    stage.cluster.hold(is_last_cut);
     write(&mut stage, OLD, 1, 1, Fallback::TakeBack)?;
     stage.await_held()?;
     stage.start_backups(0);
