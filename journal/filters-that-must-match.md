@@ -13,7 +13,9 @@ its own. They are counted by their place in the source, since a loop's last roun
 
 Of the 58 scripts, two had a filter that matched nothing. Both filters are precautions, not the race itself, and are now `hold_if_any`:
 `Ask` in `a_move_there_and_back_is_not_undone_by_its_old_messages`, and a candidacy in
-`a_deposed_coordinator_cannot_abort_what_its_successor_commits`.
+`a_deposed_coordinator_cannot_abort_what_its_successor_commits`. A third, the same kind of candidacy in
+`a_rejection_keeps_its_place_before_what_would_have_changed_it`, matched at first and stopped after unrelated changes. Whether a given
+node stands for election is chance, so we were wrong to demand it.
 
 ## The two rules
 

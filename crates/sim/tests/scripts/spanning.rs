@@ -96,7 +96,7 @@ fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
 fn a_rejection_keeps_its_place_before_what_would_have_changed_it() -> Verdict {
     let mut stage = stage()?;
     hold_all!(stage, Message::Resolve(_));
-    stage.cluster.hold(|packet| is_candidacy_of(packet, REGION));
+    stage.cluster.hold_if_any(|packet| is_candidacy_of(packet, REGION));
     let grant = stage.send(Event::Grant { room: room(0), player: name(1), gold: 7 });
     let refused = stage.reply(grant)?;
     assert!(!committed(&refused));
