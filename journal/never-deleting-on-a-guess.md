@@ -68,3 +68,8 @@ would then take as long as reading all data. So the checkpoint thread does it, b
 
 **What is left.** Bits that rot in those records *while* the node runs can still abort it once; the next process verifies
 the file first. And verifying finds damage to unused pages at a moment that the scrub would not have chosen.
+
+**A test that could not fail.** The test of this passed with either fix removed. A debug build of `redb` walks the whole
+file as it opens, and so met the damage earlier than production does. Tests now build it without its assertions, and each
+removal aborts the test. The opposite risk, that a crash is taken for damage, has a test too; 800 kills in the midst of
+writes, purges and checkpoints set nothing aside. No test cuts real power.

@@ -276,15 +276,16 @@ fn no_damage_to_a_page_store_aborts_the_process() {
     drop(node);
     let path = files(&machine.path("data/pages")).remove(0);
     let whole = fs::read(&path).unwrap();
-    let used: Vec<_> = (0..whole.len()).filter(|&at| at % 4096 < 256 && !matches!(whole[at], 0 | 255)).collect();
+    // Each block begins with the lengths and offsets that `redb` trusts.
+    let blocks: Vec<_> = (0..whole.len()).step_by(4096).filter(|&start| whole[start] != 0).collect();
     let mut random = Random(1);
-    for round in 0..500 {
+    for round in 0..600 {
         let mut bytes = whole.clone();
-        bytes[used[random.below(used.len() as u64) as usize]] ^= 1 << random.below(8);
+        bytes[blocks[random.below(blocks.len() as u64) as usize] + random.below(96) as usize] ^= 1 << random.below(8);
         fs::write(&path, bytes).unwrap();
         let node = machine.start();
-        // Closing a store that was never written is a case of its own.
-        if round % 2 == 0 {
+        // Closing a store that was never written is a case of its own, and so is a commit that reuses space.
+        for _ in 0..round % 3 {
             node.pages(fold(0..400, Write::Put(b"b", b"c"), "later"));
         }
     }
