@@ -23,7 +23,6 @@ const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 /// How many pages one tick looks at for eviction.
 const EVICTION_EFFORT: usize = 8192;
-const SUSPICION_LASTS: Duration = Duration::from_secs(3);
 
 /// Runs one shard's events for one term.
 ///
@@ -217,11 +216,10 @@ impl Engine {
         self.now.unix_ms.saturating_sub(self.uncertainty.earlier_ms)
     }
 
-    /// A watchdog's verdict on calls with this fingerprint.
-    pub fn handle_verdict(&mut self, now: Now, fingerprint: u64, verdict: Verdict) {
+    /// A watchdog's verdict on calls with this fingerprint, and when it lapses.
+    pub fn handle_verdict(&mut self, fingerprint: u64, verdict: Verdict, until: Moment) {
         if self.verdicts.get(&fingerprint).is_none_or(|known| known.0 != Verdict::Guilty) {
-            let lasts = if verdict == Verdict::Guilty { self.settings.retry_window } else { SUSPICION_LASTS };
-            self.verdicts.insert(fingerprint, (verdict, now.moment + lasts));
+            self.verdicts.insert(fingerprint, (verdict, until));
             self.jobs.wake(Blocker::Suspicion);
         }
     }

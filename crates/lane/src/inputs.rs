@@ -12,7 +12,7 @@ use crate::copy::Copy;
 use crate::packet::{self, Letter, Peer, Whereabouts};
 use crate::{ConnectionId, Lane, LinkNews, OperatorRequest, RequestId, Start};
 
-/// How long a verdict is kept for engines that start later. A suspicion need only outlast a failover.
+/// How long a suspicion holds, unless it is renewed. It need only outlast a failover.
 const SUSPICION_KEPT: Duration = Duration::from_secs(3);
 const MAX_VERDICTS: usize = 1024;
 
@@ -149,7 +149,7 @@ impl Lane {
         self.copies
             .values_mut()
             .filter_map(Copy::engine)
-            .for_each(|engine| engine.handle_verdict(now, fingerprint, verdict));
+            .for_each(|engine| engine.handle_verdict(fingerprint, verdict, now.moment + kept));
     }
 
     /// The share of a core, 0 to 1, that this lane has lately used, with its part of the node's other threads.

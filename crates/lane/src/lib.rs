@@ -227,8 +227,8 @@ impl Lane {
             if may_start && copy.start_engine(now, self.clocks.uncertainty(), &mut self.router.post, settings) {
                 (self.counted.elections, deadline) = (self.counted.elections + 1, now.moment);
                 self.verdicts.retain(|&(.., until)| now.moment < until);
-                for &(fingerprint, verdict, _) in &self.verdicts {
-                    copy.engine().into_iter().for_each(|engine| engine.handle_verdict(now, fingerprint, verdict));
+                for &(fingerprint, verdict, until) in &self.verdicts {
+                    copy.engine().into_iter().for_each(|engine| engine.handle_verdict(fingerprint, verdict, until));
                 }
             }
         }

@@ -81,6 +81,10 @@ pub(crate) enum Fault {
     ClockJump,
     /// Rounds of faults at the copies of one shard.
     Ambush,
+    /// The handler of a timer or follow-up hangs once, and the watchdog convicts it.
+    Hang,
+    /// A node can't run timers and follow-ups.
+    OldBuild,
 }
 
 /// The faults of one machine, after which no event may wait long.
@@ -112,6 +116,8 @@ pub(crate) struct Plan {
     pub(crate) fault_interval: Duration,
     pub(crate) longest_fault: Duration,
     pub(crate) is_gentle: bool,
+    /// Whether all jumps befall the clock of one machine, which may then cost nothing but time.
+    pub(crate) has_one_bad_clock: bool,
 }
 
 impl Plan {
@@ -136,6 +142,26 @@ impl Plan {
             fault_interval: random.between(ms(100), ms(1000)) * stretch.min(3),
             longest_fault: ms(if is_gentle { 14_000 } else { random.pick(&[600, 2000, 5000]) }) * stretch,
             is_gentle,
+            has_one_bad_clock: false,
         }
+    }
+
+    /// A storm in which one machine's clock keeps jumping while others are down, handlers hang and builds are old.
+    /// Most of these clusters tolerate the loss of only one machine.
+    pub(crate) fn draw_for_timers(random: &mut Random) -> Self {
+        let mut plan = Self::draw(random);
+        if !random.one_in(4) {
+            plan.shape.tolerate = 1;
+            plan.shape.lanes.truncate(random.pick(&[3, 3, 3, 4, 5]));
+        }
+        plan.has_one_bad_clock = true;
+        let share = 1 + plan.faults.len() / 6;
+        let mut more = vec![Fault::ClockJump, Fault::ClockJump, Fault::Kill, Fault::OldBuild];
+        // A conviction lasts for a retry window, which a run must be able to wait out. A hang is also an outage.
+        if plan.shape.tuning.retry_window <= ms(15_000) && !plan.is_gentle {
+            more.push(Fault::Hang);
+        }
+        plan.faults.extend(more.repeat(share));
+        plan
     }
 }

@@ -20,13 +20,14 @@ enum Site {
 }
 
 /// All of them.
-pub const BUGS: [Bug; 7] = [
+pub const BUGS: [Bug; 8] = [
     Bug { name: "a reply before commit", site: Site::Engine(engine::Bug::EarlyReply) },
     Bug { name: "commit on two copies", site: Site::Replica(replica::Bug::CommitOnTwo) },
     Bug { name: "a skipped flush", site: Site::Replica(replica::Bug::SkippedFlush) },
     Bug { name: "a retry record lost in failover", site: Site::Engine(engine::Bug::LostRetryRecord) },
     Bug { name: "a half-applied trade", site: Site::Engine(engine::Bug::HalfTrade) },
     Bug { name: "a stale read at a deposed leader", site: Site::Engine(engine::Bug::StaleRead) },
+    Bug { name: "timers that fire 500 ms early", site: Site::Engine(engine::Bug::EarlyTimers) },
     Bug { name: "a wiped node that votes", site: Site::Replica(replica::Bug::WipedNodeVotes) },
 ];
 

@@ -63,6 +63,9 @@ pub const FIRST_AUTHORING_SEED: u64 = 1_000_000_000;
 /// From here on, seeds play the caravan (follow-ups to contexts that change owner, and dead letters).
 pub const FIRST_CARAVAN_SEED: u64 = 7_000_000_000;
 
+/// These seeds play the grove with one bad clock, hanging handlers and old builds, mostly with `tolerate` 1.
+pub const TIMER_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
+
 /// One run. Below [`FIRST_AUTHORING_SEED`], even seeds play Emberfall, and odd ones the grove.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, false)
@@ -76,6 +79,7 @@ pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
 fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
+        _ if TIMER_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         (true, true) => run::<Emberfall>(seed, backups),
         (true, false) => run::<Grove>(seed, backups),
         (false, true) => run::<Harbor>(seed, backups),
@@ -117,7 +121,7 @@ pub fn for_each_seed<T>(
 
 fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
     let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
-    let plan = Plan::draw(&mut random);
+    let plan = if TIMER_SEEDS.contains(&seed) { Plan::draw_for_timers(&mut random) } else { Plan::draw(&mut random) };
     trace!("{plan:?}");
     let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;
     if backups {

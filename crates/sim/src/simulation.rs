@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_lane::{ConnectionId, OperatorResponse, RequestId, Start};
 use loom_protocol::{ClientMessage, NodeMessage, Outcome, Path};
-use loom_units::{Moment, Random, ShardId};
+use loom_units::{HashMap, Moment, Random, ShardId};
 use serde_json::{Value, json};
 
 use crate::cluster::{Arrival, Cluster, node_name};
@@ -23,6 +23,10 @@ pub(crate) const TICK: Duration = ms(5);
 const PATIENCE: Duration = ms(30_000);
 /// How long a healed cluster is given for its last timers, follow-ups and outputs, before they are first looked for.
 const SETTLING: Duration = ms(1000);
+/// Clocks are read in whole milliseconds, when a timer is set and when it fires.
+const CLOCK_GRAIN: Duration = ms(2);
+/// A node whose own clock is wrong learns the time from packets, which take up to this long in fair weather.
+const PACKET_TIME: Duration = ms(7);
 
 /// Names an event that was submitted.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +47,7 @@ pub struct Simulation<W: Workload> {
     /// The connections that a script opened to subscribe, and what came on each.
     listeners: BTreeMap<u64, Vec<NodeMessage>>,
     retry_window: Duration,
-    /// Calls sent before this may be refused as expired, for a clock has been wrong.
+    /// Calls sent before this may be refused as expired, for the clocks of two machines have been wrong.
     pub(crate) clocks_right_since: Moment,
     /// Machines that will never run again.
     pub(crate) destroyed: Vec<usize>,
@@ -57,6 +61,7 @@ impl<W: Workload> Simulation<W> {
         let mut random = Random(seed);
         crate::trace::set_time(Moment(0));
         let mut cluster = Cluster::new(W::application(), shape.tuning.clone(), shape.latency, random.fork());
+        cluster.commit_disks = usize::from(shape.tolerate) + 1;
         shape.lanes.iter().for_each(|&lanes| _ = cluster.add_node(lanes));
         let mut simulation = Self {
             cluster,
@@ -194,6 +199,7 @@ impl<W: Workload> Simulation<W> {
     /// Takes a machine away for good, with its disk.
     pub fn destroy(&mut self, node: usize) {
         self.cluster.power_off(node);
+        self.cluster.silence_watchdog(node);
         self.destroyed.push(node);
     }
 
@@ -245,6 +251,7 @@ impl<W: Workload> Simulation<W> {
             }
         }
         self.await_calm()?;
+        self.check_timers()?;
         self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("copies", evidence)))
     }
 
@@ -295,6 +302,27 @@ impl<W: Workload> Simulation<W> {
             )
             .map(|()| count + 1)
         })
+    }
+
+    /// No timer's handler runs before its time, as long as only one machine's clock has been wrong.
+    fn check_timers(&self) -> Result<(), Violation> {
+        let wrong_clocks = &self.cluster.wrong_clocks;
+        let promised_until = wrong_clocks.get(1).map_or(Moment::NEVER, |&(_, since)| since);
+        let slack = if wrong_clocks.is_empty() { CLOCK_GRAIN } else { CLOCK_GRAIN + PACKET_TIME };
+        let mut due = HashMap::default();
+        for (event, exchange) in self.events.iter().zip(&self.exchanges) {
+            for (timer, wait) in W::timers_set(event) {
+                due.insert(timer, (exchange.sent + wait, exchange));
+            }
+        }
+        for run in self.cluster.unasked_runs().iter().filter(|run| run.at < promised_until) {
+            if let Some(&(due, exchange)) = W::timer_fired(run).and_then(|timer| due.get(&timer)) {
+                demand("timers", run.at + slack >= due, || {
+                    format!("a timer ran {:?} early, at {:?}. It was set by\n  {exchange}", due - run.at, run.at)
+                })?;
+            }
+        }
+        Ok(())
     }
 
     fn heal(&mut self) -> Result<(), Violation> {

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use loom_sim::{FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, for_each_seed, run_seed, run_seed_with_backups};
+use loom_sim::{FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -68,6 +68,16 @@ fn names_are_found_and_state_is_upgraded_through_any_storm() {
 fn follow_ups_find_travelling_contexts_or_are_kept_through_any_storm() {
     let mut failures = Vec::new();
     for_each_seed(FIRST_CARAVAN_SEED..FIRST_CARAVAN_SEED + 100, cores(), run_seed_with_backups, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn one_bad_clock_a_hanging_handler_or_an_old_build_costs_only_time() {
+    let mut failures = Vec::new();
+    for_each_seed(TIMER_SEEDS.start..TIMER_SEEDS.start + 300, cores(), run_seed, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));
         ControlFlow::Continue(())
     });

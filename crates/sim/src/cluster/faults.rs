@@ -98,6 +98,9 @@ impl Cluster {
     pub fn skew_clock(&mut self, node: usize, skew_ms: i64) {
         trace!("n{node}'s clock is {skew_ms} ms ahead");
         self.machines[node].skew_ms = skew_ms;
+        if skew_ms != 0 && self.wrong_clocks.iter().all(|&(other, _)| other != node) {
+            self.wrong_clocks.push((node, self.time()));
+        }
     }
 
     /// Tells the node's lanes that they use this share of their cores, which the balancer acts on.
@@ -180,6 +183,8 @@ impl Cluster {
             let machine = &mut self.machines[node];
             (machine.flush_time, machine.skew_ms, machine.disk.borrow_mut().is_full) = (USUAL_FLUSH_TIME, 0, false);
             self.set_paused(node, false);
+            self.feign_old_build(node, false);
+            self.hang_once(node, None);
             self.tell_lanes(node, || Input::CpuUse(0.1));
         }
     }

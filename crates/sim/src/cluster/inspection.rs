@@ -10,8 +10,6 @@ use super::{Arrival, Cluster};
 
 /// The engine's tables of unfinished business across shards.
 const UNFINISHED: [&[u8]; 3] = [b"!intents", b"!decisions", b"!arrivals"];
-/// "Committed means flushed to disk on three machines."
-const COMMIT_DISKS: usize = 3;
 
 /// How far a shard's latest leader has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,7 +79,7 @@ impl Cluster {
             *last = reign;
             let has_it = |machine: &&Machine| machine.disk.borrow().ever_flushed.get(&shard) >= Some(&reign.committed);
             let disks = self.machines.iter().filter(has_it).count();
-            if disks < replica.members().quorum().min(COMMIT_DISKS) {
+            if disks < replica.members().quorum().min(self.commit_disks) {
                 self.arrivals
                     .push_back(Arrival::Broken("flushes", format!("at {shard:?}, {reign:?} rests on {disks} disks")));
             }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::Application;
+use loom_engine::{Application, Beacon, Verdict};
 use loom_lane::{
     ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorResponse, PacketClass, RequestId,
     Start,
@@ -15,6 +15,7 @@ use loom_replica::Completion;
 use loom_units::{HashSet, LaneKey, Moment, NodeId, Now};
 
 use super::disk::{LaneDisk, Platter};
+use super::handlers::SharedConduct;
 
 /// The wall clock at the start of every run.
 pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
@@ -29,6 +30,7 @@ pub(crate) struct Machine {
     pub(crate) skew_ms: i64,
     /// Without power it does not even refuse connections.
     pub(crate) has_power: bool,
+    pub(crate) conduct: SharedConduct,
     /// Counts its starts, so that what was meant for an earlier process is dropped.
     pub(crate) life: u32,
     pub(crate) process: Option<Process>,
@@ -65,6 +67,7 @@ pub(crate) enum Input {
     Close(ConnectionId),
     Operator(RequestId, Box<OperatorRequest>),
     CpuUse(f32),
+    Verdict(u64, Verdict),
     Shutdown,
 }
 
@@ -91,7 +94,9 @@ impl Machine {
         let now = Now { moment: Moment(time.0 + clock_origin), unix_ms: self.wall_clock(time) };
         let lanes = (0..settings.identity.lanes).map(|lane| {
             let disk = Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.identity.lanes });
-            let lane = Lane::new(now, settings.clone(), lane, application.clone(), Arc::default(), disk);
+            let beacon = Arc::<Beacon>::default();
+            let application = self.conduct.govern(application.clone(), beacon.clone());
+            let lane = Lane::new(now, settings.clone(), lane, application, beacon, disk);
             let lane = lane.expect("a simulated disk can always be listed");
             Core { lane, inbox: Vec::new(), wake_at: Moment::NEVER, spins: 0 }
         });
@@ -137,6 +142,7 @@ impl Core {
                 Input::Close(connection) => lane.handle_close(connection),
                 Input::Operator(id, request) => lane.handle_operator(now, id, *request),
                 Input::CpuUse(share) => lane.handle_cpu_use(share),
+                Input::Verdict(fingerprint, verdict) => lane.handle_verdict(now, fingerprint, verdict),
                 Input::Shutdown => lane.handle_shutdown(now),
             }
         }

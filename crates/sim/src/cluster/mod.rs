@@ -5,6 +5,7 @@ mod disk;
 mod faults;
 mod filters;
 mod front;
+mod handlers;
 mod inspection;
 mod machine;
 mod network;
@@ -13,7 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::Application;
+use loom_engine::{Application, Verdict};
 use loom_lane::{ConnectionId, Identity, LinkNews, NodeSettings, Tuning};
 use loom_units::{HashMap, Moment, NodeId, Random, ShardId, stable_hash};
 
@@ -22,6 +23,7 @@ pub use self::disk::Harm;
 use self::disk::Report;
 pub(crate) use self::front::Arrival;
 use self::front::Connection;
+pub use self::handlers::UnaskedRun;
 use self::inspection::Reign;
 pub(crate) use self::machine::EPOCH_MS;
 use self::machine::{Effect, Input, Machine};
@@ -48,7 +50,11 @@ pub struct Cluster {
     arrivals: VecDeque<Arrival>,
     application: Arc<dyn Application>,
     tuning: Tuning,
+    /// "Committed means flushed to disk on three machines", or on fewer if the cluster was founded to tolerate less.
+    pub(crate) commit_disks: usize,
     random: Random,
+    /// Each machine whose clock has been wrong, with when that first was, in that order.
+    pub(crate) wrong_clocks: Vec<(usize, Moment)>,
     /// A hash of every packet and its time.
     pub(crate) fingerprint: u64,
     pub(crate) packets: u64,
@@ -61,6 +67,7 @@ enum Happening {
     News(usize, u32, LinkNews),
     Flushed(usize, u32),
     Fold(usize, u32),
+    Verdict(usize, u32, u64, Verdict),
     Packet(Packet),
     Arrival(Arrival),
 }
@@ -77,7 +84,9 @@ impl Cluster {
             arrivals: VecDeque::new(),
             application,
             tuning,
+            commit_disks: 3,
             random,
+            wrong_clocks: Vec::new(),
             fingerprint: 0,
             packets: 0,
         }
@@ -106,6 +115,7 @@ impl Cluster {
             flush_time: faults::USUAL_FLUSH_TIME,
             skew_ms: 0,
             has_power: true,
+            conduct: Default::default(),
             life: 0,
             process: None,
         });
@@ -147,6 +157,9 @@ impl Cluster {
             }
             Happening::Flushed(node, life) if lives(node, life) => self.end_flush(node),
             Happening::Fold(node, life) if lives(node, life) => self.fold(node),
+            Happening::Verdict(node, life, fingerprint, verdict) if self.life(node) == life => {
+                self.spread_verdict(node, fingerprint, verdict)
+            }
             Happening::Packet(packet) => self.deliver(packet),
             Happening::Arrival(arrival) => self.arrivals.push_back(arrival),
             _ => {}
@@ -192,6 +205,9 @@ impl Cluster {
         let sleep = core.turn(now, &mut effects);
         if core.spins > MAX_SPINS {
             self.arrivals.push_back(Arrival::Broken("idle", format!("lane {lane} of n{node} never sleeps")));
+        }
+        if self.catch_hang(node) {
+            return crate::trace::set_lane(None);
         }
         for effect in effects {
             match effect {

@@ -13,7 +13,8 @@ use crate::plan::Fault;
 use crate::trace::trace;
 use crate::workloads::Workload;
 
-const TOLERATED: usize = 2;
+/// With more wrong clocks than these, the median of a shard's would be wrong too.
+const MAX_WRONG_CLOCKS: usize = 2;
 const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
 const HARMS: [Harm; 8] =
     [Harm::Wipe, Harm::Wipe, Harm::Rewind, Harm::Rewind, Harm::TornLog, Harm::OldPages, Harm::BrokenStore, Harm::Rot];
@@ -27,6 +28,7 @@ pub(super) enum Sequel {
     ClearWeather,
     MendDisk(usize),
     MendClock(usize),
+    Upgrade(usize),
     Cool(usize),
     DeclareLost(usize),
     /// The next round of an ambush on these copies, and how many more follow.
@@ -37,8 +39,10 @@ pub(super) enum Sequel {
 
 impl<W: Workload> Storm<'_, W> {
     pub(super) fn strike(&mut self, fault: Fault, node: usize, lasts: Duration) {
+        let bad_clock = self.simulation.cluster.wrong_clocks.first().filter(|_| self.plan.has_one_bad_clock);
+        let node = bad_clock.filter(|_| fault == Fault::ClockJump).map_or(node, |&(bad, _)| bad);
         let loses_data = matches!(fault, Fault::Harm | Fault::Destroy);
-        let is_an_outage = !matches!(fault, Fault::Join | Fault::Heat);
+        let is_an_outage = !matches!(fault, Fault::Join | Fault::Heat | Fault::ClockJump | Fault::OldBuild);
         let counts = loses_data || (self.plan.is_gentle && is_an_outage);
         if self.simulation.destroyed.contains(&node) || (counts && !self.may_lose(node, lasts)) {
             return;
@@ -94,14 +98,20 @@ impl<W: Workload> Storm<'_, W> {
                 cluster.fill_disk(node, true);
                 Sequel::MendDisk(node)
             }
-            // With more wrong clocks than these, the median of a shard's would be wrong too.
-            Fault::ClockJump if self.wrong_clocks.len() >= TOLERATED => return,
+            Fault::ClockJump if self.wrong_clocks.len() >= MAX_WRONG_CLOCKS => return,
             Fault::ClockJump => {
                 cluster
                     .skew_clock(node, self.random.pick(&[300, 5000, 3_600_000, YEAR_MS]) * self.random.pick(&[-1, 1]));
-                self.simulation.clocks_right_since = Moment::NEVER;
+                if cluster.wrong_clocks.len() > 1 {
+                    self.simulation.clocks_right_since = Moment::NEVER;
+                }
                 self.wrong_clocks.push(node);
                 Sequel::MendClock(node)
+            }
+            Fault::Hang => return cluster.hang_once(node, Some("")),
+            Fault::OldBuild => {
+                cluster.feign_old_build(node, true);
+                Sequel::Upgrade(node)
             }
             Fault::Heat => {
                 cluster.claim_cpu_use(node, 0.95);
@@ -150,9 +160,10 @@ impl<W: Workload> Storm<'_, W> {
                 cluster.skew_clock(node, 0);
                 self.wrong_clocks.retain(|&other| other != node);
                 if self.wrong_clocks.is_empty() {
-                    self.simulation.clocks_right_since = now;
+                    self.simulation.clocks_right_since = self.simulation.clocks_right_since.min(now);
                 }
             }
+            Sequel::Upgrade(node) => cluster.feign_old_build(node, false),
             Sequel::Cool(node) => cluster.claim_cpu_use(node, 0.1),
             Sequel::DeclareLost(node) => {
                 let request = self.simulation.ask(asked, "lost", json!({"node": node_name(node)}));
@@ -216,7 +227,7 @@ impl<W: Workload> Storm<'_, W> {
         let is_back = |node| cluster.is_up(node) || destroyed.contains(&node);
         self.lost.retain(|&(node, until)| now < until || !is_back(node) || !cluster.has_caught_up(node));
         let until = self.lost.extract_if(.., |(other, _)| *other == node).map(|(_, until)| until).next();
-        let may = self.lost.len() < TOLERATED;
+        let may = self.lost.len() < self.plan.shape.tolerate.into();
         // The margin lets a restarted copy find out what its disk lacks.
         self.lost.extend(may.then(|| (node, (now + lasts + ms(500)).max(until.unwrap_or(now)))));
         may

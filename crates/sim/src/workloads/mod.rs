@@ -7,6 +7,7 @@ mod guild;
 mod harbor;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use loom_engine::Application;
 use loom_protocol::Path;
@@ -18,6 +19,7 @@ pub use self::emberfall::Emberfall;
 pub use self::grove::{Grove, GroveEvent, Step};
 pub use self::guild::{Guild, GuildEvent};
 pub use self::harbor::{Harbor, HarborEvent};
+pub use crate::cluster::UnaskedRun;
 pub use crate::outside::{Exchange, Feed, Request};
 use crate::verdict::Violation;
 
@@ -45,6 +47,14 @@ pub trait Workload {
     fn draw_context(&mut self) -> Path;
     /// Takes note that an event committed, so that later draws make sense.
     fn learn(&mut self, event: &Self::Event);
+    /// The timers that an event may set, each by a number of its own and with its wait.
+    fn timers_set(_: &Self::Event) -> Vec<(u64, Duration)> {
+        Vec::new()
+    }
+    /// The number of the timer, if this is the run of one.
+    fn timer_fired(_: &UnaskedRun) -> Option<u64> {
+        None
+    }
     /// The events that read the final state. `events` and `exchanges` are in step, and all have ended.
     fn closing_reads(&self, events: &[Self::Event], exchanges: &[Exchange]) -> Vec<Self::Event>;
     /// Holds all that was seen against the model. With `complete`, nothing may be still on its way.

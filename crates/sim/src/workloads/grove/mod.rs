@@ -6,6 +6,7 @@ mod checks;
 mod model;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use loom_engine::Application;
 use loom_protocol::{Encoding, Path, Payload};
@@ -13,7 +14,7 @@ use loom_units::Random;
 use serde_json::json;
 
 use self::model::{Branch, child_path};
-use super::{Exchange, Feed, Request, Workload};
+use super::{Exchange, Feed, Request, UnaskedRun, Workload};
 use crate::dice::Dice;
 use crate::verdict::Violation;
 
@@ -247,6 +248,26 @@ impl Workload for Grove {
     fn learn(&mut self, event: &GroveEvent) {
         // Replies come out of order, so the guess may refuse what the cluster did.
         let _ = self.guess.apply(event, &mut Vec::new());
+    }
+
+    fn timers_set(event: &GroveEvent) -> Vec<(u64, Duration)> {
+        let GroveEvent::Run(_, steps) = event else { return Vec::new() };
+        let (mut timers, mut steps) = (Vec::new(), Vec::from_iter(steps));
+        while let Some(step) = steps.pop() {
+            match step {
+                Step::Arm(id, wait_ms) => timers.push((*id, Duration::from_millis(*wait_ms))),
+                Step::Call(_, inner) | Step::Try(_, inner) | Step::Each(inner) => steps.extend(inner),
+                _ => {}
+            }
+        }
+        timers
+    }
+
+    fn timer_fired(run: &UnaskedRun) -> Option<u64> {
+        if run.method != "ring" {
+            return None;
+        }
+        run.args.to_value::<serde_json::Value>().ok()?["id"].as_u64()
     }
 
     fn closing_reads(&self, _: &[GroveEvent], _: &[Exchange]) -> Vec<GroveEvent> {

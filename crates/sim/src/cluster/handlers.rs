@@ -1,0 +1,168 @@
+//! Stands between a lane and its application: notes when timers and follow-ups run, and makes handlers fail as an old
+//! build's or a stuck one's would.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use loom_engine::{Application, Beacon, Failure, Placement, Scope, Undelivered, Verdict};
+use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
+use loom_units::Moment;
+
+use super::machine::Input;
+use super::{Cluster, Happening};
+use crate::dice::ms;
+use crate::trace::trace;
+
+/// How long a watchdog takes to suspect a handler, and to convict it.
+const SUSPECTED_AFTER: [Duration; 2] = [ms(250), ms(1250)];
+const CONVICTED_AFTER: Duration = ms(2000);
+
+/// One run of a timer's or a follow-up's handler, which need not have committed.
+#[derive(Clone, Debug)]
+pub struct UnaskedRun {
+    /// The true time.
+    pub at: Moment,
+    /// The method.
+    pub method: String,
+    /// Its arguments.
+    pub args: Payload,
+}
+
+/// What one machine's handlers have done, and are to do. It outlives the machine's processes.
+#[derive(Default)]
+pub(crate) struct Conduct {
+    runs: Vec<UnaskedRun>,
+    is_old_build: bool,
+    /// The next run of this method never returns. The empty name stands for any that no client asked for.
+    will_hang: Option<&'static str>,
+    /// The fingerprint of the run that has just hung.
+    has_hung: Option<u64>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct SharedConduct(Arc<Mutex<Conduct>>);
+
+impl SharedConduct {
+    fn get(&self) -> MutexGuard<'_, Conduct> {
+        self.0.lock().expect("no handler runs under this lock")
+    }
+
+    /// `application`, as a lane with this beacon is to see it.
+    pub(crate) fn govern(&self, application: Arc<dyn Application>, beacon: Arc<Beacon>) -> Arc<dyn Application> {
+        Arc::new(Governed { application, beacon, conduct: self.clone() })
+    }
+}
+
+struct Governed {
+    application: Arc<dyn Application>,
+    beacon: Arc<Beacon>,
+    conduct: SharedConduct,
+}
+
+impl Governed {
+    fn before(&self, scope: &Scope, method: &str, args: &Payload) -> Result<(), Failure> {
+        let is_unasked = scope.caller().subject.starts_with('/');
+        let mut conduct = self.conduct.get();
+        if is_unasked && conduct.is_old_build {
+            return Err(Failure::Refused(CallError::new(ErrorCode::UnknownEvent, "this build is old")));
+        }
+        if conduct.will_hang.take_if(|name| *name == method || (name.is_empty() && is_unasked)).is_some() {
+            let culprit = self.beacon.look().and_then(|sighting| self.beacon.culprit(sighting.run));
+            conduct.has_hung = Some(culprit.expect("a handler is running").fingerprint);
+            // Nothing of this turn leaves the process, so the result is never seen.
+            return Err(Failure::Unable("it hung".into()));
+        }
+        if is_unasked {
+            conduct.runs.push(UnaskedRun { at: crate::trace::time(), method: method.into(), args: args.clone() });
+        }
+        Ok(())
+    }
+}
+
+impl Application for Governed {
+    fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Result<Option<Path>, CallError> {
+        self.application.admit(caller, to, event, args)
+    }
+
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+        self.application.may_subscribe(caller, context)
+    }
+
+    fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
+        self.before(&scope, method, args)?;
+        self.application.invoke(scope, method, args)
+    }
+
+    fn report(&self, scope: Scope, undelivered: &Undelivered) -> Result<(), Failure> {
+        self.before(&scope, "report", &undelivered.args)?;
+        self.application.report(scope, undelivered)
+    }
+
+    fn placement(&self, kind: &str) -> Placement {
+        self.application.placement(kind)
+    }
+
+    fn schema(&self) -> String {
+        self.application.schema()
+    }
+
+    fn inspect(&self, scope: Scope) -> String {
+        self.application.inspect(scope)
+    }
+}
+
+impl Cluster {
+    /// Has every process that starts from now on run this build.
+    pub fn deploy(&mut self, application: Arc<dyn Application>) {
+        self.application = application;
+    }
+
+    /// Makes the node act as a build that lacks the method of every timer and follow-up, or stops doing so.
+    pub fn feign_old_build(&mut self, node: usize, is_old: bool) {
+        trace!("n{node}'s build is {}", if is_old { "old" } else { "new" });
+        self.machines[node].conduct.get().is_old_build = is_old;
+    }
+
+    /// Makes the node's next run of `method` hang, so that its watchdog convicts it. The empty name stands for any
+    /// timer or follow-up, and `None` for nothing.
+    pub fn hang_once(&mut self, node: usize, method: Option<&'static str>) {
+        self.machines[node].conduct.get().will_hang = method;
+    }
+
+    /// Every run so far of a timer's or a follow-up's handler, on any machine.
+    pub fn unasked_runs(&self) -> Vec<UnaskedRun> {
+        self.machines.iter().flat_map(|machine| machine.conduct.get().runs.clone()).collect()
+    }
+
+    /// If a handler has hung in the node's last turn, stops the node and sets its watchdog going.
+    pub(super) fn catch_hang(&mut self, node: usize) -> bool {
+        let Some(fingerprint) = self.machines[node].conduct.get().has_hung.take() else { return false };
+        trace!("a handler hangs at n{node}");
+        // It is as good as dead, but its ports stay open.
+        self.machines[node].has_power = false;
+        self.kill(node);
+        let (now, life) = (self.time(), self.life(node));
+        for wait in SUSPECTED_AFTER {
+            self.agenda.add(now + wait, Happening::Verdict(node, life, fingerprint, Verdict::Suspect));
+        }
+        self.agenda.add(now + CONVICTED_AFTER, Happening::Verdict(node, life, fingerprint, Verdict::Guilty));
+        true
+    }
+
+    /// Keeps a node whose handler has hung from restarting itself.
+    pub(crate) fn silence_watchdog(&mut self, node: usize) {
+        self.machines[node].life += 1;
+    }
+
+    pub(super) fn spread_verdict(&mut self, from: usize, fingerprint: u64, verdict: Verdict) {
+        trace!("n{from} finds a call {verdict:?}");
+        if verdict == Verdict::Guilty {
+            self.start(from);
+        }
+        for node in 0..self.size() {
+            if !self.network.routes[from][node].is_cut {
+                self.tell_lanes(node, || Input::Verdict(fingerprint, verdict));
+            }
+        }
+    }
+}
