@@ -31,7 +31,7 @@ pub trait Application: Send + Sync {
 
     /// Tells the sender's handler that one of its follow-ups was rejected. Called like [`Self::invoke`].
     ///
-    /// After a failure the follow-up is kept as a dead letter, with the failure's message as the reason.
+    /// After a rejection the follow-up is kept as a dead letter, with the rejection's message as the reason.
     fn report(&self, scope: Scope, undelivered: &Undelivered) -> Result<(), Failure>;
 
     /// Where the author wants contexts of this kind.

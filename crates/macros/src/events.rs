@@ -32,6 +32,10 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
     let admissions = each(&admission);
     let descriptions = each(&description);
     let invocations = each(&|method| callable(method).then(|| invocation(context, method)));
+    let names = each(&|method| {
+        let name = method.name();
+        callable(method).then(|| quote!(#name => true,))
+    });
     let references = each(&|method| callable(method).then(|| reference(context, method)));
     let calls = each(&|method| callable(method).then(|| call(method)));
     let reports = reports(context, &methods);
@@ -70,6 +74,13 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
                     match __method {
                         #(#invocations)*
                         _ => ::std::result::Result::Err(::loom::generated::unknown_event::<Self>(__method)),
+                    }
+                }
+
+                fn has_method(__method: &str) -> bool {
+                    match __method {
+                        #(#names)*
+                        _ => false,
                     }
                 }
 

@@ -13,12 +13,14 @@ struct Yard {
     count: Counter,
     noise: Outputs<String>,
     vaults: Children<Vault>,
+    visits: Counter,
 }
 
 /// Has no access rules, so players can do nothing with it.
 #[loom::context(owner = Yard)]
 struct Vault {
     secrets: Outputs<String>,
+    hoard: Value<String>,
 }
 
 #[loom::events]
@@ -51,6 +53,42 @@ impl Yard {
     #[event]
     fn build(&self, name: Name) {
         self.vaults.get_or_create(&name);
+    }
+
+    /// Creates a vault that holds so many bytes.
+    #[event]
+    fn fill(&self, name: Name, bytes: u32) {
+        self.vaults.get_or_create(&name).hoard(bytes);
+    }
+
+    /// Empties a vault, if it exists, and counts the visit.
+    #[event]
+    fn visit(&self, name: Name) {
+        if let Some(vault) = self.vaults.get(&name) {
+            vault.hoard(0);
+        }
+        self.visits.add(1);
+    }
+
+    /// Sets a timer for a visit.
+    #[event]
+    fn visit_later(&self, cx: &Cx<Self>, name: Name, ms: u64) {
+        cx.timer(&name).after(std::time::Duration::from_millis(ms)).visit(name.clone());
+    }
+
+    /// Says how many visits there have been.
+    #[event(read_only)]
+    fn visits(&self) -> i64 {
+        self.visits.get()
+    }
+
+    /// Counts, and then computes for ever.
+    #[event]
+    fn spin(&self) {
+        self.add_one();
+        loop {
+            std::hint::spin_loop();
+        }
     }
 
     /// Counts, and then refuses.
@@ -94,6 +132,11 @@ impl Vault {
     #[event]
     fn tell(&self, secret: String) {
         self.secrets.emit(secret);
+    }
+
+    #[internal]
+    fn hoard(&self, bytes: u32) {
+        self.hoard.set("a".repeat(bytes as usize));
     }
 }
 

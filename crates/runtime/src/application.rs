@@ -13,6 +13,8 @@ use crate::fields::{FieldVisitor, inspect_names};
 use crate::invocation::{Invocation, Mode, flatten};
 use crate::{Applicant, Context, Root, Undelivered, finding, schema};
 
+/// Starts the names of Loom's own methods, which every build has.
+const RESERVED: &str = "loom.";
 /// Tells a context on another shard that it has just been created.
 pub(crate) const CREATED: &str = "loom.created";
 
@@ -42,6 +44,7 @@ struct Kind {
     may_find: fn(Applicant<'_>) -> bool,
     admit: fn(Applicant<'_>, &str, &Payload) -> Admission,
     invoke: fn(&Scope, &str, &Payload) -> Invocation,
+    has_method: fn(&str) -> bool,
     report: fn(&Scope, &Undelivered) -> Option<Invocation>,
     inspect: fn(&Scope) -> serde_json::Value,
 }
@@ -57,6 +60,7 @@ impl Kind {
             may_find: C::may_find,
             admit: C::admit_event,
             invoke: invoke::<C>,
+            has_method: C::has_method,
             report: C::report_rejection,
             inspect: inspect::<C>,
         }
@@ -100,14 +104,30 @@ impl Kinds {
         Ok(Some(wanted.bucket()))
     }
 
+    /// Fails unless this build could have sent the follow-up. If not, it may also lack the `#[on_rejected]` method.
+    fn check_acquaintance(&self, sender: &Path, undelivered: &Undelivered) -> Result<(), CallError> {
+        let (receiver, method) = (undelivered.to(), undelivered.event());
+        if method.starts_with(RESERVED) {
+            return Ok(());
+        }
+        self.at(sender).ok_or_else(|| no_events(sender))?;
+        if self.at(receiver).is_some_and(|kind| (kind.has_method)(method)) {
+            return Ok(());
+        }
+        Err(CallError::new(ErrorCode::UnknownEvent, format!("this build has no method `{method:.64}` for {receiver}")))
+    }
+
     /// Tells the context at `scope` that its follow-up was rejected. If this fails, the engine keeps a dead letter.
     fn return_to_sender(&self, scope: &Scope, undelivered: &Undelivered) -> Invocation {
         let sender = scope.path();
         if !scope.exists(&sender) {
             return Ok(Err(unhandled("its sender is gone")));
         }
-        let report = self.at(&sender).and_then(|kind| (kind.report)(scope, undelivered));
-        report.unwrap_or_else(|| Ok(Err(unhandled("its sender has no `#[on_rejected]` method for it"))))
+        if let Some(invocation) = self.at(&sender).and_then(|kind| (kind.report)(scope, undelivered)) {
+            return invocation;
+        }
+        self.check_acquaintance(&sender, undelivered)?;
+        Ok(Err(unhandled("its sender has no `#[on_rejected]` method for it")))
     }
 }
 

@@ -67,6 +67,8 @@ pub trait Events: Sized + 'static {
     #[doc(hidden)]
     fn invoke_method(scope: &Scope, method: &str, args: &Payload, mode: Mode) -> Invocation;
     #[doc(hidden)]
+    fn has_method(method: &str) -> bool;
+    #[doc(hidden)]
     fn report_rejection(scope: &Scope, undelivered: &Undelivered) -> Option<Invocation>;
     #[doc(hidden)]
     fn describe_events(events: &mut EventSchemas<'_>);

@@ -61,6 +61,7 @@ impl<W: Workload> Simulation<W> {
         let mut random = Random(seed);
         crate::trace::set_time(Moment(0));
         let mut cluster = Cluster::new(W::application(), shape.tuning.clone(), shape.latency, random.fork());
+        cluster.seeds = cluster.seeds.min(shape.lanes.len());
         cluster.commit_disks = usize::from(shape.tolerate) + 1;
         shape.lanes.iter().for_each(|&lanes| _ = cluster.add_node(lanes));
         let mut simulation = Self {
@@ -97,6 +98,11 @@ impl<W: Workload> Simulation<W> {
     pub fn add_client(&mut self, pinned: Option<usize>) -> usize {
         self.clients.push(Client::new(self.clients.len(), pinned, self.random.fork()));
         self.clients.len() - 1
+    }
+
+    /// Sets how far ahead a client dates its calls.
+    pub fn skew_client(&mut self, client: usize, skew_ms: i64) {
+        self.clients[client].skew_ms = skew_ms;
     }
 
     /// Has a client send an event, behind its earlier ones.

@@ -20,7 +20,7 @@ pub(crate) struct Map {
     me: ShardId,
     routes: BTreeMap<Path, Route>,
     /// Rises when a subtree is given away, so that resident pages know to check that they are still owned.
-    pub(super) version: u32,
+    pub(crate) version: u32,
 }
 
 /// A subtree, less some of the subtrees within it.

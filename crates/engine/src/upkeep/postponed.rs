@@ -16,6 +16,7 @@ use super::courier::LineId;
 use super::{FollowUp, Hint};
 use crate::events::{Job, Origin};
 use crate::run::Lent;
+use crate::state::Map;
 use crate::state::layout::decode;
 use crate::{Engine, Response, Wait};
 
@@ -49,6 +50,8 @@ pub(crate) struct Postponed {
     entries: BTreeMap<Task, Entry>,
     by_time: BTreeSet<(Moment, Task)>,
     next_warning: Moment,
+    /// The version of the shard's map by which all entries are this shard's.
+    map_version: u32,
 }
 
 impl Postponed {
@@ -94,6 +97,23 @@ impl Postponed {
         self.entries.insert(task, Entry { context, method, reason, since, is_being_tried: false, until });
     }
 
+    /// Takes out the tasks of contexts that have moved to another shard.
+    fn take_departed(&mut self, map: &Map) -> Vec<Task> {
+        if std::mem::replace(&mut self.map_version, map.version) == map.version {
+            return Vec::new();
+        }
+        let has_left = |task: &Task, entry: &mut Entry| match task {
+            Task::Timer(_) => !map.owns(&entry.context),
+            Task::FollowUps((sender, _)) => !map.owns(sender),
+        };
+        let mut departed = Vec::new();
+        for (task, entry) in self.entries.extract_if(.., has_left) {
+            self.by_time.remove(&(entry.until, task.clone()));
+            departed.push(task);
+        }
+        departed
+    }
+
     /// Ends the first pause or try, and returns the task if that is now to be tried.
     fn advance(&mut self, now: Moment) -> Option<Task> {
         let (_, task) = self.by_time.pop_first()?;
@@ -136,16 +156,25 @@ impl Engine {
 
     /// Has those tried again whose pause is over. Returns whether there are more.
     pub(crate) fn resume_postponed(&mut self) -> bool {
+        // Trying these is what clears their hints from this shard's agenda.
+        for task in self.postponed.take_departed(&self.state.map) {
+            self.resume(task);
+        }
         for _ in 0..RESUMED_PER_TURN {
             if self.now.moment < self.postponed.deadline() {
                 return false;
             }
-            match self.postponed.advance(self.now.moment) {
-                Some(Task::Timer(hint)) => self.agenda.put_back(hint),
-                Some(Task::FollowUps(id)) => self.couriers.activate(id),
-                None => {}
+            if let Some(task) = self.postponed.advance(self.now.moment) {
+                self.resume(task);
             }
         }
         true
+    }
+
+    fn resume(&mut self, task: Task) {
+        match task {
+            Task::Timer(hint) => self.agenda.put_back(hint),
+            Task::FollowUps(id) => self.couriers.activate(id),
+        }
     }
 }

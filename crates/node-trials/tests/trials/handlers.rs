@@ -66,3 +66,10 @@ fn a_handler_that_never_returns_is_named_and_stops_only_one_node() {
 fn a_lone_node_remembers_a_handler_that_never_returned() {
     check_a_hang(Trial::insecure(1));
 }
+
+#[test]
+fn a_handler_that_computes_for_ever_is_convicted_like_one_that_sleeps() {
+    let trial = Trial::insecure(1);
+    let spin = trial.socket(0, "spinner").prepare("/", "spin", json!({}));
+    assert_eq!(code(&retry_everywhere(&trial, &spin)), "handler_failed");
+}

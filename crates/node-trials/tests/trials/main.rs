@@ -6,6 +6,7 @@ mod damage;
 mod handlers;
 mod hogs;
 mod interface;
+mod mishaps;
 mod security;
 mod starting;
 mod support;

@@ -50,6 +50,8 @@ pub struct Cluster {
     arrivals: VecDeque<Arrival>,
     application: Arc<dyn Application>,
     tuning: Tuning,
+    /// How many of the first nodes every node is told of.
+    pub(crate) seeds: usize,
     /// "Committed means flushed to disk on three machines", or on fewer if the cluster was founded to tolerate less.
     pub(crate) commit_disks: usize,
     random: Random,
@@ -84,6 +86,7 @@ impl Cluster {
             arrivals: VecDeque::new(),
             application,
             tuning,
+            seeds: SEEDS,
             commit_disks: 3,
             random,
             wrong_clocks: Vec::new(),
@@ -102,7 +105,7 @@ impl Cluster {
             peer_address: format!("{name}:7800"),
             machine: name.clone(),
             zone: None,
-            seeds: (0..SEEDS).map(|seed| format!("{}:7800", node_name(seed))).collect(),
+            seeds: (0..self.seeds).map(|seed| format!("{}:7800", node_name(seed))).collect(),
             lanes,
             nonce: 0,
             name,

@@ -27,6 +27,8 @@ pub(crate) struct Client {
     /// All its exchanges, by `seq` from 1.
     places: Vec<usize>,
     sends_acks: bool,
+    /// How far ahead it dates its calls.
+    pub(crate) skew_ms: i64,
     refusals: u32,
     random: Random,
 }
@@ -40,6 +42,7 @@ impl Client {
             outbox: Outbox::default(),
             places: Vec::new(),
             sends_acks: pinned.is_none() && !random.one_in(3),
+            skew_ms: 0,
             refusals: 0,
             random,
         }
@@ -91,7 +94,8 @@ impl Client {
         while let Some(sending) = self.outbox.poll_send(now) {
             let exchange = &mut exchanges[sending.call.0];
             if sending.is_first {
-                (exchange.sent, exchange.at) = (now, EPOCH_MS + now.0 / 1_000_000);
+                exchange.sent = now;
+                exchange.at = (EPOCH_MS + now.0 / 1_000_000).saturating_add_signed(self.skew_ms);
             }
             sending.call.1 = Some(now);
             tracing::info!(target: "calls", "on {connection:?} goes {exchange}");
@@ -132,7 +136,8 @@ impl Client {
             }
             return Ok(None);
         }
-        let may_expire = exchange.sent < may_expire_before || (self.sends_acks && seq <= self.outbox.ack());
+        let may_expire =
+            exchange.sent < may_expire_before || self.skew_ms < 0 || (self.sends_acks && seq <= self.outbox.ack());
         let is_fair = error.is_none_or(|error| match error.code {
             ErrorCode::BadRequest | ErrorCode::UnknownEvent => exchange.request.is_malformed,
             code => code == ErrorCode::Expired && may_expire,

@@ -3,12 +3,15 @@
 //! Every script ends with `finish`, so all of the simulator's checks apply on top of its own assertions.
 
 mod backups;
+mod belfry;
+mod clocks;
 mod every_step;
 mod follow_ups;
 mod found;
 mod moves;
 mod operations;
 mod outputs;
+mod postponing;
 mod retries;
 mod spanning;
 mod stage;

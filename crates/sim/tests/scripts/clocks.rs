@@ -1,0 +1,111 @@
+//! One wrong clock fires no timer early and leaves no call `expired`, however few other clocks there are.
+
+use loom_sim::{Shape, Violation};
+use serde_json::json;
+
+use crate::belfry::*;
+use crate::stage::{Verdict, ms};
+
+const DAY_MS: i64 = 86_400_000;
+
+/// So many nodes of two lanes, of which the last `down` have been off for long enough to be forgotten. The north tower
+/// is on node 0.
+fn town_of(nodes: usize, tolerate: u8, down: usize) -> Result<Town, Violation> {
+    let mut town = town(&Shape { lanes: vec![2; nodes], tolerate, ..Shape::of(nodes) }, &[NORTH])?;
+    for node in nodes - down..nodes {
+        town.cluster.kill(node);
+    }
+    town.run_for(ms(12_000))?;
+    Ok(town)
+}
+
+/// Sets one timer before the clock goes wrong and one meanwhile, and sends a call that is dated by the wrong clock.
+fn check(mut town: Town, node: usize, skew_ms: i64, restarts: &[usize]) -> Verdict {
+    let case = format!("of {} nodes, n{node} is off by {skew_ms} and {restarts:?} restart", town.cluster.size());
+    result(&mut town, NORTH, "arm", json!({"method": "before", "ms": 60_000}))?;
+    let first_set = town.cluster.time();
+    for &node in restarts {
+        town.cluster.kill(node);
+    }
+    town.cluster.skew_clock(node, skew_ms);
+    for &node in restarts {
+        town.cluster.start(node);
+    }
+    town.run_for(ms(8000))?;
+
+    result(&mut town, NORTH, "arm", json!({"method": "meanwhile", "ms": 60_000}))?;
+    let liar = town.add_client(None);
+    town.skew_client(liar, skew_ms / 24 * 23);
+    town.submit(liar, (NORTH, "diary", json!({})));
+    town.run_for(ms(4000))?;
+
+    town.cluster.skew_clock(node, 0);
+    town.run_for(ms(59_000) - (town.cluster.time() - first_set))?;
+    assert_eq!(diary(&mut town, NORTH)?, json!([]), "{case}");
+    town.run_for(ms(8500))?;
+    assert_eq!(diary(&mut town, NORTH)?, json!(["before"]), "{case}");
+    town.run_for(ms(4000))?;
+    assert_eq!(diary(&mut town, NORTH)?, json!(["before", "meanwhile"]), "{case}");
+    Ok(())
+}
+
+#[test]
+fn a_clock_that_jumps_does_no_harm_with_any_number_of_others() -> Verdict {
+    for (nodes, tolerate, down) in [(1, 0, 0), (2, 0, 0), (3, 1, 0), (3, 1, 1), (5, 2, 1), (5, 2, 2)] {
+        for node in 0..(nodes - down).min(2) {
+            for skew_ms in [DAY_MS, -DAY_MS] {
+                check(town_of(nodes, tolerate, down)?, node, skew_ms, &[])?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_does_one_that_is_wrong_when_its_node_starts_and_only_one_other_is_heard() -> Verdict {
+    for (nodes, tolerate, down) in [(2, 0, 0), (3, 1, 1)] {
+        for restarts in [&[0][..], &[0, 1]] {
+            for (node, skew_ms) in [(0, DAY_MS), (0, -DAY_MS), (1, DAY_MS), (1, -DAY_MS)] {
+                check(town_of(nodes, tolerate, down)?, node, skew_ms, restarts)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lone_node_that_starts_with_its_clock_ahead_refuses_nothing_afterwards() -> Verdict {
+    let mut town = town_of(1, 0, 0)?;
+    diary(&mut town, NORTH)?;
+    town.run_for(ms(3000))?;
+    town.cluster.kill(0);
+    town.cluster.skew_clock(0, DAY_MS);
+    town.cluster.start(0);
+    let liar = town.add_client(None);
+    town.skew_client(liar, DAY_MS / 24 * 23);
+    town.submit(liar, (NORTH, "diary", json!({})));
+    town.run_for(ms(10_000))?;
+    town.cluster.skew_clock(0, 0);
+    town.run_for(ms(200))?;
+    diary(&mut town, NORTH).map(drop)
+}
+
+#[test]
+fn timers_that_are_set_while_a_lone_node_doubts_a_true_step_are_not_early() -> Verdict {
+    let mut town = town_of(1, 0, 0)?;
+    town.cluster.kill(0);
+    town.cluster.skew_clock(0, -DAY_MS);
+    town.cluster.start(0);
+    town.run_for(ms(3000))?;
+    town.cluster.skew_clock(0, 0);
+    town.run_for(ms(1000))?;
+    result(&mut town, NORTH, "arm", json!({"method": "once", "ms": 700_000}))?;
+    result(&mut town, SOUTH, "repeat", json!({"ms": 100_000}))?;
+    town.run_for(ms(695_000))?;
+    assert_eq!(diary(&mut town, NORTH)?, json!([]));
+    assert_eq!(diary(&mut town, SOUTH)?, json!(vec!["chimed"; 6]));
+    town.run_for(ms(10_000))?;
+    assert_eq!(diary(&mut town, NORTH)?, json!(["once"]));
+    assert_eq!(diary(&mut town, SOUTH)?, json!(vec!["chimed"; 7]));
+    Ok(())
+}
