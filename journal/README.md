@@ -41,6 +41,8 @@ Entries tell what was known when they were written, so their figures are of that
 - [State that outlives its code](state-outlives-code.md): versions and upgrades of stored state.
 - [Finding a context by name](finding-by-name.md): a directory whose changes commute.
 - [Timers and rolling upgrades, measured](timers-and-upgrades-measured.md): lateness, and an upgrade under load.
+- [Wrong clocks](wrong-clocks.md): a time that only a majority moves, and timers that are early by neither of two clocks.
+- [Postponing instead of failing](postponing.md): what the watchdog may count, and timers and follow-ups that meet an old build.
 - [The codecs](codecs.md): JSON and binary, and the parser that was not worth keeping.
 - [Order and failover in the clients](client-order-and-failover.md): sending again without reordering.
 - [The ends of subscriptions](ends-of-subscriptions.md): telling a context from the next one at its path.

@@ -38,7 +38,8 @@ way in, and all pass through `clear_to_run`; so a full batch is one more thing t
 - Retry records are bounded by time alone. A client that never acknowledges large results makes its home's page as large
   as ten minutes of them, and a page is loaded and checkpointed whole.
 - The time before which ids are `expired` is one for each shard, and a move raises the destination's to the source's.
-  That can refuse calls after most clocks were wrong, and never applies one twice.
+  [One wrong clock no longer sets it](wrong-clocks.md). It can still refuse calls after most clocks, or a lone node's, were ahead for a
+  whole window, and never applies one twice.
 
 ## The witness's dials
 

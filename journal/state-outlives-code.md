@@ -12,6 +12,7 @@
   state, and would write `silver` beside the upgraded `copper`. A wrong answer is worse than a lookup.
 - **An old build rejects upgraded state** with `handler_failed`. Answering `unavailable` would hide a rolling upgrade
   better, but after a rollback a client would repeat the call for ever, with its later events stuck behind it.
+  Timers and follow-ups [wait instead](postponing.md).
 - **A bounded list's slots carry their entries' numbers.** With the number implied by the slot, changing `N` would
   have misnumbered every entry. It costs a few bytes a push.
 

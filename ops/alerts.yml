@@ -86,6 +86,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A timer's event was rejected at {{ $labels.instance }}."
+      - alert: LoomWorkPostponed
+        expr: loom_postponed > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Timers or follow-ups at {{ $labels.instance }} wait for a build that can run them."
       - alert: LoomSocketsRunningOut
         expr: loom_websockets / loom_connection_limit > 0.8
         for: 5m

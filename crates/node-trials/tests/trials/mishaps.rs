@@ -13,6 +13,8 @@ use tempfile::TempDir;
 
 use crate::support::{PROGRAM, Trial, eventually};
 
+/// Together they are far larger than the page store's cache.
+const VAULTS: u32 = 250;
 const HOUR_S: i64 = 3600;
 /// Well over the time that a handler may take.
 const STALL_S: i64 = 3;
@@ -62,10 +64,10 @@ impl Mishaps {
     fn with_cold_vaults() -> Self {
         let mut this = Self::start(1);
         let mut socket = this.trial.socket(0, "builder");
-        for vault in 0..100 {
+        for vault in 0..VAULTS {
             assert_ok(&socket.call("fill", json!({"name": vault.to_string(), "bytes": 64 << 10})));
         }
-        eventually("a checkpoint", || this.trial.metric("loom_pages_written_total") >= 50.0);
+        eventually("a checkpoint", || this.trial.metric("loom_pages_written_total") >= 200.0);
         this.trial.cluster.terminate(0).unwrap();
         this.trial.cluster.restart(0).unwrap();
         this.trial.cluster.await_health().unwrap();
@@ -88,14 +90,17 @@ fn a_slow_read_neither_rejects_a_call_nor_spends_a_timer() {
     let mut socket = mishaps.trial.socket(0, "visitor");
     assert_eq!(socket.count(), 1);
 
-    mishaps.order(0, Order::Stall, STALL_S);
-    assert_ok(&socket.call("visit", json!({"name": "10"})));
-    assert!(mishaps.has_stalled(0), "the vault was not read from the disk");
-
-    assert_ok(&socket.call("visit_later", json!({"name": "30", "ms": 1000})));
-    mishaps.order(0, Order::Stall, STALL_S);
-    eventually("the timer", || socket.call("visits", json!({}))["ok"] == 2);
-    assert!(mishaps.has_stalled(0), "the vault was not read from the disk");
+    // Some vaults may be in that cache, so visits go on until one has met the slow read.
+    let mut visits = 0;
+    for event in ["visit", "visit_later"] {
+        mishaps.order(0, Order::Stall, STALL_S);
+        while !mishaps.has_stalled(0) {
+            assert!(visits < VAULTS, "no vault was read from the disk");
+            assert_ok(&socket.call(event, json!({"name": visits.to_string(), "ms": 0})));
+            visits += 1;
+            eventually("the visit", || socket.call("visits", json!({}))["ok"] == visits);
+        }
+    }
     assert_eq!(mishaps.trial.metric("loom_hung_calls"), 0.0);
 }
 
