@@ -9,7 +9,7 @@ use loom_sim::{Shape, Simulation, Violation};
 use loom_units::Random;
 use serde_json::{Value, json};
 
-use crate::stage::{Verdict, ms};
+use crate::stage::{Script, Verdict, ms};
 
 pub(crate) const NORTH: &str = "/tower:north";
 pub(crate) const SOUTH: &str = "/tower:south";
@@ -260,9 +260,16 @@ pub(crate) fn town(shape: &Shape, contexts: &[&str]) -> Result<Town, Violation> 
     Ok(town)
 }
 
+/// Sends an event through node 0, since an old build's gateway would not know it.
+pub(crate) fn call(town: &mut Town, to: &'static str, event: &'static str, args: Value) -> Result<Outcome, Violation> {
+    let client = town.add_client(Some(0));
+    let ticket = town.submit(client, (to, event, args));
+    town.reply(ticket)
+}
+
 /// The result of an event that must commit.
 pub(crate) fn result(town: &mut Town, to: &'static str, event: &'static str, args: Value) -> Result<Value, Violation> {
-    match town.call((to, event, args))? {
+    match call(town, to, event, args)? {
         Outcome::Ok(_, result) => Ok(result.to_value().unwrap()),
         other => panic!("{event} at {to} got {other:?}"),
     }

@@ -67,7 +67,7 @@ fn a_timer_waits_for_the_build_of_a_shard_that_it_calls_and_a_client_does_not() 
     town.run_for(ms(5000))?;
     assert_eq!(postponed(&mut town)?, ["pull"]);
     assert_eq!(diary(&mut town, NORTH)?, json!([]));
-    let outcome = town.call((NORTH, "pull", json!({})))?;
+    let outcome = call(&mut town, NORTH, "pull", json!({}))?;
     assert!(matches!(outcome, Outcome::Rejected(_, why) if why.code == "handler_failed"));
 
     roll(&mut town, &[2], false)?;
@@ -83,8 +83,7 @@ fn follow_ups_and_their_reports_wait_for_the_new_build_in_order() -> Verdict {
     roll(&mut town, &[1], true)?;
     result(&mut town, NORTH, "write", json!({"to": SOUTH, "numbers": [2, 3, 4, 5]}))?;
     town.run_for(ms(10_000))?;
-    let client = town.add_client(Some(0));
-    town.submit(client, (NORTH, "write", json!({"to": SOUTH, "numbers": [6]})));
+    result(&mut town, NORTH, "write", json!({"to": SOUTH, "numbers": [6]}))?;
     assert_eq!(postponed(&mut town)?, ["receive"]);
     assert!(town.cluster.unasked_runs().len() < 25, "they are tried too often");
 
@@ -135,7 +134,7 @@ fn a_conviction_rejects_the_clients_call_and_holds_for_no_other_caller() -> Verd
     for (node, method) in [(0, "pull"), (2, "^toll")] {
         let mut town = spread_town()?;
         town.cluster.hang_once(node, Some(method));
-        let outcome = town.call((NORTH, "pull", json!({})))?;
+        let outcome = call(&mut town, NORTH, "pull", json!({}))?;
         assert!(matches!(outcome, Outcome::Rejected(_, why) if why.code == "handler_failed"), "{method}");
         result(&mut town, NORTH, "arm", json!({"method": "pull", "ms": 100}))?;
         town.run_for(ms(3000))?;
