@@ -7,6 +7,8 @@ use loom::{Caller, Path, Role};
 use loom_engine::Standalone;
 use loom_protocol::{Encoding, Outcome, Payload};
 
+use crate::name;
+
 const ENCODINGS: [Encoding; 2] = [Encoding::Json, Encoding::Binary];
 const RAW_JSON: &str = "$serde_json::private::RawValue";
 
@@ -99,6 +101,54 @@ impl Wall {
     fn ignore(&self, _value: Json) {}
 }
 
+#[loom::context]
+struct Trunk {
+    twigs: Children<Twig>,
+}
+
+#[loom::context(owner = [Trunk, Self], kind = "t")]
+struct Twig {
+    twigs: Children<Self>,
+}
+
+#[loom::events]
+impl Trunk {
+    #[internal]
+    fn grow(&self, more: u32) {
+        self.twigs.get_or_create(&name("a")).grow(more + 1);
+    }
+
+    #[internal]
+    fn graft(&self, cx: &Cx<Self>) {
+        let parcel = self.twigs.get_or_create(&name("a")).cut(cx.address().child(&name("b")));
+        assert!(self.twigs.get_or_create(&name("b")).take(parcel.unwrap()));
+    }
+}
+
+#[loom::events]
+impl Twig {
+    #[internal]
+    fn grow(&self, more: u32) {
+        if more > 0 {
+            self.twigs.get_or_create(&name("a")).grow(more - 1);
+        }
+    }
+
+    #[internal]
+    fn cut(&self, to: Address<Self>) -> Option<Parcel<Self>> {
+        self.twigs.detach(&name("a"), &to)
+    }
+
+    #[internal]
+    fn take(&self, parcel: Parcel<Self>) -> bool {
+        self.twigs.attach(parcel).is_ok()
+    }
+}
+
+fn with_a_lanes_stack(test: fn()) {
+    std::thread::Builder::new().stack_size(64 << 20).spawn(test).unwrap().join().unwrap();
+}
+
 fn nested(levels: usize) -> Json {
     (0..levels).fold(json!(0), |inner, _| Json::Array(vec![inner]))
 }
@@ -133,15 +183,24 @@ fn variants_count_as_levels() {
 
 #[test]
 fn recursion_that_takes_no_input_ends() {
-    // A lane's stack is as large.
-    let lane = std::thread::Builder::new().stack_size(64 << 20).spawn(|| {
+    with_a_lanes_stack(|| {
         for encoding in ENCODINGS {
             assert_eq!(call_in(encoding, "walk", &json!({"_list": 5})), Err("bad_request".into()));
             assert_eq!(call_in(encoding, "walk", &json!({"_term": "x"})), Err("bad_request".into()));
             assert_eq!(call_in(encoding, "walk", &json!({"_list": null, "_term": 5})), Ok(json!({})));
         }
     });
-    lane.unwrap().join().unwrap();
+}
+
+#[test]
+fn a_parcel_of_the_deepest_tree_crosses_shards() {
+    with_a_lanes_stack(|| {
+        let tree = Sandbox::<Trunk>::new();
+        // With the two above them, these make a path of 700 bytes.
+        tree.root().grow(173);
+        tree.root().graft();
+        tree.at::<Twig>(&format!("/t:b{}", "/t:a".repeat(174))).grow(0);
+    });
 }
 
 #[test]
