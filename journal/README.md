@@ -44,6 +44,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Wrong clocks](wrong-clocks.md): a time that only a majority moves, and timers that are early by neither of two clocks.
 - [Postponing instead of failing](postponing.md): what the watchdog may count, and timers and follow-ups that meet an old build.
 - [The codecs](codecs.md): JSON and binary, and the parser that was not worth keeping.
+- [Values that come back as they were](values-and-nesting.md): `Some(())`, limits on nesting, and recursion that takes no input.
 - [Order and failover in the clients](client-order-and-failover.md): sending again without reordering.
 - [The ends of subscriptions](ends-of-subscriptions.md): telling a context from the next one at its path.
 - [Reconnect storms](reconnect-storms.md): thousands of sockets on a starved network, and the gaps that they got.
@@ -60,4 +61,5 @@ Entries tell what was known when they were written, so their figures are of that
 - [What three readings found](review-findings.md): input that the simulator never makes.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and what a cluster does when it is full.
+- [Testing the alerts](testing-the-alerts.md): an alert that could never fire, and why a test of names missed it.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.

@@ -110,6 +110,12 @@ impl Yard {
         number
     }
 
+    /// Takes this long.
+    #[event]
+    fn dawdle(&self, ms: u64) {
+        std::thread::sleep(std::time::Duration::from_millis(ms));
+    }
+
     /// Counts, and then never returns.
     #[event]
     fn hang(&self) {

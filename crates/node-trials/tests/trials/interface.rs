@@ -97,6 +97,21 @@ fn nodes_of_several_lanes_serve_through_cuts_and_restarts() {
 }
 
 #[test]
+fn every_metric_has_help_under_its_own_name_and_histograms_end_at_infinity() {
+    let trial = Trial::insecure(1);
+    trial.socket(0, "c").count();
+    let page = trial.http("GET /metrics", None, "").body;
+    for sample in page.lines().filter(|line| !line.starts_with('#')) {
+        let (name, rest) = sample.split_at(sample.find([' ', '{']).unwrap());
+        let histogram = ["_bucket", "_sum", "_count"].iter().find_map(|part| name.strip_suffix(part));
+        assert!(page.contains(&format!("# HELP {} ", histogram.unwrap_or(name))), "{name}");
+        if let Some(histogram) = name.strip_suffix("_count") {
+            assert!(page.contains(&format!("{histogram}_bucket{{le=\"+Inf\"}}{rest}\n")), "{histogram}");
+        }
+    }
+}
+
+#[test]
 fn the_board_and_the_alerts_use_only_metrics_that_exist() {
     let page = Trial::insecure(1).http("GET /metrics", None, "").body;
     let users = [include_str!("../../../../ops/alerts.yml"), include_str!("../../../../ops/grafana.json")].concat();

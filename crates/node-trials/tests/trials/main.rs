@@ -7,6 +7,8 @@ mod handlers;
 mod hogs;
 mod interface;
 mod mishaps;
+#[cfg(feature = "prometheus")]
+mod monitoring;
 mod security;
 mod starting;
 mod support;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
@@ -12,7 +12,7 @@ use crate::figures::{LaneFigures, Latencies};
 use crate::node::Node;
 use crate::{clock, convictions, logging};
 
-pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(super) const CONTENT_TYPE: &str = prometheus_text::CONTENT_TYPE;
 
 /// Reads one lane's part of a figure.
 type Part = fn(&LaneFigures) -> u64;
@@ -64,7 +64,7 @@ pub(super) fn render(node: &Node) -> String {
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Snapshot::of(node)));
     let mut page = String::new();
-    text::encode(&mut page, &registry).expect("writing to a string can't fail");
+    prometheus_text::encode(&mut page, &registry).expect("writing to a string can't fail");
     page
 }
 
@@ -143,7 +143,7 @@ impl Collector for Snapshot {
         let fine: Vec<_> = self.latency.buckets().collect();
         let mut buckets: Vec<_> = fine.as_chunks().0.iter().map(|[low, high]| (high.0, low.1 + high.1)).collect();
         if let Some((bound, _)) = buckets.last_mut() {
-            *bound = f64::MAX;
+            *bound = f64::INFINITY;
         }
         let help = "From reading a call to sending its reply.";
         out.encode_descriptor("loom_call_duration_seconds", help, None, MetricType::Histogram)?
