@@ -8,6 +8,7 @@ use std::time::Duration;
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, Now, Random, ShardId};
 
+use crate::events::records::{Effort, Reclaimer};
 use crate::events::{Heat, Intake, Job, Jobs};
 use crate::mail::Mail;
 use crate::moves::Moves;
@@ -16,7 +17,9 @@ use crate::spanning::{Decisions, Holds, Intents, Pace};
 use crate::state::{Blocker, Piece, State};
 use crate::stint::Stint;
 use crate::upkeep::{Agenda, Couriers, DeadLetterCount, Outputs, Postponed, Sweep};
-use crate::{Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Mode, Routes, Verdict};
+use crate::{
+    Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Mode, RecordLimits, Routes, Verdict,
+};
 
 /// How often timeouts are checked while anything is waiting.
 const TICK: Duration = Duration::from_millis(10);
@@ -60,6 +63,7 @@ pub struct Engine {
     pub(crate) postponed: Postponed,
     pub(crate) dead_letter_count: DeadLetterCount,
     pub(crate) sweep: Sweep,
+    pub(crate) reclaimer: Reclaimer,
 }
 
 /// What an engine is given for its term.
@@ -78,6 +82,8 @@ pub struct Settings {
     pub routes: Rc<RefCell<Routes>>,
     /// How long an event's id is remembered.
     pub retry_window: Duration,
+    /// How much may be remembered.
+    pub records: RecordLimits,
     /// How much memory resident pages may take.
     pub resident_bytes: usize,
     /// Seeds every random choice.
@@ -111,7 +117,7 @@ impl Engine {
     ///
     /// Here and elsewhere, `now.unix_ms` is the time that the cluster's clocks agree on.
     pub fn open(now: Now, settings: Settings, committed: Box<dyn Committed>) -> Result<Self, Damaged> {
-        let mut state = State::load(settings.shard, committed, settings.beacon.clone())?;
+        let mut state = State::load(settings.shard, committed, settings.beacon.clone(), settings.records)?;
         if settings.routes.borrow().root == Some(settings.shard) && state.map.routes().next().is_none() {
             state.map.take(&Piece::whole(Path::root()), 0, &mut state.log);
             state.totals.contexts = 1;
@@ -126,6 +132,7 @@ impl Engine {
             jobs: Jobs::new(&mut random),
             heat: Heat::new(now.moment),
             sweep: Sweep::load(&state, now.moment)?,
+            reclaimer: Reclaimer::new(),
             outputs: Outputs::new(now.moment),
             #[cfg(feature = "planted")]
             opening_clock: state.totals.clock,
@@ -241,6 +248,9 @@ impl Engine {
             more |= self.drain_intake();
             more |= self.advance_moves();
             self.deliver_follow_ups();
+            let mut effort = Effort::of_turn(&mut self.state);
+            more |= self.reclaim_some(&mut effort);
+            more |= self.sweep_some(effort);
         }
         self.grant_holds();
         if self.is_waiting() {
@@ -289,7 +299,8 @@ impl Engine {
         self.time_out_deliveries();
         self.outputs.forget_watchers(now);
         self.state.evict(self.settings.resident_bytes, EVICTION_EFFORT);
-        let sweeping = self.sweep_some();
+        self.reclaimer.forget_small_accounts(&mut self.state);
+        let sweeping = self.pace_sweep();
         self.next_tick = now + if sweeping { 5 * TICK } else { IDLE_TICK };
     }
 

@@ -41,6 +41,6 @@ pub use moves::{Moved, Refusal};
 pub use routes::{Route, Routes};
 pub use run::{CallKind, Parcel, Reach, Scope};
 pub use standalone::{Layout, Standalone};
-pub use state::{Committed, Damaged, FieldId, read_map};
+pub use state::{Committed, Damaged, FieldId, RecordLimits, SomeKeys, find_wrong_account, read_map};
 pub use stint::Stopwatch;
 pub use upkeep::{DeadLetter, DeadLetterId, DeadLetterListing, Remedy, Timer};

@@ -479,9 +479,11 @@ impl Chunk {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Seal {
     pub(crate) expired_before: u64,
     pub(crate) contexts: u64,
     pub(crate) dead_letters: u64,
+    /// What the subtree's retry records count for, by account.
+    pub(crate) charges: Vec<(ByteBuf, u64)>,
 }

@@ -322,6 +322,7 @@ impl Standalone {
                 stopwatch: None,
                 routes: self.routes.clone(),
                 retry_window: RETRY_WINDOW,
+                records: Default::default(),
                 resident_bytes: usize::MAX,
                 seed: shard.0,
             };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use loom_engine::{Address, Committed, Damaged, Engine, Message, Uncertainty, read_map};
+use loom_engine::{Address, Committed, Damaged, Engine, Message, SomeKeys, Uncertainty, read_map};
 use loom_replica::{Pages, Replica};
 use loom_units::{HashMap, Moment, NodeId, Now};
 
@@ -36,6 +36,9 @@ pub(crate) struct Leading {
     last_proposal: Moment,
 }
 
+/// How many bytes of pages one listing of keys may read.
+const LISTED_BYTES: usize = 4 << 20;
+
 struct Store(Pages);
 
 impl Committed for Store {
@@ -44,7 +47,12 @@ impl Committed for Store {
     }
 
     fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
-        self.0.possible_keys(prefix, after, limit).map_err(|_| Damaged)
+        self.0.possible_keys(prefix, after, limit, usize::MAX).map(|(keys, _)| keys).map_err(|_| Damaged)
+    }
+
+    fn some_keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<SomeKeys, Damaged> {
+        let (keys, may_be_more) = self.0.possible_keys(prefix, after, limit, LISTED_BYTES).map_err(|_| Damaged)?;
+        Ok(SomeKeys { keys, may_be_more })
     }
 }
 

@@ -97,6 +97,8 @@ pub struct NodeSettings {
 pub struct Tuning {
     /// How long an event's id is remembered.
     pub retry_window: Duration,
+    /// How much may be remembered.
+    pub records: loom_engine::RecordLimits,
     /// How much memory the node's resident contexts may take.
     pub resident_bytes: usize,
     /// How long a batch stays open when the lane's core is fully used. It shrinks with the load: a batch costs messages
@@ -112,6 +114,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             retry_window: Duration::from_secs(600),
+            records: Default::default(),
             resident_bytes: 1 << 30,
             longest_window: Duration::from_millis(5),
             stopwatch: None,

@@ -17,7 +17,7 @@ const SUSPICION_KEPT: Duration = Duration::from_secs(3);
 const MAX_VERDICTS: usize = 1024;
 
 impl Lane {
-    /// A client's call. The first message of a connection opens it, and its subject must never change.
+    /// A client's call. The first message of a connection opens it, and its subject and role must never change.
     pub fn handle_call(&mut self, now: Now, connection: ConnectionId, caller: &Caller, call: Call) {
         let admitted = if caller.subject.len() > limits::PATH_BYTES {
             Err(CallError::new(ErrorCode::Unauthorized, "the token's subject is too long"))

@@ -219,6 +219,7 @@ impl Lane {
                 stopwatch: self.node.tuning.stopwatch,
                 routes: routes.clone(),
                 retry_window: self.node.tuning.retry_window,
+                records: self.node.tuning.records,
                 resident_bytes: self.node.tuning.resident_bytes / self.node.identity.lanes,
                 seed: self.random.next_u64(),
             };

@@ -1,6 +1,6 @@
 //! The `node` command line. Each setting comes from a flag, or else the environment, or else the TOML file.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -104,6 +104,12 @@ pub struct NodeArgs {
     /// How long an event's id is remembered, in seconds [default: 600]
     #[arg(long, env = "LOOM_RETRY_WINDOW", value_name = "SECONDS")]
     pub retry_window: Option<u64>,
+    /// How much one player's unacknowledged results may take on one shard, in MiB [default: 64]
+    #[arg(long, env = "LOOM_PLAYER_RECORDS_MIB", value_name = "MIB")]
+    pub player_records_mib: Option<NonZeroU64>,
+    /// The same for one server or operator, and for all callers of an insecure node together [default: 8192]
+    #[arg(long, env = "LOOM_SERVER_RECORDS_MIB", value_name = "MIB")]
+    pub server_records_mib: Option<NonZeroU64>,
     /// What to log: a level, or a list such as `warn,loom_node=debug` [default: info]
     #[arg(long, env = "LOOM_LOG", value_name = "FILTER")]
     pub log: Option<String>,
@@ -152,6 +158,8 @@ impl NodeArgs {
             resident_mib: self.resident_mib.or(file.resident_mib),
             pending_mib: self.pending_mib.or(file.pending_mib),
             retry_window: self.retry_window.or(file.retry_window),
+            player_records_mib: self.player_records_mib.or(file.player_records_mib),
+            server_records_mib: self.server_records_mib.or(file.server_records_mib),
             log: self.log.or(file.log),
             log_json: self.log_json || file.log_json,
             allow_faults: self.allow_faults || file.allow_faults,

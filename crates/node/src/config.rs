@@ -132,6 +132,12 @@ fn keys(args: &NodeArgs) -> anyhow::Result<Option<Keys>> {
 fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
     let mut tuning = Tuning { stopwatch: Some(crate::clock::moment), ..Tuning::default() };
     tuning.retry_window = args.retry_window.map_or(tuning.retry_window, Duration::from_secs);
+    if let Some(mib) = args.player_records_mib {
+        tuning.records.player_bytes = mib.get().saturating_mul(1 << 20);
+    }
+    if let Some(mib) = args.server_records_mib {
+        tuning.records.server_bytes = mib.get().saturating_mul(1 << 20);
+    }
     tuning.resident_bytes = args.resident_mib.unwrap_or(1024 * lanes).saturating_mul(1 << 20);
     if let Some(mib) = args.pending_mib {
         tuning.copies.checkpoint_pending_bytes = mib.get().saturating_mul(1 << 20);

@@ -77,12 +77,17 @@ impl Cells {
 
     /// About how much of that is taken by the cells whose keys sort before `key`.
     pub fn bytes_before(&self, key: &[u8]) -> usize {
-        let leaves = self.leaves.iter().take(self.leaf_for(key) + 1);
-        leaves
-            .map(|leaf| leaf.count_below(key))
-            .zip(&self.leaves)
-            .map(|(count, leaf)| leaf.start(count) + count * size_of::<u32>())
-            .sum()
+        self.bytes_between(&[], key)
+    }
+
+    /// About how much of that is taken by the cells whose keys are `start` or later, and sort before `end`.
+    pub fn bytes_between(&self, start: &[u8], end: &[u8]) -> usize {
+        let leaves = self.leaves.iter().take(self.leaf_for(end) + 1).skip(self.leaf_for(start));
+        let bytes_below = |leaf: &Leaf, key| {
+            let count = leaf.count_below(key);
+            leaf.start(count) + count * size_of::<u32>()
+        };
+        leaves.map(|leaf| bytes_below(leaf, end).saturating_sub(bytes_below(leaf, start))).sum()
     }
 
     /// Starts to fetch a small page into the cache, so that an event waits for memory once and not for each cell.

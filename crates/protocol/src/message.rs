@@ -256,7 +256,7 @@ pub enum Encoding {
 }
 
 /// Who sent a call, according to its token.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Caller {
     /// The token's `sub`. Empty on an insecure node.
     pub subject: CompactString,

@@ -59,12 +59,20 @@ impl Pages {
 
     /// In order, the first `limit` keys of pages that start with `prefix` and are greater than `after`.
     pub fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
-        self.list(prefix, after, limit, exists)
+        self.list(prefix, after, limit, usize::MAX, exists).map(|(keys, _)| keys)
     }
 
     /// The same, but with pages that were lately emptied. Skipping those can take long, as after a subtree has left.
-    pub fn possible_keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
-        self.list(prefix, after, limit, |_| Ok(true))
+    ///
+    /// Listing a stored page reads it, so this also stops once it has read `max_bytes`. It tells whether it stopped early.
+    pub fn possible_keys(
+        &self,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        limit: usize,
+        max_bytes: usize,
+    ) -> Result<(Vec<Vec<u8>>, bool), DiskError> {
+        self.list(prefix, after, limit, max_bytes, |_| Ok(true))
     }
 
     fn list(
@@ -72,22 +80,25 @@ impl Pages {
         prefix: &[u8],
         after: Option<&[u8]>,
         limit: usize,
+        max_bytes: usize,
         counts: fn(Runs<'_>) -> Result<bool, Malformed>,
-    ) -> Result<Vec<Vec<u8>>, DiskError> {
+    ) -> Result<(Vec<Vec<u8>>, bool), DiskError> {
         let from = after.map(successor).filter(|from| from[..] > *prefix).unwrap_or_else(|| prefix.to_vec());
-        let mut keys = Vec::new();
+        let (mut keys, mut bytes) = (Vec::new(), 0);
         self.reading(|layers| {
             layers.walk(prefix, &from, |key, runs| {
-                if keys.len() == limit || !key.starts_with(prefix) {
+                if keys.len() == limit || bytes >= max_bytes || !key.starts_with(prefix) {
                     return Ok(false);
                 }
+                bytes += runs[0].len();
                 if counts(runs)? {
                     keys.push(key.to_vec());
                 }
                 Ok(true)
             })
         })?;
-        Ok(keys)
+        let stopped_early = keys.len() == limit || bytes >= max_bytes;
+        Ok((keys, stopped_early))
     }
 
     pub(crate) fn new(disk: Rc<dyn Disk>, shard: ShardId) -> Self {

@@ -32,6 +32,13 @@ impl Shape {
         Self { lanes: vec![1; nodes], latency: micros(300), tolerate: 2, tuning }
     }
 
+    /// In most runs, retry records need several pages. In some, a client that sends no `ack` soon meets its bound.
+    pub(crate) fn draw_record_limits(&mut self, random: &mut Random) {
+        let records = &mut self.tuning.records;
+        records.page_bytes = random.pick(&[150, 600, records.page_bytes]);
+        records.server_bytes = random.pick(&[12 << 10, records.server_bytes]);
+    }
+
     fn draw(random: &mut Random) -> Self {
         let nodes = random.pick(&[5, 5, 5, 6, 6, 7, 8, 9]);
         let most_lanes = random.pick(&[1, 1, 2]);

@@ -32,6 +32,8 @@ pub struct Summary {
     pub moves: u64,
     /// Backups that were restored and judged.
     pub backups: u64,
+    /// Calls that were refused because their clients' retry records had reached the bound.
+    pub at_bound: u64,
     /// Packets between lanes.
     pub packets: u64,
     /// A hash of the packets and their times.
@@ -121,7 +123,9 @@ pub fn for_each_seed<T>(
 
 fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
     let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
-    let plan = if TIMER_SEEDS.contains(&seed) { Plan::draw_for_timers(&mut random) } else { Plan::draw(&mut random) };
+    let mut plan =
+        if TIMER_SEEDS.contains(&seed) { Plan::draw_for_timers(&mut random) } else { Plan::draw(&mut random) };
+    plan.shape.draw_record_limits(&mut Random(seed));
     trace!("{plan:?}");
     let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;
     if backups {
@@ -137,6 +141,7 @@ fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
         lanes: simulation.cluster.lanes(),
         moves: simulation.operator.moves,
         backups: simulation.check_backups()?,
+        at_bound: simulation.clients.iter().map(|client| client.times_at_bound()).sum(),
         packets: simulation.cluster.packets,
         fingerprint: simulation.cluster.fingerprint,
     })

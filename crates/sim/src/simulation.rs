@@ -105,6 +105,12 @@ impl<W: Workload> Simulation<W> {
         self.clients[client].skew_ms = skew_ms;
     }
 
+    /// How often the client has been refused because its retry records had reached their bound. From then on it sends
+    /// `ack`, until it next has nothing open.
+    pub fn times_at_bound(&self, client: usize) -> u64 {
+        self.clients[client].times_at_bound()
+    }
+
     /// Has a client send an event, behind its earlier ones.
     pub fn submit(&mut self, client: usize, event: W::Event) -> Ticket {
         self.clients[client].submit(W::request(&event), &mut self.exchanges);
@@ -258,6 +264,9 @@ impl<W: Workload> Simulation<W> {
         }
         self.await_calm()?;
         self.check_timers()?;
+        if let Some(evidence) = self.cluster.wrong_account() {
+            return Err(Violation::new("accounts", evidence));
+        }
         self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("copies", evidence)))
     }
 

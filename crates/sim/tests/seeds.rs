@@ -14,15 +14,21 @@ fn cores() -> usize {
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
     let (mut failures, mut commits, mut moves) = (Vec::new(), 0, 0);
+    let mut at_bound = 0;
     for_each_seed(0..1000, cores(), run_seed, |result| {
         match result {
-            Ok(run) => (commits, moves) = (commits + run.commits, moves + run.moves),
+            Ok(run) => {
+                commits += run.commits;
+                moves += run.moves;
+                at_bound += run.at_bound;
+            }
             Err(failure) => failures.push(failure.to_string()),
         }
         if failures.len() < 3 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(commits > 100_000 && moves > 10_000, "with {commits} commits and {moves} moves, the runs prove little");
+    assert!(at_bound > 100, "only {at_bound} calls met the bound on retry records");
 }
 
 #[test]

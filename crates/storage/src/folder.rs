@@ -11,7 +11,7 @@ use crate::OpenError;
 use crate::guard::{classify, seal, unseal};
 
 /// The version of everything in the folder.
-pub(crate) const FORMAT: &str = "1";
+pub(crate) const FORMAT: &str = "2";
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);
@@ -118,9 +118,9 @@ mod tests {
     #[test]
     fn another_format_is_refused_and_a_damaged_identity_is_replaced() {
         let folder = tempfile::tempdir().unwrap();
-        fs::write(folder.path().join("identity"), identity("2", "n1")).unwrap();
+        fs::write(folder.path().join("identity"), identity("1", "n1")).unwrap();
         assert!(matches!(Folder::claim(folder.path(), "n1"), Err(OpenError::OtherFormat { .. })));
-        fs::write(folder.path().join("identity"), identity("1", "n1").replace("n1", "n7")).unwrap();
+        fs::write(folder.path().join("identity"), identity(FORMAT, "n1").replace("n1", "n7")).unwrap();
         assert!(Folder::claim(folder.path(), "n1").is_ok());
     }
 }

@@ -11,9 +11,10 @@ use serde_bytes::ByteBuf;
 use super::{Fragment, lost, malformed};
 use crate::events::records;
 use crate::state::layout::{
-    self, DORMANT, END, EXISTS, HELD_OUTPUT, INCARNATIONS, OUTBOX, OUTPUTS, STAGED, TIMER, page_key, parse_page_key,
+    self, DORMANT, END, EXISTS, EXPIRED_BEFORE, HELD_OUTPUT, INCARNATIONS, OUTBOX, OUTPUTS, RECORD_POINTER, STAGED,
+    TIMER, is_record_page, page_key, parse_page_key,
 };
-use crate::state::{Piece, Snapshot};
+use crate::state::{Piece, Snapshot, SomeKeys};
 use crate::{AttemptId, Engine};
 
 /// No event runs while a chunk is read, so it is small, and takes few pages from the disk.
@@ -65,6 +66,9 @@ impl Engine {
         let (piece, mut chunk, mut room) = (self.state.map.piece(root), Chunk::default(), CHUNK_BYTES);
         // Pages can be listed only once they are committed. The reader comes again after this answer's commit.
         let is_ready = self.holds.is_cut(attempt) && self.state.log.committed >= self.state.snapshots[index].batch;
+        if is_ready && cursor.page.is_empty() {
+            chunk.parts.extend(self.expiry_part(root));
+        }
         for _ in (0..PAGES_PER_CHUNK).filter(|_| is_ready) {
             if cursor.unfinished.is_none() {
                 let Some(page) = self.page_after(index, root, &cursor.page) else {
@@ -81,17 +85,26 @@ impl Engine {
         Ok(Chunk { next: Some(layout::encode(&cursor).into_vec().into()), ..chunk })
     }
 
+    /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
+    /// This comes first in its piece, and moves take the bound along from there.
+    fn expiry_part(&self, root: &Path) -> Option<Part> {
+        let bound = Some(self.state.totals.expired_before).filter(|&bound| bound > 0)?;
+        let fragment = layout::encode(&Fragment { key: EXPIRED_BEFORE, value: &layout::encode(&bound), is_last: true });
+        Some(Part { context: root.clone(), exists: false, sleeps: false, cells: fragment.into_vec().into() })
+    }
+
     fn page_after(&mut self, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {
         let prefix = page_key(root).into_vec();
         if let Some(next) = self.state.snapshots[snapshot].listing.following(&prefix, after) {
             return next.cloned();
         }
-        let keys = self.state.committed.keys(&prefix, Some(after).filter(|after| !after.is_empty()), KEYS_AT_ONCE);
-        let mut keys = self.state.checked(keys);
-        let last = keys.get(KEYS_AT_ONCE - 1).cloned();
+        let keys = self.state.committed.some_keys(&prefix, Some(after).filter(|after| !after.is_empty()), KEYS_AT_ONCE);
+        let SomeKeys { mut keys, may_be_more } = self.state.checked(keys);
+        let last = keys.last().filter(|_| may_be_more).cloned();
         // A page that has been erased since the cut is no longer listed, but it was copied first.
-        let Snapshot { before, listing, .. } = &mut self.state.snapshots[snapshot];
+        let Snapshot { before, records_before, listing, .. } = &mut self.state.snapshots[snapshot];
         let copied = before.keys().filter(|path| root.contains(path)).map(|path| page_key(path).into_vec());
+        let copied = copied.chain(records_before.keys().filter(|key| key.starts_with(&prefix)).map(|key| key.to_vec()));
         keys.extend(copied.filter(|key| after < key.as_slice() && last.as_ref().is_none_or(|last| key <= last)));
         keys.sort();
         keys.dedup();
@@ -101,10 +114,14 @@ impl Engine {
 
     fn read_page(&mut self, snapshot: usize, piece: &Piece, cursor: &mut Cursor, room: &mut usize) -> Option<Part> {
         let from = cursor.unfinished.take().unwrap_or_default();
-        let (path, _) =
-            parse_page_key(&cursor.page).filter(|(path, outputs)| outputs.is_none() && piece.covers(path.as_str()))?;
-        let was_used = self.state.was_used(&path);
-        let slot = self.state.open(&path)?;
+        let (path, number) = parse_page_key(&cursor.page)
+            .filter(|(path, number)| number.is_none_or(is_record_page) && piece.covers(path.as_str()))?;
+        let was_used = match number {
+            Some(number) => self.state.was_record_page_used(&path, number),
+            None => self.state.was_used(&path),
+        };
+        let home = self.state.open(&path)?;
+        let slot = number.map_or(home, |number| self.state.open_record_page(home, number));
         let Snapshot { attempt, prefix, .. } = &self.state.snapshots[snapshot];
         *room = room.saturating_sub(cursor.page.len());
         let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
@@ -146,7 +163,9 @@ fn copy_cells(
 
 /// A sender outside the subtree is not restored with it, and would number its follow-ups from a lower clock.
 fn is_backed_up(key: &[u8], subtree: &Path) -> bool {
-    ![OUTPUTS, HELD_OUTPUT, INCARNATIONS, END, DORMANT, STAGED].iter().any(|prefix| key.starts_with(prefix))
+    ![OUTPUTS, HELD_OUTPUT, INCARNATIONS, END, DORMANT, STAGED, RECORD_POINTER]
+        .iter()
+        .any(|prefix| key.starts_with(prefix))
         && records::sender_of(key).is_none_or(|sender| subtree.contains(sender))
 }
 

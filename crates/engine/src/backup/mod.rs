@@ -22,7 +22,7 @@ use crate::state::layout::{self, EXISTS};
 use crate::{AttemptId, Engine, Errand, Mode, Purpose};
 
 /// The version of [`Fragment`] and of the cells within. A release that raises it must still import the earlier ones.
-pub(crate) const LAYOUT: u32 = 1;
+pub(crate) const LAYOUT: u32 = 2;
 
 const LEASE: Duration = Duration::from_millis(backup::LEASE_MS);
 

@@ -3,7 +3,7 @@
 use loom_pages::{Write, writes};
 use loom_protocol::{Encoding, Outcome, Payload, Rejection, Stamp};
 
-use super::{Job, Origin, records};
+use super::{Job, Origin};
 use crate::run::Lent;
 use crate::state::layout::{DEAD_LETTER_TALLY, DORMANT, EXISTS, STATE, TIMER};
 use crate::state::{Effect, Kind, Slot};
@@ -39,10 +39,7 @@ impl Engine {
             Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
         };
         match (&job.origin, &outcome) {
-            (Origin::Call(call), _) => {
-                let ack = call.ack.min(call.seq.saturating_sub(1));
-                records::remember(&mut self.state, slot, &call.client, call.at, ack, Some((call.seq, &outcome)));
-            }
+            (Origin::Call(call), _) => self.remember(slot, call, &outcome),
             (Origin::Errand { asker, errand }, Outcome::Ok(..)) => {
                 if let Errand::Move { to, why } = &**errand {
                     self.start_asked_move(job.to.clone(), *to, why.clone(), *asker);
@@ -127,6 +124,6 @@ impl Engine {
     }
 }
 
-fn puts(run: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+pub(crate) fn puts(run: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     writes(run).filter_map(|write| if let Ok(Write::Put(key, value)) = write { Some((key, value)) } else { None })
 }

@@ -198,7 +198,7 @@ pub fn overloaded(why: &str, spread: u64) -> CallError {
 
 /// Two clients that share a key only wait for each other a little.
 fn line_key(request: &Request) -> u64 {
-    loom_units::TableHashing::default().hash_one((&request.caller.subject, &request.call.client))
+    loom_units::TableHashing::default().hash_one((&request.caller, &request.call.client))
 }
 
 impl Engine {
@@ -334,7 +334,10 @@ impl Engine {
     fn start(&mut self, from: Address, request: Request) {
         let Request { ticket, purpose, caller, call, home, after, .. } = request;
         let (asker, expires) = (Asker { from, ticket }, self.now.moment + CALL_LIFETIME);
-        let client = records::client_key(purpose == Purpose::FollowUp, &caller.subject, &call.client);
+        let client = match purpose {
+            Purpose::FollowUp => records::sender_key(&caller.subject, &call.client),
+            Purpose::Event | Purpose::Errand(_) => records::client_key(&caller, &call.client),
+        };
         // Every shard must give a client the same voice, so it can't depend on this node's secret.
         let voice = loom_units::stable_digest(&client);
         let origin = match purpose {

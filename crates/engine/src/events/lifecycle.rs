@@ -155,10 +155,14 @@ impl Engine {
         let Origin::Call(call) = &job.origin else { return Ok(()) };
         let window = self.settings.retry_window.as_millis() as u64;
         let expired = |why| Outcome::from(CallError::new(ErrorCode::Expired, why));
-        let outcome = match records::look_up(&self.state.pages[slot].cells, &call.client, call.seq) {
+        let outcome = match records::look_up(&mut self.state, slot, &call.client, call.seq) {
             #[cfg(feature = "planted")]
             Ok(Known::Outcome(outcome)) if self.has_lost(&outcome) => return Ok(()),
-            Ok(Known::Outcome(outcome)) => outcome,
+            Ok(Known::Outcome(outcome)) => {
+                // A retry needs no room, but its `ack` may be what frees the subject.
+                self.make_room_for_record(slot, call);
+                outcome
+            }
             // Only a restored sender awaits the answer: it was backed up just before it learnt the outcome.
             Ok(Known::GivenUp) if records::is_follow_up(&call.client) => {
                 Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
@@ -172,6 +176,7 @@ impl Engine {
             Ok(Known::Nothing) if call.at > self.now.unix_ms.saturating_add(self.uncertainty.later_ms + window) => {
                 CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
             }
+            Ok(Known::Nothing) if !self.make_room_for_record(slot, call) => self.refuse_at_bound().into(),
             Ok(Known::Nothing) if call.after.is_some() => return self.check_predecessor(job, slot),
             Ok(Known::Nothing) => return Ok(()),
             Err(_) => {
@@ -186,7 +191,7 @@ impl Engine {
     fn check_predecessor(&mut self, job: &mut Job, slot: Slot) -> Result<(), Stop> {
         let Origin::Call(call @ super::CallOrigin { after: Some(after), .. }) = &job.origin else { return Ok(()) };
         let known = self.state.open(after.home.as_ref().unwrap_or(job.home()));
-        let known = known.map(|slot| records::look_up(&self.state.pages[slot].cells, &call.client, after.seq));
+        let known = known.map(|slot| records::look_up(&mut self.state, slot, &call.client, after.seq));
         if let Some(Ok(Known::Outcome(outcome))) = &known
             && Redirect::from_outcome(outcome).is_some()
         {

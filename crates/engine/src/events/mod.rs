@@ -9,6 +9,7 @@ mod lifecycle;
 pub(crate) mod records;
 mod waiting;
 
+pub(crate) use commit::puts;
 pub(crate) use heat::Heat;
 pub use heat::Sample;
 pub(crate) use intake::Intake;

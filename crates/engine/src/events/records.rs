@@ -1,21 +1,27 @@
 //! Retry records: what each client's calls to an address came to.
 //!
-//! One cell holds a client's floor and its latest record, so the usual call, which acknowledges the one before it,
-//! costs one write. While that record is not acknowledged, later ones spill into cells of their own.
+//! One cell, the *head*, holds a client's floor and its latest record, so the usual call, which acknowledges the one
+//! before it, costs one write. While that record is not acknowledged, later ones spill into cells of their own. The
+//! cells are kept in pages of bounded size, and nothing here takes time that grows with their number.
 
-use loom_pages::{Cells, Write};
+mod import;
+mod reclaim;
+#[cfg(test)]
+mod tests;
+
 use loom_protocol::{Encoding, Outcome, Payload, Stamp};
-use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::state::layout::{self, CLIENT, Key, SENDER, SPILLED, join};
-use crate::state::{Damaged, Slot, State};
+pub(crate) use self::import::{import, is_imported};
+pub(crate) use self::reclaim::{Effort, Reclaimer};
+use crate::state::layout::{self, CLIENT, Key};
+pub(crate) use crate::state::record_key::{client_key, is_follow_up, sender_key, sender_of};
+use crate::state::record_key::{head_of, is_own_key, is_record, own_key, reused_key};
+use crate::state::{Damaged, Slot, State, charge};
 
-/// Never part of UTF-8, so it can end a name.
-const END: &[u8] = &[0xff];
-const SCATTER_BYTES: usize = 2;
-const REUSED_KEYS: u64 = 32;
+/// One `ack` removes records that count for about this much, and leaves the others to the [`Reclaimer`].
+const REMOVED_AT_ONCE: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Head<'a> {
@@ -45,125 +51,168 @@ pub(crate) enum Known {
     Nothing,
 }
 
-pub(crate) fn client_key(follow_up: bool, subject: &str, client: &str) -> Key {
-    // Clients' names often start alike, and a page finds a key fastest when the first bytes tell keys apart.
-    let scatter = (stable_hash(client.as_bytes()) ^ stable_hash(subject.as_bytes())).to_le_bytes();
-    join(&[
-        if follow_up { SENDER } else { CLIENT },
-        &scatter[..SCATTER_BYTES],
-        subject.as_bytes(),
-        END,
-        client.as_bytes(),
-    ])
+/// What a client still has at an address.
+#[derive(Clone, Copy, Default)]
+struct Remainder {
+    floor: u64,
+    /// The lowest `seq` that has a record.
+    lowest: Option<u64>,
 }
 
-pub(crate) fn is_follow_up(client: &[u8]) -> bool {
-    client.starts_with(SENDER)
+impl Remainder {
+    fn keep(&mut self, seq: u64) {
+        self.lowest = Some(self.lowest.map_or(seq, |lowest| lowest.min(seq)));
+    }
+
+    /// Whether some records have been given up, and are yet to be removed.
+    fn is_unfinished(self) -> bool {
+        self.lowest.is_some_and(|lowest| lowest <= self.floor)
+    }
 }
 
-/// The context whose follow-ups this cell has records of, if it is such a cell.
-pub(crate) fn sender_of(key: &[u8]) -> Option<&str> {
-    let sender = key.strip_prefix(SPILLED).unwrap_or(key).strip_prefix(SENDER)?.get(SCATTER_BYTES..)?;
-    str::from_utf8(sender.split(|byte| END.contains(byte)).next()?).ok()
-}
-
-/// Where a record may be spilled, by preference. A few keys are used again and again: every copy has to remember the
-/// removal of each key until its next checkpoint.
-fn spill_keys(client: &[u8], seq: u64) -> impl Iterator<Item = Key> {
-    let (reused, own) = ([(seq % REUSED_KEYS) as u8], seq.to_be_bytes());
-    [true, false].into_iter().map(move |reuse| join(&[SPILLED, client, END, if reuse { &reused } else { &own }]))
-}
-
-fn spilled<'a>(cells: &'a Cells, client: &[u8], seq: u64) -> Result<Option<Record<'a>>, Damaged> {
-    let mut records = spill_keys(client, seq).filter_map(|key| cells.get(&key)).map(parse::<Record<'_>>);
-    records.find(|record| !matches!(record, Ok(other) if other.seq != seq)).transpose()
+impl Record<'_> {
+    fn outcome(self) -> Result<Outcome, Damaged> {
+        Ok(if self.rejected {
+            Outcome::Rejected(self.stamp, parse(self.bytes)?)
+        } else {
+            Outcome::Ok(self.stamp, Payload { encoding: Encoding::Binary, bytes: self.bytes.to_vec() })
+        })
+    }
 }
 
 fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Damaged> {
     postcard::from_bytes(bytes).map_err(|_| Damaged)
 }
 
-pub(crate) fn look_up(cells: &Cells, client: &[u8], seq: u64) -> Result<Known, Damaged> {
-    let Some(head) = cells.get(client).map(parse::<Head<'_>>).transpose()? else { return Ok(Known::Nothing) };
-    let record = match head.last {
-        Some(last) if last.seq == seq => Some(last),
-        _ if head.spilled => spilled(cells, client, seq)?,
-        _ => None,
-    };
-    Ok(match record {
-        Some(Record { stamp, rejected: true, bytes, .. }) => Known::Outcome(Outcome::Rejected(stamp, parse(bytes)?)),
-        Some(Record { stamp, bytes, .. }) => {
-            Known::Outcome(Outcome::Ok(stamp, Payload { encoding: Encoding::Binary, bytes: bytes.to_vec() }))
-        }
-        None if seq <= head.floor => Known::GivenUp,
-        None => Known::Nothing,
-    })
+fn head<'a>(state: &'a mut State, home: Slot, client: &[u8]) -> Result<Option<Head<'a>>, Damaged> {
+    state.record(home, client).map(parse).transpose()
 }
 
-/// Raises the client's floor to `ack`, and adds the outcome of the call `seq`, if there is one.
-pub(crate) fn remember(state: &mut State, slot: Slot, client: &[u8], at: u64, ack: u64, new: Option<(u64, &Outcome)>) {
-    let rejection;
-    let new = match new {
-        Some((seq, Outcome::Ok(stamp, result))) => Some((seq, *stamp, false, &result.bytes[..])),
-        Some((seq, Outcome::Rejected(stamp, why))) => {
-            rejection = layout::encode(why);
-            Some((seq, *stamp, true, &rejection[..]))
-        }
-        _ => None,
-    };
-    let new = new.map(|(seq, stamp, rejected, bytes)| Record { seq, at, stamp, rejected, bytes });
-
-    let cells = &state.pages[slot].cells;
-    let Ok(old) = cells.get(client).map(parse::<Head<'_>>).transpose().map(Option::unwrap_or_default) else {
-        state.damaged = true;
-        return;
-    };
-    let (mut head, floor) = (Head { last: None, ..old }, old.floor.max(ack));
-    if let (Some(last), Some(new)) = (&old.last, &new)
-        && last.seq > floor
-    {
-        // The head's record is still wanted, so the head stays as it is, as far as it can.
-        let marked = (!old.spilled).then(|| layout::encode(&Head { spilled: true, ..old }));
-        let key =
-            spill_keys(client, new.seq).reduce(|reused, own| if cells.get(&reused).is_none() { reused } else { own });
-        state.write(slot, Write::Put(&key.unwrap_or_default(), &layout::encode(new)));
-        return marked.into_iter().for_each(|head| state.write(slot, Write::Put(client, &head)));
+pub(crate) fn look_up(state: &mut State, home: Slot, client: &[u8], seq: u64) -> Result<Known, Damaged> {
+    let Some(Head { floor, spilled, last, .. }) = head(state, home, client)? else { return Ok(Known::Nothing) };
+    if let Some(last) = last.filter(|last| last.seq == seq) {
+        return last.outcome().map(Known::Outcome);
     }
-    let mut given_up = SmallVec::<[Key; 4]>::new();
-    if std::mem::take(&mut head.spilled) {
-        for (key, record) in cells.scan(&join(&[SPILLED, client, END])) {
-            match parse::<Record<'_>>(record) {
-                Ok(record) if record.seq <= floor => {
-                    head.at = head.at.max(record.at);
-                    given_up.push(Key::from_slice(key));
-                }
-                _ => head.spilled = true,
+    if spilled {
+        for key in [reused_key(client, seq), own_key(client, seq)] {
+            let record = state.record(home, &key).map(parse::<Record<'_>>).transpose()?;
+            if let Some(record) = record.filter(|record| record.seq == seq) {
+                return record.outcome().map(Known::Outcome);
             }
         }
     }
-    let last = new.or(old.last.filter(|last| last.seq > floor));
-    let head = layout::encode(&Head { floor, at: head.at.max(at), last, ..head });
-    given_up.iter().for_each(|key| state.write(slot, Write::Remove(key)));
-    state.write(slot, Write::Put(client, &head));
+    Ok(if seq <= floor { Known::GivenUp } else { Known::Nothing })
 }
 
-/// Drops what was first sent before `cutoff`, and makes such calls `expired` in the same batch.
+/// Adds a call's record, and raises the client's floor to `ack` if that covers the record in its head.
+fn add(state: &mut State, home: Slot, client: &[u8], ack: u64, new: Record<'_>) -> Result<Remainder, Damaged> {
+    let old = head(state, home, client)?.unwrap_or_default();
+    let mut remainder = Remainder { floor: old.floor.max(ack), lowest: None };
+    if old.last.is_some_and(|last| last.seq > remainder.floor) {
+        // The head's record is still wanted, so the head stays as it is, as far as it can.
+        if !old.spilled {
+            let marked = layout::encode(&Head { spilled: true, ..old });
+            state.put_record(home, client, &marked);
+        }
+        let reused = reused_key(client, new.seq);
+        let key = if state.record(home, &reused).is_none() { reused } else { own_key(client, new.seq) };
+        state.put_record(home, &key, &layout::encode(&new));
+        return Ok(remainder);
+    }
+    let mut at = old.at.max(new.at);
+    if old.spilled {
+        at = at.max(remove_given_up(state, home, client, &mut remainder));
+    }
+    let head = Head { floor: remainder.floor, at, spilled: remainder.lowest.is_some(), last: Some(new) };
+    state.put_record(home, client, &layout::encode(&head));
+    Ok(remainder)
+}
+
+/// Raises the client's floor to `ack`, if it has a head here. `at` is that of the call that said so.
+fn give_up(state: &mut State, home: Slot, client: &[u8], at: u64, ack: u64) -> Result<Remainder, Damaged> {
+    let Some(old) = head(state, home, client)? else { return Ok(Remainder::default()) };
+    let (old_floor, old_at, was_spilled) = (old.floor, old.at, old.spilled);
+    let mut remainder = Remainder { floor: old_floor.max(ack), lowest: None };
+    let removed_at = if was_spilled { remove_given_up(state, home, client, &mut remainder) } else { 0 };
+    let (floor, spilled) = (remainder.floor, remainder.lowest.is_some());
+    let at = old_at.max(removed_at).max(if floor > old_floor { at } else { 0 });
+
+    let last = head(state, home, client)?.ok_or(Damaged)?.last.filter(|last| last.seq > floor);
+    if let Some(last) = last {
+        remainder.keep(last.seq);
+    }
+    if (floor, at, spilled) != (old_floor, old_at, was_spilled) {
+        let head = layout::encode(&Head { floor, at, spilled, last });
+        state.put_record(home, client, &head);
+    }
+    Ok(remainder)
+}
+
+/// Removes some of the spilled records that the floor covers, and returns the latest `at` among them.
+fn remove_given_up(state: &mut State, home: Slot, client: &[u8], remainder: &mut Remainder) -> u64 {
+    let path = state.pages[home].path.clone();
+    let (mut given_up, mut bytes, mut at) = (SmallVec::<[Key; 4]>::new(), 0, 0);
+    state.scan_records(home, client, |key, value| {
+        if key == client {
+            return true;
+        }
+        let Ok(record) = parse::<Record<'_>>(value) else { return true };
+        if record.seq > remainder.floor || bytes >= REMOVED_AT_ONCE {
+            remainder.keep(record.seq);
+            return !is_own_key(client, key);
+        }
+        bytes += charge(&path, key, value);
+        at = at.max(record.at);
+        given_up.push(Key::from_slice(key));
+        true
+    });
+    for key in &given_up {
+        state.remove_record(home, key);
+    }
+    at
+}
+
+/// The records in one page of an address's tree.
+fn records_in(state: &State, page: Slot) -> impl Iterator<Item = (&[u8], &[u8])> {
+    state.pages[page].cells.scan_from(CLIENT).take_while(|(key, _)| is_record(key))
+}
+
+/// Drops what one page has of calls first sent before `cutoff`, and makes such calls `expired` in the same batch.
+/// Returns the clients that may still have records which they have given up.
 ///
 /// A follow-up's record stays until its sender has acknowledged it, however long the sender is away.
-pub(crate) fn forget(state: &mut State, slot: Slot, cutoff: u64) {
-    let cells = &state.pages[slot].cells;
-    let heads = cells.scan(CLIENT).chain(cells.scan(SENDER)).filter_map(|(key, head)| {
-        let head = parse::<Head<'_>>(head).ok()?;
-        // Spilled records are found only through their head, so it goes in a later pass than they.
-        let leads_on = head.spilled && cells.scan(&join(&[SPILLED, key, END])).next().is_some();
-        (!leads_on && (!is_follow_up(key) || head.last.is_none())).then_some((key, head.at))
-    });
-    let prefix = join(&[SPILLED, CLIENT]);
-    let spills = cells.scan(&prefix).filter_map(|(key, record)| Some((key, parse::<Record<'_>>(record).ok()?.at)));
-    let old: Vec<_> =
-        heads.chain(spills).filter(|&(_, at)| at < cutoff).map(|(key, at)| (Key::from(key), at)).collect();
-    for (key, at) in old {
-        state.totals.expired_before = state.totals.expired_before.max(at + 1);
-        state.write(slot, Write::Remove(&key));
+fn forget(state: &mut State, home: Slot, page: Slot, cutoff: u64, effort: &mut Effort) -> Vec<Key> {
+    let (mut old, mut unfinished) = (Vec::new(), Vec::new());
+    for (key, value) in records_in(state, page) {
+        effort.spend(charge(&state.pages[home].path, key, value));
+        if head_of(key) == Some(key) {
+            let Ok(head) = parse::<Head<'_>>(value) else { continue };
+            if head.at < cutoff && (!is_follow_up(key) || head.last.is_none()) {
+                old.push((Key::from_slice(key), head.at, head.spilled));
+            }
+            if head.spilled && head.floor > 0 {
+                unfinished.push(Key::from_slice(key));
+            }
+        } else if let Ok(record) = parse::<Record<'_>>(value)
+            && record.at < cutoff
+            && !is_follow_up(key)
+        {
+            old.push((Key::from_slice(key), record.at, false));
+        }
     }
+    // Spilled records are found only through their head, so it goes after the last of them.
+    for (key, at, may_have_spilled) in old.into_iter().rev() {
+        let mut has_spilled = false;
+        if may_have_spilled {
+            state.scan_records(home, &key, |other, _| {
+                has_spilled = *other != key[..];
+                !has_spilled
+            });
+        }
+        if !has_spilled {
+            state.totals.expired_before = state.totals.expired_before.max(at.saturating_add(1));
+            state.remove_record(home, &key);
+        }
+    }
+    unfinished
 }

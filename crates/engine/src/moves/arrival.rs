@@ -155,7 +155,7 @@ impl Engine {
             }
             self.mail.send_after_commit(Address::Shard(attempt.shard), Message::Stored(attempt, *next));
             if let Some(seal) = seal {
-                let record = encode(&(&arrival.piece, seal));
+                let record = encode(&(&arrival.piece, &seal));
                 self.state.log.write_table(ARRIVALS_PAGE, Write::Put(&encode(&attempt), &record));
                 self.state.barriers.push(barrier(attempt, &arrival.piece));
                 arrival.phase = Phase::Sealed(seal);
@@ -203,6 +203,10 @@ impl Engine {
         state.totals.expired_before = state.totals.expired_before.max(seal.expired_before);
         state.totals.contexts += seal.contexts;
         self.dead_letter_count.change(0, seal.dead_letters, &mut state.log);
+        for (account, bytes) in &seal.charges {
+            state.change_balance(account, 0, *bytes);
+        }
+        self.reclaimer.note_arrival(&piece.prefix);
         self.spoil_snapshots(&piece.prefix);
 
         let route = Route { prefix: piece.prefix, shard: self.settings.shard, epoch: stamp.clock };

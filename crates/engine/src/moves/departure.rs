@@ -12,7 +12,7 @@ use loom_units::{HashMap, Moment, ShardId};
 use super::{Moved, Refusal};
 use crate::events::Asker;
 use crate::state::layout::{Key, page_key};
-use crate::state::{Barrier, Piece, Scan, Stops, Tap};
+use crate::state::{Barrier, Piece, Scan, Share, Stops, Tap};
 use crate::{Address, Age, AttemptId, Chunk, Engine, Message, Offer, Response, Route, Seal};
 
 const MAX_DEPARTURES: usize = 48;
@@ -144,6 +144,7 @@ impl Engine {
             batch: Batch::default(),
             pages: HashMap::default(),
             dead_letters: HashMap::default(),
+            share: Share::default(),
         };
         self.state.log.taps.push(tap);
     }
@@ -163,6 +164,9 @@ impl Engine {
         assert!(tap.batch.is_empty(), "{prefix} was written to while it was frozen");
         state.totals.contexts = state.totals.contexts.saturating_sub(contexts(&tap));
         self.dead_letter_count.change(tap.dead_letters.values().sum(), 0, &mut state.log);
+        for (account, bytes) in tap.share.charges() {
+            state.change_balance(account, bytes, 0);
+        }
         state.map.give(Route { prefix: prefix.clone(), shard, epoch: stamp.clock }, &mut state.log);
         self.moves.litter.extend(tap.pages.into_keys());
         assert!(!self.holds.pin(&prefix), "a snapshot of {prefix} began while it was frozen");
@@ -250,6 +254,12 @@ impl Engine {
             expired_before: self.state.totals.expired_before,
             contexts: contexts(self.tap(attempt)),
             dead_letters: self.tap(attempt).dead_letters.values().sum(),
+            charges: self
+                .tap(attempt)
+                .share
+                .charges()
+                .map(|(account, bytes)| (account.to_vec().into(), bytes))
+                .collect(),
         };
         self.send_chunk(attempt, departure, Some(seal));
         departure.phase = Phase::Frozen(self.now.moment);

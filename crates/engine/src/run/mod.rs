@@ -31,7 +31,7 @@ pub use tree::Parcel;
 use used::Used;
 
 use crate::events::{Job, Origin};
-use crate::state::layout::CLIENT;
+use crate::state::layout::RECORD_POINTER;
 use crate::state::{Access, Blocker, Holder, Kind, Slot, State, Stops, Usage};
 use crate::{Application, Errand, Failure, Mode, Spent, limits};
 
@@ -403,8 +403,8 @@ impl Run {
         self.state.apply(slot, kind, key, value);
         let cells = &self.state.pages[slot].cells;
         // The page's retry records come after its state, and don't count: they are not the handler's doing.
-        let fits =
-            cells.bytes() <= before.max(limits::STATE_BYTES) || cells.bytes_before(CLIENT) <= limits::STATE_BYTES;
+        let fits = cells.bytes() <= before.max(limits::STATE_BYTES)
+            || cells.bytes_before(RECORD_POINTER) <= limits::STATE_BYTES;
         self.check_limit(fits, "STATE_BYTES");
         // A batch names the page anew whenever its writes turn to another.
         let turns = self.last_written.replace(slot) != Some(slot);

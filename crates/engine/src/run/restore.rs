@@ -10,7 +10,8 @@ use loom_protocol::{Path, Payload, Rejection};
 use super::tree::listing;
 use super::{Run, Scope};
 use crate::backup::{Fragment, LAYOUT, malformed, result};
-use crate::state::layout::{DORMANT, EXISTS, STAGED, STATE};
+use crate::events::{Origin, records};
+use crate::state::layout::{DORMANT, EXISTS, EXPIRED_BEFORE, RECORD_POINTER, STAGED, STATE, decode};
 use crate::state::{Kind, Slot, Usage};
 
 impl Scope {
@@ -67,8 +68,8 @@ impl Run {
     }
 
     fn check_target(&mut self, slot: Slot, layout: u32) -> Result<(), Rejection> {
-        if layout != LAYOUT {
-            let why = format!("the backup's layout is version {layout}, and this node knows version {LAYOUT}");
+        if !(1..=LAYOUT).contains(&layout) {
+            let why = format!("the backup's layout is version {layout}, and this node knows versions up to {LAYOUT}");
             return Err(Rejection::new("unknown_layout", why));
         }
         if self.read(slot, STATE, Usage::ReadAll).scan(STATE).next().is_some() {
@@ -87,6 +88,12 @@ impl Run {
         Ok(())
     }
 
+    /// A bound from a time when the old cluster's clocks were ahead must not expire the rest of the restore.
+    fn import_expiry(&mut self, bound: u64) {
+        let Origin::Call(call) = &self.job.origin else { unreachable!("only a call restores") };
+        self.state.totals.expired_before = self.state.totals.expired_before.max(bound.min(call.at));
+    }
+
     fn import(&mut self, slot: Slot, part: &Part) -> Result<(), Rejection> {
         if part.sleeps {
             self.write(slot, Kind::Put, DORMANT, &[]);
@@ -98,12 +105,25 @@ impl Run {
                 return Err(malformed("a cell's key is too long"));
             }
             rest = later;
+            if key == EXPIRED_BEFORE {
+                self.import_expiry(decode(value).map_err(malformed)?);
+                continue;
+            }
             // A long value is gathered aside, so that nobody ever reads half of it.
             let gathered = self.state.pages[slot].cells.get(STAGED).map(|earlier| [earlier, value].concat());
             if is_last && gathered.is_some() {
                 self.write(slot, Kind::Remove, STAGED, &[]);
             }
-            self.write(slot, Kind::Put, if is_last { key } else { STAGED }, gathered.as_deref().unwrap_or(value));
+            let value = gathered.as_deref().unwrap_or(value);
+            if is_last && records::is_imported(key) {
+                // No handler reads a record, and a second run stores the same, so this need not be part of the draft.
+                records::import(&mut self.state, slot, key, value)
+                    .map_err(|_| malformed("a retry record is garbled"))?;
+            } else if key.starts_with(RECORD_POINTER) {
+                return Err(malformed("no backup has such a cell"));
+            } else {
+                self.write(slot, Kind::Put, if is_last { key } else { STAGED }, value);
+            }
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `PATH/` | a context's state, and what belongs to its address. A subtree is thus one range of keys |
 //! | `PATH/#N` | the Nth chunk of its outputs |
+//! | `PATH/#N`, where N has its top bit set | retry records for which `PATH/` has no room |
 //! | `!…` | the shard's own tables |
 
 use loom_protocol::Path;
@@ -21,6 +22,7 @@ pub(crate) const INTENTS_PAGE: &[u8] = b"!intents";
 pub(crate) const DECISIONS_PAGE: &[u8] = b"!decisions";
 pub(crate) const ARRIVALS_PAGE: &[u8] = b"!arrivals";
 pub(crate) const SWEEP_PAGE: &[u8] = b"!sweep";
+pub(crate) const ACCOUNT_PAGES: &[u8] = b"!accounts";
 pub(crate) const AGENDA_PAGES: &[u8] = b"!agenda";
 /// This page holds the count of dead letters. Followed by a context's page key, it is an entry of their index.
 pub(crate) const DEAD_LETTER_PAGES: &[u8] = b"!dead";
@@ -35,9 +37,13 @@ pub(crate) const TIMER_COUNT: &[u8] = &[0, 4];
 pub(crate) const JOURNEY: &[u8] = &[0, 0x10];
 
 // The cells of the address, which stay when the context is deleted or changes owner.
+/// Only in a backup: the time before which the calls to the address are `expired`.
+pub(crate) const EXPIRED_BEFORE: &[u8] = &[0x0e];
+pub(crate) const RECORD_POINTER: &[u8] = &[0x0f];
 pub(crate) const CLIENT: &[u8] = &[0x10];
 pub(crate) const SENDER: &[u8] = &[0x11];
-pub(crate) const SPILLED: &[u8] = &[0x12];
+/// Only in an old backup.
+pub(crate) const SPILLED_IN_LAYOUT_1: &[u8] = &[0x12];
 pub(crate) const OUTPUTS: &[u8] = &[0x13];
 pub(crate) const HELD_OUTPUT: &[u8] = &[0x14];
 /// How many contexts have left this address, and one cell for each recent one's end.
@@ -97,7 +103,20 @@ pub(crate) fn chunk_key(path: &Path, chunk: u64) -> Key {
     join(&[path.as_str().as_bytes(), if path.is_root() { b"#" } else { b"/#" }, &chunk.to_be_bytes()])
 }
 
-/// The context that a page belongs to, and the chunk's number if it is one of outputs.
+/// Set in the number of a page of retry records, and in no chunk's of outputs.
+pub(crate) const RECORD_PAGE: u64 = 1 << 63;
+
+pub(crate) fn is_record_page(number: u64) -> bool {
+    number & RECORD_PAGE != 0
+}
+
+/// The number of the page with this key, if it is one of retry records.
+pub(crate) fn record_page_number(key: &[u8]) -> Option<u64> {
+    let (front, number) = key.split_last_chunk()?;
+    Some(u64::from_be_bytes(*number)).filter(|&number| front.ends_with(b"#") && is_record_page(number))
+}
+
+/// The context that a page belongs to, and the page's number if it is one of outputs or of retry records.
 pub(crate) fn parse_page_key(key: &[u8]) -> Option<(Path, Option<u64>)> {
     let (page, chunk) = match key.iter().position(|&byte| byte == b'#') {
         Some(at) => (&key[..at], Some(u64::from_be_bytes(key[at + 1..].try_into().ok()?))),

@@ -4,8 +4,8 @@ use loom_pages::{Batch, Write, same_key, writes};
 use loom_protocol::Path;
 use loom_units::HashMap;
 
-use super::Piece;
 use super::layout::{DEAD_LETTER_TALLY, EXISTS, Key, page_key};
+use super::{Piece, Share};
 use crate::AttemptId;
 use crate::upkeep::Tally;
 
@@ -13,7 +13,7 @@ use crate::upkeep::Tally;
 #[derive(Default)]
 pub(crate) struct Log {
     batch: Batch,
-    /// Writes to pages of outputs, kept apart so that they don't break up a context's own run of writes.
+    /// Writes to pages of outputs and of retry records, kept apart so that they don't break up a context's own run of writes.
     outputs: Batch,
     /// The key of the context's page that was last written.
     page: Key,
@@ -31,6 +31,7 @@ pub(crate) struct Tap {
     pub(crate) pages: HashMap<Key, bool>,
     /// How many dead letters those pages have that have any.
     pub(crate) dead_letters: HashMap<Key, u64>,
+    pub(crate) share: Share,
 }
 
 impl Tap {
@@ -91,7 +92,7 @@ impl Log {
         }
     }
 
-    /// Writes to a chunk of the outputs of the context at `path`.
+    /// Writes to a chunk of the outputs of the context at `path`, or to a page of its retry records.
     #[inline]
     pub(crate) fn write_output(&mut self, path: &str, page: &[u8], write: Write<'_>) {
         self.outputs.write(page, write);

@@ -3,11 +3,14 @@
 //! A page becomes resident when first needed, and may leave again once all its writes have committed. So a page that
 //! is not resident is always just as the committed store has it, and a new leader serves before it has loaded any.
 
+mod accounts;
 mod draft;
 pub(crate) mod layout;
 mod locks;
 mod log;
 mod map;
+pub(crate) mod record_key;
+mod record_tree;
 mod scan;
 
 use std::sync::Arc;
@@ -19,9 +22,11 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 use smallvec::SmallVec;
 
+pub(crate) use accounts::{Accounts, Share, charge};
+pub use accounts::{RecordLimits, find_wrong_account};
 pub(crate) use draft::{Draft, Effect, Kind};
 pub use layout::FieldId;
-use layout::{SHARD_PAGE, decode, encode, page_key};
+use layout::{Key, SHARD_PAGE, chunk_key, decode, encode, page_key, record_page_number};
 pub(crate) use locks::{Access, Barrier, Blocker, Holder, Locks, Stops, Usage};
 pub(crate) use log::{Log, Tap};
 pub use map::read_map;
@@ -34,6 +39,8 @@ use crate::{AttemptId, Beacon, Route};
 
 /// What a resident page costs beyond its cells.
 const PAGE_OVERHEAD: usize = 300;
+/// The number of a context's own page.
+const OWN_PAGE: u64 = 0;
 
 /// A shard's committed pages.
 pub trait Committed {
@@ -41,6 +48,20 @@ pub trait Committed {
     fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged>;
     /// In order, up to `limit` keys of pages that start with `prefix` and come after `after`. Some may be empty.
     fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged>;
+
+    /// The same, but a store that has to read pages in order to list them stops early among long ones.
+    fn some_keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<SomeKeys, Damaged> {
+        self.keys(prefix, after, limit).map(|keys| SomeKeys { may_be_more: keys.len() == limit, keys })
+    }
+}
+
+/// See [`Committed::some_keys`].
+#[derive(Default)]
+pub struct SomeKeys {
+    /// At least one, if there may be more.
+    pub keys: Vec<Vec<u8>>,
+    /// Whether others may follow the last.
+    pub may_be_more: bool,
 }
 
 /// The committed pages can't be read. The engine stops, and another copy must lead.
@@ -56,6 +77,7 @@ pub(crate) struct State {
     pub(crate) totals: Totals,
     pub(crate) map: Map,
     pub(crate) log: Log,
+    pub(crate) accounts: Accounts,
     pub(crate) draft: Draft,
     pub(crate) pages: Slab<Page>,
     pub(crate) barriers: Vec<Barrier>,
@@ -69,6 +91,8 @@ pub(crate) struct State {
     beacon: Arc<Beacon>,
     index: Index,
     eviction_hand: Slot,
+    /// Pages that have lost their last cell, so that no sweep will meet them again.
+    emptied: Vec<Slot>,
 }
 
 /// Logged with every batch.
@@ -86,6 +110,8 @@ pub(crate) struct Page {
     pub(crate) cells: Cells,
     pub(crate) locks: Locks,
     pub(crate) path: Path,
+    /// [`OWN_PAGE`], unless it is a page of retry records.
+    number: u64,
     /// The last batch that wrote to it.
     written: u64,
     counted_bytes: usize,
@@ -93,11 +119,19 @@ pub(crate) struct Page {
     recently_used: bool,
 }
 
+impl Page {
+    pub(crate) fn key(&self) -> Key {
+        if self.number == OWN_PAGE { page_key(&self.path) } else { chunk_key(&self.path, self.number) }
+    }
+}
+
 /// A subtree as it was at a wide read's cut: each page is copied before its first change.
 pub(crate) struct Snapshot {
     pub(crate) attempt: AttemptId,
     pub(crate) prefix: Path,
     pub(crate) before: HashMap<Path, Cells>,
+    /// The same for pages of retry records, by their keys.
+    pub(crate) records_before: HashMap<Key, Cells>,
     pub(crate) bytes: usize,
     /// Every write that it holds is in this batch or an earlier one.
     pub(crate) batch: u64,
@@ -109,17 +143,27 @@ fn hash(path: &str) -> KeyHash {
     KeyHash::of(path.as_bytes())
 }
 
+fn hash_of_page(path: &Path, number: u64) -> KeyHash {
+    if number == OWN_PAGE { hash(path.as_str()) } else { KeyHash::of(&number.to_le_bytes()) }
+}
+
 pub(crate) fn read_table(committed: &dyn Committed, page: &[u8]) -> Result<Cells, Damaged> {
     Cells::from_run(&committed.read(page)?).map_err(|_| Damaged)
 }
 
 impl State {
-    pub(crate) fn load(me: ShardId, committed: Box<dyn Committed>, beacon: Arc<Beacon>) -> Result<Self, Damaged> {
+    pub(crate) fn load(
+        me: ShardId,
+        committed: Box<dyn Committed>,
+        beacon: Arc<Beacon>,
+        limits: RecordLimits,
+    ) -> Result<Self, Damaged> {
         Ok(Self {
             me,
             totals: read_table(&*committed, SHARD_PAGE)?.get(&[]).map(decode).transpose()?.unwrap_or_default(),
             map: Map::load(me, &*committed)?,
             log: Log::default(),
+            accounts: Accounts::new(limits),
             draft: Draft::default(),
             pages: Slab::new(),
             barriers: Vec::new(),
@@ -131,6 +175,7 @@ impl State {
             beacon,
             index: Index::default(),
             eviction_hand: 0,
+            emptied: Vec::new(),
         })
     }
 
@@ -173,7 +218,30 @@ impl State {
 
     #[inline]
     fn find(&self, path: &str) -> Option<Slot> {
-        self.index.places(hash(path)).find(|&slot| same_key(self.pages[slot].path.as_str().as_bytes(), path.as_bytes()))
+        self.index.places(hash(path)).find(|&slot| {
+            let page = &self.pages[slot];
+            page.number == OWN_PAGE && same_key(page.path.as_str().as_bytes(), path.as_bytes())
+        })
+    }
+
+    /// A page of the retry records of `path`, if it is in memory.
+    pub(crate) fn find_record_page(&self, path: &Path, number: u64) -> Option<Slot> {
+        let mut slots = self.index.places(hash_of_page(path, number));
+        slots.find(|&slot| self.pages[slot].number == number && self.pages[slot].path == *path)
+    }
+
+    /// A page of the retry records of the address whose own page is `home`.
+    pub(crate) fn open_record_page(&mut self, home: Slot, number: u64) -> Slot {
+        if let Some(slot) = self.find_record_page(&self.pages[home].path, number) {
+            self.pages[slot].recently_used = true;
+            return slot;
+        }
+        let path = self.pages[home].path.clone();
+        self.beacon.set_loading(true);
+        let cells = read_table(&*self.committed, &chunk_key(&path, number));
+        self.beacon.set_loading(false);
+        let cells = self.checked(cells);
+        self.admit_page(&path, number, cells)
     }
 
     /// Starts to fetch a page's cells into the cache, unless they have just been used.
@@ -217,12 +285,17 @@ impl State {
 
     /// Makes a page resident that is not. `cells` are what is committed of it.
     pub(crate) fn admit(&mut self, path: &Path, cells: Cells) -> Slot {
+        self.admit_page(path, OWN_PAGE, cells)
+    }
+
+    fn admit_page(&mut self, path: &Path, number: u64, cells: Cells) -> Slot {
         let (counted_bytes, map_version) = (cells.bytes() + PAGE_OVERHEAD, self.map.version);
         self.resident_bytes += counted_bytes;
         let (locks, recently_used) = (Locks::default(), true);
-        let page = Page { cells, locks, path: path.clone(), written: 0, counted_bytes, map_version, recently_used };
+        let page =
+            Page { cells, locks, path: path.clone(), number, written: 0, counted_bytes, map_version, recently_used };
         let slot = self.pages.insert(page);
-        self.index.insert(hash(path.as_str()), slot);
+        self.index.insert(hash_of_page(path, number), slot);
         slot
     }
 
@@ -261,7 +334,11 @@ impl State {
     #[inline]
     pub(crate) fn log_write(&mut self, slot: Slot, write: Write<'_>) {
         let page = &mut self.pages[slot];
-        self.log.write(&page.path, write);
+        if page.number == OWN_PAGE {
+            self.log.write(&page.path, write);
+        } else {
+            self.log.write_output(page.path.as_str(), &page.key(), write);
+        }
         page.written = self.log.open();
         let bytes = page.cells.bytes() + PAGE_OVERHEAD;
         self.resident_bytes = self.resident_bytes + bytes - std::mem::replace(&mut page.counted_bytes, bytes);
@@ -272,16 +349,29 @@ impl State {
         if let Some(slot) = self.find(path.as_str()) {
             self.unload(slot);
         }
+        if let Some(number) = record_page_number(page)
+            && let Some(slot) = self.find_record_page(path, number)
+        {
+            self.unload(slot);
+        }
         self.log.extend(page, run);
     }
 
     pub(crate) fn seal(&mut self) -> Vec<u8> {
+        self.accounts.log(&mut self.log);
         self.log.write_table(SHARD_PAGE, Write::Put(&[], &encode(&self.totals)));
         self.log.seal()
     }
 
     /// Looks at up to `effort` pages, and evicts those not used since the last look, until `limit` is kept.
     pub(crate) fn evict(&mut self, limit: usize, effort: usize) {
+        for slot in std::mem::take(&mut self.emptied) {
+            match self.pages.get(slot).filter(|page| page.cells.is_empty()) {
+                Some(page) if page.written > self.log.committed => self.emptied.push(slot),
+                Some(_) => self.try_evict(slot),
+                None => {}
+            }
+        }
         for _ in 0..effort.min(2 * self.pages.capacity()) {
             if self.resident_bytes <= limit {
                 break;
@@ -296,6 +386,15 @@ impl State {
 
     pub(crate) fn was_used(&self, path: &Path) -> bool {
         self.find(path.as_str()).is_some_and(|slot| self.pages[slot].recently_used)
+    }
+
+    pub(crate) fn was_record_page_used(&self, path: &Path, number: u64) -> bool {
+        self.find_record_page(path, number).is_some_and(|slot| self.pages[slot].recently_used)
+    }
+
+    /// Lets an empty page leave memory as soon as it may, if it is still empty then.
+    fn evict_when_committed(&mut self, slot: Slot) {
+        self.emptied.push(slot);
     }
 
     /// Ends a look at a page that is not to count as a use of it. With `age`, an earlier use is forgotten too.
@@ -314,28 +413,48 @@ impl State {
 
     fn unload(&mut self, slot: Slot) {
         let page = self.pages.remove(slot);
-        self.index.remove(hash(page.path.as_str()), slot);
+        self.index.remove(hash_of_page(&page.path, page.number), slot);
         self.resident_bytes -= page.counted_bytes;
     }
 
     pub(crate) fn start_snapshot(&mut self, attempt: AttemptId, prefix: Path) {
         let (before, batch, listing) = (HashMap::default(), self.log.open(), Listing::default());
-        self.snapshots.push(Snapshot { attempt, prefix, before, bytes: 0, batch, listing });
+        self.snapshots.push(Snapshot {
+            attempt,
+            prefix,
+            before,
+            records_before: HashMap::default(),
+            bytes: 0,
+            batch,
+            listing,
+        });
     }
 
     /// A page as the attempt's snapshot has it.
     pub(crate) fn cells_at_cut(&self, attempt: AttemptId, slot: Slot) -> &Cells {
         let (page, snapshot) = (&self.pages[slot], self.snapshots.iter().find(|snapshot| snapshot.attempt == attempt));
-        snapshot.and_then(|snapshot| snapshot.before.get(&page.path)).unwrap_or(&page.cells)
+        let copied = snapshot.and_then(|snapshot| match page.number {
+            OWN_PAGE => snapshot.before.get(&page.path),
+            _ => snapshot.records_before.get(&page.key()),
+        });
+        copied.unwrap_or(&page.cells)
     }
 
     #[inline]
     fn preserve(&mut self, slot: Slot) {
         for snapshot in &mut self.snapshots {
             let page = &self.pages[slot];
-            if snapshot.prefix.contains(&page.path) && !snapshot.before.contains_key(&page.path) {
+            if !snapshot.prefix.contains(&page.path) {
+                continue;
+            }
+            let copy = || {
                 snapshot.bytes += page.cells.bytes();
-                snapshot.before.insert(page.path.clone(), page.cells.clone());
+                page.cells.clone()
+            };
+            if page.number == OWN_PAGE {
+                snapshot.before.entry_ref(&page.path).or_insert_with(copy);
+            } else {
+                snapshot.records_before.entry(page.key()).or_insert_with(copy);
             }
         }
     }

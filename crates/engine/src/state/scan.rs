@@ -1,7 +1,7 @@
 //! A walk over the keys of committed pages that can be left and taken up again.
 
-use super::State;
 use super::layout::Key;
+use super::{SomeKeys, State};
 
 /// Listing keys reads their pages, on the lane's own thread.
 const KEYS_AT_ONCE: usize = 256;
@@ -33,9 +33,10 @@ impl Scan {
 
     pub(crate) fn next(&mut self, state: &mut State) -> Option<Vec<u8>> {
         if self.listed.is_empty() && !self.listed_all {
-            let keys = state.committed.keys(&self.prefix, self.last_listed.as_deref(), KEYS_AT_ONCE);
-            self.listed = state.checked(keys);
-            self.listed_all = self.listed.len() < KEYS_AT_ONCE;
+            let keys = state.committed.some_keys(&self.prefix, self.last_listed.as_deref(), KEYS_AT_ONCE);
+            let SomeKeys { keys, may_be_more } = state.checked(keys);
+            self.listed = keys;
+            self.listed_all = !may_be_more;
             self.last_listed = self.listed.last().cloned();
             self.listed.reverse();
         }

@@ -402,10 +402,9 @@ impl Engine {
         if self.state.stopped_by(receiver, Stops::Writes).or(self.state.frozen_by(receiver)).is_some() {
             return self.couriers.deferred_releases.push(release);
         }
-        let client = records::client_key(true, release.sender.as_str(), &release.client);
-        let slot = self.state.open(&release.receiver);
-        if let Some(slot) = slot.filter(|&slot| self.state.pages[slot].cells.get(&client).is_some()) {
-            records::remember(&mut self.state, slot, &client, release.at, release.ack, None);
+        let client = records::sender_key(release.sender.as_str(), &release.client);
+        if let Some(slot) = self.state.open(&release.receiver) {
+            self.acknowledge(slot, &client, release.at, release.ack);
         }
     }
 }

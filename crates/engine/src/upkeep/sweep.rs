@@ -11,14 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use super::forwarding::forget_earlier;
 use super::incarnations::Incarnations;
-use crate::events::records;
-use crate::state::layout::{FORWARDING, SWEEP_PAGE, decode, encode, page_key, parse_page_key};
+use crate::events::records::Effort;
+use crate::state::layout::{FORWARDING, SWEEP_PAGE, decode, encode, is_record_page, page_key, parse_page_key};
 use crate::state::{Scan, State, read_table};
 use crate::{Damaged, Engine};
 
-/// The bounds of how many pages are looked at in one tick.
+/// At least this many pages fall due in one tick.
 const MIN_PAGES: u64 = 32;
-const MAX_PAGES: u64 = 1024;
 /// How often a busy shard logs the sweep's progress.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -32,6 +31,10 @@ pub(crate) struct Forwarding {
 pub(crate) struct Sweep {
     progress: Progress,
     pass: Option<Scan>,
+    /// How many more pages the pass should have looked at by now.
+    pages_due: u64,
+    /// What is older than this Unix ms is forgotten.
+    cutoff: u64,
     /// When `progress.led` was last brought up to date.
     swept_at: Moment,
     last_activity: Moment,
@@ -58,7 +61,7 @@ impl Sweep {
         let saved = read_table(&*state.committed, SWEEP_PAGE)?;
         let progress: Progress = saved.get(&[]).map(decode).transpose()?.unwrap_or_default();
         let pass = progress.place.clone().map(|place| Scan::new(state, page_key(&Path::root())).after(place));
-        Ok(Self { progress, pass, swept_at: now, last_activity: now, saved_at: now })
+        Ok(Self { progress, pass, pages_due: 0, cutoff: 0, swept_at: now, last_activity: now, saved_at: now })
     }
 
     #[inline]
@@ -97,25 +100,27 @@ impl Engine {
         readings.all(|&(then, then_ms)| end < then_ms.saturating_add(led.saturating_sub(then).as_millis() as u64))
     }
 
-    /// Returns whether a pass is under way. One starts every half window, until the shard has long been idle.
-    pub(crate) fn sweep_some(&mut self) -> bool {
-        let is_under_way = self.advance_pass();
+    /// Looks at the pages that are due, as far as one turn may. Returns whether more are due.
+    pub(crate) fn sweep_some(&mut self, effort: Effort) -> bool {
+        self.sweep_due_pages(effort);
         let (now, sweep) = (self.now, &mut self.sweep);
         // An idle shard writes nothing. It does not grow either.
         if sweep.last_activity > sweep.saved_at && now.moment - sweep.saved_at >= SAVE_INTERVAL {
             sweep.saved_at = now.moment;
             self.state.log.write_table(SWEEP_PAGE, Write::Put(&[], &encode(&sweep.progress)));
         }
-        is_under_way
+        sweep.pages_due > 0
     }
 
-    fn advance_pass(&mut self) -> bool {
+    /// Lets more pages fall due, and returns whether a pass is under way. One starts every half window, until the
+    /// shard has long been idle.
+    pub(crate) fn pace_sweep(&mut self) -> bool {
         let earliest_ms = self.earliest_ms();
         let (now, window, sweep) = (self.now, self.settings.retry_window, &mut self.sweep);
         let (progress, elapsed) =
             (&mut sweep.progress, now.moment - std::mem::replace(&mut sweep.swept_at, now.moment));
         progress.led += elapsed;
-        let cutoff = progress.cutoff(earliest_ms, window);
+        sweep.cutoff = progress.cutoff(earliest_ms, window);
         let since_pass_began = progress.led.saturating_sub(progress.pass_began);
         if sweep.pass.is_none()
             && since_pass_began >= window / 2
@@ -124,28 +129,46 @@ impl Engine {
             sweep.pass = Some(Scan::new(&self.state, page_key(&Path::root())));
             (progress.pass_began, progress.met) = (progress.led, (progress.met.1, 0));
         }
-        let Some(mut pass) = sweep.pass.take() else { return false };
+        if sweep.pass.is_none() {
+            return false;
+        }
         let share = 4.0 * elapsed.as_secs_f64() / window.as_secs_f64();
         let pages = self.state.totals.contexts.max(progress.met.0).max(progress.met.1);
-        for _ in 0..((pages as f64 * share) as u64).clamp(MIN_PAGES, MAX_PAGES) {
-            self.sweep.progress.place = None;
-            let Some(key) = pass.next(&mut self.state) else { return false };
-            self.sweep_page(&key, cutoff);
-            self.sweep.progress.met.1 += 1;
-            self.sweep.progress.place = Some(key);
-        }
-        self.sweep.pass = Some(pass);
+        sweep.pages_due = sweep.pages_due.saturating_add(((pages as f64 * share) as u64).max(MIN_PAGES));
         true
     }
 
-    fn sweep_page(&mut self, key: &[u8], cutoff: u64) {
+    fn sweep_due_pages(&mut self, mut effort: Effort) {
+        while self.sweep.pages_due > 0 && !effort.is_spent() {
+            let Some(key) = self.sweep.pass.as_mut().and_then(|pass| pass.next(&mut self.state)) else {
+                self.sweep.pass = None;
+                self.sweep.pages_due = 0;
+                self.sweep.progress.place = None;
+                break;
+            };
+            effort.spend(Effort::PAGE);
+            self.sweep_page(&key, self.sweep.cutoff, &mut effort);
+            self.sweep.pages_due -= 1;
+            self.sweep.progress.met.1 += 1;
+            self.sweep.progress.place = Some(key);
+        }
+    }
+
+    fn sweep_page(&mut self, key: &[u8], cutoff: u64, effort: &mut Effort) {
         let Some((path, chunk)) = parse_page_key(key) else { return };
         let was_used = self.state.was_used(&path);
         let Some(slot) = self.state.open_for_upkeep(&path) else { return self.erase_if_stray(&path, key) };
-        self.sweep_outputs(slot, chunk);
+        if let Some(number) = chunk.filter(|&number| is_record_page(number)) {
+            let was_used = self.state.was_record_page_used(&path, number);
+            let page = self.state.open_record_page(slot, number);
+            self.forget_records(slot, page, cutoff, effort);
+            self.state.set_aside(page, was_used, true);
+        } else {
+            self.sweep_outputs(slot, chunk);
+        }
         if chunk.is_none() {
             Incarnations::load(&mut self.state, slot).sweep(&mut self.state, slot, cutoff);
-            records::forget(&mut self.state, slot, cutoff);
+            self.forget_records(slot, slot, cutoff, effort);
             let forwarding =
                 self.state.pages[slot].cells.get(FORWARDING).and_then(|cell| decode::<Forwarding>(cell).ok());
             if forwarding.is_some_and(|forwarding| forwarding.since_ms < cutoff) {

@@ -58,7 +58,7 @@ pub(crate) struct Calls {
     slowest: Duration,
 }
 
-/// A connection's subject never changes, so the client's name is enough.
+/// A connection's subject and role never change, so the client's name is enough.
 type LineKey = (ConnectionId, CompactString);
 
 #[derive(Default)]

@@ -1,9 +1,10 @@
 //! `POST /v1/call`.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use compact_str::{CompactString, format_compact};
-use loom_protocol::{CallError, ErrorCode, EventId, MAX_CALL_BYTES, Outcome, Refusal, Reply};
+use loom_protocol::{CallError, Caller, ErrorCode, EventId, MAX_CALL_BYTES, Outcome, Refusal, Reply};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -16,28 +17,41 @@ use crate::node::Node;
 const MAX_BODY_BYTES: usize = 4 * MAX_CALL_BYTES;
 /// Keeps the promise of an answer within five seconds even if the lane is stuck in a handler.
 const ANSWER_LIMIT: Duration = Duration::from_millis(4800);
-/// How many idle names are kept. Further ones are forgotten.
+/// How many idle names are kept. The one that has been idle for longest makes room for another.
 const MAX_IDLE_NAMES: usize = 1024;
 
 /// The client names under which this node sends calls that came without an id, each with its last `seq`.
 ///
 /// Reusing a name lets each call acknowledge the one before, so that results need not be kept for the whole retry
 /// window. A name comes back only with an outcome in hand: acknowledging an open event would skip it.
+/// Replies show the name, so it is only ever used for one subject and role.
 #[derive(Default)]
-pub(super) struct Names(Mutex<Vec<(CompactString, u64)>>);
+pub(super) struct Names(Mutex<VecDeque<IdleName>>);
+
+struct IdleName {
+    caller: Caller,
+    client: CompactString,
+    last_seq: u64,
+}
 
 impl Names {
-    fn take(&self, at: u64) -> EventId {
-        let idle = self.0.lock().pop();
-        let (client, last) = idle.unwrap_or_else(|| (format_compact!("http-{:032x}", rand::random::<u128>()), 0));
-        EventId { client, seq: last + 1, at }
+    fn take(&self, caller: &Caller, at: u64) -> EventId {
+        let mut idle = self.0.lock();
+        match idle.iter().rposition(|name| name.caller == *caller).and_then(|place| idle.remove(place)) {
+            Some(name) => EventId { client: name.client, seq: name.last_seq + 1, at },
+            None => EventId { client: format_compact!("http-{:032x}", rand::random::<u128>()), seq: 1, at },
+        }
     }
 
-    fn give_back(&self, reply: &Reply) {
-        let mut idle = self.0.lock();
-        if !matches!(reply.outcome, Outcome::Error(_)) && idle.len() < MAX_IDLE_NAMES {
-            idle.push((reply.client.clone(), reply.seq));
+    fn give_back(&self, caller: Caller, reply: &Reply) {
+        if matches!(reply.outcome, Outcome::Error(_)) {
+            return;
         }
+        let mut idle = self.0.lock();
+        if idle.len() == MAX_IDLE_NAMES {
+            idle.pop_front();
+        }
+        idle.push_back(IdleName { caller, client: reply.client.clone(), last_seq: reply.seq });
     }
 }
 
@@ -52,7 +66,7 @@ pub(super) async fn answer(
     let mut is_minted = false;
     let decoded = loom_protocol::decode_http_call(&body, || {
         is_minted = true;
-        names.take(node.cluster_time())
+        names.take(&caller, node.cluster_time())
     });
     let mut call = match decoded {
         Ok(call) => call,
@@ -67,13 +81,13 @@ pub(super) async fn answer(
 
     let (client, seq) = (call.client.clone(), call.seq);
     let (answer, answered) = oneshot::channel();
-    node.next_mailbox().post(Mail::HttpCall(Box::new((caller, call)), answer));
+    node.next_mailbox().post(Mail::HttpCall(Box::new((caller.clone(), call)), answer));
     let reply = timeout(ANSWER_LIMIT, answered).await.ok().and_then(Result::ok).unwrap_or_else(|| {
         let error = CallError::new(ErrorCode::Unavailable, "this node has no answer yet: try again, here or elsewhere");
         Reply { client, seq, outcome: error.into(), via: None }
     });
     if is_minted {
-        names.give_back(&reply);
+        names.give_back(caller, &reply);
     }
     Ok(encode(&reply))
 }
@@ -86,21 +100,34 @@ fn encode(reply: &Reply) -> Response {
 
 #[cfg(test)]
 mod tests {
-    use loom_protocol::{Rejection, Stamp};
+    use loom_protocol::{Rejection, Role, Stamp};
 
     use super::*;
 
     #[test]
     fn a_name_is_reused_only_after_a_final_outcome() {
         let names = Names::default();
+        let caller = Caller { subject: "shop".into(), role: Role::Server };
         let finish = |id: &EventId, outcome| {
-            names.give_back(&Reply { client: id.client.clone(), seq: id.seq, outcome, via: None });
+            names.give_back(caller.clone(), &Reply { client: id.client.clone(), seq: id.seq, outcome, via: None });
         };
-        let first = names.take(0);
+        let first = names.take(&caller, 0);
         finish(&first, Outcome::Rejected(Stamp::default(), Box::new(Rejection::new("no", ""))));
-        let second = names.take(0);
+        let second = names.take(&caller, 0);
         assert_eq!((&second.client, second.seq), (&first.client, 2));
         finish(&second, CallError::new(ErrorCode::Unavailable, "").into());
-        assert_ne!(names.take(0).client, first.client);
+        assert_ne!(names.take(&caller, 0).client, first.client);
+    }
+
+    #[test]
+    fn a_name_is_never_shown_to_another_subject_or_role() {
+        let names = Names::default();
+        let caller = |subject: &str, role| Caller { subject: subject.into(), role };
+        let EventId { client, seq, .. } = names.take(&caller("shop", Role::Server), 0);
+        let outcome = Outcome::Rejected(Stamp::default(), Box::new(Rejection::new("no", "")));
+        names.give_back(caller("shop", Role::Server), &Reply { client: client.clone(), seq, outcome, via: None });
+        assert_ne!(names.take(&caller("shop", Role::Player), 0).client, client);
+        assert_ne!(names.take(&caller("bank", Role::Server), 0).client, client);
+        assert_eq!(names.take(&caller("shop", Role::Server), 0).client, client);
     }
 }

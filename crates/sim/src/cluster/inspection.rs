@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use loom_engine::{Committed, Damaged};
 use loom_replica::{DiskError, Replica, Standing, View};
 use loom_units::ShardId;
 
@@ -118,6 +119,15 @@ impl Cluster {
         })
     }
 
+    /// A subject whose retry records on some shard don't add up to what it is charged there, if there is one.
+    pub(crate) fn wrong_account(&self) -> Option<String> {
+        self.groups().iter().find_map(|(&shard, group)| {
+            let (_, replica, _) = leader(group)?;
+            let wrong = loom_engine::find_wrong_account(shard, &Store(replica)).ok()??;
+            Some(format!("at {shard:?}, {wrong}"))
+        })
+    }
+
     fn groups(&self) -> BTreeMap<ShardId, Group<'_>> {
         let mut groups: BTreeMap<_, Group<'_>> = BTreeMap::new();
         for (node, machine) in self.machines.iter().enumerate() {
@@ -128,6 +138,18 @@ impl Cluster {
             }
         }
         groups
+    }
+}
+
+struct Store<'a>(&'a Replica);
+
+impl Committed for Store<'_> {
+    fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
+        self.0.pages().read(page).map_err(|_| Damaged)
+    }
+
+    fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
+        self.0.pages().keys(prefix, after, limit).map_err(|_| Damaged)
     }
 }
 

@@ -131,7 +131,11 @@ impl Core {
                 Input::Link(news) => lane.handle_link(now, news),
                 Input::Disk(completion) => lane.handle_disk(now, completion),
                 Input::Client(connection, message) => match *message {
-                    ClientMessage::Call(call) => lane.handle_call(now, connection, &caller, call),
+                    ClientMessage::Call(call) => {
+                        // Each client is a subject of its own, so that it can meet its bound alone.
+                        let caller = Caller { subject: call.client.clone(), ..caller };
+                        lane.handle_call(now, connection, &caller, call)
+                    }
                     ClientMessage::Subscribe { context, from, incarnation } => {
                         lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation })
                     }

@@ -29,6 +29,10 @@ pub(crate) struct Client {
     sends_acks: bool,
     /// How far ahead it dates its calls.
     pub(crate) skew_ms: i64,
+    /// It has met the bound on its retry records, and so acknowledges until it has nothing open.
+    is_at_bound: bool,
+    times_at_bound: u64,
+    highest_ack_sent: u64,
     refusals: u32,
     random: Random,
 }
@@ -43,6 +47,9 @@ impl Client {
             places: Vec::new(),
             sends_acks: pinned.is_none() && !random.one_in(3),
             skew_ms: 0,
+            is_at_bound: false,
+            times_at_bound: 0,
+            highest_ack_sent: 0,
             refusals: 0,
             random,
         }
@@ -50,6 +57,10 @@ impl Client {
 
     pub(crate) fn open_calls(&self) -> usize {
         self.outbox.len()
+    }
+
+    pub(crate) fn times_at_bound(&self) -> u64 {
+        self.times_at_bound
     }
 
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
@@ -85,6 +96,7 @@ impl Client {
     /// Sends what is due.
     pub(crate) fn poll(&mut self, cluster: &mut Cluster, exchanges: &mut [Exchange]) -> Result<(), Violation> {
         if self.outbox.is_empty() {
+            self.is_at_bound = false;
             return Ok(());
         }
         if self.line.maintain(cluster, &mut self.random) {
@@ -99,7 +111,9 @@ impl Client {
             }
             sending.call.1 = Some(now);
             tracing::info!(target: "calls", "on {connection:?} goes {exchange}");
-            cluster.send(connection, call(exchange, if self.sends_acks { sending.ack } else { 0 }));
+            let ack = if self.sends_acks || self.is_at_bound { sending.ack } else { 0 };
+            self.highest_ack_sent = self.highest_ack_sent.max(ack);
+            cluster.send(connection, call(exchange, ack));
         }
         let Some(running_since) = cluster.responsive_since(connection).filter(|_| self.outbox.resend_at().is_none())
         else {
@@ -128,6 +142,10 @@ impl Client {
         tracing::info!(target: "calls", "c{} gets for {seq} on {connection:?}: {}", self.number, describe(&outcome));
         let error = if let Outcome::Error(error) = &outcome { Some(error) } else { None };
         if let Some(error) = error.filter(|error| error.code.is_retryable()) {
+            if error.code == ErrorCode::Overloaded && error.message.contains("`ack`") {
+                self.is_at_bound = true;
+                self.times_at_bound += 1;
+            }
             let is_news = self.line.connection == Some(connection)
                 && self.outbox.handle_retryable(now, seq, error.after_ms).is_some();
             self.refusals += u32::from(is_news);
@@ -136,8 +154,7 @@ impl Client {
             }
             return Ok(None);
         }
-        let may_expire =
-            exchange.sent < may_expire_before || self.skew_ms < 0 || (self.sends_acks && seq <= self.outbox.ack());
+        let may_expire = exchange.sent < may_expire_before || self.skew_ms < 0 || seq <= self.highest_ack_sent;
         let is_fair = error.is_none_or(|error| match error.code {
             ErrorCode::BadRequest | ErrorCode::UnknownEvent => exchange.request.is_malformed,
             code => code == ErrorCode::Expired && may_expire,

@@ -121,3 +121,59 @@ fn a_call_that_outwaits_the_window_is_expired_and_never_applied_later() -> Verdi
     stage.call(Event::Audit { on: Scope::World })?;
     stage.finish()
 }
+
+/// Forty of a client's records fit, and they take several pages.
+fn stage_with_small_bound() -> Result<Stage, loom_sim::Violation> {
+    let mut shape = Shape::of(7);
+    shape.tuning.records.server_bytes = 40 * 256;
+    shape.tuning.records.page_bytes = 500;
+    stage_in(&shape)
+}
+
+#[test]
+fn the_bound_on_a_clients_records_lasts_through_a_move_and_a_failover() -> Verdict {
+    let mut stage = stage_with_small_bound()?;
+    let client = stage.add_client(Some(GATEWAY));
+    for call in 1..=41 {
+        match call {
+            20 => stage.place(&room_path(0), SPARE)?,
+            30 => stage.cluster.kill(SPARE),
+            _ => {}
+        }
+        let step = stage.submit(client, walk(0, 0));
+        assert!(committed(&stage.reply(step)?));
+        assert_eq!(stage.times_at_bound(client), u64::from(call == 41));
+    }
+    stage.finish()
+}
+
+#[test]
+fn records_that_move_away_no_longer_count_where_they_were() -> Verdict {
+    let mut stage = stage_with_small_bound()?;
+    stage.place(&room_path(1), FIRST)?;
+    let client = stage.add_client(Some(GATEWAY));
+    for room in [0, 1] {
+        for _ in 0..40 {
+            let step = stage.submit(client, walk(room, room));
+            stage.reply(step)?;
+        }
+        stage.place(&room_path(0), SPARE)?;
+    }
+    assert_eq!(stage.times_at_bound(client), 0);
+    stage.finish()
+}
+
+#[test]
+fn an_ack_frees_records_that_have_arrived_at_another_home() -> Verdict {
+    let mut stage = stage_with_small_bound()?;
+    let client = stage.add_client(Some(GATEWAY));
+    for _ in 0..40 {
+        let step = stage.submit(client, walk(0, 0));
+        stage.reply(step)?;
+    }
+    stage.place(&room_path(0), SECOND)?;
+    let elsewhere = stage.submit(client, walk(1, 1));
+    assert!(committed(&stage.reply(elsewhere)?));
+    assert!((1..=2).contains(&stage.times_at_bound(client)));
+    stage.finish()
+}

@@ -4,7 +4,8 @@ use loom_pages::{Write, writes};
 use loom_protocol::Path;
 
 use super::{CHUNK_BYTES, Departure, Phase};
-use crate::state::layout::{Key, page_key, parse_page_key};
+use crate::events::puts;
+use crate::state::layout::{CLIENT, Key, is_record_page, page_key, parse_page_key};
 use crate::{AttemptId, Engine};
 
 /// Bounds a turn in which few pages have anything to copy.
@@ -34,8 +35,22 @@ impl Engine {
             let page = parse_page_key(&key).filter(|(path, _)| departure.piece.covers(path.as_str()));
             let Some((path, chunk)) = page else { continue };
             let mut run = Vec::new();
-            match self.state.resident(path.as_str()).filter(|_| chunk.is_none()) {
-                Some(slot) if self.state.pages[slot].cells.bytes() > CHUNK_BYTES => {
+            let resident = match chunk {
+                None => self.state.resident(path.as_str()),
+                Some(number) if is_record_page(number) => self.state.find_record_page(&path, number),
+                Some(_) => None,
+            };
+            if let Some(slot) = resident {
+                let state = &mut *self.state;
+                let tap = state.log.taps.iter_mut().find(|tap| tap.attempt == attempt);
+                tap.expect("a move that copies has a tap").share.include(
+                    &path,
+                    &key,
+                    state.pages[slot].cells.scan(CLIENT),
+                );
+            }
+            match resident {
+                Some(slot) if chunk.is_none() && self.state.pages[slot].cells.bytes() > CHUNK_BYTES => {
                     *unfinished = Some((path, Key::new()));
                     continue;
                 }
@@ -44,6 +59,9 @@ impl Engine {
                     let read = self.state.committed.read(&key);
                     let folded = read.and_then(|run| loom_pages::fold(&[&run]).map_err(|_| crate::Damaged));
                     run = self.state.checked(folded);
+                    if chunk.is_none_or(is_record_page) {
+                        self.tap(attempt).share.include(&path, &key, puts(&run));
+                    }
                 }
             }
             // Only a long page is taken apart, so that no chunk is much larger than the others.

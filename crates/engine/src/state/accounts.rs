@@ -1,0 +1,205 @@
+//! Counts the bytes of retry records that each subject and role has on this shard.
+//!
+//! An *account* is the sum of the [`charge`]s of its records at the addresses that the shard owns. It is logged in the
+//! same batch as they are, and a move hands the subtree's share over in the same decision. So it is exact, whoever leads.
+
+use std::collections::BTreeMap;
+
+use loom_pages::Write;
+use loom_protocol::Path;
+use loom_units::{HashMap, HashSet, ShardId, stable_hash};
+
+use super::layout::{ACCOUNT_PAGES, CLIENT, Key, decode, encode, is_record_page, join, parse_page_key};
+use super::record_key::{account_of, is_player};
+use super::{Committed, Damaged, Log, Map, Slot, State, read_table};
+
+/// Charges are multiples of this. So the usual call, whose record replaces a like one, changes no account.
+const CHARGE_UNIT: usize = 256;
+
+/// The bounds on retry records.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordLimits {
+    /// The bytes of records that one player may have on one shard, before its new calls there are refused.
+    pub player_bytes: u64,
+    /// The same for one server or operator.
+    pub server_bytes: u64,
+    /// The bytes of records that one page takes, unless it has only one.
+    pub page_bytes: usize,
+}
+
+impl Default for RecordLimits {
+    fn default() -> Self {
+        Self { player_bytes: 64 << 20, server_bytes: 8 << 30, page_bytes: 128 << 10 }
+    }
+}
+
+/// What a record counts for. It includes the path, since a record may be the only reason that its address has a page.
+#[inline]
+pub(crate) fn charge(home: &Path, key: &[u8], value: &[u8]) -> u64 {
+    (home.as_str().len() + key.len() + value.len()).next_multiple_of(CHARGE_UNIT) as u64
+}
+
+pub(crate) struct Accounts {
+    limits: RecordLimits,
+    /// All of those pages that have been loaded. An account that falls to nothing is removed once that is logged.
+    balances: HashMap<Key, Balance>,
+    loaded_pages: [bool; 256],
+    unlogged: Vec<Key>,
+    written: u64,
+}
+
+#[derive(Default)]
+struct Balance {
+    bytes: u64,
+    is_unlogged: bool,
+}
+
+fn page_of(account: &[u8]) -> u8 {
+    (stable_hash(account) >> 32) as u8
+}
+
+impl Accounts {
+    pub(super) fn new(limits: RecordLimits) -> Self {
+        Self { limits, balances: HashMap::default(), loaded_pages: [false; 256], unlogged: Vec::new(), written: 0 }
+    }
+
+    #[inline]
+    pub(super) fn limits(&self) -> &RecordLimits {
+        &self.limits
+    }
+
+    #[inline]
+    pub(crate) fn bound(&self, account: &[u8]) -> u64 {
+        if is_player(account) { self.limits.player_bytes } else { self.limits.server_bytes }
+    }
+
+    #[inline]
+    pub(super) fn note_written(&mut self, charge: u64) {
+        self.written += charge;
+    }
+
+    /// The charges of the records that have been written since the last call.
+    pub(crate) fn take_written(&mut self) -> u64 {
+        std::mem::take(&mut self.written)
+    }
+
+    /// Adds the accounts that have changed to the open batch.
+    pub(super) fn log(&mut self, log: &mut Log) {
+        for account in self.unlogged.drain(..) {
+            let page = join(&[ACCOUNT_PAGES, &[page_of(&account)]]);
+            let balance = self.balances.get_mut(&account).expect("an account stays until it is logged");
+            balance.is_unlogged = false;
+            if balance.bytes > 0 {
+                log.write_table(&page, Write::Put(&account, &encode(&balance.bytes)));
+            } else {
+                log.write_table(&page, Write::Remove(&account));
+                self.balances.remove(&account);
+            }
+        }
+    }
+}
+
+/// What the records of a departing subtree count for, as far as its pages have been copied or written to.
+#[derive(Default)]
+pub(crate) struct Share {
+    charges: BTreeMap<Key, u64>,
+    /// Every record of these pages is counted, and none of any other.
+    pages: HashSet<Key>,
+}
+
+impl Share {
+    /// Counts the records among a page's cells as they are now, unless that page is counted already.
+    pub(crate) fn include<'a>(&mut self, home: &Path, page: &[u8], cells: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
+        if self.pages.insert(Key::from_slice(page)) {
+            for (key, value) in cells {
+                if let Some(account) = account_of(key) {
+                    self.change(account, 0, charge(home, key, value));
+                }
+            }
+        }
+    }
+
+    fn change(&mut self, account: &[u8], old: u64, new: u64) {
+        let sum = self.charges.entry(Key::from_slice(account)).or_default();
+        *sum = *sum + new - old;
+    }
+
+    /// Each account's part.
+    pub(crate) fn charges(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        self.charges.iter().map(|(account, &bytes)| (&account[..], bytes))
+    }
+}
+
+impl State {
+    /// The bytes that count against an account.
+    #[inline]
+    pub(crate) fn balance(&mut self, account: &[u8]) -> u64 {
+        if let Some(balance) = self.accounts.balances.get(account) {
+            return balance.bytes;
+        }
+        self.load_accounts(page_of(account));
+        self.accounts.balances.get(account).map_or(0, |balance| balance.bytes)
+    }
+
+    fn load_accounts(&mut self, page: u8) {
+        if std::mem::replace(&mut self.accounts.loaded_pages[usize::from(page)], true) {
+            return;
+        }
+        let cells = read_table(&*self.committed, &join(&[ACCOUNT_PAGES, &[page]]));
+        for (account, bytes) in self.checked(cells).scan(&[]) {
+            let bytes = self.checked(decode(bytes));
+            self.accounts.balances.insert(Key::from_slice(account), Balance { bytes, is_unlogged: false });
+        }
+    }
+
+    /// Takes `old` bytes off an account, and adds `new` ones.
+    pub(crate) fn change_balance(&mut self, account: &[u8], old: u64, new: u64) {
+        let bytes = self.balance(account) + new;
+        debug_assert!(bytes >= old || self.damaged, "an account holds the charges of all its records");
+        let balance = self.accounts.balances.entry_ref(account).or_default();
+        balance.bytes = bytes.saturating_sub(old);
+        if !std::mem::replace(&mut balance.is_unlogged, true) {
+            self.accounts.unlogged.push(Key::from_slice(account));
+        }
+    }
+
+    /// Sets or removes a record in one page of its tree. Every such write comes through here.
+    #[inline]
+    pub(super) fn write_record(&mut self, slot: Slot, key: &[u8], value: Option<&[u8]>) {
+        let page = &self.pages[slot];
+        let old = page.cells.get(key).map_or(0, |old| charge(&page.path, key, old));
+        let new = value.map_or(0, |new| charge(&page.path, key, new));
+        if old != new
+            && let Some(account) = account_of(key)
+        {
+            for tap in self.log.taps.iter_mut().filter(|tap| tap.piece.covers(page.path.as_str())) {
+                tap.share.include(&page.path, &page.key(), page.cells.scan(CLIENT));
+                tap.share.change(account, old, new);
+            }
+            self.change_balance(account, old, new);
+        }
+        self.write(slot, value.map_or(Write::Remove(key), |value| Write::Put(key, value)));
+    }
+}
+
+/// Adds up a shard's committed retry records, and describes an account that says otherwise, if there is one. This reads
+/// every page, so it is for tests.
+pub fn find_wrong_account(shard: ShardId, committed: &dyn Committed) -> Result<Option<String>, Damaged> {
+    let (map, mut counted) = (Map::load(shard, committed)?, Share::default());
+    for page in committed.keys(b"/", None, usize::MAX)? {
+        if let Some((path, _)) =
+            parse_page_key(&page).filter(|(path, chunk)| map.owns(path) && chunk.is_none_or(is_record_page))
+        {
+            counted.include(&path, &page, read_table(committed, &page)?.scan(CLIENT));
+        }
+    }
+    for page in committed.keys(ACCOUNT_PAGES, None, usize::MAX)? {
+        for (account, bytes) in read_table(committed, &page)?.scan(&[]) {
+            let (logged, actual) = (decode::<u64>(bytes)?, counted.charges.remove(account).unwrap_or(0));
+            if logged != actual {
+                return Ok(Some(format!("{} is charged {logged} bytes for {actual}", account.escape_ascii())));
+            }
+        }
+    }
+    Ok(counted.charges().next().map(|(account, _)| format!("{} has no account", account.escape_ascii())))
+}

@@ -1,0 +1,109 @@
+//! The keys of retry records. This is a disk format.
+//!
+//! ```text
+//! head    = CLIENT or SENDER, two bytes of a hash, subject, role, client's name, END
+//! spilled = head, REUSED, one byte of `seq`
+//!         | head, OWN, `seq`
+//! ```
+//!
+//! The role's byte and `END` are never part of UTF-8, so they can end a name. All of one client's keys start with its
+//! head's, so they lie together.
+
+use loom_protocol::{Caller, Role};
+use loom_units::stable_hash;
+
+use super::layout::{CLIENT, Key, SENDER, join};
+
+pub(crate) const END: u8 = 0xff;
+const PLAYER: u8 = 0xf8;
+const SERVER: u8 = 0xf9;
+const OPERATOR: u8 = 0xfa;
+const REUSED: u8 = 0;
+const OWN: u8 = 1;
+const REUSED_KEYS: u64 = 32;
+/// Where the subject starts.
+const SUBJECT: usize = 3;
+
+/// The key of a client's head.
+pub(crate) fn client_key(caller: &Caller, client: &str) -> Key {
+    head_key(CLIENT, &caller.subject, caller.role, client)
+}
+
+/// The key of the head for the follow-ups of the context `sender`.
+pub(crate) fn sender_key(sender: &str, client: &str) -> Key {
+    head_key(SENDER, sender, Role::Server, client)
+}
+
+fn head_key(kind: &[u8], subject: &str, role: Role, client: &str) -> Key {
+    // Clients' names often start alike, and a page finds a key fastest when the first bytes tell keys apart.
+    let scatter = (stable_hash(client.as_bytes()) ^ stable_hash(subject.as_bytes())).to_le_bytes();
+    let role = match role {
+        Role::Player => PLAYER,
+        Role::Server => SERVER,
+        Role::Operator => OPERATOR,
+    };
+    join(&[kind, &scatter[..SUBJECT - kind.len()], subject.as_bytes(), &[role], client.as_bytes(), &[END]])
+}
+
+/// Where a record is spilled if that key is free. A few keys are used again and again, since every copy has to
+/// remember the removal of each key until its next checkpoint.
+pub(crate) fn reused_key(head: &[u8], seq: u64) -> Key {
+    join(&[head, &[REUSED, (seq % REUSED_KEYS) as u8]])
+}
+
+/// Where a record is spilled otherwise. These keys come after the reused ones, in the order of `seq`.
+pub(crate) fn own_key(head: &[u8], seq: u64) -> Key {
+    join(&[head, &[OWN], &seq.to_be_bytes()])
+}
+
+pub(crate) fn is_own_key(head: &[u8], key: &[u8]) -> bool {
+    key.get(head.len()) == Some(&OWN)
+}
+
+pub(crate) fn is_record(key: &[u8]) -> bool {
+    key.starts_with(CLIENT) || key.starts_with(SENDER)
+}
+
+pub(crate) fn is_follow_up(key: &[u8]) -> bool {
+    key.starts_with(SENDER)
+}
+
+/// The place of the byte that ends the subject.
+#[inline]
+fn end_of_subject(key: &[u8]) -> Option<usize> {
+    Some(SUBJECT + key.get(SUBJECT..)?.iter().position(|&byte| byte >= PLAYER)?)
+}
+
+/// The key of the head that a record's key starts with. None if it is not a key of this format.
+pub(crate) fn head_of(key: &[u8]) -> Option<&[u8]> {
+    let role = end_of_subject(key).filter(|&role| is_record(key) && key[role] <= OPERATOR)?;
+    let end = role + key[role..].iter().position(|&byte| byte == END)?;
+    Some(&key[..=end])
+}
+
+/// Names the subject and role that a record counts against. Those of follow-ups count against none.
+#[inline]
+pub(crate) fn account_of(key: &[u8]) -> Option<&[u8]> {
+    if key.starts_with(CLIENT) { Some(&key[SUBJECT..=end_of_subject(key)?]) } else { None }
+}
+
+#[inline]
+pub(crate) fn is_player(account: &[u8]) -> bool {
+    account.last() == Some(&PLAYER)
+}
+
+/// The context whose follow-ups this cell has records of, if it is such a cell.
+pub(crate) fn sender_of(key: &[u8]) -> Option<&str> {
+    if is_follow_up(key) { str::from_utf8(&key[SUBJECT..end_of_subject(key)?]).ok() } else { None }
+}
+
+#[test]
+fn the_keys_are_pinned() {
+    let head = client_key(&Caller { subject: "s".into(), role: Role::Player }, "c");
+    assert_eq!(head[..], [0x10, 98, 186, b's', 0xf8, b'c', 0xff]);
+    assert_eq!(reused_key(&head, 33)[head.len()..], [0, 1]);
+    assert_eq!(own_key(&head, 258)[head.len()..], [1, 0, 0, 0, 0, 0, 0, 1, 2]);
+    assert_eq!(head_of(&own_key(&head, u64::MAX)), Some(&head[..]));
+    assert_eq!(account_of(&head), Some(&b"s\xf8"[..]));
+    assert_eq!(sender_of(&sender_key("/a:b", "")), Some("/a:b"));
+}

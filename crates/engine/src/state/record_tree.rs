@@ -1,0 +1,193 @@
+//! Stores an address's retry records in pages of bounded size, however many there are.
+//!
+//! They form a B-tree whose root is the address's own page, so that the usual few records need no other page. A
+//! *branch* has pointers and no records. A pointer's key is [`RECORD_POINTER`] and then a bound: the child has the keys
+//! below that bound that no earlier child has. The last pointer's bound is above every key. No leaf but the root is
+//! empty. Pages are never merged, since records are all forgotten in time.
+
+use loom_pages::Write;
+use smallvec::SmallVec;
+
+use super::accounts::charge;
+use super::layout::{CLIENT, Key, RECORD_PAGE, RECORD_POINTER, SENDER, join};
+use super::record_key::is_record;
+use super::{Slot, State};
+
+const LAST_POINTER: &[u8] = &[RECORD_POINTER[0], 0xff];
+/// The keys of pointers and records lie from [`RECORD_POINTER`] up to this.
+const PAST_RECORDS: &[u8] = &[SENDER[0] + 1];
+const _: () = assert!(RECORD_POINTER[0] + 1 == CLIENT[0] && CLIENT[0] + 1 == SENDER[0]);
+/// A branch with fewer pointers is not split, however long they are.
+const MIN_POINTERS_TO_SPLIT: usize = 4;
+
+/// The branches above a leaf, from the root down, each with the key of the pointer that was followed.
+type Trail = SmallVec<[(Slot, Key); 2]>;
+
+impl State {
+    /// The record at the address whose page is `home`.
+    #[inline]
+    pub(crate) fn record(&mut self, home: Slot, key: &[u8]) -> Option<&[u8]> {
+        let leaf = self.descend(home, key, &mut Trail::new());
+        self.pages[leaf].cells.get(key)
+    }
+
+    /// Shows `visit` the records whose keys start with `prefix`, in order, until it returns false.
+    pub(crate) fn scan_records(&mut self, home: Slot, prefix: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
+        let mut from = Key::from_slice(prefix);
+        while from.starts_with(prefix) {
+            let mut trail = Trail::new();
+            let leaf = self.descend(home, &from, &mut trail);
+            for (key, value) in self.pages[leaf].cells.scan_from(&from) {
+                if !key.starts_with(prefix) || !visit(key, value) {
+                    return;
+                }
+            }
+            let Some((_, bound)) = trail.iter().rfind(|(_, pointer)| pointer[..] != *LAST_POINTER) else { return };
+            from = Key::from_slice(&bound[RECORD_POINTER.len()..]);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn put_record(&mut self, home: Slot, key: &[u8], value: &[u8]) {
+        debug_assert!(is_record(key));
+        self.accounts.note_written(charge(&self.pages[home].path, key, value));
+        loop {
+            let mut trail = Trail::new();
+            let leaf = self.descend(home, key, &mut trail);
+            let old = self.pages[leaf].cells.get(key).map(<[u8]>::len);
+            let growth = old.map_or(key.len() + value.len(), |old| value.len().saturating_sub(old));
+            if growth == 0 || self.has_room(leaf, growth) {
+                return self.write_record(leaf, key, Some(value));
+            }
+            if leaf == home {
+                self.push_down(home);
+                continue;
+            }
+            if old.is_some() {
+                self.write_record(leaf, key, None);
+            }
+            // A record that is larger than a page has one to itself.
+            if self.pages[leaf].cells.is_empty() {
+                return self.write_record(leaf, key, Some(value));
+            }
+            self.split_leaf(home, leaf, key, trail);
+        }
+    }
+
+    pub(crate) fn remove_record(&mut self, home: Slot, key: &[u8]) {
+        let mut trail = Trail::new();
+        let mut page = self.descend(home, key, &mut trail);
+        self.write_record(page, key, None);
+        while self.pages[page].cells.is_empty() {
+            self.evict_when_committed(page);
+            let Some((branch, pointer)) = trail.pop() else { break };
+            self.write(branch, Write::Remove(&pointer));
+            if pointer[..] == *LAST_POINTER {
+                self.widen_last_pointer(branch);
+            }
+            page = branch;
+        }
+    }
+
+    /// The leaf where `key` belongs.
+    #[inline]
+    fn descend(&mut self, home: Slot, key: &[u8], trail: &mut Trail) -> Slot {
+        let mut page = home;
+        while self.pages[page].cells.get(LAST_POINTER).is_some() {
+            let sought = join(&[RECORD_POINTER, key]);
+            let mut pointers = self.pages[page].cells.scan_from(&sought);
+            let (pointer, child) =
+                pointers.find(|&(pointer, _)| *pointer > sought[..]).expect("the last bound is above every key");
+            trail.push((page, Key::from_slice(pointer)));
+            let number = child.try_into().map(u64::from_be_bytes).expect("a pointer holds a page's number");
+            drop(pointers);
+            page = self.open_record_page(home, number);
+        }
+        page
+    }
+
+    #[inline]
+    fn has_room(&self, page: Slot, growth: usize) -> bool {
+        let (cells, limit) = (&self.pages[page].cells, self.accounts.limits().page_bytes);
+        cells.bytes() + growth <= limit || cells.bytes_between(RECORD_POINTER, PAST_RECORDS) + growth <= limit
+    }
+
+    /// The clock only rises for an address, so no number is used twice.
+    fn new_record_page(&mut self, home: Slot) -> Slot {
+        let number = self.tick().clock | RECORD_PAGE;
+        let path = self.pages[home].path.clone();
+        self.admit_page(&path, number, Default::default())
+    }
+
+    fn point(&mut self, branch: Slot, pointer: &[u8], child: Slot) {
+        let number = self.pages[child].number;
+        self.write(branch, Write::Put(pointer, &number.to_be_bytes()));
+    }
+
+    /// The keys of a page's pointers or records.
+    fn tree_keys(&self, page: Slot) -> Vec<Key> {
+        let keys = self.pages[page].cells.scan_from(RECORD_POINTER).map(|(key, _)| key);
+        keys.take_while(|&key| key < PAST_RECORDS).map(Key::from_slice).collect()
+    }
+
+    fn move_cells(&mut self, keys: &[Key], from: Slot, to: Slot) {
+        for key in keys {
+            let value = self.pages[from].cells.get(key).expect("its key was just listed").to_vec();
+            if is_record(key) {
+                self.write_record(to, key, Some(&value));
+                self.write_record(from, key, None);
+            } else {
+                self.write(to, Write::Put(key, &value));
+                self.write(from, Write::Remove(key));
+            }
+        }
+    }
+
+    /// Makes the tree one level deeper.
+    #[cold]
+    fn push_down(&mut self, home: Slot) {
+        let child = self.new_record_page(home);
+        self.move_cells(&self.tree_keys(home), home, child);
+        self.point(home, LAST_POINTER, child);
+    }
+
+    /// Splits a leaf where `key` is to go, which then belongs to the smaller half. Only that half is written again, so
+    /// a client whose records come in order fills one page after another, and a large record never moves.
+    #[cold]
+    fn split_leaf(&mut self, home: Slot, leaf: Slot, key: &[u8], mut trail: Trail) {
+        let (keys, sibling) = (self.tree_keys(leaf), self.new_record_page(home));
+        let (lower, upper) = keys.split_at(keys.partition_point(|other| other[..] < *key));
+        let (mut branch, pointer) = trail.pop().expect("only the root has no branch above it");
+        let cells = &self.pages[leaf].cells;
+        if 2 * cells.bytes_before(key) < cells.bytes() {
+            self.move_cells(lower, leaf, sibling);
+            self.point(branch, &join(&[RECORD_POINTER, &upper[0]]), sibling);
+        } else {
+            self.move_cells(upper, leaf, sibling);
+            self.point(branch, &join(&[RECORD_POINTER, key]), leaf);
+            self.point(branch, &pointer, sibling);
+        }
+
+        while !self.has_room(branch, 0) {
+            let pointers = self.tree_keys(branch);
+            if pointers.len() < MIN_POINTERS_TO_SPLIT {
+                break;
+            }
+            let Some((above, _)) = trail.pop() else { return self.push_down(home) };
+            let (lower, sibling) = (&pointers[..pointers.len() / 2], self.new_record_page(home));
+            self.move_cells(lower, branch, sibling);
+            self.widen_last_pointer(sibling);
+            self.point(above, &lower[lower.len() - 1], sibling);
+            branch = above;
+        }
+    }
+
+    /// Gives a branch's last pointer, if it has any, the bound that is above every key.
+    fn widen_last_pointer(&mut self, branch: Slot) {
+        let last = self.pages[branch].cells.scan(RECORD_POINTER).last();
+        if let Some((pointer, child)) = last.map(|(pointer, child)| (Key::from_slice(pointer), child.to_vec())) {
+            self.write(branch, Write::Remove(&pointer));
+            self.write(branch, Write::Put(LAST_POINTER, &child));
+        }
+    }
+}
