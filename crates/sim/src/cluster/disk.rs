@@ -28,6 +28,8 @@ pub enum Harm {
     BrokenStore,
     /// One entry and one page fail their checksums when they are next read.
     Rot,
+    /// The same, but the page is a context's. The shard's own tables are read by the checkpoints of even an idle shard.
+    RotInContext,
 }
 
 /// All that is durable.
@@ -171,9 +173,10 @@ impl Platter {
             Harm::BrokenStore => {
                 self.image.stores.iter_mut().for_each(|(shard, store)| store.is_broken |= Some(*shard) == victim)
             }
-            Harm::Rot => {
+            Harm::Rot | Harm::RotInContext => {
                 if let Some(store) = victim.and_then(|shard| self.image.stores.get_mut(&shard)) {
-                    let key = random.any(store.pages.keys().cloned());
+                    let key = random
+                        .any(store.pages.keys().filter(|key| harm == Harm::Rot || key.starts_with(b"/")).cloned());
                     store.pages.extend(key.map(|key| (key, None)));
                 }
                 if let Some(log) =

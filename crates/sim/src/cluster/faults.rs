@@ -69,7 +69,7 @@ impl Cluster {
 
     /// Harms the node's disk. Only rot can happen under a running process; for the rest it is killed.
     pub fn harm(&mut self, node: usize, harm: Harm) {
-        if harm != Harm::Rot {
+        if !matches!(harm, Harm::Rot | Harm::RotInContext) {
             self.kill(node);
         }
         trace!("n{node}'s disk suffers {harm:?}");

@@ -221,7 +221,7 @@ fn rot_on_one_of_the_last_three_copies_is_found_only_once_the_others_are_back() 
     [WORLD, SPARE].into_iter().for_each(|node| stage.cluster.kill(node));
     // By then no leader reads pages any more, to forget old calls.
     stage.run_for(ms(60_000))?;
-    (0..10).for_each(|_| stage.cluster.harm(FIRST, Harm::Rot));
+    (0..10).for_each(|_| stage.cluster.harm(FIRST, Harm::RotInContext));
     stage.run_for(ms(10_000))?;
     assert_eq!(stage.insist("status", json!({}), |answer| answer.status == 200)?["ready"], true);
     [WORLD, SPARE].into_iter().for_each(|node| stage.cluster.start(node));
