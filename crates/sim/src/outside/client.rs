@@ -1,10 +1,11 @@
 //! A client that pipelines, retries, changes nodes and repeats answered calls, and checks what only it can see.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_client::Outbox;
 use loom_lane::ConnectionId;
-use loom_protocol::{Call, ClientMessage, ErrorCode, Outcome, Reply};
+use loom_protocol::{Call, ClientMessage, ErrorCode, Outcome, Path, Reply};
 use loom_units::{Moment, Random};
 
 use super::{Exchange, Line, Request};
@@ -33,6 +34,7 @@ pub(crate) struct Client {
     is_at_bound: bool,
     times_at_bound: u64,
     highest_ack_sent: u64,
+    addresses: BTreeSet<Path>,
     refusals: u32,
     random: Random,
 }
@@ -50,6 +52,7 @@ impl Client {
             is_at_bound: false,
             times_at_bound: 0,
             highest_ack_sent: 0,
+            addresses: BTreeSet::new(),
             refusals: 0,
             random,
         }
@@ -63,6 +66,10 @@ impl Client {
         self.times_at_bound
     }
 
+    pub(crate) fn addresses_called(&self) -> usize {
+        self.addresses.len()
+    }
+
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
         [&self.line, &self.spare].iter().any(|line| line.connection == Some(connection))
     }
@@ -70,6 +77,7 @@ impl Client {
     pub(crate) fn submit(&mut self, request: Request, exchanges: &mut Vec<Exchange>) {
         let seq = self.outbox.push((exchanges.len(), None));
         self.places.push(exchanges.len());
+        self.addresses.insert(request.to.clone());
         exchanges.push(Exchange { client: self.number, seq, request, at: 0, sent: Moment::NEVER, ending: None });
     }
 

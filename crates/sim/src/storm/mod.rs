@@ -22,6 +22,8 @@ use crate::verdict::{Violation, demand};
 use crate::workloads::Workload;
 
 const LONGEST_WAIT: Duration = ms(10_000);
+/// What a client's floor at one address counts for.
+const FLOOR_BYTES: u64 = 256;
 
 pub(crate) struct Storm<'a, W: Workload> {
     simulation: &'a mut Simulation<W>,
@@ -41,9 +43,10 @@ impl<'a, W: Workload> Storm<'a, W> {
 
     pub(crate) fn blow(mut self) -> Result<(), Violation> {
         self.simulation.is_stormy = true;
-        let clients: Vec<_> = (0..self.plan.clients).map(|_| self.simulation.add_client(None)).collect();
+        let mut clients: Vec<_> = (0..self.plan.clients).map(|_| self.simulation.add_client(None)).collect();
         let end = self.now() + self.plan.duration;
         while self.now() < end {
+            self.replace_well_travelled(&mut clients);
             clients.iter().for_each(|&client| self.play(client));
             if self.every(self.plan.move_interval) {
                 self.move_something();
@@ -80,6 +83,17 @@ impl<'a, W: Workload> Storm<'a, W> {
             std::mem::take(&mut self.sequels).into_iter().filter(|(_, sequel)| matches!(sequel, Sequel::Kill(_)));
         stopping.for_each(|(_, sequel)| self.follow(sequel));
         Ok(())
+    }
+
+    /// A client's floor at each address counts against its bound, and no `ack` frees that. So a client gives way to a
+    /// new one before its floors alone could fill the bound, which would rightly keep it out for a whole window.
+    fn replace_well_travelled(&mut self, clients: &mut [usize]) {
+        let floors_that_fit = self.plan.shape.tuning.records.server_bytes / FLOOR_BYTES;
+        for client in clients {
+            if self.simulation.clients[*client].addresses_called() as u64 >= floors_that_fit / 2 {
+                *client = self.simulation.add_client(None);
+            }
+        }
     }
 
     /// Has events and a move under way, so that the fault that follows falls somewhere among their steps.
