@@ -70,6 +70,8 @@ struct Line {
     /// The highest call that has been answered `ok` or `rejected`.
     latest_outcome: u64,
     appointment: Appointment,
+    /// Since when the client has sent later calls again, but not the first that is barred.
+    skipping_since: Option<Moment>,
 }
 
 struct Open {
@@ -150,6 +152,11 @@ impl Calls {
         };
         let at = line.calls.partition_point(|&(seq, _)| seq < call.seq);
         let is_out_of_turn = line.barred.first().is_some_and(|&barred| barred < call.seq);
+        if !is_out_of_turn {
+            line.skipping_since = None;
+        } else if is_back && line.has_skipped_too_long(desk.now) {
+            self.unruly.insert(connection);
+        }
         let refusal = if is_out_of_turn && desk.now < line.appointment.time {
             if !is_back {
                 self.doors.put_behind(desk, &request);

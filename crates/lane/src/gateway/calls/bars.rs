@@ -3,9 +3,11 @@
 //! That call *bars* its line until it comes again or an `ack` covers it, and the client's later calls get retryable errors
 //! meanwhile. The bar is set when the call is refused, even if the client is [told later](crate::gateway::refusals).
 
+use std::time::Duration;
+
 use compact_str::CompactString;
 use loom_protocol::{CallError, ErrorCode, NodeMessage, Reply};
-use loom_units::HashMap;
+use loom_units::{HashMap, Moment};
 
 use super::{Calls, ERRANDS, Line, LineKey, MAX_IN_LINE, MAX_OPEN, answer};
 use crate::ConnectionId;
@@ -13,6 +15,8 @@ use crate::gateway::Desk;
 
 /// A bar can't be forgotten while its connection lasts, so one with more barred lines than this is closed.
 const MAX_BARRED_LINES: usize = MAX_OPEN;
+/// Long enough that calls which were merely sent twice are seldom taken for skipping.
+const LONGEST_SKIPPING: Duration = Duration::from_secs(5);
 /// What a barred client takes at most, with its entries in two tables that have just grown; and each of its barred calls.
 const CLIENT_BYTES: usize = 768;
 const CALL_BYTES: usize = 24;
@@ -107,6 +111,14 @@ impl Line {
     pub(super) fn answered_up_to(&self) -> u64 {
         let awaited = self.calls.first().map(|&(seq, _)| seq).into_iter().chain(self.barred.first().copied());
         awaited.map(|seq| seq.saturating_sub(1)).fold(self.latest_outcome, u64::min)
+    }
+
+    /// Notes that a barred call has come again before the first. A client that keeps doing so has the first one's outcome
+    /// from another connection, and will never send it. The gateway can't be sure enough of that to lift the bar, but it is
+    /// always safe to close the connection.
+    pub(super) fn has_skipped_too_long(&mut self, now: Moment) -> bool {
+        let since = *self.skipping_since.get_or_insert(now);
+        now - since.max(self.appointment.time) > LONGEST_SKIPPING
     }
 
     /// Returns whether the call was barred.

@@ -236,3 +236,24 @@ fn barred_clients_are_counted_and_too_many_close_their_connection() {
         assert!(calls.lines.is_empty() && calls.connection_bytes(CONNECTION) == 0);
     });
 }
+
+#[test]
+fn a_client_is_not_stuck_for_good_behind_a_refused_repeat_of_a_call_that_was_answered_elsewhere() {
+    for sends_it_again in [true, false] {
+        with_gateway(|calls, desk| {
+            let refuse_first = |calls: &mut Calls, desk: &mut Desk<'_>| {
+                assert!(gets_in(calls, desk, ("a", 1), "/"));
+                answer_seq(calls, desk, 1, loom_engine::overloaded("full", 0).into());
+            };
+            refuse_first(calls, desk);
+            for second in 0..10 {
+                desk.now = at_ms(1000 * second);
+                if sends_it_again {
+                    refuse_first(calls, desk);
+                }
+                assert!(!gets_in(calls, desk, ("a", 2), "/"));
+            }
+            assert_eq!(calls.unruly.contains(&CONNECTION), !sends_it_again);
+        });
+    }
+}
