@@ -35,6 +35,8 @@ Entries tell what was known when they were written, so their figures are of that
 - [A node that is cut off](cut-off-nodes.md): how it knows to send its clients away.
 - [The node's threads and sockets](node-threads-and-sockets.md): one loop for each lane, and a front for everything slow.
 - [Security](security.md): one certificate for all nodes, tokens, and what TLS costs.
+- [Limits for each caller](limits-for-each-caller.md): one account for every kind of work, and frames that are served over many turns.
+- [Hash tables with a secret](hash-tables-with-a-secret.md): SipHash for names, what it costs, and the hashes that must stay the same.
 
 ## Authors and clients
 - [The authoring API](authoring-api.md): fields as handles, and ownership checked by the compiler.

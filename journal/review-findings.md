@@ -16,7 +16,7 @@ proof. Each finding below has a test that failed before its fix; none was reprod
 | An entry could outgrow a packet | A turn was bounded in calls, not bytes, and results had no limit although each is logged in a retry record. A link drops a packet over 256 MiB. Heartbeats still pass, so the leader would stay and never commit again. | No job runs while the open batch holds 16 MiB, and a result is held to `EVENT_BYTES`. |
 | A long page could never be repaired | A snapshot's chunk held whole pages, and retry records don't count against `STATE_BYTES`. | Pages over 16 MiB are sent in pieces. |
 | A client without `ack` could be barred for ever | Under overload a *repeat* of an open call is refused, which bars its line. The original then succeeds, so the client never sends it again, and only that or an `ack` lifted the bar. | A final outcome lifts it too. |
-| The gateway leaked lines | Calls that failed after their connection had closed barred a line that nothing would free. Closing a barred connection, as every refused HTTP call does, also walked all lines. | It keeps each open connection's barred clients, and closes a connection that has over 262,144 (this bound has no test). |
+| The gateway leaked lines | Calls that failed after their connection had closed barred a line that nothing would free. Closing a barred connection, as every refused HTTP call does, also walked all lines. | It keeps each open connection's barred clients, and closes a connection that has over 262,144 (this bound got its test later). |
 | The sweep could fall behind without end | Its pace followed the number of contexts, but every address that was ever called or left has a page. At 2,000 new ones a second and a window of 2 s, 29,090 of 40,000 pages were left after 20 s. | The pace follows the pages that it meets. |
 | A forged parcel could spoil a page | `Parcel` decodes from anything, so an event may take one from a client. A key too long was logged, and made the page unreadable on every copy. | Parcels are checked when planted. |
 | A wrong clock counted for up to 100 ms too long | The median was revised on a timer, so a node could win an election first, and fire timers early. | A newly heard peer revises it at once. |
@@ -99,13 +99,17 @@ words allow it. The outside witness then showed that a client without `ack` is s
 We did not infer that from the order of resends, since a call that is merely sent twice would then pass an earlier one. Two tests failed before the fix.
 In one run of `a_home_is_flooded` after it, nobody was stuck, but **the drill failed on waits**: 26 s for clients that change node at
 every refusal, and 10.6 s for those that stay, with about 4 s of work open. That is not fixed, nor is the memory's cost measured.
-A repeat that is refused on *another* connection than its answer's still bars that one until it is sent again or acknowledged.
+A repeat that is refused on *another* connection than its answer's still bars that one, since the gateway can't know that it was
+answered. A client that then sends its later calls again for 5 s, and never that one, now has its connection closed, and a new one has no bars.
 
 Not fixed, and found by reading alone:
 - Packets changed without a new version, [against our own rule](../docs/architecture.md#changing-a-format). Keeping it takes two releases.
-- Follow-ups pass every door. Enough of them to keep one home's queue full would keep its clients out.
-- A gateway with a stale route turns a moved home's calls away at the old shard's door, until some call is redirected.
-- A held refusal is sent even if its call has come again and got in. The client then repeats a call for nothing, or pauses.
+- Follow-ups pass every door. Enough of them to keep one home's queue full would keep its clients out. This stays: a follow-up is
+  committed work that may not be refused for good, and those clients get only retryable errors, so it changes no answer.
+- A gateway with a stale route turns a moved home's calls away at the old shard's door, until some call is redirected. This stays: the error
+  is retryable, and a door opens by itself once its shard has room, when the next call is redirected.
+- A held refusal is sent even if its call has come again and got in. The client then repeats a call for nothing, or pauses. This
+  stays: each sending of a call is owed a reply, a repeat gets the first outcome, and a held refusal counts among its connection's calls in flight.
 - Our clients stay at a node for any `overloaded`, even one that means that just this node has too many open calls.
 - A lost node may come back, serve and fail again within 30 s, all out of reach of the node that was told. It then counts as lost again.
 

@@ -9,6 +9,8 @@ use tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use crate::Args;
 
+/// A socket's frames begin this small and double, so that a rate is not all spent on bytes before any message is served.
+const FIRST_FRAME_BYTES: usize = 1 << 10;
 /// Just under the largest messages that a node takes from a player, and from a stranger.
 const PLAYERS_FRAME_BYTES: usize = (4 << 20) - 4096;
 const STRANGERS_FRAME_BYTES: usize = (64 << 10) - 4096;
@@ -64,9 +66,10 @@ impl Attack {
         request("GET /v1/ws", args, &headers, "")
     }
 
-    /// What to send once all that came before has been taken.
-    pub(crate) fn next_bytes(self, args: &Args) -> Vec<u8> {
-        let frame_bytes = if args.token.is_some() { PLAYERS_FRAME_BYTES } else { STRANGERS_FRAME_BYTES };
+    /// What to send once all that came before has been taken, which was so many rounds.
+    pub(crate) fn next_bytes(self, args: &Args, rounds: u32) -> Vec<u8> {
+        let largest = if args.token.is_some() { PLAYERS_FRAME_BYTES } else { STRANGERS_FRAME_BYTES };
+        let frame_bytes = largest.min(FIRST_FRAME_BYTES << rounds.min(16));
         let name = format!("{:x}", rand::random::<u64>());
         let at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
         let call = |client: &str, seq: u64, event: &str| {

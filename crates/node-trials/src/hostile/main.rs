@@ -117,7 +117,7 @@ fn keep_attacking(
             }
         }
         sockets.retain_mut(|socket| {
-            let sent = socket.send(|| attack.next_bytes(args));
+            let sent = socket.send(|rounds| attack.next_bytes(args, rounds));
             let received = if attack == Attack::UnreadReplies { Ok(0) } else { socket.receive() };
             let (Ok(sent), Ok(received)) = (sent, received) else {
                 tally.closed_by_node.fetch_add(1, Relaxed);

@@ -21,6 +21,8 @@ pub(crate) struct Socket {
     tcp: TcpStream,
     tls: ClientConnection,
     unsent: io::Cursor<Vec<u8>>,
+    /// How often it has asked for more to send.
+    rounds: u32,
 }
 
 pub(crate) fn trusting(authority: &Path) -> anyhow::Result<Arc<ClientConfig>> {
@@ -65,13 +67,14 @@ impl Socket {
             return Err(ErrorKind::ConnectionRefused.into());
         }
         tcp.set_nonblocking(true)?;
-        Ok(Self { tcp, tls, unsent: io::Cursor::default() })
+        Ok(Self { tcp, tls, unsent: io::Cursor::default(), rounds: 0 })
     }
 
     /// Writes once, and returns how many bytes were taken. It asks for more when it has sent all that it had.
-    pub(crate) fn send(&mut self, more: impl FnOnce() -> Vec<u8>) -> io::Result<usize> {
+    pub(crate) fn send(&mut self, more: impl FnOnce(u32) -> Vec<u8>) -> io::Result<usize> {
         if self.unsent.fill_buf()?.is_empty() {
-            self.unsent = io::Cursor::new(more());
+            self.unsent = io::Cursor::new(more(self.rounds));
+            self.rounds += 1;
         }
         let taken = self.tls.writer().write(self.unsent.fill_buf()?)?;
         self.unsent.consume(taken);

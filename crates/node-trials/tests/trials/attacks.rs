@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use loom_protocol::Role;
 use serde_json::{Value, json};
 
-use crate::support::{Socket, Trial, code, eventually};
+use crate::support::{Socket, Trial, code, connect, eventually, exchange};
 
 const PLAYER_RATE: f64 = 50.0;
 const ADDRESS_RATE: f64 = 100.0;
@@ -61,6 +61,8 @@ fn withstands(attack: &str) {
         assert!(figure("bytes_sent") < rate * seconds * 4096.0 + buffered, "{tally}");
     }
     assert!(trial.metric(MEMORY) - memory < 150e6);
+    let was_stopped = trial.metric("loom_clients_throttled_total") + trial.metric("loom_clients_evicted_total") > 0.0;
+    assert!(was_stopped || ["http-calls", "handshakes"].contains(&attack), "the attack reached no limit");
 }
 
 macro_rules! attacks {
@@ -253,4 +255,16 @@ fn old_outputs_count_against_the_rate_and_live_ones_do_not() {
     late.send(&json!({"op": "subscribe", "context": "/", "from": 1}));
     assert_eq!(std::iter::from_fn(|| late.next()).nth(60).unwrap()["n"], 60);
     assert_eq!(status("late"), 429);
+}
+
+#[test]
+fn strangers_get_no_more_handshakes_at_the_peer_port_than_their_rate() {
+    const HANDSHAKES: u32 = 120;
+    let trial = Trial::secure(1, &["--address-rate=100"]);
+    let start = Instant::now();
+    for _ in 0..HANDSHAKES {
+        exchange(connect(&trial.cluster.peer_address(0), None), b"this is not TLS");
+    }
+    assert!(f64::from(HANDSHAKES) * HANDSHAKE < 100.0 * (11.0 + start.elapsed().as_secs_f64()));
+    assert_eq!(trial.player("bystander").count(), 1);
 }
