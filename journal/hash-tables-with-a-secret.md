@@ -31,4 +31,4 @@ every constructor in six crates. The simulator sets none, so its threads share n
   which is not even the same between its versions or between machines. It is now SipHash-2-4 with a public key. Matching another client's would
   only make their events wait for each other.
 - **The tags in a leaf of cells** only spare comparisons within 2 KiB.
-- **`stable_hash`** makes ids that are stored. Where a client's name goes into one, as in a retry record's key, the whole name follows it.
+- **`stable_hash`** makes ids that are stored. In a retry record's key the whole name follows it, and the keys are sorted, not hashed.

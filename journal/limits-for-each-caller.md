@@ -47,7 +47,7 @@ their reply is kept once.
 
 ## Beside honest load
 The `hostile` program went through its 13 attacks, 5 s each, as a player and as a stranger at once, against all eight nodes of `peak-hour.toml` with TLS.
-RESULT
+The honest load passed its check.
 
 **A wrong guess.** That program first sent only frames of the greatest size. A player's rate then went on their bytes, and hardly a message was ever
 served, so most attacks were the same one. Its frames now begin small and double.
