@@ -47,7 +47,8 @@ their reply is kept once.
 
 ## Beside honest load
 The `hostile` program went through its 13 attacks, 5 s each, as a player and as a stranger at once, against all eight nodes of `peak-hour.toml` with TLS.
-The honest load passed its check.
+In 70 s at 15,000 events/s, no honest call failed and the check passed. The p99 was 12.7 ms and the longest wait 145 ms, on a busy machine. That is one
+run, with no run without the attacks to compare, and too short to show memory level off.
 
 **A wrong guess.** That program first sent only frames of the greatest size. A player's rate then went on their bytes, and hardly a message was ever
 served, so most attacks were the same one. Its frames now begin small and double.
