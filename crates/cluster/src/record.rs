@@ -1,6 +1,6 @@
 //! What the cluster says about itself. Each record has one author, and an order that says which of two is newer.
 
-use loom_units::{NodeId, ShardId};
+use loom_units::{NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
 /// One entry of the directory.
@@ -102,7 +102,7 @@ pub struct ShardRecord {
     /// The shard.
     pub id: ShardId,
     /// The author's Raft term, or 0 in the record that founds the shard.
-    pub term: u64,
+    pub term: Term,
     /// Orders the records of one term, from 1. A record read back from disk has 0, and yields to any other.
     pub counter: u64,
     /// The nodes that hold a voting copy.
@@ -127,7 +127,7 @@ pub struct ShardRecord {
 impl ShardRecord {
     /// Whether the shard has ever had a leader.
     pub fn is_founded(&self) -> bool {
-        self.term > 0
+        self.term > Term::NONE
     }
 
     /// Whether its home gave up founding it.
@@ -138,10 +138,22 @@ impl ShardRecord {
     /// The record that founds a shard.
     pub(crate) fn founding(id: ShardId, home: NodeId, members: Vec<NodeId>) -> Self {
         let (learner, orphaned, strikes, healthy, load) = Default::default();
-        Self { id, term: 0, counter: 1, members, leader: home, home, learner, orphaned, strikes, healthy, load }
+        Self {
+            id,
+            term: Term::NONE,
+            counter: 1,
+            members,
+            leader: home,
+            home,
+            learner,
+            orphaned,
+            strikes,
+            healthy,
+            load,
+        }
     }
 
-    pub(crate) fn rank(&self) -> (u64, u64) {
+    pub(crate) fn rank(&self) -> (Term, u64) {
         (self.term, self.counter)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::Path;
-use loom_units::{HashMap, Moment, Now, Random, ShardId};
+use loom_units::{HashMap, Moment, Now, Random, ShardId, Term};
 
 use crate::events::records::{Effort, Reclaimer};
 use crate::events::{Heat, Intake, Job, Jobs};
@@ -71,7 +71,7 @@ pub struct Settings {
     /// The shard.
     pub shard: ShardId,
     /// The term, of which an entry must have been applied already.
-    pub term: u64,
+    pub term: Term,
     /// The code to run.
     pub application: Arc<dyn Application>,
     /// Shows which handler is running.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_protocol::{Call, Caller, Outcome, Path, Payload, Stamp};
-use loom_units::{LaneKey, NodeId, ShardId};
+use loom_units::{LaneKey, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -96,7 +96,7 @@ pub struct AttemptId {
     /// The coordinator.
     pub shard: ShardId,
     /// Its term.
-    pub term: u64,
+    pub term: Term,
     /// Unique within that term.
     pub number: u64,
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::{Call, Caller, Encoding, Outcome, Output, Path, Payload};
-use loom_units::{HashMap, LaneKey, Moment, NodeId, Now, Random, ShardId};
+use loom_units::{HashMap, LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
 
 use self::follow_ups::FollowUps;
 pub(crate) use self::layout::Handovers;
@@ -316,7 +316,7 @@ impl Standalone {
         *self.places.entry(shard).or_insert_with(|| {
             let settings = Settings {
                 shard,
-                term: 1,
+                term: Term(1),
                 application: self.application.clone(),
                 beacon: Arc::default(),
                 stopwatch: None,

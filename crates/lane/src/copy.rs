@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_engine::{Address, Committed, Damaged, Engine, Message, SomeKeys, Uncertainty, read_map};
 use loom_replica::{Pages, Replica};
-use loom_units::{HashMap, Moment, NodeId, Now};
+use loom_units::{HashMap, Moment, NodeId, Now, Term};
 
 use crate::packet::{Letter, Peer, Whereabouts};
 use crate::post::Post;
@@ -21,14 +21,14 @@ pub(crate) struct Copy {
     pub(crate) replica: Replica,
     pub(crate) leading: Option<Leading>,
     /// The last term that had an engine. No term gets a second: it could not know what the first had promised.
-    spent_term: u64,
+    spent_term: Term,
     early: Vec<(Address, Message)>,
     interested: HashMap<Peer, Moment>,
 }
 
 pub(crate) struct Leading {
     pub(crate) engine: Engine,
-    pub(crate) term: u64,
+    pub(crate) term: Term,
     /// How many it has run since the balancer's last sample.
     pub(crate) events: u64,
     /// The log indexes of the batches that have not committed yet.
@@ -58,7 +58,7 @@ impl Committed for Store {
 
 impl Copy {
     pub(crate) fn new(replica: Replica) -> Self {
-        Self { replica, leading: None, spent_term: 0, early: Vec::new(), interested: HashMap::default() }
+        Self { replica, leading: None, spent_term: Term::NONE, early: Vec::new(), interested: HashMap::default() }
     }
 
     pub(crate) fn engine(&mut self) -> Option<&mut Engine> {
@@ -87,7 +87,7 @@ impl Copy {
     pub(crate) fn whereabouts(&self, with_map: bool) -> Letter {
         Letter::Whereabouts(Box::new(Whereabouts {
             shard: self.replica.shard(),
-            term: self.leading.as_ref().map_or(0, |leading| leading.term),
+            term: self.leading.as_ref().map_or(Term::NONE, |leading| leading.term),
             serving: self.leading.is_some(),
             members: self.replica.members().voters.clone(),
             map: with_map.then(|| read_map(&Store(self.replica.pages())).ok()).flatten(),
@@ -115,7 +115,7 @@ impl Copy {
         now: Now,
         uncertainty: Uncertainty,
         post: &mut Post,
-        settings: impl FnOnce(u64) -> loom_engine::Settings,
+        settings: impl FnOnce(Term) -> loom_engine::Settings,
     ) -> bool {
         let Some(term) = self.replica.serving_term().filter(|_| self.leading.is_none()) else {
             if self.replica.leader() != Some(post.me.0) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use loom_engine::{Address, Message, Purpose, Request, Verdict, limits};
 use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path};
 use loom_replica::{Completion, Outcome, Replica};
-use loom_units::{NodeId, Now, ShardId};
+use loom_units::{NodeId, Now, ShardId, Term};
 
 use crate::copy::Copy;
 use crate::packet::{self, Letter, Peer, Whereabouts};
@@ -252,7 +252,7 @@ impl Lane {
             }
             None => Letter::Whereabouts(Box::new(Whereabouts {
                 shard,
-                term: 0,
+                term: Term::NONE,
                 serving: false,
                 members: Vec::new(),
                 map: None,

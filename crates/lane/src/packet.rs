@@ -1,7 +1,7 @@
 //! What lanes send each other. A packet is a header and then any number of letters, all in postcard.
 
 use loom_engine::{Address, Route};
-use loom_units::{LaneKey, NodeId, ShardId};
+use loom_units::{LaneKey, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
 /// A lane takes packets of its own version and the one before, and drops newer ones. So a build that raises this must
@@ -43,7 +43,7 @@ pub(crate) enum Letter {
 pub(crate) struct Whereabouts {
     pub(crate) shard: ShardId,
     /// The term of its engine, if it runs one.
-    pub(crate) term: u64,
+    pub(crate) term: Term,
     /// Whether the sender runs the shard's engine.
     pub(crate) serving: bool,
     pub(crate) members: Vec<NodeId>,
@@ -144,8 +144,8 @@ mod tests {
 
         let (shard, to) = (ShardId(5), ShardId(6));
         let between = |message| Letter::Between { from: shard, to, message };
-        let attempt = AttemptId { shard, term: 7, number: 8 };
-        let whereabouts = Whereabouts { shard, term: 6, serving: true, members: vec![NodeId(7)], map: None };
+        let attempt = AttemptId { shard, term: Term(7), number: 8 };
+        let whereabouts = Whereabouts { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
         let [long_for, full_for, line, per_call, longest_pause] = [6, 7, 8, 9, 10].map(Duration::from_secs);
         let backlog = Box::new(Backlog { home: None, long_for, full_for, line, per_call, longest_pause });
         let cases: [(Letter, &[u8]); _] = [

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use loom_cluster::Directory;
 use loom_engine::Routes;
-use loom_units::{HashMap, Moment, NodeId, ShardId};
+use loom_units::{HashMap, Moment, NodeId, ShardId, Term};
 
 use crate::packet::{Letter, Peer, Whereabouts};
 use crate::post::Post;
@@ -46,7 +46,7 @@ pub(crate) enum Change {
 
 #[derive(Default)]
 struct Contact {
-    term: u64,
+    term: Term,
     leader: Option<NodeId>,
     members: Vec<NodeId>,
     silence: Option<Silence>,
@@ -93,7 +93,11 @@ impl Router {
     ) -> Option<Peer> {
         let contact = self.shards.entry(shard).or_insert_with(|| {
             let record = directory.shard(shard);
-            Contact { term: record.map_or(0, |it| it.term), leader: record.map(|it| it.leader), ..Contact::default() }
+            Contact {
+                term: record.map_or(Term::NONE, |it| it.term),
+                leader: record.map(|it| it.leader),
+                ..Contact::default()
+            }
         });
         contact.last_sent = now;
         if contact.silence.is_none() && (expects_answer || contact.leader.is_none()) {

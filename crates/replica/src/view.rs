@@ -1,13 +1,13 @@
 //! What a copy tells the cluster layer about its group.
 
-use loom_units::NodeId;
+use loom_units::{NodeId, Term};
 use serde::{Deserialize, Serialize};
 
 /// One copy's knowledge of its group. Only a leader's is complete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View {
     /// The highest term that it has seen.
-    pub term: u64,
+    pub term: Term,
     /// Who leads, as far as it knows.
     pub leader: Option<NodeId>,
     /// The committed membership. Empty in a copy that holds nothing yet.

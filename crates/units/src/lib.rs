@@ -4,6 +4,7 @@
 //! seed reproduces a simulated run. This crate has what they use instead.
 
 mod hashing;
+mod log;
 
 use std::fmt;
 use std::ops::{Add, Sub};
@@ -12,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use hashing::{HashMap, HashSet, TableHasher, TableHashing, set_hash_secret, stable_digest, table_hash};
+pub use log::{LogIndex, Term};
 
 /// A node. It follows from the node's name, so it survives the loss of the node's disk. Never zero.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +41,11 @@ impl ShardId {
         LaneKey(self.0 as u8)
     }
 }
+
+/// Names the time from one start of a node or a replica to its stop. It is drawn at random, so its order only breaks ties.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct GenerationId(pub u64);
 
 /// Selects a lane of a node, without the sender knowing how many lanes that node has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

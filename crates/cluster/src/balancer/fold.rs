@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_protocol::Path;
-use loom_units::{Moment, ShardId};
+use loom_units::{Moment, ShardId, Term};
 
 use super::pressure::{COOL, ROOMY};
 use super::{Balancer, Move, Offer, Scene, Why};
@@ -43,7 +43,7 @@ pub(super) struct Borrowed {
     calls_per_s: f32,
     peak: f32,
     /// The owners' shards that are cool, each with its term and since when.
-    cool_owners: BTreeMap<ShardId, (u64, Moment)>,
+    cool_owners: BTreeMap<ShardId, (Term, Moment)>,
 }
 
 impl Borrowed {

@@ -8,7 +8,7 @@ mod watch;
 use std::time::Duration;
 
 use loom_replica::View;
-use loom_units::{Moment, NodeId, ShardId};
+use loom_units::{Moment, NodeId, ShardId, Term};
 
 use crate::ring::{Spread, ZoneLimit};
 use crate::{Directory, Load, NodeRecord, ShardRecord};
@@ -63,7 +63,7 @@ pub struct Steward {
 
 impl Steward {
     /// For `leader`, which has begun to serve `term`.
-    pub fn new(now: Moment, shard: ShardId, leader: NodeId, term: u64, directory: &Directory) -> Self {
+    pub fn new(now: Moment, shard: ShardId, leader: NodeId, term: Term, directory: &Directory) -> Self {
         let last = directory.shard(shard).cloned().unwrap_or_else(|| ShardRecord::founding(shard, leader, Vec::new()));
         let home_lost_lead = last.is_founded() && last.leader == last.home && leader != last.home;
         let strikes = last.strikes.saturating_add(u8::from(home_lost_lead)).min(MAX_STRIKES);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_cluster::*;
 use loom_protocol::Path;
-use loom_units::{Moment, NodeId, Random, ShardId};
+use loom_units::{Moment, NodeId, Random, ShardId, Term};
 
 const TICK: Duration = Duration::from_millis(250);
 const ROOMS: usize = 100;
@@ -80,7 +80,7 @@ impl World {
         let node = NodeId::of(&format!("n{shard}"));
         let record = ShardRecord {
             id: shard_id(shard),
-            term: 1,
+            term: Term(1),
             counter: self.now.0,
             members: vec![node],
             learner: None,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use loom_cluster::{FormerCluster, Health, InitError, Place, ShardRecord};
+use loom_units::Term;
 
 use crate::network::{Network, id};
 
@@ -181,7 +182,7 @@ fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
     let mut network = Network::founded(6, 2);
     let record = network.directory(0).shards().next().unwrap().clone();
     let healthy = record.members.iter().map(|&node| (node, 1)).collect();
-    network.nodes[0].lanes[0].publish_shard(network.now, ShardRecord { term: 1, healthy, ..record });
+    network.nodes[0].lanes[0].publish_shard(network.now, ShardRecord { term: Term(1), healthy, ..record });
     network.run(1.0);
     (0..6).for_each(|node| network.restart(node));
     network.run(1.0);
@@ -196,7 +197,7 @@ fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
 fn a_joining_node_adopts_an_orphan_or_else_founds_a_shard() {
     let mut network = Network::founded(6, 1);
     let record = network.directory(0).shards().find(|shard| shard.home == id(5)).unwrap().clone();
-    let orphan = ShardRecord { term: 2, leader: id(0), orphaned: true, ..record };
+    let orphan = ShardRecord { term: Term(2), leader: id(0), orphaned: true, ..record };
     network.nodes[0].lanes[0].publish_shard(network.now, orphan.clone());
     let joiners = [network.join(1, 0..3), network.join(1, 0..3)];
     network.run(2.0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_cluster::{Charter, Directory, Health, Load, NodeRecord, Order, Overview, Record, ShardRecord, Steward};
 use loom_replica::{CopyView, Members, Standing, View};
-use loom_units::{Moment, NodeId, ShardId};
+use loom_units::{Moment, NodeId, ShardId, Term};
 
 const SHARD: ShardId = ShardId(256);
 
@@ -16,7 +16,7 @@ struct Group {
     ring: Vec<NodeId>,
     members: Vec<NodeId>,
     leader: NodeId,
-    term: u64,
+    term: Term,
     steward: Steward,
 }
 
@@ -33,8 +33,9 @@ impl Group {
             let (machine, zone) = (machine.to_string(), zone.map(|zone| zone.to_string()));
             directory.merge(now, Record::Node(NodeRecord { name, machine, zone, lanes: 1, ..NodeRecord::default() }));
         }
-        let steward = Steward::new(now, SHARD, ring[0], 1, &directory);
-        let mut group = Self { now, directory, members: ring[..5].to_vec(), leader: ring[0], ring, term: 1, steward };
+        let steward = Steward::new(now, SHARD, ring[0], Term(1), &directory);
+        let mut group =
+            Self { now, directory, members: ring[..5].to_vec(), leader: ring[0], ring, term: Term(1), steward };
         group.run(15);
         group
     }
@@ -62,7 +63,7 @@ impl Group {
     }
 
     fn elect(&mut self, leader: NodeId) {
-        (self.leader, self.term) = (leader, self.term + 1);
+        (self.leader, self.term) = (leader, self.term.next());
         self.steward = Steward::new(self.now, SHARD, leader, self.term, &self.directory);
     }
 

@@ -2,6 +2,7 @@
 
 use loom_pages::{Cells, Write};
 use loom_protocol::{CallError, Role, Stamp};
+use loom_units::Term;
 
 use super::*;
 use crate::state::layout::{self, EXISTS};
@@ -129,7 +130,7 @@ fn a_burst_of_large_results_is_spread_over_entries_in_order() {
 #[test]
 fn a_burst_of_large_resolutions_is_spread_over_entries() {
     let (mut world, coordinator) = (world(), ShardId(0x200));
-    let attempts = (0..40).map(|number| AttemptId { shard: coordinator, term: 1, number });
+    let attempts = (0..40).map(|number| AttemptId { shard: coordinator, term: Term(1), number });
     for attempt in attempts.clone() {
         let branch = Branch {
             call: CallRef { attempt, job: 0, index: 0 },
@@ -260,7 +261,8 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
         if second % 5 == 0 {
             let old = &world.shards[0].engine.settings;
             let (application, beacon, routes) = (old.application.clone(), old.beacon.clone(), old.routes.clone());
-            let settings = Settings { term: old.term + 1, retry_window: window, application, beacon, routes, ..*old };
+            let settings =
+                Settings { term: old.term.next(), retry_window: window, application, beacon, routes, ..*old };
             world.shards[0].engine =
                 Engine::open(world.now, settings, Box::new(world.shards[0].pages.clone())).unwrap();
         }

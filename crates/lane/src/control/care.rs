@@ -7,7 +7,7 @@ use loom_cluster::{Balancer, Decline, Directory, Holdings, Order, Place, Sample,
 use loom_engine::{Application, Engine, Offer, Placement, Refusal};
 use loom_protocol::Path;
 use loom_replica::Replica;
-use loom_units::{Moment, NodeId, Now, ShardId};
+use loom_units::{Moment, NodeId, Now, ShardId, Term};
 
 use super::survey::{Finding, LARGEST_TREE, Question, tree_findings};
 use super::{Control, name_of, remember};
@@ -21,7 +21,7 @@ const HURRIED_INTERVAL: Duration = Duration::from_millis(25);
 const START_OF_TERM: Duration = Duration::from_millis(400);
 
 pub(super) struct Care {
-    term: u64,
+    term: Term,
     since: Moment,
     pub(super) steward: Steward,
     balancer: Balancer,
@@ -211,7 +211,7 @@ impl Lane {
 }
 
 impl Control {
-    fn begin_term(&mut self, now: Now, shard: ShardId, me: NodeId, term: u64, seed: u64) {
+    fn begin_term(&mut self, now: Now, shard: ShardId, me: NodeId, term: Term, seed: u64) {
         let (directory, moment) = (self.membership.directory(), now.moment);
         if let Some(last) = directory.shard(shard).filter(|last| last.is_founded() && last.leader != me) {
             let failover =

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loom_cluster::{Directory, Heat, NodeRecord};
 use loom_engine::{DeadLetter, DeadLetterId, DeadLetterListing};
 use loom_protocol::Path;
-use loom_units::{LaneKey, NodeId, ShardId};
+use loom_units::{LaneKey, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -58,7 +58,7 @@ pub(crate) enum Finding {
         shard: ShardId,
         from: NodeId,
         at: u64,
-        term: u64,
+        term: Term,
         was_handed_over: bool,
     },
     /// From each shard that the lane leads, even if it has none.

@@ -23,7 +23,7 @@ mod writer;
 
 use std::time::Duration;
 
-use loom_units::{Moment, NodeId, Random, ShardId};
+use loom_units::{Moment, NodeId, Random, ShardId, Term};
 use raft::{Raft, StateRole};
 
 use self::checkpoint::Checkpoints;
@@ -159,8 +159,8 @@ impl Replica {
     }
 
     /// The term, if this copy leads and has applied an entry of that term. Once it ends, a term never serves again.
-    pub fn serving_term(&self) -> Option<u64> {
-        self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| self.raft.term)
+    pub fn serving_term(&self) -> Option<Term> {
+        self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| Term(self.raft.term))
     }
 
     /// The last entry that [`Self::pages`] reflects. At a leader it rises only in [`Self::poll`].

@@ -1,6 +1,6 @@
 //! A copy's account of its group, for the cluster layer and for its own decisions about membership.
 
-use loom_units::{Moment, NodeId};
+use loom_units::{Moment, NodeId, Term};
 
 use super::Replica;
 use crate::{CopyView, Standing, View};
@@ -18,7 +18,7 @@ impl Replica {
     /// What this copy knows of its group.
     pub fn view(&self, now: Moment) -> View {
         View {
-            term: self.raft.term,
+            term: Term(self.raft.term),
             leader: self.leader(),
             members: self.members.clone(),
             changing: self.is_changing(),

@@ -204,7 +204,7 @@ impl World {
     /// Proposes a marker that is never removed, and some churn, if this copy takes it.
     pub(crate) fn propose(&mut self, node: usize) {
         let Some(copy) = self.nodes[node].replica.as_ref().filter(|copy| copy.has_room()) else { return };
-        let Some(term) = copy.serving_term().filter(|_| !self.nodes[node].is_paused) else { return };
+        let Some(term) = copy.serving_term().map(|term| term.0).filter(|_| !self.nodes[node].is_paused) else { return };
         let mut batch = Batch::default();
         for _ in 0..3 {
             let page = [b'c', self.random.below(12) as u8];
@@ -349,7 +349,7 @@ impl World {
         if copy.members().version > self.members.version {
             self.members = copy.members().clone();
         }
-        let (serving, applied) = (copy.serving_term(), copy.applied());
+        let (serving, applied) = (copy.serving_term().map(|term| term.0), copy.applied());
         self.nodes[node].replica.take_if(|copy| copy.is_destroyed());
         if std::mem::replace(&mut self.nodes[node].serving, serving) != serving {
             self.nodes[node].open.clear();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use loom_engine::{Committed, Damaged};
 use loom_replica::{DiskError, Replica, Standing, View};
-use loom_units::ShardId;
+use loom_units::{ShardId, Term};
 
 use super::machine::Machine;
 use super::{Arrival, Cluster};
@@ -16,7 +16,7 @@ const UNFINISHED: [&[u8]; 3] = [b"!intents", b"!decisions", b"!arrivals"];
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Reign {
     node: usize,
-    term: u64,
+    term: Term,
     committed: u64,
 }
 

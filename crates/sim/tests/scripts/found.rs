@@ -4,6 +4,7 @@ use loom_cluster::{Record, ShardRecord};
 use loom_replica::Append;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Harm, Packet, Shape, Simulation, Violation, node_name};
+use loom_units::Term;
 use serde_json::json;
 
 use crate::stage::*;
@@ -169,7 +170,7 @@ fn a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit()
     let mut is_founding = false;
     stage.cluster.hold(move |packet| {
         is_founding |=
-            spreads(packet, |record| matches!(record, Record::Shard(ShardRecord { term: 0, counter: 1, .. })));
+            spreads(packet, |record| matches!(record, Record::Shard(ShardRecord { term: Term::NONE, counter: 1, .. })));
         is_founding && packet.from == SPARE && packet.to != SPARE && (is_gossip(packet) || tells_commit(packet))
     });
     stage.run_until("the first commit", |stage| stage.cluster.held().iter().any(tells_commit))?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use loom_protocol::backup::{self, Chunk, Import, Opened, Part, Read};
 use loom_protocol::{Call, CallError, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role, Stamp};
-use loom_units::{LaneKey, Moment, NodeId, Now, Random, ShardId};
+use loom_units::{LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
 use serde::Serialize;
 
 use crate::{
@@ -125,14 +125,14 @@ struct Shard {
 impl Shard {
     fn new(limits: RecordLimits, window: Duration) -> Self {
         let (store, now) = (Store::default(), Now { moment: Moment(0), unix_ms: START_MS });
-        let engine = open(now, 1, limits, window, &store);
+        let engine = open(now, Term(1), limits, window, &store);
         let mut shard = Self { engine, store, now, limits, window, operator_seq: 0, most_read: 0, most_writes: 0 };
         shard.settle();
         shard
     }
 
     fn fail_over(&mut self) {
-        self.engine = open(self.now, self.engine.settings.term + 1, self.limits, self.window, &self.store);
+        self.engine = open(self.now, self.engine.settings.term.next(), self.limits, self.window, &self.store);
     }
 
     fn send(&mut self, sent: Sent) {
@@ -263,7 +263,7 @@ impl Shard {
     }
 }
 
-fn open(now: Now, term: u64, records: RecordLimits, retry_window: Duration, store: &Store) -> Engine {
+fn open(now: Now, term: Term, records: RecordLimits, retry_window: Duration, store: &Store) -> Engine {
     let mut routes = Routes::default();
     routes.root = Some(SHARD);
     let settings = Settings {
@@ -276,7 +276,7 @@ fn open(now: Now, term: u64, records: RecordLimits, retry_window: Duration, stor
         retry_window,
         records,
         resident_bytes: 4 << 20,
-        seed: term,
+        seed: term.0,
     };
     Engine::open(now, settings, Box::new(store.clone())).unwrap()
 }
