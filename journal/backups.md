@@ -27,7 +27,7 @@ stamp. But with either rule of 3, or the rule of 4, removed, those 600 seeds sti
 for chance. So both rules of 3 have a script, which fails without its rule. Rule 4 has none, since no workload has a
 follow-up that writes only on other shards; it rests on the argument.
 
-**Measured** with `ops/backup-under-load`: `peak.toml` on eight nodes, with one backup straight after another from
+**Measured** with `emberfall/play/scripts/backup-under-load`: `peak.toml` on eight nodes, with one backup straight after another from
 second 20 to 40.
 
 | load average on 32 cores | backups in 20 s | p99 of the six 10 s windows, ms (backups in bold) | restore into five nodes |

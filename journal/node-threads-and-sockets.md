@@ -29,7 +29,7 @@ whether the port refuses".
 
 ## Numbers
 
-`cargo bench -p loom-node-trials`. The hard limit of 20,000 open files allowed 17,936 sockets, so **100,000 were not
+`cargo bench -p loom-system-tests --bench footprint`. The hard limit of 20,000 open files allowed 17,936 sockets, so **100,000 were not
 tried**. Memory is the process's; the kernel's socket buffers are not counted.
 
 | | insecure | TLS and tokens |

@@ -3,7 +3,7 @@
 **Problem.** With [20,000 sockets over a starved network](separate-machines.md#twenty-thousand-sockets-not-fixed), clients dropped and
 reconnected in waves, and subscribers were told of gaps that we could not show to be allowed.
 
-**How it was reproduced.** `ops/starve-clients` limits the packets between clients and five local nodes, and leaves the nodes' own traffic
+**How it was reproduced.** `emberfall/play/scripts/starve-clients` limits the packets between clients and five local nodes, and leaves the nodes' own traffic
 alone. Under it ran the scenario runner, with a fifth of `peak.toml` and a socket for each of 4,000 players, and
 `cargo bench -p emberfall --bench storm`, with 3,000 Rust clients. Other work shared the machine, so small differences mean nothing.
 Counts of dials include 5,000 to 13,000 for the start and the end of a run.

@@ -2,7 +2,7 @@
 
 All on one machine of 32 cores whose load average was 80 to 90 from other work, so these are upper bounds.
 
-**Timers** (`cargo bench -p loom-trials --bench timers`): five one-core nodes, 1,150,000 timers on 50,000 contexts, 5,000
+**Timers** (`cargo bench -p loom-system-tests --bench timers`): five one-core nodes, 1,150,000 timers on 50,000 contexts, 5,000
 firing each second. Lateness can mean two things, so both are reported, for 6,000 watched timers.
 
 | from a timer's time until | p50 | p99 | max |

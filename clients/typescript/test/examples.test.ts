@@ -34,7 +34,7 @@ async function serveAuction(): Promise<string> {
 }
 
 test("a context is found by name after it changes owner, and not after it is deleted", SLOW, async () => {
-  const client = await Client.connect({ addresses: (await nodesOf("loom-trials")).map((node) => node.address) });
+  const client = await Client.connect({ addresses: (await nodesOf("test-app")).map((node) => node.address) });
   onTestFinished(() => client.close());
   const session = client.session();
   for (const dock of ["a", "b"]) await session.call("/", "open", { dock });

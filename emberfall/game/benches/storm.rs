@@ -1,7 +1,7 @@
 //! Thousands of players, each with a Rust client of its own: `cargo bench -p emberfall --bench storm`.
 //!
 //! The scenario runner has its own connections, so it says nothing of how the client pings, leaves and dials. Run this
-//! under `ops/starve-clients` for a network that is short of packets, or with `--fault` for a node that fails.
+//! under `emberfall/play/scripts/starve-clients` for a network that is short of packets, or with `--fault` for a node that fails.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -55,7 +55,7 @@ struct Tally {
 
 type SharedTally = Arc<Mutex<Tally>>;
 
-/// Where `ops/starve-clients` expects the nodes.
+/// Where `emberfall/play/scripts/starve-clients` expects the nodes.
 const FIRST_PORT: u16 = 7700;
 const WINDOW: Duration = Duration::from_secs(5);
 const REGIONS: u32 = 5;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use loom_client::{Client, Session, Settings};
 use loom_local::{LocalCluster, Options};
-use loom_trials::harbor::UNLUCKY;
+use loom_test_apps::harbor::UNLUCKY;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 

@@ -25,8 +25,8 @@ macro_rules! trials {
 fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
         return match std::env::var(APPLICATION).as_deref() {
-            Ok("caravan") => loom::main::<loom_trials::caravan::Caravan>(),
-            Ok("harbor") => loom::main::<loom_trials::harbor::Harbor>(),
+            Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
+            Ok("harbor") => loom::main::<loom_test_apps::harbor::Harbor>(),
             Ok("vault") => loom::main::<vault::Vault>(),
             _ => loom::main::<emberfall::World>(),
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use loom_engine::Application;
 use loom_protocol::{Encoding, Outcome, Path, Payload};
-use loom_trials::caravan::{Diary, Fallback};
+use loom_test_apps::caravan::{Diary, Fallback};
 use loom_units::Random;
 use serde_json::{Value, json};
 
@@ -86,7 +86,7 @@ impl Workload for Caravan {
     }
 
     fn application() -> Arc<dyn Application> {
-        loom::application::<loom_trials::caravan::Caravan>()
+        loom::application::<loom_test_apps::caravan::Caravan>()
     }
 
     fn request(event: &CaravanEvent) -> Request {

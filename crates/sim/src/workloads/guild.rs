@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use loom_engine::{Application, Failure, Placement, Scope, Undelivered};
 use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload};
-use loom_trials::guild::{first, upgraded};
+use loom_test_apps::guild::{first, upgraded};
 use loom_units::Random;
 use serde_json::json;
 

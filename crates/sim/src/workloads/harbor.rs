@@ -63,7 +63,7 @@ impl Workload for Harbor {
     }
 
     fn application() -> Arc<dyn Application> {
-        loom::application::<loom_trials::harbor::Harbor>()
+        loom::application::<loom_test_apps::harbor::Harbor>()
     }
 
     fn request(event: &HarborEvent) -> Request {
@@ -108,7 +108,7 @@ impl Workload for Harbor {
         let path = match self.random.below(10) {
             0..5 => dock(self.random.below(DOCKS)),
             5..7 => berth(ship, self.whereabouts[ship as usize]),
-            _ => loom_trials::harbor::bucket_of(ship),
+            _ => loom_test_apps::harbor::bucket_of(ship),
         };
         path.parse().expect("numbers are names")
     }

@@ -4,7 +4,7 @@ use loom_engine::{Message, Purpose};
 use loom_protocol::Outcome;
 use loom_sim::workloads::{Caravan, CaravanEvent, Seat};
 use loom_sim::{Packet, Shape, Simulation, Violation};
-use loom_trials::caravan::{Diary, Fallback};
+use loom_test_apps::caravan::{Diary, Fallback};
 use serde_json::{Value, json};
 
 use crate::stage::{SPARE, Script, Verdict, WORLD, carries, committed, ms, path};

@@ -1,0 +1,10 @@
+//! Small applications for the simulator and the system tests, written on the public API.
+//!
+//! Each keeps its own evidence in its state, so that a test can ask afterwards whether anything was lost, repeated or
+//! reordered.
+
+pub mod caravan;
+pub mod guild;
+pub mod harbor;
+pub mod market;
+pub mod unruly;

@@ -1,0 +1,148 @@
+//! An application with a handler for each thing that a node must withstand.
+
+use loom::prelude::*;
+
+#[loom::refusal]
+enum Refusal {
+    /// The yard says no.
+    No,
+}
+
+/// The root.
+#[loom::context(subscribe = true)]
+pub struct Yard {
+    count: Counter,
+    noise: Outputs<String>,
+    vaults: Children<Vault>,
+    visits: Counter,
+}
+
+/// Has no access rules, so players can do nothing with it.
+#[loom::context(owner = Yard)]
+struct Vault {
+    secrets: Outputs<String>,
+    hoard: Value<String>,
+}
+
+#[loom::events]
+impl Yard {
+    /// Counts one more.
+    #[event(allow = true)]
+    fn count(&self) -> i64 {
+        self.add_one()
+    }
+
+    /// Says who called.
+    #[event(read_only, allow = true)]
+    fn whoami(&self, cx: &Cx<Self>) -> String {
+        cx.caller().subject.into()
+    }
+
+    /// Returns a result of this size.
+    #[event(read_only, allow = true)]
+    fn answer(&self, bytes: u32) -> String {
+        "a".repeat(bytes as usize)
+    }
+
+    /// Emits an output of this size.
+    #[event]
+    fn shout(&self, bytes: u32) {
+        self.noise.emit("a".repeat(bytes as usize));
+    }
+
+    /// Creates a vault.
+    #[event]
+    fn build(&self, name: Name) {
+        self.vaults.get_or_create(&name);
+    }
+
+    /// Creates a vault that holds so many bytes.
+    #[event]
+    fn fill(&self, name: Name, bytes: u32) {
+        self.vaults.get_or_create(&name).hoard(bytes);
+    }
+
+    /// Empties a vault, if it exists, and counts the visit.
+    #[event]
+    fn visit(&self, name: Name) {
+        if let Some(vault) = self.vaults.get(&name) {
+            vault.hoard(0);
+        }
+        self.visits.add(1);
+    }
+
+    /// Sets a timer for a visit.
+    #[event]
+    fn visit_later(&self, cx: &Cx<Self>, name: Name, ms: u64) {
+        cx.timer(&name).after(std::time::Duration::from_millis(ms)).visit(name.clone());
+    }
+
+    /// Says how many visits there have been.
+    #[event(read_only)]
+    fn visits(&self) -> i64 {
+        self.visits.get()
+    }
+
+    /// Counts, and then computes for ever.
+    #[event]
+    fn spin(&self) {
+        self.add_one();
+        loop {
+            std::hint::spin_loop();
+        }
+    }
+
+    /// Counts, and then refuses.
+    #[event]
+    fn refuse(&self) -> Result<(), Refusal> {
+        self.add_one();
+        Err(Refusal::No)
+    }
+
+    /// Counts, and then panics.
+    #[event]
+    fn explode(&self) {
+        panic!("boom at {}", self.add_one());
+    }
+
+    /// Has an access rule that panics for a player, unless the number is small.
+    #[event(allow = [true, false][number as usize])]
+    fn pick(&self, number: u32) -> u32 {
+        number
+    }
+
+    /// Takes this long.
+    #[event]
+    fn dawdle(&self, ms: u64) {
+        std::thread::sleep(std::time::Duration::from_millis(ms));
+    }
+
+    /// Counts, and then never returns.
+    #[event]
+    fn hang(&self) {
+        self.add_one();
+        loop {
+            std::thread::park();
+        }
+    }
+
+    #[internal]
+    fn add_one(&self) -> i64 {
+        self.count.add(1);
+        self.count.get()
+    }
+}
+
+#[loom::events]
+impl Vault {
+    /// Tells the vault's subscribers a secret.
+    #[event]
+    fn tell(&self, secret: String) {
+        self.secrets.emit(secret);
+    }
+
+    #[internal]
+    fn hoard(&self, bytes: u32) {
+        self.hoard.set("a".repeat(bytes as usize));
+    }
+}

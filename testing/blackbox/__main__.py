@@ -1,0 +1,76 @@
+"""An outside witness of Loom's promises. It exits with 1 if one was broken. See docs/verification.md."""
+
+import argparse
+import asyncio
+import gc
+import pathlib
+import signal
+import sys
+
+from . import check, crowds, drills, floods, local, losses, machine, play, record
+
+COMMANDS = """run: start nodes here, play and disturb them, and check the record; record: play against --cluster;
+check: check a record; doctor: show that the checks fail on doctored copies of a (short) record;
+drill: scripts for what random faults never reach"""
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="python3 -m testing.blackbox", description=__doc__)
+    add = parser.add_argument
+    add("command", choices=["run", "record", "check", "doctor", "drill"], help=COMMANDS)
+    add("record", type=pathlib.Path, help="the record's folder, which `run`, `record` and `drill` make")
+    add("--seconds", type=float, default=200)
+    add("--rate", type=float, default=1500, help="events a second")
+    add("--processes", type=int, default=4, help="that share the rate")
+    add("--regions", type=int, default=3)
+    add("--rooms", type=int, default=8, help="in each region")
+    add("--move-every", type=float, default=2, help="seconds; 0 for no moves during play")
+    add("--seed", type=int, default=1)
+    add("--cluster", help="HOST:PORT,... of every node of a founded, insecure cluster")
+    add("--shared-world", action="store_true", help="other regions are being played, with constant totals")
+    add("--only", help="the one drill to make, such as a_zone_is_lost")
+    add("--binary", default="target/release/emberfall")
+    add("--nodes", type=int, default=7)
+    add("--cores", type=int, default=1, help="of each node")
+    options = parser.parse_args()
+    if options.command == "record" and not options.cluster:
+        parser.error("`record` needs --cluster")
+    return options
+
+
+def run_here(options):
+    with machine.watched(options.record), local.Cluster(options, options.nodes + 1) as cluster:  # One joins later.
+        asyncio.run(cluster.found(options.nodes))
+        play.play(options, cluster.addresses, cluster.disturb)
+
+
+def run_drill(options, script):
+    with local.Cluster(options, 8) as cluster:
+        drill = drills.Drill(cluster, script.__name__.replace("_", " "))
+        asyncio.run(script(drill))
+    return drill.verdict
+
+
+def main():
+    options = parse()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # So that the nodes are stopped.
+    if options.command not in ("check", "doctor"):
+        options.record.mkdir(parents=True)
+    if options.command == "record":
+        return play.play(options, asyncio.run(play.name_nodes(options.cluster.split(","))))
+    if options.command == "run":
+        run_here(options)
+    if options.command == "drill":
+        scripts = drills.DRILLS + crowds.DRILLS + floods.DRILLS + losses.DRILLS
+        with machine.watched(options.record):
+            verdicts = [run_drill(options, script) for script in scripts if options.only in (None, script.__name__)]
+    else:
+        gc.disable()  # Millions of objects and no cycles: collecting would double the time.
+        verdicts = (check.doctor if options.command == "doctor" else check.check)(record.load(options.record))
+    broken = any(verdict.breaches for verdict in verdicts)
+    print(*verdicts, *machine.evidence(options.record, in_full=broken), sep="\n")
+    sys.exit(broken)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,18 @@
+//! Runs one of the trial applications. `LOOM_TEST_APP` says which, so that a restart can stand for a new build.
+
+use std::process::ExitCode;
+
+use loom_test_apps::{guild, harbor, market};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    match std::env::var("LOOM_TEST_APP").as_deref() {
+        Ok("guild-first") => loom::main::<guild::first::Guild>(),
+        Ok("guild-added") => loom::main::<guild::added::Guild>(),
+        Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
+        Ok("market") => loom::main::<market::Market>(),
+        _ => loom::main::<harbor::Harbor>(),
+    }
+}

@@ -1,0 +1,150 @@
+//! A slow disk or a wrong clock costs only time. `mishaps.c` brings them about.
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use loom_local::{LocalCluster, Options};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{PROGRAM, Trial, eventually};
+
+/// Together they are far larger than the page store's cache.
+const VAULTS: u32 = 250;
+const HOUR_S: i64 = 3600;
+/// Well over the time that a handler may take.
+const STALL_S: i64 = 3;
+
+/// Where each of the library's orders is in its file.
+#[derive(Clone, Copy)]
+enum Order {
+    ClockAhead = 0,
+    Stall = 8,
+}
+
+struct Mishaps {
+    trial: Trial,
+    folder: TempDir,
+}
+
+impl Mishaps {
+    fn start(nodes: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let library = folder.path().join("mishaps.so");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/mishaps.c");
+        assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+        let variables = [("LD_PRELOAD", library.as_path()), ("MISHAPS", folder.path())];
+        let environment = variables.map(|(name, path)| (name.into(), path.display().to_string())).into();
+        // Checkpoints come early, so that pages are on the disk.
+        let flags = vec!["--pending-mib".into(), "1".into()];
+        let cluster = LocalCluster::start(Options { nodes, environment, flags, ..Options::new(PROGRAM) }).unwrap();
+        Self { trial: Trial { cluster, keys: None }, folder }
+    }
+
+    fn orders(&self, node: usize) -> File {
+        let path = self.folder.path().join(self.trial.cluster.pid(node).unwrap().to_string());
+        File::options().read(true).write(true).open(path).unwrap()
+    }
+
+    fn order(&self, node: usize, order: Order, seconds: i64) {
+        self.orders(node).write_all_at(&seconds.to_ne_bytes(), order as u64).unwrap();
+    }
+
+    fn has_stalled(&self, node: usize) -> bool {
+        let mut seconds = [0; 8];
+        self.orders(node).read_exact_at(&mut seconds, Order::Stall as u64).unwrap();
+        seconds == [0; 8]
+    }
+
+    /// A lone node, with vaults that are on its disk and not in its memory.
+    fn with_cold_vaults() -> Self {
+        let mut this = Self::start(1);
+        let mut socket = this.trial.socket(0, "builder");
+        for vault in 0..VAULTS {
+            assert_ok(&socket.call("fill", json!({"name": vault.to_string(), "bytes": 64 << 10})));
+        }
+        eventually("a checkpoint", || this.trial.metric("loom_pages_written_total") >= 200.0);
+        this.trial.cluster.terminate(0).unwrap();
+        this.trial.cluster.restart(0).unwrap();
+        this.trial.cluster.await_health().unwrap();
+        this
+    }
+}
+
+#[track_caller]
+fn assert_ok(reply: &Value) {
+    assert!(reply.get("ok").is_some(), "{reply}");
+}
+
+fn unix_ms() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
+}
+
+#[test]
+fn a_slow_read_neither_rejects_a_call_nor_spends_a_timer() {
+    let mishaps = Mishaps::with_cold_vaults();
+    let mut socket = mishaps.trial.socket(0, "visitor");
+    assert_eq!(socket.count(), 1);
+
+    // Some vaults may be in that cache, so visits go on until one has met the slow read.
+    let mut visits = 0;
+    for event in ["visit", "visit_later"] {
+        mishaps.order(0, Order::Stall, STALL_S);
+        while !mishaps.has_stalled(0) {
+            assert!(visits < VAULTS, "no vault was read from the disk");
+            assert_ok(&socket.call(event, json!({"name": visits.to_string(), "ms": 0})));
+            visits += 1;
+            eventually("the visit", || socket.call("visits", json!({}))["ok"] == visits);
+        }
+    }
+    assert_eq!(mishaps.trial.metric("loom_hung_calls"), 0.0);
+}
+
+/// Has the clock of the root's leader go a day ahead and then a day behind, with a timer set before and one meanwhile.
+fn check_a_wrong_clock(mishaps: &Mishaps, leader: usize) {
+    let mut socket = mishaps.trial.socket(leader, "honest");
+    assert_ok(&socket.call("visit_later", json!({"name": "in-an-hour", "ms": 1000 * HOUR_S})));
+
+    mishaps.order(leader, Order::ClockAhead, 24 * HOUR_S);
+    sleep(Duration::from_secs(1));
+    let mut liar = mishaps.trial.socket(leader, "liar");
+    let mut call = liar.prepare("/", "whoami", json!({}));
+    call["at"] = json!(unix_ms() + 23_000 * HOUR_S);
+    liar.send(&call);
+    liar.next().unwrap();
+
+    mishaps.order(leader, Order::ClockAhead, -24 * HOUR_S);
+    sleep(Duration::from_secs(1));
+    let set_at = Instant::now();
+    assert_ok(&socket.call("visit_later", json!({"name": "soon", "ms": 2000})));
+    mishaps.order(leader, Order::ClockAhead, 0);
+
+    let mut visits = Value::Null;
+    eventually("the timer", || {
+        let reply = socket.call("visits", json!({}));
+        assert_ok(&reply);
+        visits = reply["ok"].clone();
+        visits != 0
+    });
+    assert!(set_at.elapsed() > Duration::from_millis(1900), "a timer fired early");
+    assert_eq!(visits, 1);
+}
+
+#[test]
+fn one_wrong_clock_of_two_fires_no_timer_early_and_expires_no_call() {
+    let mut mishaps = Mishaps::start(3);
+    let leader = mishaps.trial.cluster.host_of("/").unwrap();
+    mishaps.trial.cluster.kill((leader + 1) % 3);
+    // Until the others have forgotten its clock.
+    sleep(Duration::from_secs(12));
+    check_a_wrong_clock(&mishaps, mishaps.trial.cluster.host_of("/").unwrap());
+}
+
+#[test]
+fn nor_does_the_clock_of_a_lone_node() {
+    check_a_wrong_clock(&Mishaps::start(1), 0);
+}
