@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
+use loom_sim::workloads::{Compared, compare_layouts};
 use loom_sim::{Summary, for_each_seed, print_trace, run_seed, run_seed_with_backups};
 
 #[global_allocator]
@@ -26,6 +27,9 @@ struct Arguments {
     /// Take backups all through each storm, and restore and judge them.
     #[arg(long)]
     backups: bool,
+    /// Instead of a cluster, play generated programs on several layouts of shards, and compare the answers.
+    #[arg(long, conflicts_with = "backups")]
+    layouts: bool,
     /// Print the run: `sim` (faults), `calls`, `packets`, or any filter of RUST_LOG.
     #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "debug")]
     trace: Option<String>,
@@ -50,6 +54,9 @@ fn main() -> ExitCode {
     #[cfg(feature = "planted")]
     if arguments.planted {
         return hunt_planted_bugs(arguments.seeds, threads);
+    }
+    if arguments.layouts {
+        return run_layouts(arguments.seeds, threads, arguments.failures);
     }
     run_seeds(arguments.seeds, threads, arguments.failures, arguments.backups)
 }
@@ -120,6 +127,28 @@ fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64, backups: boo
     }
     println!("failed checks: {failed:?}");
     ExitCode::FAILURE
+}
+
+fn run_layouts(seeds: Range<u64>, threads: usize, most_failures: u64) -> ExitCode {
+    let (mut total, mut passed, mut failed) = (Compared::default(), 0, 0);
+    let compare = |seed| (seed, compare_layouts(seed));
+    for_each_seed(seeds, threads, compare, |(seed, result)| {
+        match result {
+            Ok(compared) => {
+                passed += 1;
+                total += compared;
+            }
+            Err(violation) => {
+                failed += 1;
+                println!("seed {seed}: {}", violation.evidence);
+            }
+        }
+        if failed < most_failures { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    let Compared { commits, rejections, outputs } = total;
+    println!("{passed} seeds passed and {failed} failed");
+    println!("the layouts agreed on {commits} commits, {rejections} rejections and {outputs} outputs");
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 #[cfg(feature = "planted")]

@@ -15,7 +15,7 @@ use crate::simulation::Simulation;
 use crate::storm::Storm;
 use crate::trace::trace;
 use crate::verdict::Violation;
-use crate::workloads::{Caravan, Emberfall, Grove, Guild, Harbor, Workload};
+use crate::workloads::{Caravan, Emberfall, Grove, Guild, Harbor, Programs, Workload};
 
 /// What a run did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,6 +62,9 @@ impl fmt::Display for Failure {
 /// From here on, even seeds play the harbor (finding by name), and odd ones the guild (upgrades).
 pub const FIRST_AUTHORING_SEED: u64 = 1_000_000_000;
 
+/// From here on, seeds play generated programs, which are judged by repeating them on one shard.
+pub const FIRST_PROGRAMS_SEED: u64 = 2_000_000_000;
+
 /// From here on, seeds play the caravan (follow-ups to contexts that change owner, and dead letters).
 pub const FIRST_CARAVAN_SEED: u64 = 7_000_000_000;
 
@@ -82,6 +85,7 @@ fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
         _ if TIMER_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
+        _ if seed >= FIRST_PROGRAMS_SEED => run::<Programs>(seed, backups),
         (true, true) => run::<Emberfall>(seed, backups),
         (true, false) => run::<Grove>(seed, backups),
         (false, true) => run::<Harbor>(seed, backups),

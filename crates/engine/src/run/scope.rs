@@ -81,6 +81,11 @@ impl Scope {
         self.run().job.facts.time_ms
     }
 
+    /// What the event's random numbers are made from, for [repeating](crate::Standalone::set_facts) the event.
+    pub fn seed(&self) -> u64 {
+        self.run().job.facts.seed
+    }
+
     /// This context's next random bits. They are the same in every run, and wherever the context lives.
     pub fn random(&self) -> u64 {
         let (context, mut run) = (self.path(), self.run());
