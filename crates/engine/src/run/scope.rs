@@ -215,16 +215,17 @@ impl Scope {
 
     /// Like mapping `body` over `items` in order, but their calls to other shards are all sent at once.
     pub fn at_once<I, R>(&self, items: impl IntoIterator<Item = I>, mut body: impl FnMut(I) -> R) -> Vec<R> {
-        let (mut fork, mut any_guessed) = {
+        let (mut fork, had_guessed) = {
             let mut run = self.run();
             run.at_once_depth += 1;
             (run.sequence.fork(), run.has_guessed)
         };
-        let (mut results, mut waiting) = (Vec::new(), false);
+        let (mut results, mut waiting, mut any_guessed) = (Vec::new(), false, had_guessed);
         for item in items {
             let mut run = self.run();
             run.sequence.begin_item(&fork);
-            run.has_guessed = false;
+            // Each item may make the run's one guess, since no item's answer decides whether the next is run.
+            run.has_guessed = had_guessed;
             drop(run);
             let outcome = catch_unwind(AssertUnwindSafe(|| body(item)));
             let mut run = self.run();

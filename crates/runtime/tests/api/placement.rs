@@ -7,8 +7,9 @@ use loom::prelude::*;
 use loom::testing::{Sandbox, json};
 
 thread_local! {
-    /// Breaks the rules, to see how often a handler is run.
+    // These break the rules, to see how much of a handler is run.
     static RUNS: Cell<u32> = const { Cell::new(0) };
+    static PROBES: Cell<u32> = const { Cell::new(0) };
 }
 
 #[loom::context]
@@ -28,6 +29,22 @@ impl Hive {
     fn hatch(&self, bee: Name, period_ms: u64) -> i64 {
         RUNS.set(RUNS.get() + 1);
         self.bees.get_or_create(&bee).start(period_ms)
+    }
+
+    /// Looks at ten numbers at a time.
+    #[event]
+    fn first_free_number(&self, cx: &Cx<Self>) -> u64 {
+        let is_free = |number: u64| {
+            PROBES.set(PROBES.get() + 1);
+            cx.owned(&cx.address().child::<Bee>(&number.into())).is_none()
+        };
+        let mut first = 0;
+        loop {
+            match cx.at_once(first..first + 10, is_free).iter().position(|&is_free| is_free) {
+                Some(place) => return first + place as u64,
+                None => first += 10,
+            }
+        }
     }
 
     #[event(read_only)]
@@ -97,4 +114,14 @@ fn thousands_of_shards_can_wait_for_months() {
     assert_eq!(hive.root().flights(), 6000);
     let found = hive.call("/", "loom.find", json!({"kind": "bee", "name": "2999"})).unwrap();
     assert_eq!(found["paths"], json!(["/bee:2999"]));
+}
+
+#[test]
+fn a_search_in_batches_does_not_run_far_ahead_of_its_answers() {
+    let hive = Sandbox::<Hive>::new();
+    for bee in 0..25_u64 {
+        hive.root().hatch(bee.into(), 1000);
+    }
+    assert_eq!(hive.root().first_free_number(), 25);
+    assert!(PROBES.get() < 200, "{} names were looked at", PROBES.get());
 }
