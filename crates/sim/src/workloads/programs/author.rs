@@ -110,7 +110,12 @@ impl Author {
         let length = most / 2 + self.random.below(u64::from(most / 2)) as u32;
         let work = self.random.pick(&[&[Op::Add(1)][..], &[Op::Random, Op::Get, Op::Set], &[Op::Sum]]).to_vec();
         let call = Op::Call(Target::Ensured(self.name()), self.method(), work);
-        ProgramEvent::Run(node_path(&[self.name()]), vec![Op::Repeat(length, vec![call])])
+        // Other events may change what it has read here, and with that the arguments of all its calls.
+        let mut ops = vec![self.random.pick(&[Op::Random, Op::Get]), Op::Repeat(length, vec![call])];
+        if self.random.one_in(2) {
+            ops = vec![Op::Call(Target::Ensured(self.name()), self.method(), ops)];
+        }
+        ProgramEvent::Run(node_path(&[self.name()]), ops)
     }
 
     /// An event that comes near a limit or passes it, in one context or only in several together.
