@@ -96,7 +96,11 @@ impl Engine {
             Ending::Finished(result) => self.finish_event(job, slot, result),
             Ending::Suspended(blocker) => {
                 self.state.roll_back(0);
-                self.send_calls(&mut job);
+                match job.calls.begin_round(self.runner.trace.used.answered_in_a_row()) {
+                    Some(round) if job.mode == Mode::Trial && round.is_setback() => return self.end_trial(job),
+                    Some(round) => self.send_calls(&mut job, &round),
+                    None => {}
+                }
                 self.stake_claims(&mut job, blocker);
                 self.park(job, blocker);
             }

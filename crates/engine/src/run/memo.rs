@@ -81,6 +81,13 @@ pub(crate) struct Round {
     pub(crate) has_diverged: bool,
 }
 
+impl Round {
+    /// Whether the job has gone back to call differently. A wrong guess is not that, since it gets further all the same.
+    pub(crate) fn is_setback(&self) -> bool {
+        self.has_diverged && !self.is_progress
+    }
+}
+
 impl Calls {
     pub(super) fn begin_run(&mut self) {
         self.run += 1;

@@ -24,7 +24,7 @@ use loom_protocol::{Path, Payload, Rejection, Role};
 
 pub use calls::CallKind;
 use draws::Draws;
-pub(crate) use memo::Calls;
+pub(crate) use memo::{Calls, Round};
 pub use scope::{Reach, Scope};
 use sequence::Sequence;
 pub use tree::Parcel;

@@ -8,9 +8,9 @@ use std::time::Duration;
 use loom_protocol::{Encoding, Payload};
 use loom_units::{Moment, ShardId};
 
-use crate::events::Job;
-use crate::run::{Calls, Lent};
-use crate::{Address, Answer, Branch, CallRef, Engine, Message, Mode, Returned, Said};
+use crate::events::{Job, Origin};
+use crate::run::{Calls, Lent, Round, handler_failed};
+use crate::{Address, Answer, Branch, CallRef, Engine, Message, Mode, Returned, Said, Spent};
 
 /// How long an attempt that holds nothing waits for its first answer, unless commits are slow.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
@@ -30,8 +30,7 @@ pub(super) fn snapshot_allowance(timeouts: u32) -> Duration {
 
 impl Engine {
     /// Sends the calls that the job's last run added.
-    pub(crate) fn send_calls(&mut self, job: &mut Job) {
-        let Some(round) = job.calls.begin_round(self.runner.trace.used.answered_in_a_row()) else { return };
+    pub(crate) fn send_calls(&mut self, job: &mut Job, round: &Round) {
         if job.attempt.is_none() {
             self.begin_attempt(job, self.runner.trace.wide);
         } else if job.mode == Mode::Real && job.deadline == Moment::NEVER {
@@ -204,6 +203,23 @@ impl Engine {
         } else {
             self.lose(job);
         }
+    }
+
+    /// Ends a trial that has had to start over, because what it read has changed. It protects no reads, so that could
+    /// go on for ever, and it has met no silent shard. Only a real attempt can get further.
+    pub(crate) fn end_trial(&mut self, job: Lent<Job>) {
+        let Origin::Branch(branch) = &job.origin else { return self.restart(job, Mode::Real) };
+        // Any failure ends the caller's trial too, and no client sees it.
+        let returned = Returned {
+            result: Err(handler_failed("the trial was cut short")),
+            intents: Vec::new(),
+            clock: self.state.totals.clock,
+            draws: Vec::new(),
+            spent: Spent::default(),
+        };
+        let answer = Answer { call: branch.call, said: Said::Returned(returned) };
+        self.mail.send_after_commit(Address::Shard(branch.from), Message::Answer(Box::new(answer)));
+        self.retire(job);
     }
 
     /// Aborts the attempt of a job that is coordinated here, and has the job start over.

@@ -13,6 +13,7 @@ mod operations;
 mod outputs;
 mod postponing;
 mod retries;
+mod sequences;
 mod spanning;
 mod stage;
 mod waits;

@@ -1,0 +1,89 @@
+//! Events that make one call to another shard after another, while other events and faults get in their way.
+
+use loom_sim::workloads::{Method, Op, ProgramEvent, Programs, Target};
+use loom_sim::{Shape, Simulation, Ticket, Violation};
+
+use crate::stage::*;
+
+const TOP: &str = "/node:a";
+const MIDDLE: &str = "/node:a/node:a";
+const BOTTOM: &str = "/node:a/node:a/node:a";
+const BOTTOM_NODE: usize = 2;
+
+/// Three contexts, each the owner of the next, on nodes of their own.
+fn stage() -> Result<Simulation<Programs>, Violation> {
+    let mut stage = Simulation::found(&Shape::of(7), 1)?;
+    for (node, context) in [TOP, MIDDLE, BOTTOM].into_iter().enumerate() {
+        stage.place(&path(context), node)?;
+    }
+    Ok(stage)
+}
+
+fn run(context: &str, ops: Vec<Op>) -> ProgramEvent {
+    ProgramEvent::Run(path(context), ops)
+}
+
+fn call_child(ops: Vec<Op>) -> Op {
+    Op::Call(Target::Child("a".parse().unwrap()), Method::Chained, ops)
+}
+
+/// Reads a value, and then makes calls whose arguments all depend on it.
+fn sequence(calls: u32) -> Vec<Op> {
+    vec![Op::Get, Op::Repeat(calls, vec![call_child(vec![Op::Get, Op::Random, Op::Set])])]
+}
+
+/// Changes the contexts' values every 2 ms, until the event has committed. It is a failure if that takes 10 s.
+fn disturb(stage: &mut Simulation<Programs>, contexts: &[&str], event: Ticket) -> Verdict {
+    let clients: Vec<_> = contexts.iter().map(|_| stage.add_client(Some(GATEWAY))).collect();
+    for _ in 0..5000 {
+        for (&client, context) in clients.iter().zip(contexts) {
+            stage.submit(client, run(context, vec![Op::Get, Op::Set]));
+        }
+        stage.run_for(ms(2))?;
+        if let Some(outcome) = stage.outcome(event) {
+            assert!(committed(outcome));
+            return stage.finish();
+        }
+    }
+    panic!("the event has starved");
+}
+
+#[test]
+fn a_long_sequence_ends_though_others_keep_changing_all_that_it_reads() -> Verdict {
+    for (ops, contexts) in [(sequence(500), [TOP, MIDDLE]), (vec![call_child(sequence(500))], [MIDDLE, BOTTOM])] {
+        let mut stage = stage()?;
+        let event = stage.send(run(TOP, ops));
+        disturb(&mut stage, &contexts, event)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sequence_that_has_timed_out_ends_though_others_keep_changing_what_it_reads() -> Verdict {
+    for (ops, context) in [(sequence(20), TOP), (vec![call_child(sequence(20))], MIDDLE)] {
+        let mut stage = stage()?;
+        hold_all!(stage, Message::Answer(_));
+        let event = stage.send(run(TOP, ops));
+        stage.run_for(ms(1500))?;
+        stage.cluster.stop_holding();
+        disturb(&mut stage, &[context], event)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_event_ends_on_provisional_answers_that_are_then_lost() -> Verdict {
+    let mut stage = stage()?;
+    let event = stage.send(run(MIDDLE, sequence(20)));
+    stage.cluster.hold(|packet| packet.from == BOTTOM_NODE && carries!(packet, Message::Answer(_)));
+    stage.await_held()?;
+    // The first answer is final. From then on the callee's leader answers, but commits nothing.
+    stage.release_all();
+    stage.cluster.hold(|packet| packet.from == BOTTOM_NODE && is_append(packet));
+    stage.run_for(ms(60))?;
+    assert!(stage.outcome(event).is_none());
+    stage.cluster.power_off(BOTTOM_NODE);
+    stage.cluster.stop_holding();
+    assert!(committed(&stage.reply(event)?));
+    stage.finish()
+}
