@@ -72,8 +72,18 @@ fn check_nothing_is_pending(world: &mut Standalone) -> Result<(), Violation> {
 }
 
 fn send<R: DeserializeOwned>(world: &mut Standalone, event: &str, args: &impl Serialize) -> Result<R, Violation> {
+    send_to(world, &Path::root(), event, args)
+}
+
+/// Sends one of the events of backups.
+pub(crate) fn send_to<R: DeserializeOwned>(
+    world: &mut Standalone,
+    to: &Path,
+    event: &str,
+    args: &impl Serialize,
+) -> Result<R, Violation> {
     let args = Payload::from_value(Encoding::Binary, args).expect("the types of backups always encode");
-    match world.call(&operator(), &Path::root(), event, args) {
+    match world.call(&operator(), to, event, args) {
         Outcome::Ok(_, result) => Ok(result.to_value().expect("a node's answer can be read")),
         outcome => Err(Violation::new("backups", format!("{event} gave {outcome:?}"))),
     }

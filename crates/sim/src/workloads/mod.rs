@@ -20,7 +20,7 @@ pub use self::emberfall::Emberfall;
 pub use self::grove::{Grove, GroveEvent, Step};
 pub use self::guild::{Guild, GuildEvent};
 pub use self::harbor::{Harbor, HarborEvent};
-pub use self::programs::{Compared, Method, Op, ProgramEvent, Programs, Target, compare_layouts, compare_layouts_on};
+pub use self::programs::{Compared, Method, Op, ProgramEvent, Programs, Target, compare_layouts};
 pub use crate::cluster::UnaskedRun;
 pub use crate::outside::{Exchange, Feed, Request};
 use crate::verdict::Violation;

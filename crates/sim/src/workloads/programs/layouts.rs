@@ -1,4 +1,5 @@
-//! Plays one series of events on several layouts of shards, and compares all that a client could see.
+//! Plays one series of events on several layouts of shards, and compares all that a client could see. At the end
+//! each world is backed up and restored, and what its timers then do is compared too.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use loom_units::Random;
 use serde_json::Value;
 
 use super::author::Author;
-use super::{NAMES, ProgramEvent, interpreter};
+use super::{NAMES, ProgramEvent, backups, interpreter};
 use crate::cluster::EPOCH_MS;
 use crate::dice::Dice;
 use crate::verdict::Violation;
@@ -72,13 +73,6 @@ pub fn compare_layouts(seed: u64) -> Result<Compared, Violation> {
     })
 }
 
-/// Compares the layouts on events that a test has written down.
-pub fn compare_layouts_on(events: &[ProgramEvent]) -> Result<Compared, Violation> {
-    let scattered = (0..8).map(|seed| Layout::Scattered { shards: 2 + seed % 2, seed });
-    let layouts: Vec<_> = [Layout::Apart].into_iter().chain(scattered).collect();
-    compare(events, &layouts).map_err(|(_, difference)| Violation::new("placement", difference))
-}
-
 fn compare(events: &[ProgramEvent], layouts: &[Layout]) -> Result<Compared, (Layout, String)> {
     let together = play(events, Layout::Together).map_err(|panic| (Layout::Together, panic))?;
     for &layout in layouts {
@@ -95,12 +89,21 @@ fn play(events: &[ProgramEvent], layout: Layout) -> Result<Transcript, String> {
     let (mut world, mut transcript) = (Standalone::with_layout(interpreter(), EPOCH_MS, layout), Transcript::default());
     let result = catch_unwind(AssertUnwindSafe(|| {
         for event in events {
-            transcript.call(&mut world, event);
+            transcript.call(&mut world, "author", event);
             world.advance(PAUSE);
         }
         world.advance(SETTLING);
-        transcript.call(&mut world, &ProgramEvent::Survey);
+        transcript.call(&mut world, "author", &ProgramEvent::Survey);
         transcript.read_outputs(&mut world, &Path::root(), OUTPUTS_DEPTH);
+
+        let unix_ms = EPOCH_MS + (PAUSE * events.len() as u32 + SETTLING).as_millis() as u64;
+        let mut restored = Standalone::with_layout(interpreter(), unix_ms, layout);
+        backups::copy(&mut world, &mut restored);
+        // A restore takes more events the more shards there are.
+        restored.set_facts(0, unix_ms);
+        restored.advance(SETTLING);
+        // The author's retry records have been restored, and a new world counts its calls from one.
+        transcript.call(&mut restored, "reader", &ProgramEvent::Survey);
     }));
     match result {
         Ok(()) => Ok(transcript),
@@ -112,8 +115,8 @@ fn play(events: &[ProgramEvent], layout: Layout) -> Result<Transcript, String> {
 }
 
 impl Transcript {
-    fn call(&mut self, world: &mut Standalone, event: &ProgramEvent) {
-        let (caller, request) = (Caller { subject: "author".into(), role: Role::Server }, event.request());
+    fn call(&mut self, world: &mut Standalone, subject: &str, event: &ProgramEvent) {
+        let (caller, request) = (Caller { subject: subject.into(), role: Role::Server }, event.request());
         let answer = match world.call(&caller, &request.to, request.event, request.args) {
             Outcome::Ok(_, result) => {
                 self.counts.commits += 1;

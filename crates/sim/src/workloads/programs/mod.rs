@@ -6,6 +6,7 @@
 
 mod application;
 mod author;
+mod backups;
 mod language;
 mod layouts;
 mod replay;
@@ -21,7 +22,7 @@ use serde_json::json;
 
 use self::author::Author;
 pub use self::language::{Method, Op, Target};
-pub use self::layouts::{Compared, compare_layouts, compare_layouts_on};
+pub use self::layouts::{Compared, compare_layouts};
 use super::{Exchange, Feed, Request, Workload};
 use crate::dice::Dice;
 use crate::verdict::Violation;

@@ -1,0 +1,34 @@
+//! Copies one standalone world into another by the events of backups, whatever their layouts.
+
+use loom_engine::Standalone;
+use loom_protocol::Path;
+use loom_protocol::backup::{self, Chunk, Import, Opened, Part, Read};
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+
+use crate::restoration::send_to;
+
+/// Panics if any step fails.
+pub(super) fn copy(source: &mut Standalone, destination: &mut Standalone) {
+    let Opened { snapshot, stamp, .. } = send(source, &Path::root(), backup::OPEN, &());
+    let mut parts: Vec<Part> = Vec::new();
+    let mut reads = vec![(Path::root(), None)];
+    while let Some((piece, from)) = reads.pop() {
+        let chunk: Chunk = send(source, &piece, backup::READ, &Read { snapshot: snapshot.clone(), from });
+        parts.extend(chunk.parts);
+        reads.extend(chunk.beyond.into_iter().map(|beyond| (beyond, None)));
+        reads.extend(chunk.next.map(|next| (piece, Some(next))));
+    }
+    send::<IgnoredAny>(source, &Path::root(), backup::CLOSE, &snapshot);
+
+    for part in &parts {
+        send::<IgnoredAny>(destination, &part.context, backup::IMPORT, &Import { stamp, parts: vec![part.clone()] });
+    }
+    for part in parts.iter().filter(|part| part.sleeps) {
+        send::<IgnoredAny>(destination, &part.context, backup::WAKE, &[&part.context]);
+    }
+}
+
+fn send<R: DeserializeOwned>(world: &mut Standalone, to: &Path, event: &str, args: &impl Serialize) -> R {
+    send_to(world, to, event, args).unwrap_or_else(|violation| panic!("{}", violation.evidence))
+}
