@@ -28,6 +28,9 @@
 //! Handlers do no I/O and may be run more than once: they take time, randomness and the caller from [`Cx`], and must
 //! not catch panics, since Loom suspends them by unwinding. An error or a panic undoes everything that they did.
 
+#[cfg(not(panic = "unwind"))]
+compile_error!("Loom suspends handlers by unwinding: remove `panic = \"abort\"` from the profile in Cargo.toml");
+
 mod access;
 mod address;
 mod application;
