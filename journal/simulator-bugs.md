@@ -1,6 +1,6 @@
 # Bugs that the simulator found
 
-Seeds are those of the day, and mean nothing at a later commit. Tests are in `crates/sim/tests/scripts` unless a crate
+Seeds are those of the day, and mean nothing at a later commit. Tests are in `testing/sim/tests/scripts` unless a crate
 is named.
 
 **1. A trial erased a context's state** (wrong answers; seeds 29, 41, 57 and 79 of the first 200). After a timeout, an

@@ -1,6 +1,6 @@
 # Timeouts that met slow and lossy links
 
-Both were seen from outside, on real processes, and then staged in the simulator (`crates/sim/tests/scripts/waits.rs`).
+Both were seen from outside, on real processes, and then staged in the simulator (`testing/sim/tests/scripts/waits.rs`).
 Neither fix has been measured on a real lossy link.
 
 **A world audit took 10 to 11.4 s with 15% packet loss at one node.** A wide read held for at most 200 ms, which is also
