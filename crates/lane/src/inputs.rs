@@ -115,7 +115,7 @@ impl Lane {
     pub fn handle_disk(&mut self, now: Now, completion: Completion) {
         if let Some(copy) = completion.shard().and_then(|shard| self.copies.get_mut(&shard)) {
             copy.replica.handle_disk(now.moment, completion);
-        } else if let Completion::Note(name, Outcome::Done) = &completion {
+        } else if let Completion::Metadata(name, Outcome::Done) = &completion {
             self.control.handle_note_saved(name, &*self.host.disk);
         }
     }
@@ -223,7 +223,7 @@ impl Lane {
     }
 
     fn take_raft(&mut self, now: Now, from: NodeId, shard: ShardId, message: loom_replica::Message) {
-        if message.creates_copy() && !self.copies.contains_key(&shard) {
+        if message.creates_replica() && !self.copies.contains_key(&shard) {
             self.copies
                 .insert(shard, Copy::new(Replica::empty(now.moment, self.host.clone(), shard, self.random.next_u64())));
         }

@@ -72,7 +72,7 @@ impl Lane {
             Random(Random(node.identity.nonce).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
         let host = Host { node: NodeId::of(&node.identity.name), disk, settings: node.tuning.copies.clone() };
         let mut copies = BTreeMap::new();
-        for saved in host.disk.saved_copies()? {
+        for saved in host.disk.saved_replicas()? {
             copies.insert(saved.shard, Copy::new(Replica::open(now.moment, host.clone(), saved, random.next_u64())?));
         }
         Ok(Self {

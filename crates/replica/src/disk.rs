@@ -1,4 +1,4 @@
-//! What a copy asks of its disk. A node implements this on files, and the simulator in memory.
+//! What a replica asks of its disk. A node implements this on files, and the simulator in memory.
 //!
 //! For each shard a disk keeps two independent things: a *log* (entries and a small state) and a *page store* (pages
 //! and a small record). States and records are opaque to it. It must notice damage to anything that it returns.
@@ -15,11 +15,11 @@ use crate::Changes;
 /// One lane's handle on its node's disk.
 ///
 /// Writes return at once, and end with a [`Completion`] that the driver hands to the lane. One shard's log jobs are
-/// done and reported in order, and so are its page jobs, but neither queue waits for the other. Copies bound what
+/// done and reported in order, and so are its page jobs, but neither queue waits for the other. Replicas bound what
 /// they submit. Reads block, and see at least every job that was reported done.
 pub trait Disk {
-    /// The copies of this lane that have a log state. Called once, at the start.
-    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError>;
+    /// The replicas of this lane that have a log state. Called once, at the start.
+    fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError>;
     /// Queues a write to a shard's log. [`Completion::Log`] follows.
     fn submit_log(&self, shard: ShardId, job: LogJob);
     /// Queues a write to a shard's page store. [`Completion::Pages`] follows.
@@ -32,9 +32,9 @@ pub trait Disk {
     /// Shows `visit` each stored page whose key is at least `from`, in order, until it returns false.
     fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError>;
     /// A small named value that belongs to the node as a whole.
-    fn read_note(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError>;
-    /// Replaces a note, atomically and durably, in order with other notes. [`Completion::Note`] follows.
-    fn write_note(&self, name: &str, value: Vec<u8>);
+    fn read_metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError>;
+    /// Replaces a note, atomically and durably, in order with other notes. [`Completion::Metadata`] follows.
+    fn write_metadata(&self, name: &str, value: Vec<u8>);
     /// The damaged files that the node keeps, for all its lanes. A disk without files keeps none.
     fn set_aside(&self) -> Vec<SetAside> {
         Vec::new()
@@ -45,7 +45,7 @@ pub trait Disk {
 
 /// The one note that outlives damage to the log, which takes the others with it. Writing it is slow. If it is lost
 /// too, reading it gives [`DiskError::Damaged`].
-pub const CLUSTER_ID_NOTE: &str = "cluster-id";
+pub const CLUSTER_ID_METADATA: &str = "cluster-id";
 
 /// A damaged log or page store that is no longer used, and is kept until its replicas have been rebuilt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,21 +63,21 @@ pub type PageVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
 #[derive(Clone, Debug)]
 pub enum LogJob {
     /// Replaces the state and appends entries, in one atomic write. After the flush and *before* the completion, the
-    /// driver notes `mark` outside the data folder, in a place that a reboot clears: see [`SavedCopy::witness`].
+    /// driver notes `mark` outside the data directory, in a place that a reboot clears: see [`SavedReplica::guarded_mark`].
     Append {
         /// Consecutive, and perhaps none. They replace every stored entry at or after the first one's index. They
         /// leave no gap, but an empty log may start at any index.
         entries: Vec<LogEntry>,
-        /// The new [`SavedCopy::state`].
+        /// The new [`SavedReplica::state`].
         state: Bytes,
-        /// The new [`SavedCopy::witness`].
-        mark: Mark,
+        /// The new [`SavedReplica::guarded_mark`].
+        mark: FlushMark,
     },
     /// Drops the entries up to and including this index.
     Trim(u64),
     /// Drops every entry, and keeps the state.
     Clear,
-    /// Drops every entry, the state and the witness. The copy is no longer among the saved ones.
+    /// Drops every entry, the state and the rollback guard. The replica is no longer among the saved ones.
     Remove,
 }
 
@@ -89,7 +89,7 @@ pub enum PageJob {
     Fold {
         /// The runs.
         changes: Arc<Changes>,
-        /// The new [`SavedCopy::record`], if any. It must not become durable before all the pages are.
+        /// The new [`SavedReplica::record`], if any. It must not become durable before all the pages are.
         record: Option<Bytes>,
         /// True for a checkpoint, which is spread over a few seconds so as not to delay the log's flushes. False for
         /// a chunk of a snapshot, which its sender has paced.
@@ -107,15 +107,15 @@ pub enum Completion {
     /// Of this shard's oldest open [`PageJob`].
     Pages(ShardId, Outcome),
     /// Of the oldest open write of the note with this name.
-    Note(String, Outcome),
+    Metadata(String, Outcome),
 }
 
 impl Completion {
-    /// The shard whose copy must be told, unless this is about a note.
+    /// The shard whose replica must be told, unless this is about a note.
     pub fn shard(&self) -> Option<ShardId> {
         match self {
             Self::Log(shard, _) | Self::Pages(shard, _) => Some(*shard),
-            Self::Note(..) => None,
+            Self::Metadata(..) => None,
         }
     }
 }
@@ -154,19 +154,19 @@ pub struct LogEntry {
     pub data: Bytes,
 }
 
-/// How far a copy's log has been flushed.
+/// How far a replica's log has been flushed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    /// Drawn anew whenever the copy starts from a disk that is not proven intact.
+pub struct FlushMark {
+    /// Drawn anew whenever the replica starts from a disk that is not proven intact.
     pub lineage: u64,
     /// Counts the appends.
     pub serial: u64,
 }
 
-/// What a disk holds of one copy at the start.
+/// What a disk holds of one replica at the start.
 #[derive(Clone, Debug)]
-pub struct SavedCopy {
-    /// Whose copy it is.
+pub struct SavedReplica {
+    /// Whose replica it is.
     pub shard: ShardId,
     /// From the last [`LogJob::Append`] that survived. Empty if it is damaged.
     pub state: Bytes,
@@ -174,7 +174,7 @@ pub struct SavedCopy {
     pub entries: Option<RangeInclusive<u64>>,
     /// From the last [`PageJob::Fold`] that had one. `Some` of nothing if it is damaged.
     pub record: Option<Bytes>,
-    /// The last mark noted outside the data folder, or `None` after a reboot. The copy compares it with its state to
-    /// learn whether its disk is intact, unproven or known to be stale.
-    pub witness: Option<Mark>,
+    /// The last mark noted outside the data directory, or `None` after a reboot. The replica compares it with its state to
+    /// learn whether its disk is intact, unverified or known to be stale.
+    pub guarded_mark: Option<FlushMark>,
 }

@@ -16,7 +16,7 @@ pub fn entry_of(batch: &[u8]) -> Vec<u8> {
     payload::encode_writes(batch, &mut Vec::new()).into()
 }
 
-/// A copy's saved state, or its checkpoint's record.
+/// A replica's saved state, or its checkpoint's record.
 pub fn saved(bytes: &[u8]) {
     saved::decode::<State>(bytes);
     saved::decode::<Checkpoint>(bytes);

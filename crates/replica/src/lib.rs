@@ -1,7 +1,7 @@
-//! One copy of a shard: its Raft log and its committed pages, free of I/O.
+//! One replica of a shard: its Raft log and its committed pages, free of I/O.
 //!
 //! A lane owns one [`Replica`] for each shard that it holds, and joins it to the network and to a [`Disk`].
-//! `docs/replication.md` describes the protocol, above all how a copy whose disk may be old gets its vote back.
+//! `docs/replication.md` describes the protocol, above all how a replica whose disk may be old gets its vote back.
 
 mod changes;
 mod disk;
@@ -9,11 +9,11 @@ mod disk;
 pub mod fuzzing;
 mod log;
 mod message;
+mod outbox;
 mod pages;
 mod payload;
 #[cfg(feature = "planted")]
 pub mod planted;
-mod post;
 mod replica;
 mod saved;
 mod settings;
@@ -21,11 +21,11 @@ mod view;
 
 pub use changes::Changes;
 pub use disk::{
-    CLUSTER_ID_NOTE, Completion, Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy,
-    SetAside,
+    CLUSTER_ID_METADATA, Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, PageVisitor,
+    SavedReplica, SetAside,
 };
 pub use message::{Append, Message};
 pub use pages::Pages;
 pub use replica::Replica;
 pub use settings::{Host, Replication, Settings};
-pub use view::{CopyView, Counters, Members, Refusal, RollCallView, Standing, View};
+pub use view::{CommandError, Counters, Members, RecoveryElectionView, RecoveryStatus, ReplicaView, View};

@@ -1,4 +1,4 @@
-//! A copy's log: every entry's term, the newest entries' data, and the way to the rest on disk.
+//! A replica's log: every entry's term, the newest entries' data, and the way to the rest on disk.
 //!
 //! `raft` is shown indexes and terms only. It decides votes, conflicts and commits; the data never passes through it.
 
@@ -25,7 +25,7 @@ pub(crate) struct Position {
 pub(crate) struct Log {
     disk: Rc<dyn Disk>,
     shard: ShardId,
-    /// Where each term starts. The first is the *floor*: the last entry that has been trimmed.
+    /// Where each term starts. The first is the *compaction index*: the last entry that has been trimmed.
     terms: Vec<Position>,
     last_index: u64,
     /// The newest entries, among them all that are not flushed, each with the log's size before it.
@@ -34,9 +34,16 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// A log with no entries after `floor`.
-    pub(crate) fn new(disk: Rc<dyn Disk>, shard: ShardId, floor: Position) -> Self {
-        Self { disk, shard, terms: vec![floor], last_index: floor.index, cache: VecDeque::new(), size: 0 }
+    /// A log with no entries after `compaction_index`.
+    pub(crate) fn new(disk: Rc<dyn Disk>, shard: ShardId, compaction_index: Position) -> Self {
+        Self {
+            disk,
+            shard,
+            terms: vec![compaction_index],
+            last_index: compaction_index.index,
+            cache: VecDeque::new(),
+            size: 0,
+        }
     }
 
     /// Takes in the stored entries up to `last_index`, finding where terms change by bisection.
@@ -58,7 +65,7 @@ impl Log {
         Ok(Position { term: self.read_stored(index, index, 1)?[0].term, index })
     }
 
-    pub(crate) fn floor(&self) -> u64 {
+    pub(crate) fn compaction_index(&self) -> u64 {
         self.terms[0].index
     }
 
@@ -66,23 +73,26 @@ impl Log {
         Position { term: self.terms[self.terms.len() - 1].term, index: self.last_index }
     }
 
-    /// The position of an entry from the floor to the last.
+    /// The position of an entry from the compaction index to the last.
     pub(crate) fn position(&self, index: u64) -> Position {
-        assert!((self.floor()..=self.last_index).contains(&index), "entry {index} is outside the log");
+        assert!((self.compaction_index()..=self.last_index).contains(&index), "entry {index} is outside the log");
         let later = self.terms.partition_point(|start| start.index <= index);
         Position { term: self.terms[later - 1].term, index }
     }
 
-    /// The last entry, at or before `hint`, at which a log that holds `hint` could agree with this one; or the floor.
+    /// The last entry, at or before `hint`, at which a log that holds `hint` could agree with this one; or the compaction index.
     pub(crate) fn last_possible_match(&self, hint: Position) -> u64 {
         let newer = self.terms.iter().find(|start| start.term > hint.term);
         let end = newer.map_or(self.last_index, |start| start.index.saturating_sub(1));
-        end.min(hint.index).max(self.floor())
+        end.min(hint.index).max(self.compaction_index())
     }
 
     /// Adds an entry, in place of any at or after its index.
     pub(crate) fn push(&mut self, entry: LogEntry) {
-        assert!(entry.index > self.floor() && entry.index <= self.last_index + 1, "the log would have a gap");
+        assert!(
+            entry.index > self.compaction_index() && entry.index <= self.last_index + 1,
+            "the log would have a gap"
+        );
         if entry.index <= self.last_index {
             self.terms.retain(|start| start.index < entry.index);
             while let Some((_, before)) = self.cache.pop_back_if(|(cached, _)| cached.index >= entry.index) {
@@ -138,12 +148,12 @@ impl Log {
         }
     }
 
-    /// Raises the floor.
-    pub(crate) fn trim(&mut self, floor: u64) {
-        let floor = self.position(floor);
-        self.terms.retain(|start| start.index > floor.index);
-        self.terms.insert(0, floor);
-        self.evict(floor.index, floor.index, 0);
+    /// Raises the compaction index.
+    pub(crate) fn trim(&mut self, compaction_index: u64) {
+        let compaction_index = self.position(compaction_index);
+        self.terms.retain(|start| start.index > compaction_index.index);
+        self.terms.insert(0, compaction_index);
+        self.evict(compaction_index.index, compaction_index.index, 0);
     }
 }
 
@@ -173,14 +183,14 @@ impl raft::Storage for Log {
 
     fn term(&self, index: u64) -> raft::Result<u64> {
         match index {
-            _ if index < self.floor() => Err(StorageError::Compacted.into()),
+            _ if index < self.compaction_index() => Err(StorageError::Compacted.into()),
             _ if index > self.last_index => Err(StorageError::Unavailable.into()),
             _ => Ok(self.position(index).term),
         }
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.floor() + 1)
+        Ok(self.compaction_index() + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {

@@ -1,31 +1,31 @@
-//! What copies of one shard say to each other. The packet that carries a message gives it a version and a checksum.
+//! What replicas of one shard say to each other. The packet that carries a message gives it a version and a checksum.
 
 use bytes::Bytes;
 use loom_units::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Standing;
+use crate::RecoveryStatus;
 use crate::log::Position;
 use crate::saved::Checkpoint;
 
-/// From one copy to another of the same shard. The lane adds the shard's id.
+/// From one replica to another of the same shard. The lane adds the shard's id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
-    pub(crate) from_nonce: u64,
+    pub(crate) from_generation: u64,
     /// Zero if the sender has never heard from the receiver.
-    pub(crate) to_nonce: u64,
+    pub(crate) to_generation: u64,
     /// The sender's term; in a pre-vote and its grant, the term that would follow.
     pub(crate) term: u64,
-    pub(crate) standing: Standing,
+    pub(crate) recovery_status: RecoveryStatus,
     pub(crate) body: Body,
 }
 
 impl Message {
-    /// Whether a node with no copy of the shard should make one with [`crate::Replica::empty`]. If not, it drops this.
-    pub fn creates_copy(&self) -> bool {
+    /// Whether a node with no replica of the shard should make one with [`crate::Replica::empty`]. If not, it drops this.
+    pub fn creates_replica(&self) -> bool {
         match &self.body {
             Body::Append(_) => true,
-            Body::Presence(presence) => presence.asks && presence.is_voter,
+            Body::Status(status) => status.asks && status.is_voter,
             _ => false,
         }
     }
@@ -52,14 +52,14 @@ impl Message {
             Body::Append(_) => "append",
             Body::Ack(_) => "ack",
             Body::Mismatch { .. } => "mismatch",
-            Body::Presence(_) => "presence",
+            Body::Status(_) => "status",
             Body::AskVote { kind: Ballot::Pre, .. } => "ask-pre-vote",
             Body::AskVote { .. } => "ask-vote",
             Body::Vote { pre: true, .. } => "pre-vote",
             Body::Vote { .. } => "vote",
-            Body::RollCall { .. } => "roll-call",
-            Body::Here => "here",
-            Body::TakeOver { .. } => "take-over",
+            Body::AskRecoveryVote { .. } => "ask-recovery-vote",
+            Body::RecoveryVote => "recovery-vote",
+            Body::TimeoutNow { .. } => "timeout-now",
             Body::Chunk(_) => "chunk",
             Body::WantChunk { .. } => "want-chunk",
             Body::Removed { .. } => "removed",
@@ -76,7 +76,7 @@ pub(crate) enum Body {
         previous: u64,
         hint: Position,
     },
-    Presence(Box<Presence>),
+    Status(Box<Status>),
     AskVote {
         kind: Ballot,
         last: Position,
@@ -85,17 +85,17 @@ pub(crate) enum Body {
         pre: bool,
         granted: bool,
     },
-    /// Asks for the vote of any copy, silent or not.
-    RollCall {
+    /// Asks for the vote of any replica, recovering or not.
+    AskRecoveryVote {
         last: Position,
         /// An operator has accepted that committed entries may be lost.
         accepts_loss: bool,
     },
-    /// Grants a roll call.
-    Here,
-    /// The leader has stepped down in the receiver's favour. The nonces save it a round trip.
-    TakeOver {
-        nonces: Vec<(NodeId, u64)>,
+    /// Grants a recovery election.
+    RecoveryVote,
+    /// The leader has stepped down in the receiver's favour. The generation ids save it a round trip.
+    TimeoutNow {
+        generations: Vec<(NodeId, u64)>,
     },
     Chunk(Box<Chunk>),
     /// The chunks before `number` are stored. Zero asks for a fresh start.
@@ -119,8 +119,8 @@ pub struct Append {
     pub committed: u64,
     /// The last membership that all of its voters are known to hold.
     pub(crate) settled_version: u64,
-    /// Admits a silent copy for this term. It may vote once it holds the entry with this index, committed.
-    pub admission: Option<u64>,
+    /// Admits a recovering replica for this term. It may vote once it holds the entry with this index, committed.
+    pub rejoin_grant: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -132,9 +132,9 @@ pub(crate) struct Ack {
     pub(crate) members_version: u64,
 }
 
-/// A copy's account of itself: a request to rejoin, and what a roll call is planned from.
+/// A replica's account of itself: a request to rejoin, and what a recovery election is planned from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Presence {
+pub(crate) struct Status {
     /// Whether the receiver should answer with its own.
     pub(crate) asks: bool,
     /// Whether the sender is among the voters that it knows of.

@@ -1,4 +1,4 @@
-//! A copy's committed pages: the page store, under the changes being checkpointed, under the newest changes.
+//! A replica's committed pages: the page store, under the changes being checkpointed, under the newest changes.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
@@ -18,7 +18,7 @@ use crate::{Changes, Disk, DiskError};
 const KEYS_SORTED_AT_ONCE: usize = 1024;
 const FREED_AT_ONCE: usize = 1024;
 
-/// A cheap handle on a copy's committed pages. Damage that a read finds makes the copy rebuild itself from the others.
+/// A cheap handle on a replica's committed pages. Damage that a read finds makes the replica rebuild itself from the others.
 #[derive(Clone)]
 pub struct Pages(Rc<RefCell<Layers>>);
 
@@ -193,7 +193,7 @@ impl Pages {
     fn reading<T>(&self, read: impl FnOnce(&mut Layers) -> Result<T, DiskError>) -> Result<T, DiskError> {
         let layers = &mut *self.0.borrow_mut();
         if !layers.readable {
-            return Err(DiskError::Unavailable("this copy is being rebuilt".into()));
+            return Err(DiskError::Unavailable("this replica is being rebuilt".into()));
         }
         let result = read(layers);
         if let Err(DiskError::Damaged(reason)) = &result {

@@ -1,55 +1,55 @@
-//! The two small values that a copy keeps on disk beside its entries and pages. The disk adds the checksums.
+//! The two small values that a replica keeps on disk beside its entries and pages. The disk adds the checksums.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
-use crate::{Mark, Members, Standing};
+use crate::{FlushMark, Members, RecoveryStatus};
 
 const FORMAT_VERSION: u8 = 1;
 
 /// Written with every append, so that it is lost exactly when entries are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct State {
-    pub(crate) mark: Mark,
-    pub(crate) promises: Promises,
+    pub(crate) mark: FlushMark,
+    pub(crate) hard_state: HardState,
     pub(crate) committed: u64,
     pub(crate) last_index: u64,
 }
 
 /// The part of the state whose change is worth a flush of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Promises {
+pub(crate) struct HardState {
     pub(crate) term: u64,
     pub(crate) vote: u64,
-    pub(crate) standing: Standing,
+    pub(crate) recovery_status: RecoveryStatus,
     pub(crate) contents: Contents,
-    /// The entry for which this copy was last admitted. Older memberships say nothing about it.
-    pub(crate) admitted_at: u64,
+    /// The entry for which this replica was last admitted. Older memberships say nothing about it.
+    pub(crate) rejoined_at: u64,
     pub(crate) members_version: u64,
-    /// The base of the last snapshot that this copy gave up its log for. It votes for nobody whose log is worse, as
+    /// The base of the last snapshot that this replica gave up its log for. It votes for nobody whose log is worse, as
     /// it would not have with that log: a candidate with an old membership may not have to ask anyone who knows better.
     pub(crate) least_candidate: Position,
 }
 
-impl Promises {
+impl HardState {
     pub(crate) const NONE: Self = Self {
         term: 0,
         vote: 0,
-        standing: Standing::KnownStale,
+        recovery_status: RecoveryStatus::Stale,
         contents: Contents::Whole,
-        admitted_at: 0,
+        rejoined_at: 0,
         members_version: 0,
         least_candidate: Position { term: 0, index: 0 },
     };
 }
 
-/// Whether the stored entries and pages mean anything. If not, the copy acts as an empty one.
+/// Whether the stored entries and pages mean anything. If not, the replica acts as an empty one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Contents {
     Whole,
-    /// They are left as they are until a leader's admission shows that the group can do without them.
+    /// They are left as they are until a leader's rejoin grant shows that the group can do without them.
     Damaged,
     /// They are being cleared, or are part of a snapshot.
     Partial,

@@ -1,4 +1,4 @@
-//! A copy's intervals and bounds, and what it is given by its lane.
+//! A replica's intervals and bounds, and what it is given by its lane.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use loom_units::NodeId;
 
 use crate::Disk;
 
-/// What all the copies on one lane share.
+/// What all the replicas on one lane share.
 #[derive(Clone)]
 pub struct Host {
     /// The node that they are on.
@@ -23,7 +23,7 @@ pub struct Host {
 pub struct Settings {
     /// How often a leader writes to a follower that it has nothing else to send.
     pub heartbeat: Duration,
-    /// How long a follower trusts a silent leader. It stands for election within 1.6 times this.
+    /// How long a follower trusts a silent leader. It campaigns within 1.6 times this.
     pub election_timeout: Duration,
     /// When followers are sent new entries.
     pub replication: Replication,
@@ -50,8 +50,8 @@ pub struct Settings {
     pub scrub_bytes_per_second: usize,
     /// The pause after all have been read.
     pub scrub_rest: Duration,
-    /// A copy that holds nothing, and hears from nobody for this long, removes itself.
-    pub orphan_timeout: Duration,
+    /// A replica that holds nothing, and hears from nobody for this long, removes itself.
+    pub empty_replica_timeout: Duration,
 }
 
 impl Default for Settings {
@@ -59,7 +59,7 @@ impl Default for Settings {
         Self {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(500),
-            replication: Replication::LAZY,
+            replication: Replication::THRIFTY,
             checkpoint_log_bytes: 512 << 20,
             checkpoint_pending_bytes: 192 << 20,
             checkpoint_age: Duration::from_secs(60),
@@ -71,7 +71,7 @@ impl Default for Settings {
             snapshot_bytes_per_second: 32 << 20,
             scrub_bytes_per_second: 32 << 10,
             scrub_rest: Duration::from_secs(3600),
-            orphan_timeout: Duration::from_secs(60),
+            empty_replica_timeout: Duration::from_secs(60),
         }
     }
 }
@@ -82,15 +82,15 @@ pub enum Replication {
     /// All of them at once.
     Eager,
     /// At once to just enough followers to commit, and to the others in fewer, larger messages.
-    Lazy {
+    Thrifty {
         /// How long entries are held back from the others.
-        hold: Duration,
+        delay: Duration,
         /// They are released early when a commit takes this much longer than usual.
         patience: Duration,
     },
 }
 
 impl Replication {
-    /// Lazy replication with its usual intervals.
-    pub const LAZY: Self = Self::Lazy { hold: Duration::from_millis(20), patience: Duration::from_millis(3) };
+    /// Thrifty replication with its usual intervals.
+    pub const THRIFTY: Self = Self::Thrifty { delay: Duration::from_millis(20), patience: Duration::from_millis(3) };
 }

@@ -1,25 +1,25 @@
-//! What a copy tells the cluster layer about its group.
+//! What a replica tells the cluster layer about its group.
 
 use loom_units::{NodeId, Term};
 use serde::{Deserialize, Serialize};
 
-/// One copy's knowledge of its group. Only a leader's is complete.
+/// One replica's knowledge of its group. Only a leader's is complete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View {
     /// The highest term that it has seen.
     pub term: Term,
     /// Who leads, as far as it knows.
     pub leader: Option<NodeId>,
-    /// The committed membership. Empty in a copy that holds nothing yet.
+    /// The committed membership. Empty in a replica that holds nothing yet.
     pub members: Members,
     /// Whether a change of membership is under way, so that another would be refused.
     pub changing: bool,
-    /// Each voter and learner, this copy too.
-    pub copies: Vec<CopyView>,
-    /// Set while too few copies may vote for an ordinary election.
-    pub roll_call: Option<RollCallView>,
-    /// This copy's standing.
-    pub standing: Standing,
+    /// Each voter and learner, this replica too.
+    pub replicas: Vec<ReplicaView>,
+    /// Set while too few replicas may vote for an ordinary election.
+    pub recovery_election: Option<RecoveryElectionView>,
+    /// This replica's recovery status.
+    pub recovery_status: RecoveryStatus,
     /// The last entry that it knows to be committed.
     pub committed: u64,
     /// The last entry that it has applied.
@@ -32,14 +32,14 @@ pub struct View {
     pub counters: Counters,
 }
 
-/// Who holds a shard's copies.
+/// Who holds a shard's replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     /// The index of the entry that set this. It rises with every change, and is 0 if nothing is known.
     pub version: u64,
-    /// The copies that count. There is one more than usual for a moment in each replacement.
+    /// The replicas that count. There is one more than usual for a moment in each replacement.
     pub voters: Vec<NodeId>,
-    /// The copy that is catching up, and will then be a voter.
+    /// The replica that is catching up, and will then be a voter.
     pub learner: Option<NodeId>,
     /// The voter that goes once there is no learner.
     pub leaving: Option<NodeId>,
@@ -67,15 +67,15 @@ impl Members {
     }
 }
 
-/// What one copy knows of another, or of itself.
+/// What one replica knows of another, or of itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CopyView {
+pub struct ReplicaView {
     /// Where it is.
     pub node: NodeId,
-    /// Its nonce, or 0 if it has not been heard from.
-    pub nonce: u64,
-    /// Its standing when it was last heard from.
-    pub standing: Option<Standing>,
+    /// Its generation id, or 0 if it has not been heard from.
+    pub generation: u64,
+    /// Its recovery status when it was last heard from.
+    pub recovery_status: Option<RecoveryStatus>,
     /// Whether it was heard from within the last two election timeouts. Followers don't hear from each other.
     pub reachable: bool,
     /// Whether it is reachable, may vote, has a working disk and is keeping up.
@@ -86,20 +86,20 @@ pub struct CopyView {
     pub receiving_snapshot: bool,
 }
 
-/// How far a copy's disk can be trusted, best first. All but a voter are *silent* until a leader admits them.
+/// How far a replica's disk can be trusted, best first. All but a voter are *silent* until a leader admits them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Standing {
+pub enum RecoveryStatus {
     /// It holds all that it ever acknowledged.
-    Voter,
+    Trusted,
     /// Probably so, but its machine has rebooted and nothing proves it.
-    Unproven,
+    Unverified,
     /// Its disk is empty, old or damaged.
-    KnownStale,
+    Stale,
 }
 
-/// Why a group that needs a roll call has not held it. If nothing is awaited or needed, it is being held.
+/// Why a group that needs a recovery election has not held it. If nothing is awaited or needed, it is being held.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RollCallView {
+pub struct RecoveryElectionView {
     /// The voters that don't answer, and have not been declared lost.
     pub awaited: Vec<NodeId>,
     /// The voters that answer, and are known to be stale.
@@ -110,28 +110,28 @@ pub struct RollCallView {
     pub needs_salvage: bool,
 }
 
-/// Counts since a copy was opened.
+/// Counts since a replica was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
-    /// Elections and roll calls won.
+    /// Elections and recovery elections won.
     pub elections: u64,
     /// Checkpoints finished.
     pub checkpoints: u64,
-    /// Bytes of pages and entries read to bring other copies up to date.
+    /// Bytes of pages and entries read to bring other replicas up to date.
     pub repair_bytes_read: u64,
     /// Bytes of those sent, after compression.
     pub repair_bytes_sent: u64,
     /// Snapshots installed here.
     pub snapshots_installed: u64,
-    /// Times that a late commit released the entries held back from lazy followers.
-    pub early_releases: u64,
+    /// Times that a late commit released the entries held back from thrifty followers.
+    pub broadcasts: u64,
 }
 
-/// Why a copy did not do as it was asked.
+/// Why a replica did not do as it was asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
+pub enum CommandError {
     /// It is not a serving leader.
-    #[error("this copy does not lead its shard")]
+    #[error("this replica does not lead its shard")]
     NotServing,
     /// Try again when the current change has ended.
     #[error("another change is under way")]
@@ -139,7 +139,7 @@ pub enum Refusal {
     /// A node is a member and should not be, or the reverse.
     #[error("the change does not fit the shard's members")]
     WrongMembers,
-    /// It would leave too few healthy copies, or hand leadership to an unhealthy one.
-    #[error("too few copies are healthy")]
+    /// It would leave too few healthy replicas, or hand leadership to an unhealthy one.
+    #[error("too few replicas are healthy")]
     Unhealthy,
 }

@@ -1,13 +1,13 @@
 //! Measures how long the log's flushes take while checkpoints run, and how long a restart after a crash takes.
 //!
 //! `cargo run --release -p loom-storage --example checkpoint_pressure -- FOLDER [PAGES]`. It ends by aborting in the
-//! middle of a checkpoint, so a second run on the same folder times the recovery.
+//! middle of a checkpoint, so a second run on the same directory times the recovery.
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use loom_pages::Write;
-use loom_replica::{Changes, Completion, Disk, LogEntry, LogJob, Mark, PageJob};
+use loom_replica::{Changes, Completion, Disk, FlushMark, LogEntry, LogJob, PageJob};
 use loom_storage::{LaneDisk, Options, Storage};
 use loom_units::ShardId;
 
@@ -17,11 +17,14 @@ const ENTRY: &[u8] = &[7; 4000];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);
-    let folder = std::path::PathBuf::from(arguments.next().ok_or("name a folder")?);
+    let directory = std::path::PathBuf::from(arguments.next().ok_or("name a directory")?);
     let pages: usize = arguments.next().map_or(Ok(300_000), |text| text.parse())?;
     let (sender, completions) = mpsc::channel();
     let started = Instant::now();
-    let options = Options { witness_folder: folder.join("witness"), ..Options::new(folder.join("data"), "n1", 1) };
+    let options = Options {
+        rollback_guard_directory: directory.join("witness"),
+        ..Options::new(directory.join("data"), "n1", 1)
+    };
     let storage = Storage::open(options, move |_, done| done.into_iter().for_each(|one| drop(sender.send(one))))?;
     println!("opened in {:.0?}", started.elapsed());
     let disk = storage.disk(0);
@@ -57,7 +60,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 fn append(disk: &LaneDisk, index: u64) {
     for shard in SHARDS {
         let entries = vec![LogEntry { index, term: 1, data: ENTRY.into() }];
-        disk.submit_log(shard, LogJob::Append { entries, state: "state".into(), mark: Mark::default() });
+        disk.submit_log(shard, LogJob::Append { entries, state: "state".into(), mark: FlushMark::default() });
         disk.submit_log(shard, LogJob::Trim(index.saturating_sub(1000)));
     }
     disk.dispatch();

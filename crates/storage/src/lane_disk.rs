@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use loom_replica::{CLUSTER_ID_NOTE, Disk, DiskError, LogEntry, LogJob, PageJob, PageVisitor, SavedCopy, SetAside};
+use loom_replica::{
+    CLUSTER_ID_METADATA, Disk, DiskError, LogEntry, LogJob, PageJob, PageVisitor, SavedReplica, SetAside,
+};
 use loom_units::ShardId;
 
 use crate::Shared;
@@ -14,11 +16,11 @@ use crate::log::Job;
 
 /// A lane's [`Disk`]. Its driver calls [`Self::dispatch`] after every turn of the lane.
 ///
-/// The queues to the storage's threads need no bound of their own: each copy bounds what it has open.
+/// The queues to the storage's threads need no bound of their own: each replica bounds what it has open.
 pub struct LaneDisk {
     shared: Arc<Shared>,
     lane: usize,
-    saved: Vec<SavedCopy>,
+    saved: Vec<SavedReplica>,
     gathered: RefCell<Vec<Job>>,
     to_log: Sender<Vec<Job>>,
     to_pages: Sender<Request>,
@@ -28,7 +30,7 @@ impl LaneDisk {
     pub(crate) fn new(
         shared: Arc<Shared>,
         lane: usize,
-        saved: Vec<SavedCopy>,
+        saved: Vec<SavedReplica>,
         to_log: Sender<Vec<Job>>,
         to_pages: Sender<Request>,
     ) -> Self {
@@ -46,7 +48,7 @@ impl LaneDisk {
 }
 
 impl Disk for LaneDisk {
-    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
+    fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
         Ok(self.saved.clone())
     }
 
@@ -72,19 +74,19 @@ impl Disk for LaneDisk {
         self.shared.stores.scan(shard, from, visit)
     }
 
-    fn read_note(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
-        if name != CLUSTER_ID_NOTE {
-            return self.shared.log.note(name);
+    fn read_metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        if name != CLUSTER_ID_METADATA {
+            return self.shared.log.metadata(name);
         }
-        match self.shared.folder.read_cluster_id()? {
+        match self.shared.directory.read_cluster_id()? {
             // Only a member of a cluster has anything to set aside.
             None if !self.set_aside().is_empty() => Err(DiskError::Damaged("the cluster's id is missing".to_owned())),
             id => Ok(id),
         }
     }
 
-    fn write_note(&self, name: &str, value: Vec<u8>) {
-        self.gathered.borrow_mut().push(Job::Note { lane: self.lane, name: name.to_owned(), value });
+    fn write_metadata(&self, name: &str, value: Vec<u8>) {
+        self.gathered.borrow_mut().push(Job::Metadata { lane: self.lane, name: name.to_owned(), value });
     }
 
     fn set_aside(&self) -> Vec<SetAside> {

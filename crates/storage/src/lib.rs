@@ -5,7 +5,7 @@
 //! DATA/identity       the format's version and the node's name
 //! DATA/cluster-id     the cluster that the node belongs to
 //! DATA/log/           one raft-engine log for all shards, and the notes
-//! DATA/pages/ID.redb  one page store for each copy
+//! DATA/pages/ID.redb  one page store for each replica
 //! DATA/set-aside/     damaged logs and page stores, until their replicas have been rebuilt
 //! ```
 //!
@@ -14,17 +14,17 @@
 //! a timeout while there is nothing to do.
 
 mod checkpointer;
-mod folder;
-mod guard;
+mod damage;
+mod data_directory;
 mod lane_disk;
 mod log;
 mod log_files;
 mod log_writer;
+mod rollback_guard;
 mod set_aside;
 mod shelf;
 mod store;
 mod verify;
-mod witness;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -32,18 +32,18 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use loom_replica::{Completion, DiskError, SavedCopy};
+use loom_replica::{Completion, DiskError, SavedReplica};
 use loom_units::{NodeId, ShardId};
 
 pub use lane_disk::LaneDisk;
 
 use crate::checkpointer::Checkpointer;
-use crate::folder::Folder;
+use crate::data_directory::DataDirectory;
 use crate::log::Log;
 use crate::log_writer::LogWriter;
-use crate::set_aside::SetAsideFolder;
+use crate::rollback_guard::RollbackGuard;
+use crate::set_aside::SetAsideDirectory;
 use crate::store::Stores;
-use crate::witness::Witness;
 
 /// How long a failed write waits before it is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,14 +53,14 @@ const LANES_PER_CHECKPOINTER: usize = 2;
 /// Where and how a node keeps its data.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The data folder. It is created if need be.
-    pub folder: PathBuf,
-    /// The node's name. A folder serves one name only.
+    /// The data directory. It is created if need be.
+    pub directory: PathBuf,
+    /// The node's name. A directory serves one name only.
     pub node: String,
     /// How many lanes the node runs. It may differ from one start to the next.
     pub lanes: usize,
-    /// Where the log's position is noted. It must not be saved or restored along with the data folder.
-    pub witness_folder: PathBuf,
+    /// Where the log's position is noted. It must not be saved or restored along with the data directory.
+    pub rollback_guard_directory: PathBuf,
     /// The size of one file of the log.
     pub log_file_bytes: u64,
     /// The least time between two purges of the log. Entries that outlive ten purges are copied, on the thread that writes
@@ -69,58 +69,58 @@ pub struct Options {
 }
 
 impl Options {
-    /// The usual options. The witness is kept in `$LOOM_WITNESS_DIR`, or else in shared memory.
-    pub fn new(folder: impl Into<PathBuf>, node: &str, lanes: usize) -> Self {
-        let witness_folder = witness::usual_folder();
+    /// The usual options. The rollback guard is kept in `$LOOM_WITNESS_DIR`, or else in shared memory.
+    pub fn new(directory: impl Into<PathBuf>, node: &str, lanes: usize) -> Self {
+        let rollback_guard_directory = rollback_guard::usual_directory();
         Self {
-            folder: folder.into(),
+            directory: directory.into(),
             node: node.to_owned(),
             lanes,
-            witness_folder,
+            rollback_guard_directory,
             log_file_bytes: 32 << 20,
             purge_spacing: Duration::from_secs(20),
         }
     }
 }
 
-/// Why a node can't use its data folder. Proven damage is not among the reasons: damaged copies are fetched again.
+/// Why a node can't use its data directory. Proven damage is not among the reasons: damaged replicas are fetched again.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     /// Another process holds the lock.
-    #[error("{} is in use by process {holder}; stop that node, or give this one its own --data folder", .folder.display())]
+    #[error("{} is in use by process {holder}; stop that node, or give this one its own --data directory", .directory.display())]
     InUse {
-        /// The data folder.
-        folder: PathBuf,
+        /// The data directory.
+        directory: PathBuf,
         /// The other process's id, as it wrote it.
         holder: String,
     },
-    /// The folder was written under another name.
-    #[error("{} holds the data of node {owner}; start with --name {owner}, or use an empty folder", .folder.display())]
+    /// The directory was written under another name.
+    #[error("{} holds the data of node {owner}; start with --name {owner}, or use an empty directory", .directory.display())]
     OtherNode {
-        /// The data folder.
-        folder: PathBuf,
+        /// The data directory.
+        directory: PathBuf,
         /// The name that it was written under.
         owner: String,
     },
-    /// The folder was written by another version.
+    /// The directory was written by another version.
     #[error(
         "{} is in format {found}, and this program reads format {}; run the version that wrote it, or start with an \
-         empty folder and let the node fetch its copies again", .folder.display(), folder::FORMAT
+         empty directory and let the node fetch its replicas again", .directory.display(), data_directory::FORMAT
     )]
     OtherFormat {
-        /// The data folder.
-        folder: PathBuf,
+        /// The data directory.
+        directory: PathBuf,
         /// Its format.
         found: String,
     },
     /// The operating system refused, or something else went wrong that is no proof of damage.
     #[error(
-        "can't use {}: {reason}. No data was removed. Check the folder's permissions and free space, and the node's \
-         limits on threads, open files and memory", .folder.display()
+        "can't use {}: {reason}. No data was removed. Check the directory's permissions and free space, and the node's \
+         limits on threads, open files and memory", .directory.display()
     )]
     Refused {
-        /// The data folder.
-        folder: PathBuf,
+        /// The data directory.
+        directory: PathBuf,
         /// What went wrong.
         reason: String,
     },
@@ -141,10 +141,10 @@ pub struct Counters {
     pub failed_writes: AtomicU64,
 }
 
-/// An open data folder. Dropping it stops its threads, and abandons the jobs that they have not begun.
+/// An open data directory. Dropping it stops its threads, and abandons the jobs that they have not begun.
 pub struct Storage {
     shared: Arc<Shared>,
-    saved: Vec<SavedCopy>,
+    saved: Vec<SavedReplica>,
     to_log: mpsc::Sender<Vec<log::Job>>,
     to_pages: Vec<mpsc::Sender<checkpointer::Request>>,
     threads: Vec<JoinHandle<()>>,
@@ -154,13 +154,13 @@ pub struct Storage {
 struct Shared {
     log: Log,
     stores: Stores,
-    set_aside: SetAsideFolder,
+    set_aside: SetAsideDirectory,
     lanes: usize,
     report: Box<dyn Fn(usize, Vec<Completion>) + Send + Sync>,
     counters: Counters,
     stopping: AtomicBool,
     /// Last, so that the lock outlives the open files.
-    folder: Folder,
+    directory: DataDirectory,
 }
 
 impl Shared {
@@ -174,33 +174,36 @@ impl Shared {
 }
 
 impl Storage {
-    /// Locks and recovers the folder. `report` is called from the storage's threads with a lane's index and the
+    /// Locks and recovers the directory. `report` is called from the storage's threads with a lane's index and the
     /// completions for it, and must not block.
     pub fn open(
         options: Options,
         report: impl Fn(usize, Vec<Completion>) + Send + Sync + 'static,
     ) -> Result<Self, OpenError> {
-        let refused = |reason: String| OpenError::Refused { folder: options.folder.clone(), reason };
+        let refused = |reason: String| OpenError::Refused { directory: options.directory.clone(), reason };
         let unreadable = |error: DiskError| refused(error.to_string());
-        let folder = Folder::claim(&options.folder, &options.node)?;
+        let directory = DataDirectory::claim(&options.directory, &options.node)?;
         let set_aside =
-            SetAsideFolder::open(folder.path().join("set-aside")).map_err(|error| refused(error.to_string()))?;
-        let log = Log::open(&folder.path().join("log"), options.log_file_bytes, options.lanes, &set_aside)
+            SetAsideDirectory::open(directory.path().join("set-aside")).map_err(|error| refused(error.to_string()))?;
+        let log = Log::open(&directory.path().join("log"), options.log_file_bytes, options.lanes, &set_aside)
             .map_err(unreadable)?;
-        let logged = log.copies().map_err(unreadable)?;
-        let shards: Vec<_> = logged.iter().map(|copy| copy.shard).collect();
-        let stores = Stores::open(folder.path().join("pages"), &shards, &set_aside).map_err(unreadable)?;
-        folder::flush_listing(folder.path()).map_err(|error| refused(error.to_string()))?;
+        let logged = log.replicas().map_err(unreadable)?;
+        let shards: Vec<_> = logged.iter().map(|replica| replica.shard).collect();
+        let stores = Stores::open(directory.path().join("pages"), &shards, &set_aside).map_err(unreadable)?;
+        data_directory::flush_listing(directory.path()).map_err(|error| refused(error.to_string()))?;
 
-        let mut witness = Witness::new(options.witness_folder.clone(), NodeId::of(&options.node));
+        let mut rollback_guard =
+            RollbackGuard::new(options.rollback_guard_directory.clone(), NodeId::of(&options.node));
         let mut saved = Vec::new();
-        for copy in logged {
-            saved.push(SavedCopy {
-                shard: copy.shard,
-                state: copy.state,
-                entries: copy.entries,
-                record: stores.record(copy.shard).map_err(unreadable)?,
-                witness: witness.recall(copy.shard, copy.mark).map_err(|error| refused(error.to_string()))?,
+        for replica in logged {
+            saved.push(SavedReplica {
+                shard: replica.shard,
+                state: replica.state,
+                entries: replica.entries,
+                record: stores.record(replica.shard).map_err(unreadable)?,
+                guarded_mark: rollback_guard
+                    .recall(replica.shard, replica.mark)
+                    .map_err(|error| refused(error.to_string()))?,
             });
         }
 
@@ -212,12 +215,12 @@ impl Storage {
             report: Box::new(report),
             counters: Counters::default(),
             stopping: AtomicBool::new(false),
-            folder,
+            directory,
         });
         let (to_log, log_jobs) = mpsc::channel();
         let (to_pages, page_jobs): (Vec<_>, Vec<_>) =
             (0..options.lanes.div_ceil(LANES_PER_CHECKPOINTER)).map(|_| mpsc::channel()).unzip();
-        let writer = LogWriter::new(shared.clone(), witness, to_pages[0].clone());
+        let writer = LogWriter::new(shared.clone(), rollback_guard, to_pages[0].clone());
         let mut storage = Self { shared, saved, to_log, to_pages, threads: Vec::new() };
         storage.spawn("loom-log", move || writer.run(&log_jobs)).map_err(|error| refused(error.to_string()))?;
         for jobs in page_jobs {
@@ -229,7 +232,7 @@ impl Storage {
 
     /// The handle for the lane with this index.
     pub fn disk(&self, lane: usize) -> LaneDisk {
-        let saved = self.saved.iter().filter(|copy| self.shared.lane_of(copy.shard) == lane).cloned().collect();
+        let saved = self.saved.iter().filter(|replica| self.shared.lane_of(replica.shard) == lane).cloned().collect();
         let to_pages = self.to_pages[lane / LANES_PER_CHECKPOINTER].clone();
         LaneDisk::new(self.shared.clone(), lane, saved, self.to_log.clone(), to_pages)
     }

@@ -7,15 +7,15 @@ use std::path::Path;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
-use loom_replica::{CLUSTER_ID_NOTE, DiskError, LogEntry, LogJob, Mark};
+use loom_replica::{CLUSTER_ID_METADATA, DiskError, FlushMark, LogEntry, LogJob};
 use loom_units::ShardId;
 use raft_engine::{Command, Config, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::Entry;
 
-use crate::folder::flush_listing;
-use crate::guard::{classify, close, contain};
+use crate::damage::{classify, close, contain};
+use crate::data_directory::flush_listing;
 use crate::log_files::LogFiles;
-use crate::set_aside::SetAsideFolder;
+use crate::set_aside::SetAsideDirectory;
 
 type Engine = raft_engine::Engine<LogFiles>;
 
@@ -29,13 +29,13 @@ const STATE: &[u8] = b"state";
 /// A write that waits for the log's thread.
 pub(crate) enum Job {
     Shard(ShardId, LogJob),
-    Note { lane: usize, name: String, value: Vec<u8> },
+    Metadata { lane: usize, name: String, value: Vec<u8> },
 }
 
-/// What the log holds of one copy.
-pub(crate) struct LoggedCopy {
+/// What the log holds of one replica.
+pub(crate) struct LoggedReplica {
     pub(crate) shard: ShardId,
-    pub(crate) mark: Option<Mark>,
+    pub(crate) mark: Option<FlushMark>,
     pub(crate) state: Bytes,
     pub(crate) entries: Option<RangeInclusive<u64>>,
 }
@@ -59,14 +59,14 @@ impl MessageExt for Entries {
 impl Log {
     /// Recovers the log. One that is proven damaged is set aside, and an empty one takes its place.
     pub(crate) fn open(
-        folder: &Path,
+        directory: &Path,
         file_bytes: u64,
         lanes: usize,
-        set_aside: &SetAsideFolder,
+        set_aside: &SetAsideDirectory,
     ) -> Result<Self, DiskError> {
         let unnamable = || DiskError::Unavailable("the path is not UTF-8".to_owned());
         let config = Config {
-            dir: folder.to_str().ok_or_else(unnamable)?.to_owned(),
+            dir: directory.to_str().ok_or_else(unnamable)?.to_owned(),
             // Entries come compressed.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(file_bytes),
@@ -76,7 +76,7 @@ impl Log {
         };
         let engine = recover(&config).or_else(|error| {
             let DiskError::Damaged(reason) = &error else { return Err(error) };
-            set_aside.add(folder, None, reason).map_err(|error| {
+            set_aside.add(directory, None, reason).map_err(|error| {
                 DiskError::Unavailable(format!("the log is damaged ({reason}), and can't be set aside: {error}"))
             })?;
             recover(&config)
@@ -117,24 +117,24 @@ impl Log {
         self.with(|engine| engine.purge_expired_files().map(drop).map_err(convert))
     }
 
-    /// How much is written between purges, at least. The engine copies what it finds alive at ten purges in a row, so
+    /// How much is written between purges, at least. The engine rewrites what it finds alive at ten purges in a row, so
     /// they are also spaced in time, to let checkpoints come first.
     pub(crate) fn purge_interval_bytes(&self) -> u64 {
         self.config.purge_threshold.0
     }
 
-    pub(crate) fn copies(&self) -> Result<Vec<LoggedCopy>, DiskError> {
+    pub(crate) fn replicas(&self) -> Result<Vec<LoggedReplica>, DiskError> {
         self.with(|engine| {
             let mut groups = engine.raft_groups();
             groups.sort_unstable();
-            let copies = groups.into_iter().filter(|&group| group != NODE_GROUP).filter_map(|group| {
+            let replicas = groups.into_iter().filter(|&group| group != NODE_GROUP).filter_map(|group| {
                 let entries = engine.first_index(group).zip(engine.last_index(group)).map(|(first, last)| first..=last);
                 let stored = engine.get(group, STATE);
                 let (mark, state) = stored.as_deref().and_then(decode_state).unzip();
-                let copy = LoggedCopy { shard: ShardId(group), mark, state: state.unwrap_or_default(), entries };
-                (stored.is_some() || copy.entries.is_some()).then_some(copy)
+                let replica = LoggedReplica { shard: ShardId(group), mark, state: state.unwrap_or_default(), entries };
+                (stored.is_some() || replica.entries.is_some()).then_some(replica)
             });
-            Ok(copies.collect())
+            Ok(replicas.collect())
         })
     }
 
@@ -159,8 +159,8 @@ impl Log {
         Ok(entries)
     }
 
-    pub(crate) fn note(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
-        self.with(|engine| Ok(engine.get(NODE_GROUP, &note_key(name))))
+    pub(crate) fn metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        self.with(|engine| Ok(engine.get(NODE_GROUP, &metadata_key(name))))
     }
 
     fn with<T>(&self, body: impl FnOnce(&Engine) -> Result<T, DiskError>) -> Result<T, DiskError> {
@@ -172,14 +172,14 @@ impl Log {
 }
 
 fn recover(config: &Config) -> Result<Engine, DiskError> {
-    let folder = Path::new(&config.dir);
-    fs::create_dir_all(folder).map_err(|error| classify(&error))?;
+    let directory = Path::new(&config.dir);
+    fs::create_dir_all(directory).map_err(|error| classify(&error))?;
     // A killed process leaves writes that can be read but were never flushed, and they are about to be relied on.
-    for_each_file(folder, File::sync_data).map_err(|error| classify(&error))?;
-    let files = Arc::new(LogFiles::new(folder).map_err(|error| classify(&error))?);
+    for_each_file(directory, File::sync_data).map_err(|error| classify(&error))?;
+    let files = Arc::new(LogFiles::new(directory).map_err(|error| classify(&error))?);
     let opened = contain(|| Engine::open_with_file_system(config.clone(), files)).map_err(DiskError::Unavailable)?;
     let engine = opened.map_err(convert)?;
-    flush_listing(folder).map_err(|error| classify(&error))?;
+    flush_listing(directory).map_err(|error| classify(&error))?;
     Ok(engine)
 }
 
@@ -206,8 +206,8 @@ fn encode(engine: &Engine, jobs: &[Job], serial: u64) -> raft_engine::Result<Log
                 states.insert(*group, None);
                 batch.add_command(*group, Command::Clean);
             }
-            Job::Note { name, .. } if name == CLUSTER_ID_NOTE => {}
-            Job::Note { name, value, .. } => batch.put(NODE_GROUP, note_key(name), value.clone())?,
+            Job::Metadata { name, .. } if name == CLUSTER_ID_METADATA => {}
+            Job::Metadata { name, value, .. } => batch.put(NODE_GROUP, metadata_key(name), value.clone())?,
         }
     }
     for (group, state) in states {
@@ -223,14 +223,14 @@ fn to_protobuf(entry: &LogEntry) -> Entry {
     Entry { index: entry.index, term: entry.term, data: entry.data.clone(), ..Entry::default() }
 }
 
-fn decode_state(value: &[u8]) -> Option<(Mark, Bytes)> {
+fn decode_state(value: &[u8]) -> Option<(FlushMark, Bytes)> {
     let (lineage, rest) = value.split_first_chunk()?;
     let (serial, state) = rest.split_first_chunk()?;
-    let mark = Mark { lineage: u64::from_le_bytes(*lineage), serial: u64::from_le_bytes(*serial) };
+    let mark = FlushMark { lineage: u64::from_le_bytes(*lineage), serial: u64::from_le_bytes(*serial) };
     Some((mark, Bytes::copy_from_slice(state)))
 }
 
-fn note_key(name: &str) -> Vec<u8> {
+fn metadata_key(name: &str) -> Vec<u8> {
     format!("note/{name}").into_bytes()
 }
 
@@ -244,8 +244,8 @@ fn convert(error: raft_engine::Error) -> DiskError {
 }
 
 #[cfg(target_os = "linux")]
-fn forget_cached(folder: &Path) -> std::io::Result<()> {
-    for_each_file(folder, |file| Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?))
+fn forget_cached(directory: &Path) -> std::io::Result<()> {
+    for_each_file(directory, |file| Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?))
 }
 
 /// Other kernels keep a page dirty, or drop it, when its write fails.
@@ -254,8 +254,8 @@ fn forget_cached(_: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-fn for_each_file(folder: &Path, action: impl Fn(&File) -> std::io::Result<()>) -> std::io::Result<()> {
-    fs::read_dir(folder)?.try_for_each(|file| action(&File::open(file?.path())?))
+fn for_each_file(directory: &Path, action: impl Fn(&File) -> std::io::Result<()>) -> std::io::Result<()> {
+    fs::read_dir(directory)?.try_for_each(|file| action(&File::open(file?.path())?))
 }
 
 #[cfg(test)]
@@ -264,13 +264,13 @@ mod tests {
 
     #[test]
     fn a_log_closed_by_a_failed_flush_recovers_and_tells_which_batch_survived() {
-        let folder = tempfile::tempdir().unwrap();
-        let set_aside = SetAsideFolder::open(folder.path().join("set-aside")).unwrap();
-        let log = Log::open(&folder.path().join("log"), 1 << 20, 1, &set_aside).unwrap();
-        log.write(&[Job::Note { lane: 0, name: "a".to_owned(), value: vec![1] }], 1).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let set_aside = SetAsideDirectory::open(directory.path().join("set-aside")).unwrap();
+        let log = Log::open(&directory.path().join("log"), 1 << 20, 1, &set_aside).unwrap();
+        log.write(&[Job::Metadata { lane: 0, name: "a".to_owned(), value: vec![1] }], 1).unwrap();
         close(log.engine.write().unwrap().take());
-        assert!(matches!(log.note("a"), Err(DiskError::Unavailable(_))));
+        assert!(matches!(log.metadata("a"), Err(DiskError::Unavailable(_))));
         assert_eq!(log.last_batch(), Ok(1));
-        assert_eq!(log.note("a"), Ok(Some(vec![1])));
+        assert_eq!(log.metadata("a"), Ok(Some(vec![1])));
     }
 }

@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 
-use crate::guard::{seal, unseal};
+use crate::damage::{seal, unseal};
 
 /// The engine keeps two sequences of numbered files, which it calls queues. These are their extensions.
 const QUEUES: [&str; 2] = ["raftlog", "rewrite"];
@@ -44,15 +44,15 @@ struct Guard {
 
 impl LogFiles {
     /// Fails with [`io::ErrorKind::InvalidData`] if a queue ends before the place that it was flushed to.
-    pub(crate) fn new(folder: &Path) -> io::Result<Self> {
-        let path = folder.join("FLUSHED");
+    pub(crate) fn new(directory: &Path) -> io::Result<Self> {
+        let path = directory.join("FLUSHED");
         let mut records = File::options().create(true).truncate(false).read(true).write(true).open(path)?;
         let mut bytes = Vec::new();
         records.read_to_end(&mut bytes)?;
         let flushed: [Position; QUEUES.len()] = std::array::from_fn(|queue| decode(queue, &bytes).unwrap_or_default());
 
         let mut ends = [Position::default(); QUEUES.len()];
-        for entry in fs::read_dir(folder)? {
+        for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             if let Some((queue, file)) = parse_name(&path) {
                 ends[queue] = ends[queue].max(Position { file, offset: fs::metadata(path)?.len() });
@@ -248,15 +248,15 @@ mod tests {
 
     #[test]
     fn nothing_is_cut_off_after_a_failed_read() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("0000000000000001.raftlog");
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("0000000000000001.raftlog");
         fs::write(&path, [1; 100]).unwrap();
-        let files = LogFiles::new(folder.path()).unwrap();
+        let files = LogFiles::new(directory.path()).unwrap();
         let file = files.open(&path, Permission::ReadWrite).unwrap();
         file.truncate(90).unwrap();
 
-        // A folder can be opened, but not read.
-        let unreadable = files.open(folder.path(), Permission::ReadOnly).unwrap();
+        // A directory can be opened, but not read.
+        let unreadable = files.open(directory.path(), Permission::ReadOnly).unwrap();
         assert!(files.new_reader(Arc::new(unreadable)).unwrap().read(&mut [0]).is_err());
         assert_eq!(file.truncate(80).unwrap_err().kind(), io::ErrorKind::Other);
         assert_eq!(file.file_size().unwrap(), 90);

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Instant;
 
-use loom_replica::{CLUSTER_ID_NOTE, Completion, DiskError, LogJob, Outcome};
+use loom_replica::{CLUSTER_ID_METADATA, Completion, DiskError, LogJob, Outcome};
 
 use crate::checkpointer::Request;
 use crate::log::Job;
-use crate::witness::Witness;
+use crate::rollback_guard::RollbackGuard;
 use crate::{RETRY_INTERVAL, Shared};
 
 /// A batch takes no more jobs once its entries are this large. The rest wait for the next.
@@ -17,7 +17,7 @@ const BATCH_BYTES: usize = 8 << 20;
 
 pub(crate) struct LogWriter {
     shared: Arc<Shared>,
-    witness: Witness,
+    rollback_guard: RollbackGuard,
     to_checkpointer: Sender<Request>,
     /// The number of the last batch that was reported done.
     serial: u64,
@@ -25,9 +25,9 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    pub(crate) fn new(shared: Arc<Shared>, witness: Witness, to_checkpointer: Sender<Request>) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, rollback_guard: RollbackGuard, to_checkpointer: Sender<Request>) -> Self {
         let serial = shared.log.last_batch().expect("the log was just opened");
-        Self { shared, witness, to_checkpointer, serial, unpurged_bytes: 0 }
+        Self { shared, rollback_guard, to_checkpointer, serial, unpurged_bytes: 0 }
     }
 
     pub(crate) fn run(mut self, inbox: &Receiver<Vec<Job>>) {
@@ -77,22 +77,22 @@ impl LogWriter {
             self.count(bytes as u64, started);
         }
         for job in jobs {
-            if let Job::Note { name, value, .. } = job
-                && name == CLUSTER_ID_NOTE
+            if let Job::Metadata { name, value, .. } = job
+                && name == CLUSTER_ID_METADATA
             {
                 self.shared
-                    .folder
+                    .directory
                     .write_cluster_id(value)
                     .map_err(|error| DiskError::Unavailable(error.to_string()))?;
             }
         }
         jobs.iter()
             .try_for_each(|job| match job {
-                Job::Shard(shard, LogJob::Append { mark, .. }) => self.witness.note(*shard, *mark),
-                Job::Shard(shard, LogJob::Remove) => self.witness.forget(*shard),
+                Job::Shard(shard, LogJob::Append { mark, .. }) => self.rollback_guard.record(*shard, *mark),
+                Job::Shard(shard, LogJob::Remove) => self.rollback_guard.forget(*shard),
                 _ => Ok(()),
             })
-            .map_err(|error| DiskError::Unavailable(format!("the witness can't be written or removed: {error}")))
+            .map_err(|error| DiskError::Unavailable(format!("the rollback guard can't be written or removed: {error}")))
     }
 
     fn count(&mut self, bytes: u64, started: Instant) {
@@ -115,7 +115,9 @@ impl LogWriter {
                 Job::Shard(shard, _) => {
                     by_lane[self.shared.lane_of(*shard)].push(Completion::Log(*shard, outcome.clone()))
                 }
-                Job::Note { lane, name, .. } => by_lane[*lane].push(Completion::Note(name.clone(), outcome.clone())),
+                Job::Metadata { lane, name, .. } => {
+                    by_lane[*lane].push(Completion::Metadata(name.clone(), outcome.clone()))
+                }
             }
         }
         for (lane, completions) in by_lane.into_iter().enumerate().filter(|(_, completions)| !completions.is_empty()) {
@@ -128,7 +130,7 @@ fn size(jobs: &[Job]) -> usize {
     let size = |job: &Job| match job {
         Job::Shard(_, LogJob::Append { entries, .. }) => entries.iter().map(|entry| entry.data.len()).sum(),
         Job::Shard(..) => 0,
-        Job::Note { value, .. } => value.len(),
+        Job::Metadata { value, .. } => value.len(),
     };
     jobs.iter().map(size).sum()
 }

@@ -1,7 +1,7 @@
 //! Where damaged files wait until the replicas that they held have been rebuilt: `DATA/set-aside/`.
 //!
 //! A log becomes `NUMBER-log`, and a page store `NUMBER-SHARD.redb`. Each gets there by one rename, so after a crash it
-//! is in one place or the other, and no space is needed. The folder's listing is the only record.
+//! is in one place or the other, and no space is needed. The directory's listing is the only record.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,10 +12,10 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use loom_replica::SetAside;
 use loom_units::ShardId;
 
-use crate::folder::{flush_listing, unless_missing};
+use crate::data_directory::{flush_listing, unless_missing};
 use crate::store::shard_of;
 
-pub(crate) struct SetAsideFolder {
+pub(crate) struct SetAsideDirectory {
     path: PathBuf,
     /// Never locked during a write to the disk, since lanes read it.
     contents: Mutex<Contents>,
@@ -28,7 +28,7 @@ struct Contents {
     last_number: u64,
 }
 
-impl SetAsideFolder {
+impl SetAsideDirectory {
     /// Lists what earlier starts have set aside. Files with other names are left alone.
     pub(crate) fn open(path: PathBuf) -> io::Result<Self> {
         let mut contents = Contents::default();
@@ -40,7 +40,7 @@ impl SetAsideFolder {
         }
         if !contents.items.is_empty() {
             tracing::warn!(
-                folder = %path.display(),
+                directory = %path.display(),
                 count = contents.items.len(),
                 "damaged files are kept until their replicas have been rebuilt"
             );

@@ -9,7 +9,7 @@
 use loom_replica::{DiskError, PageVisitor};
 use redb::{AccessGuard, ReadOnlyTable, ReadTransaction, ReadableTable, Table, TableDefinition};
 
-use crate::guard::{seal, unseal};
+use crate::damage::{seal, unseal};
 use crate::store::convert;
 
 pub(crate) type Key = &'static [u8];

@@ -1,6 +1,6 @@
-//! The page stores: one `redb` file for each copy.
+//! The page stores: one `redb` file for each replica.
 //!
-//! With a file each, damage stays within one copy, and dropping a copy is one `unlink` that reads none of it.
+//! With a file each, damage stays within one replica, and dropping a replica is one `unlink` that reads none of it.
 //!
 //! A store in which damage was found stays in place, with an empty file `ID.damaged` beside it, until its replica is
 //! cleared. Then it is set aside instead of removed.
@@ -18,9 +18,9 @@ use loom_replica::{DiskError, PageVisitor};
 use loom_units::ShardId;
 use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
 
-use crate::folder::{flush_listing, unless_missing};
-use crate::guard::{classify, contain, seal, unseal};
-use crate::set_aside::SetAsideFolder;
+use crate::damage::{classify, contain, seal, unseal};
+use crate::data_directory::{flush_listing, unless_missing};
+use crate::set_aside::SetAsideDirectory;
 use crate::shelf::{Key, PAGES, PARTS, Shelf};
 use crate::verify::verify;
 
@@ -30,7 +30,7 @@ const RECORD: &[u8] = b"record";
 pub(crate) const CACHE_BYTES: usize = 4 << 20;
 
 pub(crate) struct Stores {
-    folder: PathBuf,
+    directory: PathBuf,
     /// A shard that is not here has no file.
     files: Mutex<HashMap<ShardId, Result<Arc<Store>, DiskError>>>,
     /// The stores that were found at the start, and must be verified before they are first written.
@@ -43,15 +43,19 @@ pub(crate) struct Store(Option<Database>);
 impl Stores {
     /// Opens the files of these shards, and sets the others aside. A replica clears its store before it leaves the log,
     /// so they belong to a log that was lost.
-    pub(crate) fn open(folder: PathBuf, shards: &[ShardId], set_aside: &SetAsideFolder) -> Result<Self, DiskError> {
-        let stores = Self { folder, files: Mutex::default(), unverified: Mutex::default() };
+    pub(crate) fn open(
+        directory: PathBuf,
+        shards: &[ShardId],
+        set_aside: &SetAsideDirectory,
+    ) -> Result<Self, DiskError> {
+        let stores = Self { directory, files: Mutex::default(), unverified: Mutex::default() };
         stores.open_files(shards, set_aside).map_err(|error| classify(&error))?;
         Ok(stores)
     }
 
-    fn open_files(&self, shards: &[ShardId], set_aside: &SetAsideFolder) -> io::Result<()> {
-        fs::create_dir_all(&self.folder)?;
-        for entry in fs::read_dir(&self.folder)? {
+    fn open_files(&self, shards: &[ShardId], set_aside: &SetAsideDirectory) -> io::Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        for entry in fs::read_dir(&self.directory)? {
             let entry = entry?;
             let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
             if let Some(shard) = shard_of(&name, "redb") {
@@ -67,14 +71,14 @@ impl Stores {
                 fs::remove_file(path)?;
             }
         }
-        flush_listing(&self.folder)
+        flush_listing(&self.directory)
     }
 
     /// The record of the last checkpoint: `Some` of nothing if the store is damaged.
     pub(crate) fn record(&self, shard: ShardId) -> Result<Option<Bytes>, DiskError> {
         self.read(shard, read_record).or_else(|error| {
             let DiskError::Damaged(reason) = &error else { return Err(error) };
-            tracing::error!(?shard, reason, "a page store is damaged; this node will fetch the copy again");
+            tracing::error!(?shard, reason, "a page store is damaged; this node will fetch the replica again");
             Ok(Some(Bytes::new()))
         })
     }
@@ -110,7 +114,7 @@ impl Stores {
         folded
     }
 
-    pub(crate) fn clear(&self, shard: ShardId, set_aside: &SetAsideFolder) -> Result<(), DiskError> {
+    pub(crate) fn clear(&self, shard: ShardId, set_aside: &SetAsideDirectory) -> Result<(), DiskError> {
         self.remove_file(shard, set_aside).map_err(|error| DiskError::Unavailable(error.to_string()))?;
         self.unverified().remove(&shard);
         let closed = self.files().remove(&shard);
@@ -118,7 +122,7 @@ impl Stores {
         Ok(())
     }
 
-    fn remove_file(&self, shard: ShardId, set_aside: &SetAsideFolder) -> io::Result<()> {
+    fn remove_file(&self, shard: ShardId, set_aside: &SetAsideDirectory) -> io::Result<()> {
         let (path, marker) = (self.path(shard), self.damage_marker(shard));
         // While an earlier store is set aside, this one is an unfinished rebuild, and a bad disk would pile those up.
         let is_first = set_aside.items().iter().all(|item| item.shard != Some(shard));
@@ -127,7 +131,7 @@ impl Stores {
         }
         unless_missing(fs::remove_file(path))?;
         unless_missing(fs::remove_file(marker))?;
-        flush_listing(&self.folder)
+        flush_listing(&self.directory)
     }
 
     fn mark_if_damaged(&self, shard: ShardId, error: &DiskError) {
@@ -165,7 +169,7 @@ impl Stores {
         let refused = |error: std::io::Error| DiskError::Unavailable(error.to_string());
         File::create(&draft).map_err(refused)?;
         let store = Store::open(&draft)?;
-        fs::rename(draft, path).and_then(|()| flush_listing(&self.folder)).map_err(refused)?;
+        fs::rename(draft, path).and_then(|()| flush_listing(&self.directory)).map_err(refused)?;
         Ok(store)
     }
 
@@ -188,7 +192,7 @@ impl Stores {
     }
 
     fn path(&self, shard: ShardId) -> PathBuf {
-        self.folder.join(format!("{:016x}.redb", shard.0))
+        self.directory.join(format!("{:016x}.redb", shard.0))
     }
 
     fn damage_marker(&self, shard: ShardId) -> PathBuf {

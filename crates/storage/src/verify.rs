@@ -10,7 +10,7 @@ use std::path::Path;
 use loom_replica::DiskError;
 use redb::{BackendError, Database, StorageBackend};
 
-use crate::guard::{classify, contain};
+use crate::damage::{classify, contain};
 use crate::store::{CACHE_BYTES, Store, convert};
 
 /// Reads all of the file, which may be open but must not be written meanwhile.

@@ -41,8 +41,11 @@ fn a_full_disk_only_delays_writes() {
     drop(node);
 
     let node = machine.start();
-    let copy = node.disk.saved_copies().unwrap().remove(0);
-    assert_eq!((copy.entries, copy.record, copy.witness.unwrap().serial), (Some(1..=200), Some("second".into()), 2));
+    let replica = node.disk.saved_replicas().unwrap().remove(0);
+    assert_eq!(
+        (replica.entries, replica.record, replica.guarded_mark.unwrap().serial),
+        (Some(1..=200), Some("second".into()), 2)
+    );
     assert_eq!(node.disk.read_entries(SHARD, 1..201, usize::MAX).unwrap().len(), 200);
     assert_eq!(node.disk.read_page(SHARD, &key(1999)).unwrap(), run(big));
 }

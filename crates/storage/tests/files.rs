@@ -8,25 +8,25 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use loom_pages::Write;
-use loom_replica::{CLUSTER_ID_NOTE, Disk, DiskError, LogJob, Outcome, PageJob, SavedCopy};
+use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, LogJob, Outcome, PageJob, SavedReplica};
 use loom_storage::{OpenError, Options, Storage};
 use loom_units::{Random, ShardId};
 use support::{Machine, Running, SHARD, append, entry, fold, key, run};
 
-fn saved(machine: &Machine) -> SavedCopy {
-    machine.start().disk.saved_copies().unwrap().remove(0)
+fn saved(machine: &Machine) -> SavedReplica {
+    machine.start().disk.saved_replicas().unwrap().remove(0)
 }
 
-fn files(folder: &Path) -> Vec<PathBuf> {
-    let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect();
+fn files(directory: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(directory).unwrap().map(|file| file.unwrap().path()).collect();
     files.sort();
     files
 }
 
-/// Flips a bit wherever a file of the folder has `text`.
-fn damage(folder: &Path, text: &[u8]) {
+/// Flips a bit wherever a file of the directory has `text`.
+fn damage(directory: &Path, text: &[u8]) {
     let mut hits = 0;
-    for file in files(folder) {
+    for file in files(directory) {
         let mut bytes = fs::read(&file).unwrap();
         for at in 0..bytes.len() {
             if bytes[at..].starts_with(text) {
@@ -40,7 +40,7 @@ fn damage(folder: &Path, text: &[u8]) {
 }
 
 #[test]
-fn entries_state_pages_and_notes_survive_a_restart() {
+fn entries_state_pages_and_metadata_survive_a_restart() {
     let machine = Machine::new();
     let node = machine.start();
     node.log(append(1..=9, 1, 1));
@@ -48,14 +48,14 @@ fn entries_state_pages_and_notes_survive_a_restart() {
     node.log(LogJob::Trim(3));
     node.pages(fold(0..3000, Write::Put(b"a", &[1; 700]), "first"));
     node.pages(fold(1..2999, Write::ERASE, "second"));
-    node.disk.write_note("cluster", b"founded".to_vec());
+    node.disk.write_metadata("cluster", b"founded".to_vec());
     node.outcome();
     drop(node);
 
     let node = machine.start();
-    let copy = node.disk.saved_copies().unwrap().remove(0);
-    assert_eq!((copy.entries, &copy.state[..]), (Some(4..=7), &b"state 000002"[..]));
-    assert_eq!((copy.record.unwrap(), copy.witness.unwrap().serial), ("second".into(), 2));
+    let replica = node.disk.saved_replicas().unwrap().remove(0);
+    assert_eq!((replica.entries, &replica.state[..]), (Some(4..=7), &b"state 000002"[..]));
+    assert_eq!((replica.record.unwrap(), replica.guarded_mark.unwrap().serial), ("second".into(), 2));
     assert_eq!(node.disk.read_entries(SHARD, 5..8, usize::MAX).unwrap(), [entry(5, 1), entry(6, 2), entry(7, 2)]);
     assert_eq!(node.disk.read_entries(SHARD, 5..8, 1).unwrap().len(), 1);
     assert!(matches!(node.disk.read_entries(SHARD, 3..5, 1), Err(DiskError::Damaged(_))));
@@ -68,7 +68,7 @@ fn entries_state_pages_and_notes_survive_a_restart() {
     };
     node.disk.scan_pages(SHARD, &key(1), &mut visit).unwrap();
     assert_eq!(keys, [key(2999)]);
-    assert_eq!(node.disk.read_note("cluster").unwrap().unwrap(), b"founded");
+    assert_eq!(node.disk.read_metadata("cluster").unwrap().unwrap(), b"founded");
 }
 
 #[test]
@@ -92,12 +92,12 @@ fn a_cleared_log_keeps_its_state_and_a_removed_one_nothing() {
     node.pages(fold(0..1, Write::Put(b"a", b"b"), "record"));
     node.log(LogJob::Remove);
     drop(node);
-    assert!(machine.start().disk.saved_copies().unwrap().is_empty());
+    assert!(machine.start().disk.saved_replicas().unwrap().is_empty());
     assert!(files(&machine.path("witness")).is_empty() && files(&machine.path("data/pages")).is_empty());
 }
 
 #[test]
-fn the_witness_exposes_an_old_disk_until_a_reboot() {
+fn the_rollback_guard_exposes_an_old_disk_until_a_reboot() {
     let machine = Machine::new();
     machine.start().log(append(1..=1, 1, 1));
     let log = machine.path("data/log");
@@ -105,28 +105,28 @@ fn the_witness_exposes_an_old_disk_until_a_reboot() {
     machine.start().log(append(2..=2, 1, 2));
     backup.into_iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
 
-    let copy = saved(&machine);
-    assert_eq!((copy.state, copy.witness.unwrap().serial), ("state 000001".into(), 2));
+    let replica = saved(&machine);
+    assert_eq!((replica.state, replica.guarded_mark.unwrap().serial), ("state 000001".into(), 2));
     fs::remove_dir_all(machine.path("witness")).unwrap();
-    assert_eq!(saved(&machine).witness, None);
+    assert_eq!(saved(&machine).guarded_mark, None);
 }
 
 #[test]
-fn a_write_that_outran_its_witness_is_noted_at_the_next_start() {
+fn a_write_that_outran_its_rollback_guard_is_recorded_at_the_next_start() {
     let machine = Machine::new();
     machine.start().log(append(1..=1, 1, 1));
-    let witness = files(&machine.path("witness")).remove(0);
-    let earlier = fs::read(&witness).unwrap();
+    let rollback_guard = files(&machine.path("witness")).remove(0);
+    let earlier = fs::read(&rollback_guard).unwrap();
     machine.start().log(append(2..=2, 1, 2));
-    fs::write(&witness, &earlier).unwrap();
-    assert_eq!(saved(&machine).witness.unwrap().serial, 2);
-    assert_ne!(fs::read(&witness).unwrap(), earlier);
+    fs::write(&rollback_guard, &earlier).unwrap();
+    assert_eq!(saved(&machine).guarded_mark.unwrap().serial, 2);
+    assert_ne!(fs::read(&rollback_guard).unwrap(), earlier);
 }
 
-/// Every file beneath a folder, by its path from there.
-fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+/// Every file beneath a directory, by its path from there.
+fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut all = BTreeMap::new();
-    for path in files(folder) {
+    for path in files(directory) {
         let name = PathBuf::from(path.file_name().unwrap());
         if path.is_dir() {
             all.extend(contents(&path).into_iter().map(|(inner, bytes)| (name.join(inner), bytes)));
@@ -141,7 +141,7 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn used_machine(appends: u64) -> Machine {
     let machine = Machine::new();
     let node = machine.start();
-    node.disk.write_note(CLUSTER_ID_NOTE, b"ours".to_vec());
+    node.disk.write_metadata(CLUSTER_ID_METADATA, b"ours".to_vec());
     node.outcome();
     for index in 1..=appends {
         node.log(append([index], 1, index));
@@ -179,13 +179,13 @@ fn a_damaged_log_is_set_aside_whole_and_never_served_in_part() {
     for (what, appends, harm) in cases {
         let machine = used_machine(appends);
         harm(&machine);
-        // The witness is gone after a reboot, so the files alone must show the damage.
+        // The rollback guard is gone after a reboot, so the files alone must show the damage.
         fs::remove_dir_all(machine.path("witness")).unwrap();
         let (log, pages) = (contents(&machine.path("data/log")), contents(&machine.path("data/pages")));
         for _ in 0..3 {
             let node = machine.start();
-            assert!(node.disk.saved_copies().unwrap().is_empty(), "{what}");
-            assert_eq!(node.disk.read_note(CLUSTER_ID_NOTE).unwrap().unwrap(), b"ours", "{what}");
+            assert!(node.disk.saved_replicas().unwrap().is_empty(), "{what}");
+            assert_eq!(node.disk.read_metadata(CLUSTER_ID_METADATA).unwrap().unwrap(), b"ours", "{what}");
             let [kept_log, kept_store] = &files(&machine.path("data/set-aside"))[..] else { panic!("{what}") };
             assert!(contents(kept_log) == log && pages.values().eq([&fs::read(kept_store).unwrap()]), "{what}");
         }
@@ -210,12 +210,12 @@ fn a_damaged_entry_is_an_error_when_it_is_read() {
 
 /// As after a power loss that took the record, or when an operator removes it to save what can be saved.
 #[test]
-fn without_the_record_of_flushes_the_log_is_cut_short_and_the_witness_shows_it() {
+fn without_the_record_of_flushes_the_log_is_cut_short_and_the_rollback_guard_shows_it() {
     let machine = used_machine(30);
     damage(&machine.path("data/log"), b"state 000010");
     fs::remove_file(machine.path("data/log/FLUSHED")).unwrap();
     let cut_short = saved(&machine);
-    assert_eq!((cut_short.entries, cut_short.witness.unwrap().serial), (Some(1..=9), 30));
+    assert_eq!((cut_short.entries, cut_short.guarded_mark.unwrap().serial), (Some(1..=9), 30));
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn setting_aside_carries_on_after_a_crash_and_keeps_what_is_there() {
     fs::rename(machine.path("data/log"), machine.path("data/set-aside/1-log")).unwrap();
     fs::remove_file(machine.path("data/cluster-id")).unwrap();
     let node = machine.start();
-    assert!(matches!(node.disk.read_note(CLUSTER_ID_NOTE), Err(DiskError::Damaged(_))));
+    assert!(matches!(node.disk.read_metadata(CLUSTER_ID_METADATA), Err(DiskError::Damaged(_))));
     node.log(append([1], 1, 1));
     drop(node);
     let kept = contents(&machine.path("data/set-aside"));
@@ -303,7 +303,7 @@ fn a_damaged_page_or_key_is_an_error_until_the_store_is_cleared() {
         damage(&machine.path("data/pages"), text);
 
         let node = machine.start();
-        if node.disk.saved_copies().unwrap()[0].record.as_deref() == Some(b"record") {
+        if node.disk.saved_replicas().unwrap()[0].record.as_deref() == Some(b"record") {
             assert!(matches!(node.disk.read_page(SHARD, &key(500)), Err(DiskError::Damaged(_))));
         }
         assert!(matches!(node.pages(fold([500], Write::Put(b"c", b""), "later")), Outcome::Damaged(_)));
@@ -314,7 +314,7 @@ fn a_damaged_page_or_key_is_an_error_until_the_store_is_cleared() {
 }
 
 #[test]
-fn an_unreadable_store_costs_only_its_own_copy() {
+fn an_unreadable_store_costs_only_its_own_replica() {
     let (machine, other) = (Machine::new(), ShardId(0x200));
     let node = machine.start();
     for shard in [SHARD, other] {
@@ -325,7 +325,8 @@ fn an_unreadable_store_costs_only_its_own_copy() {
     }
     drop(node);
     fs::write(&files(&machine.path("data/pages"))[0], [0xab; 9000]).unwrap();
-    let records: Vec<_> = machine.start().disk.saved_copies().unwrap().into_iter().map(|copy| copy.record).collect();
+    let records: Vec<_> =
+        machine.start().disk.saved_replicas().unwrap().into_iter().map(|replica| replica.record).collect();
     assert_eq!(records, [Some("".into()), Some("record".into())]);
 }
 
@@ -364,11 +365,11 @@ fn a_log_that_grows_fast_is_not_copied_before_its_checkpoint() {
 }
 
 #[test]
-fn a_folder_serves_one_process_and_one_name() {
+fn a_directory_serves_one_process_and_one_name() {
     let machine = Machine::new();
     let node = machine.start();
-    let refusal = Storage::open(machine.options(), |_, _| ()).err().unwrap();
-    assert!(refusal.to_string().contains(&format!("in use by process {}", std::process::id())));
+    let error = Storage::open(machine.options(), |_, _| ()).err().unwrap();
+    assert!(error.to_string().contains(&format!("in use by process {}", std::process::id())));
     drop(node);
     let renamed = Options { node: "n2".to_owned(), ..machine.options() };
     assert!(matches!(Storage::open(renamed, |_, _| ()), Err(OpenError::OtherNode { .. })));
@@ -389,7 +390,7 @@ fn a_long_page_grows_shrinks_and_shows_its_damage() {
     damage(&machine.path("data/pages"), b"the needle");
 
     let node = machine.start();
-    if node.disk.saved_copies().unwrap()[0].record.as_deref() == Some(b"record") {
+    if node.disk.saved_replicas().unwrap()[0].record.as_deref() == Some(b"record") {
         assert!(matches!(node.disk.read_page(SHARD, &key(1)), Err(DiskError::Damaged(_))));
     }
 }

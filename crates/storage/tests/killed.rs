@@ -37,12 +37,12 @@ fn a_kill_is_never_taken_for_damage() {
 
 fn write_until_killed(machine: PathBuf) -> ! {
     let node = Running::new(Options {
-        witness_folder: machine.join("witness"),
+        rollback_guard_directory: machine.join("witness"),
         log_file_bytes: 64 << 10,
         purge_spacing: Duration::ZERO,
         ..Options::new(machine.join("data"), "n1", 1)
     });
-    let saved = node.disk.saved_copies().unwrap();
+    let saved = node.disk.saved_replicas().unwrap();
     if saved.is_empty() {
         // An idle shard's entries have to be rewritten.
         node.disk.submit_log(ShardId(0x200), append(1..=300, 1, 1));
@@ -53,7 +53,7 @@ fn write_until_killed(machine: PathBuf) -> ! {
     assert!(matches!(node.pages(fold(0..1, Write::Put(b"a", b"b"), "record")), Outcome::Done));
     println!("intact");
 
-    let mut last = saved.first().and_then(|copy| copy.entries.clone()).map_or(1, |entries| *entries.end());
+    let mut last = saved.first().and_then(|replica| replica.entries.clone()).map_or(1, |entries| *entries.end());
     loop {
         node.disk.submit_pages(SHARD, fold(0..(last % 500) as u32, Write::Put(b"a", &[1; 900]), "record"));
         node.disk.submit_log(SHARD, LogJob::Trim(last - 1));

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, mpsc};
 
 use loom_pages::{Batch, Cells, Write};
-use loom_replica::{Changes, Disk, LogEntry, LogJob, Mark, PageJob};
+use loom_replica::{Changes, Disk, FlushMark, LogEntry, LogJob, PageJob};
 use loom_storage::{Options, Storage};
 use loom_units::ShardId;
 
@@ -64,7 +64,7 @@ static FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let storage = Storage::open(options(machine.path()), move |_, completions| drop(report.send(completions))).unwrap();
     let disk = storage.disk(0);
     let entries = (1..=ENTRIES).map(entry).collect();
-    disk.submit_log(SHARD, LogJob::Append { entries, state: "state".into(), mark: Mark::default() });
+    disk.submit_log(SHARD, LogJob::Append { entries, state: "state".into(), mark: FlushMark::default() });
     let mut changes = Changes::default();
     (0..PAGES).for_each(|page| changes.add(&[page], &run()).unwrap());
     disk.submit_pages(SHARD, PageJob::Fold { changes: Arc::new(changes), record: Some("record".into()), paced: false });
@@ -86,8 +86,8 @@ fn collect(root: &Path, path: &Path, files: &mut Vec<(PathBuf, Vec<u8>)>) {
 }
 
 fn options(machine: &Path) -> Options {
-    let witness_folder = machine.join("witness");
-    Options { witness_folder, log_file_bytes: 64 << 10, ..Options::new(machine.join("data"), "n1", 1) }
+    let rollback_guard_directory = machine.join("witness");
+    Options { rollback_guard_directory, log_file_bytes: 64 << 10, ..Options::new(machine.join("data"), "n1", 1) }
 }
 
 fn entry(index: u64) -> LogEntry {
@@ -113,7 +113,7 @@ fn data_folder(input: &[u8]) {
 
     let Ok(storage) = Storage::open(options(machine.path()), |_, _| {}) else { return };
     let disk = storage.disk(0);
-    for copy in disk.saved_copies().unwrap_or_default() {
+    for copy in disk.saved_replicas().unwrap_or_default() {
         assert!(copy.shard == SHARD && (copy.state.is_empty() || copy.state == "state"));
         let indexes = copy.entries.map_or(0..0, |indexes| *indexes.start()..indexes.end() + 1);
         for read in disk.read_entries(SHARD, indexes, usize::MAX).unwrap_or_default() {

@@ -36,7 +36,7 @@ struct Conduct {
 impl Watch {
     pub(super) fn update(&mut self, now: Moment, view: &View, directory: &Directory) {
         self.copies.retain(|&node, _| view.members.contains(node));
-        for copy in &view.copies {
+        for copy in &view.replicas {
             let node_nonce = directory.node(copy.node).map_or(0, |node| node.nonce);
             let fresh = Conduct { node_nonce, doubted_until: now, healthy: false, since: now, last_reachable: now };
             let conduct = self.copies.entry(copy.node).or_insert(fresh);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_cluster::{Charter, Directory, Health, Load, NodeRecord, Order, Overview, Record, ShardRecord, Steward};
-use loom_replica::{CopyView, Members, Standing, View};
+use loom_replica::{Members, RecoveryStatus, ReplicaView, View};
 use loom_units::{Moment, NodeId, ShardId, Term};
 
 const SHARD: ShardId = ShardId(256);
@@ -70,16 +70,24 @@ impl Group {
     fn view(&self) -> View {
         let copy = |&node| {
             let up = self.directory.is_up(node);
-            CopyView { node, nonce: 1, standing: None, reachable: up, healthy: up, lag: 0, receiving_snapshot: false }
+            ReplicaView {
+                node,
+                generation: 1,
+                recovery_status: None,
+                reachable: up,
+                healthy: up,
+                lag: 0,
+                receiving_snapshot: false,
+            }
         };
         View {
             term: self.term,
             leader: Some(self.leader),
             members: Members { voters: self.members.clone(), ..Members::default() },
             changing: false,
-            copies: self.members.iter().map(copy).collect(),
-            roll_call: None,
-            standing: Standing::Voter,
+            replicas: self.members.iter().map(copy).collect(),
+            recovery_election: None,
+            recovery_status: RecoveryStatus::Trusted,
             committed: 0,
             applied: 0,
             checkpointed: 0,

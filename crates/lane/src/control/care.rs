@@ -105,7 +105,7 @@ impl Lane {
                 control.wake().begin_term(now, shard, me, *term, self.random.next_u64());
             }
             let Some(care) = control.cared_for.get_mut(&shard) else { continue };
-            if std::mem::replace(&mut care.healthy, copy.replica.healthy_copies()) > care.healthy {
+            if std::mem::replace(&mut care.healthy, copy.replica.healthy_replicas()) > care.healthy {
                 (care.next_review, control.due) = (now.moment, now.moment);
             }
             for moved in engine.take_moves() {
@@ -147,7 +147,7 @@ impl Lane {
                 }
                 let is_young = now - care.since < START_OF_TERM;
                 if is_young {
-                    let is_well = |node| view.copies.iter().any(|copy| copy.node == node && copy.healthy);
+                    let is_well = |node| view.replicas.iter().any(|copy| copy.node == node && copy.healthy);
                     note_handover(failovers.iter_mut().rev(), shard, is_well);
                 }
                 care.next_review = now + if is_young || *stopping { HURRIED_INTERVAL } else { SAMPLE_INTERVAL };
@@ -285,9 +285,9 @@ fn obey(now: Moment, order: Order, replica: &mut Replica, directory: &Directory)
     let (done, step, node) = match order {
         _ if replica.is_transferring() => return,
         Order::HandOver(to) => (replica.transfer_leadership(now, Some(to)), "handing the lead over", to),
-        Order::Replace { old, new } => (replica.replace_copy(old, new), "moving a copy", new),
-        Order::Add(new) => (replica.add_copy(new), "adding a copy", new),
-        Order::Remove(old) => (replica.remove_copy(old), "removing a copy", old),
+        Order::Replace { old, new } => (replica.replace_replica(old, new), "moving a copy", new),
+        Order::Add(new) => (replica.add_replica(new), "adding a copy", new),
+        Order::Remove(old) => (replica.remove_replica(old), "removing a copy", old),
     };
     let (shard, node) = (replica.shard(), name_of(directory, node));
     match done {

@@ -14,7 +14,7 @@ use compact_str::format_compact;
 use loom_cluster::{Action, Directory, FormerCluster, Health, Membership};
 use loom_engine::{Errand, Purpose, Request};
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Path, Payload, Role};
-use loom_replica::{CLUSTER_ID_NOTE, Disk, DiskError, Replica};
+use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, Replica};
 use loom_units::{LaneKey, Moment, NodeId, Now, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -101,7 +101,7 @@ pub(crate) struct Control {
 impl Control {
     pub(crate) fn new(now: Now, node: &NodeSettings, lane: usize, disk: &dyn Disk) -> Result<Self, DiskError> {
         let identity = &node.identity;
-        let note = match (lane == 0).then(|| disk.read_note(NOTE)) {
+        let note = match (lane == 0).then(|| disk.read_metadata(NOTE)) {
             // Gossip tells it all again.
             None | Some(Err(DiskError::Damaged(_))) => None,
             Some(note) => note?,
@@ -164,21 +164,21 @@ impl Control {
         match &mut self.saving {
             Some(waiting) => *waiting = Some(note),
             None => {
-                disk.write_note(NOTE, note);
+                disk.write_metadata(NOTE, note);
                 self.saving = Some(None);
             }
         }
         // After the note: a crash in between must not look like the loss of a log.
         let cluster = self.directory().charter().map(|charter| charter.cluster);
         if let Some(id) = cluster.filter(|_| cluster != self.saved_cluster) {
-            disk.write_note(CLUSTER_ID_NOTE, id.to_le_bytes().to_vec());
+            disk.write_metadata(CLUSTER_ID_METADATA, id.to_le_bytes().to_vec());
             self.saved_cluster = cluster;
         }
     }
 }
 
 fn read_former_cluster(disk: &dyn Disk) -> Result<Option<FormerCluster>, DiskError> {
-    match disk.read_note(CLUSTER_ID_NOTE) {
+    match disk.read_metadata(CLUSTER_ID_METADATA) {
         Ok(note) => Ok(note.map(|bytes| FormerCluster { id: bytes.try_into().ok().map(u64::from_le_bytes) })),
         Err(DiskError::Damaged(_)) => Ok(Some(FormerCluster { id: None })),
         Err(error) => Err(error),
@@ -270,7 +270,7 @@ impl Lane {
         let directory = self.control.directory();
         for (&shard, Copy { replica, .. }) in &mut self.copies {
             let healthy = directory.shard(shard).map_or(0, |record| directory.healthy_copies(record).count());
-            replica.handle_healthy_copies(healthy);
+            replica.handle_healthy_replicas(healthy);
         }
     }
 

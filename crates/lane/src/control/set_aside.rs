@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use loom_cluster::ShardRecord;
-use loom_replica::Standing;
+use loom_replica::RecoveryStatus;
 use loom_units::{LaneKey, Moment, ShardId};
 
 use crate::Lane;
@@ -46,7 +46,10 @@ impl Lane {
         let Some(record) = directory.shard(shard).filter(|record| record.members.len() > 1) else { return false };
         let healthy: Vec<_> = directory.healthy_copies(record).collect();
         // The leader's word may be older than damage that this process has found.
-        let is_voter = self.copies.get(&shard).is_none_or(|copy| copy.replica.view(now).standing == Standing::Voter);
+        let is_voter = self
+            .copies
+            .get(&shard)
+            .is_none_or(|copy| copy.replica.view(now).recovery_status == RecoveryStatus::Trusted);
         healthy.len() * 2 > record.members.len() && (healthy.contains(&me) || !record.members.contains(&me)) && is_voter
     }
 }

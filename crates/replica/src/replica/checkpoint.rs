@@ -7,7 +7,7 @@ use std::time::Duration;
 use loom_units::{Moment, Random};
 
 use super::Replica;
-use super::writer::PageTicket;
+use super::writer::OpenPageJob;
 use crate::log::ENTRY_OVERHEAD_BYTES;
 use crate::payload::{self, Payload};
 use crate::saved::{self, Checkpoint};
@@ -34,12 +34,12 @@ pub(super) struct Checkpoints {
     applied_bytes: u64,
     /// `applied_bytes` at the last freeze.
     frozen_bytes: u64,
-    /// `applied_bytes` at the log's floor.
-    floor_bytes: u64,
+    /// `applied_bytes` at the log's compaction index.
+    compacted_bytes: u64,
     first_change: Option<Moment>,
     /// Since when committed entries have always been left to apply.
     behind_since: Option<Moment>,
-    /// The share of each limit, in percent, that starts the next one. It differs so that copies don't coincide.
+    /// The share of each limit, in percent, that starts the next one. It differs so that replicas don't coincide.
     percent: u32,
     running: Option<Running>,
     /// Finished checkpoints that the log has not been trimmed to, each with `applied_bytes` at its entry.
@@ -59,7 +59,7 @@ impl Checkpoints {
             covered,
             applied_bytes: 0,
             frozen_bytes: 0,
-            floor_bytes: 0,
+            compacted_bytes: 0,
             first_change: None,
             behind_since: None,
             percent: draw_percent(random),
@@ -76,8 +76,9 @@ fn draw_percent(random: &mut Random) -> u32 {
 impl Replica {
     /// Applies some committed entries, and fewer unless it `is_urgent`.
     pub(super) fn apply_committed(&mut self, now: Moment, is_urgent: bool) -> Moment {
-        let may_apply =
-            |copy: &Self| copy.applied() < copy.committed() && (copy.lead.is_some() || !copy.is_page_store_behind());
+        let may_apply = |replica: &Self| {
+            replica.applied() < replica.committed() && (replica.lead.is_some() || !replica.is_page_store_behind())
+        };
         if !may_apply(self) {
             return Moment::NEVER;
         }
@@ -108,7 +109,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether sending the pages to an empty copy is less work than having it apply the whole log.
+    /// Whether sending the pages to an empty replica is less work than having it apply the whole log.
     pub(super) fn has_long_history(&self) -> bool {
         self.checkpoints.applied_bytes > LONG_HISTORY_MESSAGES * self.host.settings.message_bytes as u64
     }
@@ -134,7 +135,7 @@ impl Replica {
             && let Some(changes) = running.changes.take()
         {
             let job = PageJob::Fold { changes, record: Some(saved::encode(&running.checkpoint)), paced: running.paced };
-            self.submit_pages(job, PageTicket::Checkpoint);
+            self.submit_pages(job, OpenPageJob::Checkpoint);
         }
         self.trim(now);
         let peers = self.lead.iter().flat_map(|lead| &lead.peers);
@@ -178,9 +179,9 @@ impl Replica {
     /// Trims to the latest checkpoint that no follower is behind, or that one is too far behind to wait for.
     fn trim(&mut self, now: Moment) {
         let state = &mut self.checkpoints;
-        let mut floor = None;
+        let mut compaction_index = None;
         while let Some(&(index, bytes)) = state.untrimmed.front() {
-            let retained = state.untrimmed.back().map_or(0, |(_, newest)| newest - state.floor_bytes);
+            let retained = state.untrimmed.back().map_or(0, |(_, newest)| newest - state.compacted_bytes);
             let allowed = self.host.settings.retained_log_bytes as u64;
             let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
                 let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base_index());
@@ -191,12 +192,12 @@ impl Replica {
                 break;
             }
             state.untrimmed.pop_front();
-            state.floor_bytes = bytes;
-            floor = Some(index);
+            state.compacted_bytes = bytes;
+            compaction_index = Some(index);
         }
-        if let Some(floor) = floor {
-            self.raft.raft_log.store.trim(floor);
-            self.submit_housekeeping(now, LogJob::Trim(floor));
+        if let Some(compaction_index) = compaction_index {
+            self.raft.raft_log.store.trim(compaction_index);
+            self.submit_housekeeping(now, LogJob::Trim(compaction_index));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! When a copy stands for election, and how it votes. Only a copy whose standing is `Voter` does either.
+//! When a replica campaigns, and how it votes. Only a replica whose recovery status is `Voter` does either.
 
 use std::time::Duration;
 
@@ -7,8 +7,8 @@ use raft::StateRole;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Replica;
-use super::roll_call::Roll;
-use crate::Standing;
+use super::recovery_election::RecoveryElection;
+use crate::RecoveryStatus;
 use crate::log::Position;
 use crate::message::{Ballot, Body};
 use crate::saved::Contents;
@@ -16,18 +16,18 @@ use crate::saved::Contents;
 /// How `raft` marks the vote requests of a leadership transfer.
 const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
 
-/// A copy's search for a leader.
+/// A replica's search for a leader.
 pub(super) struct Campaign {
     /// When to stand next.
     pub(super) at: Moment,
     /// The leader is trusted until then.
     lease_until: Moment,
-    /// When to ask the others for their presence, if there is still no leader.
-    pub(super) presence_at: Moment,
-    /// Since there last was a leader: times that this copy stood, and terms that it began.
+    /// When to ask the others for their status, if there is still no leader.
+    pub(super) status_at: Moment,
+    /// Since there last was a leader: times that this replica stood, and terms that it began.
     tries: u32,
     pub(super) candidacies: u32,
-    pub(super) roll: Option<Roll>,
+    pub(super) recovery_election: Option<RecoveryElection>,
     /// What an operator has said.
     pub(super) lost: Vec<NodeId>,
     pub(super) accepts_loss: bool,
@@ -38,10 +38,10 @@ impl Campaign {
         Self {
             at: now,
             lease_until: now,
-            presence_at: now,
+            status_at: now,
             tries: 0,
             candidacies: 0,
-            roll: None,
+            recovery_election: None,
             lost: Vec::new(),
             accepts_loss: false,
         }
@@ -60,28 +60,28 @@ impl Replica {
             return self.campaign.at;
         }
         if self.members.version == 0 {
-            return self.poll_orphan(now);
+            return self.poll_empty_replica(now);
         }
-        if now >= self.campaign.presence_at {
-            self.campaign.presence_at = now + self.host.settings.heartbeat * 2;
+        if now >= self.campaign.status_at {
+            self.campaign.status_at = now + self.host.settings.heartbeat * 2;
             self.announce(true);
-            self.call_roll();
+            self.ask_for_recovery_votes();
         }
         if now >= self.campaign.at {
-            // A copy that is still replaying or flushing would make a slow leader, and may know too old a membership.
-            if !self.is_ready_to_stand() {
-                return self.campaign.presence_at;
+            // A replica that is still replaying or flushing would make a slow leader, and may know too old a membership.
+            if !self.is_ready_to_campaign() {
+                return self.campaign.status_at;
             }
-            self.stand(now);
+            self.start_campaign(now);
         }
-        self.campaign.at.min(self.campaign.presence_at)
+        self.campaign.at.min(self.campaign.status_at)
     }
 
-    /// A copy that knows no members can't ask whether it is still wanted. It goes only if it already counts as a lost
+    /// A replica that knows no members can't ask whether it is still wanted. It goes only if it already counts as a lost
     /// disk: a voter that was cut off during a snapshot still has a vote that the group may need.
-    fn poll_orphan(&mut self, now: Moment) -> Moment {
-        let due = self.heard + self.host.settings.orphan_timeout;
-        if self.contents == Contents::Damaged || self.standing != Standing::KnownStale {
+    fn poll_empty_replica(&mut self, now: Moment) -> Moment {
+        let due = self.heard + self.host.settings.empty_replica_timeout;
+        if self.contents == Contents::Damaged || self.recovery_status != RecoveryStatus::Stale {
             return Moment::NEVER;
         } else if now < due {
             return due;
@@ -90,20 +90,20 @@ impl Replica {
         Moment::NEVER
     }
 
-    pub(super) fn is_ready_to_stand(&self) -> bool {
+    pub(super) fn is_ready_to_campaign(&self) -> bool {
         self.members.voters.contains(&self.host.node)
             && self.applied() == self.committed()
             && self.writer.flushed == self.log().last().index
             && self.writer.busy_since().is_none()
     }
 
-    fn stand(&mut self, now: Moment) {
+    fn start_campaign(&mut self, now: Moment) {
         // The first tries are quick, since the others may only be a moment later in giving up on the leader.
         let timeout = self.host.settings.election_timeout;
         let pause = (timeout / 32 * (1 << self.campaign.tries.min(5))).min(timeout / 2);
         self.campaign.at = now + pause + self.jitter(pause);
         self.campaign.tries += 1;
-        if !self.try_roll_call(now) && self.may_vote_for(self.log().last()) {
+        if !self.try_recovery_election(now) && self.may_vote_for(self.log().last()) {
             self.step(now, RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() });
         }
     }
@@ -140,7 +140,7 @@ impl Replica {
         self.raft.leader_id = raft::INVALID_ID;
     }
 
-    /// How long this copy lets others go first, when all learn at once that they need a leader.
+    /// How long this replica lets others go first, when all learn at once that they need a leader.
     pub(super) fn stagger(&self) -> Duration {
         let ahead = self.members.voters.iter().filter(|&&node| node < self.host.node && Some(node) != self.leader());
         self.host.settings.election_timeout / 50 * ahead.count() as u32
@@ -148,12 +148,12 @@ impl Replica {
 
     /// What `raft` does not know to check, of a candidate with this last entry.
     fn may_vote_for(&self, last: Position) -> bool {
-        self.standing == Standing::Voter && last >= self.least_candidate
+        self.recovery_status == RecoveryStatus::Trusted && last >= self.least_candidate
     }
 
     pub(super) fn handle_ask_vote(&mut self, now: Moment, from: NodeId, term: u64, kind: Ballot, last: Position) {
         if !self.may_vote_for(last) {
-            return self.send_presence(from, false);
+            return self.send_status(from, false);
         }
         if !self.has_living_leader(now) {
             self.raft.leader_id = raft::INVALID_ID;
@@ -166,7 +166,7 @@ impl Replica {
 
     pub(super) fn handle_vote(&mut self, now: Moment, from: NodeId, term: u64, pre: bool, granted: bool) {
         // A pre-vote granted for some other term answers an earlier question.
-        if self.campaign.roll.is_some() || term == 0 || pre && granted && term != self.raft.term + 1 {
+        if self.campaign.recovery_election.is_some() || term == 0 || pre && granted && term != self.raft.term + 1 {
             return;
         }
         let msg_type = if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
@@ -186,35 +186,35 @@ impl Replica {
             self.allow_time_for_votes(now);
         }
         for message in std::mem::take(&mut self.raft.msgs) {
-            self.post_election_message(now, &message);
+            self.send_election_message(now, &message);
         }
     }
 
-    fn post_election_message(&mut self, now: Moment, message: &RaftMessage) {
+    fn send_election_message(&mut self, now: Moment, message: &RaftMessage) {
         let (to, term, granted) = (NodeId(message.to), message.term, !message.reject);
         let last = Position { term: message.log_term, index: message.index };
         match message.msg_type {
-            MessageType::MsgRequestPreVote => self.post.send(to, term, Body::AskVote { kind: Ballot::Pre, last }),
+            MessageType::MsgRequestPreVote => self.outbox.send(to, term, Body::AskVote { kind: Ballot::Pre, last }),
             MessageType::MsgRequestVote => {
                 let kind = if message.context == TRANSFER_CONTEXT { Ballot::Transfer } else { Ballot::Ordinary };
-                self.post.send_after_flush(to, term, Body::AskVote { kind, last });
+                self.outbox.send_after_flush(to, term, Body::AskVote { kind, last });
             }
             MessageType::MsgRequestPreVoteResponse => {
-                self.post.send(to, term, Body::Vote { pre: true, granted });
+                self.outbox.send(to, term, Body::Vote { pre: true, granted });
                 if granted {
                     self.make_way_for(now, to);
                 }
             }
             MessageType::MsgRequestVoteResponse if granted => {
                 self.postpone_election(now);
-                self.post.send_after_flush(to, term, Body::Vote { pre: false, granted });
+                self.outbox.send_after_flush(to, term, Body::Vote { pre: false, granted });
             }
-            MessageType::MsgRequestVoteResponse => self.post.send(to, term, Body::Vote { pre: false, granted }),
+            MessageType::MsgRequestVoteResponse => self.outbox.send(to, term, Body::Vote { pre: false, granted }),
             _ => {}
         }
     }
 
-    /// Avoids a split vote with a copy that has just been granted a pre-vote.
+    /// Avoids a split vote with a replica that has just been granted a pre-vote.
     fn make_way_for(&mut self, now: Moment, rival: NodeId) {
         if self.raft.state == StateRole::PreCandidate && rival < self.host.node {
             self.become_follower(now, self.raft.term);

@@ -7,18 +7,18 @@ use super::Replica;
 use crate::log::{Position, outline};
 use crate::message::{Ack, Append, Body};
 use crate::saved::Contents;
-use crate::{LogEntry, Standing};
+use crate::{LogEntry, RecoveryStatus};
 
-/// A copy's dealings with the leader of one term. A new term starts afresh, which is what ends an admission.
+/// A replica's dealings with the leader of one term. A new term starts afresh, which is what ends a rejoin grant.
 pub(super) struct Following {
     pub(super) term: u64,
-    /// The entry that a silent copy was admitted for.
-    pub(super) admission: Option<u64>,
+    /// The entry that a recovering replica was admitted for.
+    pub(super) rejoin_grant: Option<u64>,
     /// The log is known to agree with the leader's up to here.
     pub(super) agreed: u64,
     pub(super) owes_ack: bool,
-    /// The nonce of the candidate whose roll call this copy granted, in this life.
-    pub(super) granted_roll: Option<u64>,
+    /// The generation id of the candidate whose recovery election this replica granted, in this generation.
+    pub(super) recovery_vote_for: Option<u64>,
     acknowledged: u64,
     acknowledged_at: Moment,
 }
@@ -27,10 +27,10 @@ impl Following {
     pub(super) fn new(term: u64) -> Self {
         Self {
             term,
-            admission: None,
+            rejoin_grant: None,
             agreed: 0,
             owes_ack: false,
-            granted_roll: None,
+            recovery_vote_for: None,
             acknowledged: 0,
             acknowledged_at: Moment(0),
         }
@@ -38,7 +38,7 @@ impl Following {
 }
 
 impl Replica {
-    /// Accepts the sender as the leader of `term`, which is at least this copy's.
+    /// Accepts the sender as the leader of `term`, which is at least this replica's.
     pub(super) fn follow(&mut self, now: Moment, leader: NodeId, term: u64) {
         if term > self.raft.term || self.raft.state != StateRole::Follower {
             self.become_follower(now, term);
@@ -48,15 +48,15 @@ impl Replica {
     }
 
     pub(super) fn may_acknowledge(&self) -> bool {
-        self.standing == Standing::Voter || self.following.admission.is_some()
+        self.recovery_status == RecoveryStatus::Trusted || self.following.rejoin_grant.is_some()
     }
 
     pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: u64, append: Append) {
         self.follow(now, from, term);
         self.settled_version = self.settled_version.max(append.settled_version);
-        if let Some(index) = append.admission.filter(|_| !self.may_acknowledge()) {
-            self.following.admission = Some(index);
-            self.admitted_at = index;
+        if let Some(index) = append.rejoin_grant.filter(|_| !self.may_acknowledge()) {
+            self.following.rejoin_grant = Some(index);
+            self.rejoined_at = index;
             // Whatever vote it may have forgotten in this term, it casts no other.
             self.raft.vote = from.0;
             if self.contents == Contents::Damaged {
@@ -64,7 +64,7 @@ impl Replica {
             }
         }
         if !self.may_acknowledge() {
-            self.send_presence(from, false);
+            self.send_status(from, false);
         } else if self.contents == Contents::Whole {
             self.take_entries(now, from, append);
         } else if append.previous.index > 0 {
@@ -106,15 +106,15 @@ impl Replica {
         following.owes_ack |= is_heartbeat || first_new == 0 || is_overdue;
     }
 
-    /// An admitted copy is no longer stale once it holds the entry that it was admitted for, and votes once that is
-    /// committed. The new standing is written together with the entry, or after it.
-    pub(super) fn improve_standing(&mut self) {
-        if let Some(index) = self.following.admission.filter(|index| self.following.agreed >= *index) {
-            let earned = if self.committed() >= index { Standing::Voter } else { Standing::Unproven };
-            if self.standing == Standing::KnownStale {
+    /// An admitted replica is no longer stale once it holds the entry that it was admitted for, and votes once that is
+    /// committed. The new recovery status is written together with the entry, or after it.
+    pub(super) fn improve_recovery_status(&mut self) {
+        if let Some(index) = self.following.rejoin_grant.filter(|index| self.following.agreed >= *index) {
+            let earned = if self.committed() >= index { RecoveryStatus::Trusted } else { RecoveryStatus::Unverified };
+            if self.recovery_status == RecoveryStatus::Stale {
                 self.writer.note_recovery();
             }
-            self.standing = self.standing.min(earned);
+            self.recovery_status = self.recovery_status.min(earned);
         }
     }
 

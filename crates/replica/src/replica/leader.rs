@@ -1,4 +1,4 @@
-//! Leading: sending entries, counting acknowledgements, admitting silent copies, and knowing when to stop.
+//! Leading: sending entries, counting acknowledgements, admitting recovering replicas, and knowing when to stop.
 
 use std::time::Duration;
 
@@ -7,12 +7,12 @@ use loom_units::{Moment, NodeId};
 use raft::eraftpb::Entry;
 
 use super::Replica;
-use super::laziness::Laziness;
-use super::peer::{Admission, Peer};
+use super::peer::{Peer, Rejoin};
+use super::thrifty::Thrifty;
 use super::transfer::Transfer;
 use crate::log::{ENTRY_OVERHEAD_BYTES, Position};
 use crate::message::{Ack, Append, Body};
-use crate::{DiskError, LogEntry, Standing};
+use crate::{DiskError, LogEntry, RecoveryStatus};
 
 /// A leader whose own flush has taken this many election timeouts, while others commit, hands over.
 const STUCK_DISK_TIMEOUTS: u32 = 6;
@@ -22,19 +22,19 @@ pub(super) struct Lead {
     /// The first entry of the term.
     pub(super) first_index: u64,
     pub(super) peers: Vec<Peer>,
-    /// The copies that the roll call named, this one too, until all of them hold the first entry.
+    /// The replicas that the recovery election named, this one too, until all of them hold the first entry.
     pub(super) named: Vec<NodeId>,
     /// The last entry of this term that changes the membership.
     pub(super) change_index: u64,
-    /// Removed copies that have not been told.
+    /// Removed replicas that have not been told.
     pub(super) dismissed: Vec<NodeId>,
     pub(super) transfer: Option<Transfer>,
     /// What was committed at the last tick but one, and at the last. A follower that holds the former keeps up.
     pub(super) recent_commits: [u64; 2],
     pub(super) snapshots_begun: u64,
-    /// How many copies were healthy at the last tick.
+    /// How many replicas were healthy at the last tick.
     pub(super) healthy: usize,
-    laziness: Laziness,
+    thrifty: Thrifty,
     tick_at: Moment,
 }
 
@@ -49,19 +49,19 @@ impl Lead {
 }
 
 impl Replica {
-    /// `raft` has just made this copy leader and added an empty entry; by a roll call if any copies are `named`.
+    /// `raft` has just made this replica leader and added an empty entry; by a recovery election if any replicas are `named`.
     pub(super) fn take_lead(&mut self, now: Moment, named: Vec<NodeId>) {
         let first_index = self.adopt_own_entry(Bytes::new());
-        tracing::info!(shard = ?self.shard, term = self.raft.term, by_roll_call = !named.is_empty(), "leading");
+        tracing::info!(shard = ?self.shard, term = self.raft.term, by_recovery_election = !named.is_empty(), "leading");
         self.counters.elections += 1;
         self.trust_leader(now);
         let others = self.members.all().filter(|node| *node != self.host.node);
         let mut peers: Vec<_> = others.map(|node| Peer::new(now, node, first_index)).collect();
         for peer in peers.iter_mut().filter(|peer| named.contains(&peer.node)) {
-            peer.admission = Admission::Granted(first_index);
+            peer.rejoin = Rejoin::Granted(first_index);
         }
         if !named.is_empty() {
-            self.following.admission = Some(first_index);
+            self.following.rejoin_grant = Some(first_index);
             self.following.agreed = first_index;
         }
         self.lead = Some(Lead {
@@ -74,14 +74,14 @@ impl Replica {
             recent_commits: [first_index; 2],
             snapshots_begun: 0,
             healthy: 0,
-            laziness: Laziness::new(first_index),
+            thrifty: Thrifty::new(first_index),
             tick_at: self.next_tick(now),
         });
     }
 
-    /// How long its entries have lately taken to commit, if this copy leads.
+    /// How long its entries have lately taken to commit, if this replica leads.
     pub fn commit_time(&self) -> Option<Duration> {
-        self.lead.as_ref().map(|lead| lead.laziness.usual)
+        self.lead.as_ref().map(|lead| lead.thrifty.usual)
     }
 
     pub(super) fn append_own(&mut self, data: Bytes) -> u64 {
@@ -106,27 +106,30 @@ impl Replica {
         }
     }
 
-    /// Starts the admission of a silent copy. Committing a fresh entry without it proves that this leader was still
-    /// current after the copy restarted, and so holds all that the copy may have acknowledged and forgotten.
-    pub(super) fn bar_if_silent(&mut self, node: NodeId) {
-        let is_silent = self.post.standing_of(node).is_some_and(|standing| standing != Standing::Voter);
+    /// Starts the rejoin grant of a recovering replica. Committing a fresh entry without it proves that this leader was still
+    /// current after the replica restarted, and so holds all that the replica may have acknowledged and forgotten.
+    pub(super) fn fence_if_recovering(&mut self, node: NodeId) {
+        let is_recovering = self
+            .outbox
+            .recovery_status_of(node)
+            .is_some_and(|recovery_status| recovery_status != RecoveryStatus::Trusted);
         let fresh_index = self.log().last().index + 1;
         let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(node)) else { return };
-        if is_silent && peer.admission == Admission::Unneeded {
+        if is_recovering && peer.rejoin == Rejoin::Unneeded {
             peer.restart(fresh_index);
             peer.owes_heartbeat = false;
-            peer.admission = Admission::Barred(fresh_index);
+            peer.rejoin = Rejoin::Fenced(fresh_index);
             self.append_own(Bytes::new());
-        } else if !is_silent && peer.is_barred() {
-            peer.admission = Admission::Unneeded;
+        } else if !is_recovering && peer.is_fenced() {
+            peer.rejoin = Rejoin::Unneeded;
         }
     }
 
     pub(super) fn handle_ack(&mut self, now: Moment, from: NodeId, ack: Ack) {
-        self.bar_if_silent(from);
+        self.fence_if_recovering(from);
         let last_index = self.log().last().index;
         let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
-        if let Some(peer) = peer.filter(|peer| !peer.is_barred() && ack.agreed <= last_index) {
+        if let Some(peer) = peer.filter(|peer| !peer.is_fenced() && ack.agreed <= last_index) {
             peer.note_ack(now, ack);
         }
     }
@@ -135,14 +138,14 @@ impl Replica {
         let is_shorter_by_snapshot = hint.index == 0 && self.has_long_history();
         let log = &self.raft.raft_log.store;
         let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
-        // A barred copy must not count as answering, or a leader that can admit nobody would never make way.
-        let Some(peer) = peer.filter(|peer| !peer.is_barred()) else { return };
+        // A fenced replica must not count as answering, or a leader that can admit nobody would never make way.
+        let Some(peer) = peer.filter(|peer| !peer.is_fenced()) else { return };
         peer.answered = now;
         let is_current = if peer.is_probing { previous == peer.next - 1 } else { previous < peer.next };
         if !is_current || previous <= peer.matched || peer.snapshot.is_some() {
             return;
         }
-        if previous <= log.floor() || is_shorter_by_snapshot {
+        if previous <= log.compaction_index() || is_shorter_by_snapshot {
             self.begin_snapshot(now, from);
         } else {
             peer.probe(log.last_possible_match(hint).clamp(peer.matched, previous - 1));
@@ -170,7 +173,7 @@ impl Replica {
         lead.named.clear();
         let committed = self.raft.raft_log.committed;
         if committed > before {
-            lead.laziness.note_commit(now, committed, &mut lead.peers, &self.members);
+            lead.thrifty.note_commit(now, committed, &mut lead.peers, &self.members);
         }
     }
 
@@ -184,14 +187,14 @@ impl Replica {
         let (replication, committed) = (self.host.settings.replication, self.committed());
         let Some(mut lead) = self.lead.take() else { return Moment::NEVER };
         let last_index = self.log().last().index;
-        lead.laziness.note_entries(now, last_index, committed);
-        if now >= lead.laziness.late_at(replication, committed) {
-            lead.laziness.race(last_index);
-            self.counters.early_releases += 1;
+        lead.thrifty.note_entries(now, last_index, committed);
+        if now >= lead.thrifty.late_at(replication, committed) {
+            lead.thrifty.broadcast(last_index);
+            self.counters.broadcasts += 1;
         }
-        let hold = if lead.transfer.is_some() { Duration::ZERO } else { lead.laziness.hold(replication, committed) };
-        let deadline = lead.tick_at.min(lead.laziness.late_at(replication, committed));
-        let fed = lead.peers.iter_mut().try_fold(deadline, |due, peer| Ok(due.min(self.feed(now, peer, hold)?)));
+        let delay = if lead.transfer.is_some() { Duration::ZERO } else { lead.thrifty.delay(replication, committed) };
+        let deadline = lead.tick_at.min(lead.thrifty.late_at(replication, committed));
+        let fed = lead.peers.iter_mut().try_fold(deadline, |due, peer| Ok(due.min(self.feed(now, peer, delay)?)));
         self.lead = Some(lead);
         fed.unwrap_or_else(|error| self.note_failed_read(now, &error))
     }
@@ -219,7 +222,7 @@ impl Replica {
         let answers = |node: &NodeId| lead.peer(*node).is_none_or(|peer| now - peer.answered < timeout * 8 / 5);
         let has_quorum = self.members.voters.iter().filter(|node| answers(node)).count() >= self.members.quorum();
         if !has_quorum || !lead.named.iter().all(answers) {
-            tracing::warn!(shard = ?self.shard, "too few copies answer");
+            tracing::warn!(shard = ?self.shard, "too few replicas answer");
             self.resign(now);
         } else if committed > self.writer.flushed
             && self.writer.busy_since().is_some_and(|since| now - since > timeout * STUCK_DISK_TIMEOUTS)
@@ -230,22 +233,22 @@ impl Replica {
     }
 
     /// Sends one follower what is due, and returns when more will be.
-    fn feed(&mut self, now: Moment, peer: &mut Peer, hold: Duration) -> Result<Moment, DiskError> {
-        if let Admission::Barred(index) = peer.admission
+    fn feed(&mut self, now: Moment, peer: &mut Peer, delay: Duration) -> Result<Moment, DiskError> {
+        if let Rejoin::Fenced(index) = peer.rejoin
             && self.applied() >= index
         {
-            peer.admission = Admission::Granted(index);
+            peer.rejoin = Rejoin::Granted(index);
             peer.owes_heartbeat = true;
         }
-        if peer.next <= self.log().floor() {
+        if peer.next <= self.log().compaction_index() {
             peer.snapshot = None;
-            peer.probe(self.log().floor());
+            peer.probe(self.log().compaction_index());
         }
         let mut due = self.send_chunk(now, peer)?;
         let last_index = self.log().last().index;
         let (window_bytes, message_bytes) = (self.host.settings.window_bytes, self.host.settings.message_bytes);
         while peer.next <= last_index && peer.takes_entries(window_bytes) {
-            let release = *peer.waiting_since.get_or_insert(now) + hold;
+            let release = *peer.waiting_since.get_or_insert(now) + delay;
             let fills_message = self.log().bytes_after(peer.next - 1).is_none_or(|bytes| bytes >= message_bytes);
             if !(peer.is_eager || peer.owes_heartbeat || fills_message || now >= release) {
                 due = due.min(release);
@@ -277,7 +280,7 @@ impl Replica {
             entries: entries.into_iter().map(|entry| (entry.term, entry.data)).collect(),
             committed: self.committed(),
             settled_version: self.settled_version,
-            admission: if let Admission::Granted(index) = peer.admission { Some(index) } else { None },
+            rejoin_grant: if let Rejoin::Granted(index) = peer.rejoin { Some(index) } else { None },
         };
         self.send(peer.node, Body::Append(append));
     }

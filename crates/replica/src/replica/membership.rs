@@ -1,4 +1,4 @@
-//! Adding, removing and replacing copies, one voter at a time.
+//! Adding, removing and replacing replicas, one voter at a time.
 //!
 //! A replacement goes from five voters to five and a learner, to six, to five. A commit needs three, three, four and
 //! three disks. Each step is an entry that holds the whole membership and what is still to do, so any leader can carry
@@ -10,50 +10,50 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use super::Replica;
 use super::peer::Peer;
 use crate::message::Body;
-use crate::{Members, Refusal, payload};
+use crate::{CommandError, Members, payload};
 
 impl Replica {
     /// Adds `new` as a learner, makes it a voter once it has caught up, then removes `old`. Later leaders carry it on.
-    pub fn replace_copy(&mut self, old: NodeId, new: NodeId) -> Result<(), Refusal> {
+    pub fn replace_replica(&mut self, old: NodeId, new: NodeId) -> Result<(), CommandError> {
         self.add_learner(new, Some(old))
     }
 
     /// Adds a learner, and makes it a voter once it has caught up.
-    pub fn add_copy(&mut self, new: NodeId) -> Result<(), Refusal> {
+    pub fn add_replica(&mut self, new: NodeId) -> Result<(), CommandError> {
         self.add_learner(new, None)
     }
 
     /// Removes a voter; or the learner, which calls off its addition or replacement.
-    pub fn remove_copy(&mut self, old: NodeId) -> Result<(), Refusal> {
+    pub fn remove_replica(&mut self, old: NodeId) -> Result<(), CommandError> {
         self.check_may_change()?;
         let leaving = match self.members.learner {
             Some(learner) if learner == old => None,
-            Some(_) => return Err(Refusal::Busy),
+            Some(_) => return Err(CommandError::Busy),
             None if !self.members.voters.contains(&old) || self.members.voters.len() == 1 => {
-                return Err(Refusal::WrongMembers);
+                return Err(CommandError::WrongMembers);
             }
-            None if !self.can_do_without(self.heard, old) => return Err(Refusal::Unhealthy),
+            None if !self.can_do_without(self.heard, old) => return Err(CommandError::Unhealthy),
             None => Some(old),
         };
         self.propose_members(&Members { learner: None, leaving, ..self.members.clone() });
         Ok(())
     }
 
-    fn add_learner(&mut self, new: NodeId, leaving: Option<NodeId>) -> Result<(), Refusal> {
+    fn add_learner(&mut self, new: NodeId, leaving: Option<NodeId>) -> Result<(), CommandError> {
         self.check_may_change()?;
         if self.is_changing() {
-            return Err(Refusal::Busy);
+            return Err(CommandError::Busy);
         }
         if new.0 == 0 || self.members.contains(new) || leaving.is_some_and(|old| !self.members.contains(old)) {
-            return Err(Refusal::WrongMembers);
+            return Err(CommandError::WrongMembers);
         }
         self.propose_members(&Members { learner: Some(new), leaving, ..self.members.clone() });
         Ok(())
     }
 
-    fn check_may_change(&self) -> Result<(), Refusal> {
-        self.serving_term().ok_or(Refusal::NotServing)?;
-        if self.is_transferring() || self.has_unapplied_change() { Err(Refusal::Busy) } else { Ok(()) }
+    fn check_may_change(&self) -> Result<(), CommandError> {
+        self.serving_term().ok_or(CommandError::NotServing)?;
+        if self.is_transferring() || self.has_unapplied_change() { Err(CommandError::Busy) } else { Ok(()) }
     }
 
     fn has_unapplied_change(&self) -> bool {
@@ -104,8 +104,8 @@ impl Replica {
             if old != self.host.node {
                 next.voters.retain(|node| *node != old);
                 self.propose_members(&next);
-            } else if let Err(refusal) = self.transfer_leadership(now, None) {
-                tracing::debug!(shard = ?self.shard, %refusal, "this copy can't leave yet");
+            } else if let Err(error) = self.transfer_leadership(now, None) {
+                tracing::debug!(shard = ?self.shard, %error, "this replica can't leave yet");
             }
         }
     }
@@ -134,7 +134,7 @@ impl Replica {
         lead.peers.iter_mut().for_each(|peer| peer.owes_heartbeat = true);
     }
 
-    /// Not before every voter holds the change. Until then some may still count on the removed copy, and its erasure
+    /// Not before every voter holds the change. Until then some may still count on the removed replica, and its erasure
     /// would be one more lost disk to them.
     pub(super) fn tell_if_removed(&mut self, node: NodeId) {
         if !self.members.contains(node) && self.settled_version >= self.members.version {
@@ -143,14 +143,14 @@ impl Replica {
     }
 
     pub(super) fn handle_removed(&mut self, now: Moment, version: u64) {
-        // A membership from before this copy joined leaves it out too. Replay may yet show that it joined again.
+        // A membership from before this replica joined leaves it out too. Replay may yet show that it joined again.
         let is_replaying = self.applied() < self.committed() && self.committed() > version;
-        // A roll call admits every voter, also one whose removal is in the log and commits with that very admission.
+        // A recovery election admits every voter, also one whose removal is in the log and commits with that very rejoin grant.
         let sees_it_too = version == self.members.version
-            && self.applied() >= self.admitted_at
+            && self.applied() >= self.rejoined_at
             && !self.members.contains(self.host.node);
-        if version >= self.members.version && (version > self.admitted_at || sees_it_too) && !is_replaying {
-            tracing::info!(shard = ?self.shard, "this copy was removed from its group");
+        if version >= self.members.version && (version > self.rejoined_at || sees_it_too) && !is_replaying {
+            tracing::info!(shard = ?self.shard, "this replica was removed from its group");
             self.destroy_at(now);
         }
     }

@@ -1,23 +1,23 @@
-//! The copy itself: its interface, and the order in which its parts take their turns.
+//! The replica itself: its interface, and the order in which its parts take their turns.
 //!
 //! `raft` decides votes, log conflicts and commits. It is never ticked: every timeout here is a deadline, so an idle
-//! copy sleeps and a seed reproduces a run.
+//! replica sleeps and a seed reproduces a run.
 
 mod checkpoint;
 mod election;
 mod follower;
-mod laziness;
 mod leader;
 mod membership;
 mod peer;
 mod rebuild;
+mod recovery_election;
 mod report;
-mod roll_call;
 mod scrub;
 mod snapshot;
 mod start;
 #[cfg(test)]
 mod tests;
+mod thrifty;
 mod transfer;
 mod writer;
 
@@ -30,16 +30,16 @@ use self::checkpoint::Checkpoints;
 use self::election::Campaign;
 use self::follower::Following;
 use self::leader::Lead;
-use self::rebuild::{Incoming, Life};
+use self::rebuild::{Incoming, Lifecycle};
 use self::scrub::Scrub;
 use self::writer::Writer;
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body, Message};
-use crate::post::Post;
+use crate::outbox::Outbox;
 use crate::saved::Contents;
-use crate::{Counters, DiskError, Host, Members, Pages, Refusal, Standing, payload};
+use crate::{CommandError, Counters, DiskError, Host, Members, Pages, RecoveryStatus, payload};
 
-/// One copy of a shard.
+/// One replica of a shard.
 ///
 /// Call any `handle_*` methods and commands, then [`Self::poll`], then look at [`Self::serving_term`] and
 /// [`Self::applied`].
@@ -47,10 +47,10 @@ pub struct Replica {
     host: Host,
     shard: ShardId,
     random: Random,
-    life: Life,
+    lifecycle: Lifecycle,
     raft: Raft<Log>,
     writer: Writer,
-    post: Post,
+    outbox: Outbox,
     pages: Pages,
     checkpoints: Checkpoints,
     scrub: Scrub,
@@ -58,17 +58,17 @@ pub struct Replica {
     members: Members,
     /// The last membership that all of its voters are known to hold.
     settled_version: u64,
-    standing: Standing,
+    recovery_status: RecoveryStatus,
     contents: Contents,
-    admitted_at: u64,
-    /// See [`crate::saved::Promises::least_candidate`].
+    rejoined_at: u64,
+    /// See [`crate::saved::HardState::least_candidate`].
     least_candidate: Position,
     campaign: Campaign,
     /// What holds for the current term only.
     following: Following,
     lead: Option<Lead>,
     incoming: Option<Incoming>,
-    /// When any other copy was last heard from.
+    /// When any other replica was last heard from.
     heard: Moment,
     /// Reused for compression, both ways.
     scratch: Vec<u8>,
@@ -76,42 +76,50 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// A message from another copy.
+    /// A message from another replica.
     pub fn handle_message(&mut self, now: Moment, from: NodeId, message: Message) {
-        // A copy that can't write keeps quiet, and so is treated like a dead one until it can.
-        if self.life != Life::Running || self.writer.trouble().is_some() || from == self.host.node || from.0 == 0 {
+        // A replica that can't write keeps quiet, and so is treated like a dead one until it can.
+        if self.lifecycle != Lifecycle::Running
+            || self.writer.trouble().is_some()
+            || from == self.host.node
+            || from.0 == 0
+        {
             return;
         }
         self.heard = now;
-        if self.post.hear(now, from, &message, &self.members) {
+        if self.outbox.hear(now, from, &message, &self.members) {
             self.note_restart(now, from);
         }
-        let is_for_any_life = matches!(message.body, Body::Presence(_) | Body::AskVote { kind: Ballot::Pre, .. });
+        let is_for_any_generation = matches!(message.body, Body::Status(_) | Body::AskVote { kind: Ballot::Pre, .. });
         let term = message.term;
         match message.body {
-            _ if message.to_nonce != self.post.nonce && !is_for_any_life => self.send_presence(from, false),
-            Body::Presence(presence) => self.handle_presence(now, from, term, &presence),
+            _ if message.to_generation != self.outbox.generation && !is_for_any_generation => {
+                self.send_status(from, false)
+            }
+            Body::Status(status) => self.handle_status(now, from, term, &status),
             Body::AskVote { kind, last } => self.handle_ask_vote(now, from, term, kind, last),
             Body::Vote { pre, granted } => self.handle_vote(now, from, term, pre, granted),
-            Body::RollCall { last, accepts_loss } => self.handle_roll_call(now, from, term, last, accepts_loss),
+            Body::AskRecoveryVote { last, accepts_loss } => {
+                self.handle_ask_recovery_vote(now, from, term, last, accepts_loss)
+            }
             Body::Removed { version } => self.handle_removed(now, version),
-            Body::Append(_) | Body::Chunk(_) if term < self.raft.term => self.send_presence(from, false),
+            Body::Append(_) | Body::Chunk(_) if term < self.raft.term => self.send_status(from, false),
             Body::Append(append) => self.handle_append(now, from, term, append),
             Body::Chunk(chunk) => self.handle_chunk(now, from, term, *chunk),
             _ if term != self.raft.term => {}
             Body::Ack(ack) => self.handle_ack(now, from, ack),
             Body::Mismatch { previous, hint } => self.handle_mismatch(now, from, previous, hint),
             Body::WantChunk { snapshot, number } => self.handle_want_chunk(now, from, snapshot, number),
-            Body::Here => self.handle_here(now, from),
-            Body::TakeOver { nonces } => self.handle_take_over(now, &nonces),
+            Body::RecoveryVote => self.handle_recovery_vote(now, from),
+            Body::TimeoutNow { generations } => self.handle_timeout_now(now, &generations),
         }
     }
 
     /// The node's process is certainly gone.
     pub fn handle_refused(&mut self, now: Moment, node: NodeId) {
-        if let Some(contact) = self.post.contact_mut(node) {
+        if let Some(contact) = self.outbox.contact_mut(node) {
             contact.heard = None;
-            contact.report = None;
+            contact.last_status = None;
         }
         if self.lead.is_none() && self.leader() == Some(node) {
             self.lose_leader(now);
@@ -123,13 +131,13 @@ impl Replica {
         if let Some(reason) = self.pages.take_damage() {
             self.note_damage(now, &reason);
         }
-        if self.life != Life::Running {
+        if self.lifecycle != Lifecycle::Running {
             return Moment::NEVER;
         }
         let mut deadline = self.poll_transfer(now);
         self.advance_commit(now);
         deadline = deadline.min(self.apply_committed(now, self.leader().is_none_or(|leader| leader == self.host.node)));
-        self.improve_standing();
+        self.improve_recovery_status();
         deadline = deadline.min(self.poll_campaign(now));
         self.steer_membership(now);
         deadline = deadline.min(self.poll_lead(now));
@@ -137,16 +145,16 @@ impl Replica {
         self.write(now);
         deadline = deadline.min(self.poll_checkpoints(now));
         self.poll_scrub(now);
-        self.post.deliver(self.standing, out);
+        self.outbox.deliver(self.recovery_status, out);
         if self.is_drained() { now } else { deadline }
     }
 
     /// Appends an encoded `loom_pages::Batch`, which may be empty, and returns its index. It is committed once
     /// [`Self::applied`] reaches that index while [`Self::serving_term`] is unchanged.
-    pub fn propose(&mut self, batch: &[u8]) -> Result<u64, Refusal> {
-        self.serving_term().ok_or(Refusal::NotServing)?;
+    pub fn propose(&mut self, batch: &[u8]) -> Result<u64, CommandError> {
+        self.serving_term().ok_or(CommandError::NotServing)?;
         if self.is_transferring() {
-            return Err(Refusal::Busy);
+            return Err(CommandError::Busy);
         }
         let data = payload::encode_writes(batch, &mut self.scratch);
         Ok(self.append_own(data))
@@ -158,7 +166,7 @@ impl Replica {
         backlog.is_some_and(|bytes| bytes < self.host.settings.backlog_bytes) && !self.is_page_store_behind()
     }
 
-    /// The term, if this copy leads and has applied an entry of that term. Once it ends, a term never serves again.
+    /// The term, if this replica leads and has applied an entry of that term. Once it ends, a term never serves again.
     pub fn serving_term(&self) -> Option<Term> {
         self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| Term(self.raft.term))
     }
@@ -168,12 +176,12 @@ impl Replica {
         self.raft.raft_log.applied
     }
 
-    /// Who leads, as far as this copy knows.
+    /// Who leads, as far as this replica knows.
     pub fn leader(&self) -> Option<NodeId> {
         (self.raft.leader_id != raft::INVALID_ID).then_some(NodeId(self.raft.leader_id))
     }
 
-    /// Whose copy this is.
+    /// Whose replica this is.
     pub fn shard(&self) -> ShardId {
         self.shard
     }
@@ -183,7 +191,7 @@ impl Replica {
         &self.members
     }
 
-    /// A handle that stays good for this copy's life. Only a serving leader's pages are sure to be whole and current.
+    /// A handle that stays good for this replica's generation. Only a serving leader's pages are sure to be whole and current.
     pub fn pages(&self) -> Pages {
         self.pages.clone()
     }
@@ -197,7 +205,7 @@ impl Replica {
     }
 
     fn send(&mut self, to: NodeId, body: Body) {
-        self.post.send(to, self.raft.term, body);
+        self.outbox.send(to, self.raft.term, body);
     }
 
     /// A random duration up to `most`.
@@ -217,7 +225,7 @@ impl Replica {
             self.following = Following::new(self.raft.term);
         }
         if self.raft.state != StateRole::Candidate {
-            self.campaign.roll = None;
+            self.campaign.recovery_election = None;
         }
         match (self.raft.state == StateRole::Leader, self.lead.is_some()) {
             (true, false) => self.take_lead(now, Vec::new()),
@@ -230,16 +238,17 @@ impl Replica {
         }
     }
 
-    /// Another copy has begun a new life, and may hold less than it said.
+    /// Another replica has begun a new generation, and may hold less than it said.
     fn note_restart(&mut self, now: Moment, node: NodeId) {
-        let named_as_candidate = self.campaign.roll.as_ref().is_some_and(|roll| roll.names(node));
+        let named_as_candidate =
+            self.campaign.recovery_election.as_ref().is_some_and(|recovery_election| recovery_election.names(node));
         if named_as_candidate || self.lead.as_ref().is_some_and(|lead| lead.named.contains(&node)) {
             self.become_follower(now, self.raft.term);
         }
         let next = self.log().last().index + 1;
         if let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(node)) {
             peer.restart(next);
-            self.bar_if_silent(node);
+            self.fence_if_recovering(node);
         }
     }
 

@@ -15,7 +15,7 @@ pub(super) struct Peer {
     pub(super) next: u64,
     /// Whether `next` is a guess, to be confirmed by a heartbeat before entries follow.
     pub(super) is_probing: bool,
-    pub(super) admission: Admission,
+    pub(super) rejoin: Rejoin,
     pub(super) snapshot: Option<Outgoing>,
     /// How much of its latest snapshot it was sent, until it has caught up with the log that follows that.
     pub(super) snapshot_bytes: Option<u64>,
@@ -35,11 +35,11 @@ pub(super) struct Peer {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Admission {
+pub(super) enum Rejoin {
     /// It has not been seen silent.
     Unneeded,
-    /// It is silent, and is sent nothing until the entry with this index is committed without it.
-    Barred(u64),
+    /// It is recovering, and is sent nothing until the entry with this index is committed without it.
+    Fenced(u64),
     /// It is admitted for the entry with this index.
     Granted(u64),
 }
@@ -51,7 +51,7 @@ impl Peer {
             matched: 0,
             next,
             is_probing: false,
-            admission: Admission::Unneeded,
+            rejoin: Rejoin::Unneeded,
             snapshot: None,
             snapshot_bytes: None,
             answered: now,
@@ -65,7 +65,7 @@ impl Peer {
         }
     }
 
-    /// Forgets all that it said in an earlier life.
+    /// Forgets all that it said in an earlier generation.
     pub(super) fn restart(&mut self, next: u64) {
         *self = Self::new(self.answered, self.node, next);
         self.probe(next - 1);
@@ -80,12 +80,12 @@ impl Peer {
         self.in_flight_bytes = 0;
     }
 
-    pub(super) fn is_barred(&self) -> bool {
-        matches!(self.admission, Admission::Barred(_))
+    pub(super) fn is_fenced(&self) -> bool {
+        matches!(self.rejoin, Rejoin::Fenced(_))
     }
 
     pub(super) fn takes_entries(&self, window_bytes: usize) -> bool {
-        !self.is_probing && !self.is_barred() && self.in_flight_bytes < window_bytes
+        !self.is_probing && !self.is_fenced() && self.in_flight_bytes < window_bytes
     }
 
     pub(super) fn note_sent(&mut self, last_index: u64, bytes: usize) {

@@ -1,25 +1,25 @@
-//! Giving up a copy's contents: for a snapshot, because they are damaged, or because the copy is no longer wanted.
+//! Giving up a replica's contents: for a snapshot, because they are damaged, or because the replica is no longer wanted.
 //!
-//! The state is first marked `Partial`, then the log is cleared, then the pages. A crash at any point leaves a copy
-//! that starts empty and clears again. Its term, vote and standing are kept: it lacks a committed entry, so the three
-//! disks that committed that entry hold all that this copy gives up; and it goes on voting as if it held that entry.
+//! The state is first marked `Partial`, then the log is cleared, then the pages. A crash at any point leaves a replica
+//! that starts empty and clears again. Its term, vote and recovery status are kept: it lacks a committed entry, so the three
+//! disks that committed that entry hold all that this replica gives up; and it goes on voting as if it held that entry.
 
 use std::sync::Arc;
 
 use loom_pages::Malformed;
 use loom_units::{Moment, NodeId};
 
-use super::writer::{LogTicket, PageTicket};
+use super::writer::{OpenLogJob, OpenPageJob};
 use super::{Following, Replica};
 use crate::log::{Log, Position};
 use crate::message::{Body, Chunk};
+use crate::outbox::Outbox;
 use crate::payload::{self, Payload};
-use crate::post::Post;
 use crate::saved::{self, Checkpoint, Contents};
-use crate::{Changes, LogJob, Members, PageJob, Standing};
+use crate::{Changes, LogJob, Members, PageJob, RecoveryStatus};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Life {
+pub(super) enum Lifecycle {
     Running,
     Destroying,
     Destroyed,
@@ -39,15 +39,15 @@ pub(super) struct Incoming {
 }
 
 impl Replica {
-    /// Whether this copy has been erased from the disk. The lane then drops it.
+    /// Whether this replica has been erased from the disk. The lane then drops it.
     pub fn is_destroyed(&self) -> bool {
-        self.life == Life::Destroyed
+        self.lifecycle == Lifecycle::Destroyed
     }
 
     pub(super) fn destroy_at(&mut self, now: Moment) {
-        if self.life == Life::Running {
-            self.life = Life::Destroying;
-            self.standing = Standing::KnownStale;
+        if self.lifecycle == Lifecycle::Running {
+            self.lifecycle = Lifecycle::Destroying;
+            self.recovery_status = RecoveryStatus::Stale;
             self.become_follower(now, self.raft.term);
             self.clear(now);
         }
@@ -55,26 +55,26 @@ impl Replica {
 
     pub(super) fn note_damage(&mut self, now: Moment, reason: &str) {
         if self.members.voters == [self.host.node] {
-            tracing::error!(shard = ?self.shard, reason, "the only copy of this shard is damaged");
+            tracing::error!(shard = ?self.shard, reason, "the only replica of this shard is damaged");
         } else if self.contents == Contents::Whole {
             self.set_aside(now, reason);
         }
     }
 
-    /// Begins a new life as an empty, silent copy, leaving what is on the disk until a leader admits it.
+    /// Begins a new generation as an empty, recovering replica, leaving what is on the disk until a leader admits it.
     pub(super) fn set_aside(&mut self, now: Moment, reason: &str) {
-        tracing::error!(shard = ?self.shard, reason, "this copy is damaged, and will be rebuilt from the others");
+        tracing::error!(shard = ?self.shard, reason, "this replica is damaged, and will be rebuilt from the others");
         self.become_follower(now, self.raft.term);
-        self.standing = Standing::KnownStale;
+        self.recovery_status = RecoveryStatus::Stale;
         self.following = Following::new(self.raft.term);
-        self.post = Post::new(self.random.next_u64());
+        self.outbox = Outbox::new(self.random.next_u64());
         self.announce(false);
         self.forget_contents(now, Contents::Damaged);
     }
 
     pub(super) fn clear(&mut self, now: Moment) {
         self.forget_contents(now, Contents::Partial);
-        self.submit_log(now, LogJob::Clear, LogTicket::Clear);
+        self.submit_log(now, LogJob::Clear, OpenLogJob::Clear);
     }
 
     fn forget_contents(&mut self, now: Moment, contents: Contents) {
@@ -85,8 +85,8 @@ impl Replica {
     }
 
     pub(super) fn finish_clearing(&mut self, now: Moment) {
-        if self.life == Life::Destroying {
-            self.submit_log(now, LogJob::Remove, LogTicket::Remove);
+        if self.lifecycle == Lifecycle::Destroying {
+            self.submit_log(now, LogJob::Remove, OpenLogJob::Remove);
         } else if let Some(chunk) = self.incoming.as_mut().and_then(|incoming| incoming.waiting.take()) {
             self.store_chunk(now, &chunk);
         } else {
@@ -98,7 +98,7 @@ impl Replica {
     pub(super) fn handle_chunk(&mut self, now: Moment, from: NodeId, term: u64, chunk: Chunk) {
         self.follow(now, from, term);
         if !self.may_acknowledge() {
-            return self.send_presence(from, false);
+            return self.send_status(from, false);
         }
         let (id, base) = ((term, chunk.snapshot), chunk.base.position);
         if base.index <= self.committed() || self.raft.raft_log.match_term(base.index, base.term) {
@@ -129,7 +129,7 @@ impl Replica {
         };
         incoming.storing = Some(chunk.is_last);
         let record = chunk.is_last.then(|| saved::encode(&incoming.base));
-        self.submit_pages(PageJob::Fold { changes: Arc::new(changes), record, paced: false }, PageTicket::Chunk);
+        self.submit_pages(PageJob::Fold { changes: Arc::new(changes), record, paced: false }, OpenPageJob::Chunk);
     }
 
     pub(super) fn finish_chunk(&mut self, now: Moment) {

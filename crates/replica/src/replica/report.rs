@@ -1,30 +1,30 @@
-//! A copy's account of its group, for the cluster layer and for its own decisions about membership.
+//! A replica's account of its group, for the cluster layer and for its own decisions about membership.
 
 use loom_units::{Moment, NodeId, Term};
 
 use super::Replica;
-use crate::{CopyView, Standing, View};
+use crate::{RecoveryStatus, ReplicaView, View};
 
 /// A follower that has not answered for this many heartbeats is not healthy. One that is well answers at least every
 /// third. It must be well short of the time after which a leader resigns, since only a leader's word is passed on.
 const HEARTBEATS_MISSED: f32 = 3.5;
 
 impl Replica {
-    /// How many copies were healthy at the leader's last heartbeat. Unlike [`Self::view`], it costs nothing.
-    pub fn healthy_copies(&self) -> usize {
+    /// How many replicas were healthy at the leader's last heartbeat. Unlike [`Self::view`], it costs nothing.
+    pub fn healthy_replicas(&self) -> usize {
         self.lead.as_ref().map_or(0, |lead| lead.healthy)
     }
 
-    /// What this copy knows of its group.
+    /// What this replica knows of its group.
     pub fn view(&self, now: Moment) -> View {
         View {
             term: Term(self.raft.term),
             leader: self.leader(),
             members: self.members.clone(),
             changing: self.is_changing(),
-            copies: self.members.all().map(|node| self.copy_view(now, node)).collect(),
-            roll_call: self.roll_call_view(now),
-            standing: self.durable_standing(),
+            replicas: self.members.all().map(|node| self.replica_view(now, node)).collect(),
+            recovery_election: self.recovery_election_view(now),
+            recovery_status: self.durable_recovery_status(),
             committed: self.committed(),
             applied: self.applied(),
             checkpointed: self.checkpoints.covered,
@@ -33,42 +33,42 @@ impl Replica {
         }
     }
 
-    /// A copy counts as a lost disk until its disk too says that it has caught up.
-    fn durable_standing(&self) -> Standing {
-        if self.writer.is_recovery_unflushed() { Standing::KnownStale } else { self.standing }
+    /// A replica counts as a lost disk until its disk too says that it has caught up.
+    fn durable_recovery_status(&self) -> RecoveryStatus {
+        if self.writer.is_recovery_unflushed() { RecoveryStatus::Stale } else { self.recovery_status }
     }
 
     pub(super) fn is_healthy(&self, now: Moment, node: NodeId) -> bool {
-        self.copy_view(now, node).healthy
+        self.replica_view(now, node).healthy
     }
 
-    fn copy_view(&self, now: Moment, node: NodeId) -> CopyView {
+    fn replica_view(&self, now: Moment, node: NodeId) -> ReplicaView {
         if node == self.host.node {
-            return CopyView {
+            return ReplicaView {
                 node,
-                nonce: self.post.nonce,
-                standing: Some(self.durable_standing()),
+                generation: self.outbox.generation,
+                recovery_status: Some(self.durable_recovery_status()),
                 reachable: true,
-                healthy: self.durable_standing() == Standing::Voter && self.writer.trouble().is_none(),
+                healthy: self.durable_recovery_status() == RecoveryStatus::Trusted && self.writer.trouble().is_none(),
                 lag: self.committed().saturating_sub(self.writer.flushed),
                 receiving_snapshot: self.incoming.is_some(),
             };
         }
         let is_recent = |then: Moment| now - then < self.host.settings.election_timeout * 2;
-        let standing = self.post.standing_of(node);
-        let reachable = self.post.contact(node).and_then(|contact| contact.heard).is_some_and(is_recent);
+        let recovery_status = self.outbox.recovery_status_of(node);
+        let reachable = self.outbox.contact(node).and_then(|contact| contact.heard).is_some_and(is_recent);
         let peer = self.lead.as_ref().and_then(|lead| lead.peer(node));
         let keeps_up = self.lead.as_ref().zip(peer).is_none_or(|(lead, peer)| {
             now - peer.answered < self.host.settings.heartbeat.mul_f32(HEARTBEATS_MISSED)
                 && peer.snapshot.is_none()
                 && peer.matched >= lead.recent_commits[0]
         });
-        CopyView {
+        ReplicaView {
             node,
-            nonce: self.post.nonce_of(node),
-            standing,
+            generation: self.outbox.generation_of(node),
+            recovery_status,
             reachable,
-            healthy: reachable && standing == Some(Standing::Voter) && keeps_up,
+            healthy: reachable && recovery_status == Some(RecoveryStatus::Trusted) && keeps_up,
             lag: peer.map_or(0, |peer| self.committed().saturating_sub(peer.matched)),
             receiving_snapshot: peer.is_some_and(|peer| peer.snapshot.is_some()),
         }

@@ -67,11 +67,11 @@ impl Replica {
         });
     }
 
-    /// Finds the snapshots that commits wait for: a roll call's, and voters' while too few others take entries.
+    /// Finds the snapshots that commits wait for: a recovery election's, and voters' while too few others take entries.
     pub(super) fn review_snapshots(&mut self, now: Moment) {
         let (Some(lead), voters) = (&mut self.lead, &self.members.voters) else { return };
         let timeout = self.host.settings.election_timeout;
-        let follows = |peer: &Peer| peer.snapshot.is_none() && !peer.is_barred() && now - peer.answered < timeout;
+        let follows = |peer: &Peer| peer.snapshot.is_none() && !peer.is_fenced() && now - peer.answered < timeout;
         let following = voters.iter().filter(|&&node| lead.peer(node).is_none_or(follows)).count();
         let lacks_quorum = following < self.members.quorum();
         for peer in &mut lead.peers {

@@ -1,29 +1,31 @@
-//! The three ways in which a copy starts, and how far it trusts what its disk holds.
+//! The three ways in which a replica starts, and how far it trusts what its disk holds.
 
 use loom_units::{Moment, NodeId, Random, ShardId};
 use raft::Raft;
 
-use super::{Campaign, Checkpoints, Following, Life, Replica, Scrub, Writer};
+use super::{Campaign, Checkpoints, Following, Lifecycle, Replica, Scrub, Writer};
 use crate::log::{Log, Position};
-use crate::post::Post;
-use crate::saved::{self, Checkpoint, Contents, Promises, State};
-use crate::{Counters, DiskError, Host, LogEntry, LogJob, Mark, Members, Pages, SavedCopy, Standing, payload};
+use crate::outbox::Outbox;
+use crate::saved::{self, Checkpoint, Contents, HardState, State};
+use crate::{
+    Counters, DiskError, FlushMark, Host, LogEntry, LogJob, Members, Pages, RecoveryStatus, SavedReplica, payload,
+};
 
 /// The first entry of every log, which lists the founding voters.
 pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 
 impl Replica {
-    /// Starts a copy that the disk holds. `seed` must differ at every call, also across restarts: the nonce comes
-    /// from it. A damaged copy starts as an empty one. It fails, with nothing written, if the disk can't be read now.
-    pub fn open(now: Moment, host: Host, saved: SavedCopy, seed: u64) -> Result<Self, DiskError> {
+    /// Starts a replica that the disk holds. `seed` must differ at every call, also across restarts: the generation id comes
+    /// from it. A damaged replica starts as an empty one. It fails, with nothing written, if the disk can't be read now.
+    pub fn open(now: Moment, host: Host, saved: SavedReplica, seed: u64) -> Result<Self, DiskError> {
         let mut replica = Self::empty(now, host, saved.shard, seed);
         match replica.recover(now, &saved) {
             Ok(()) => {}
             Err(DiskError::Damaged(reason)) => replica.set_aside(now, &reason),
             Err(error @ DiskError::Unavailable(_)) => return Err(error),
         }
-        if replica.standing != Standing::Voter {
-            tracing::warn!(shard = ?saved.shard, standing = ?replica.standing, "this copy is silent until it rejoins");
+        if replica.recovery_status != RecoveryStatus::Trusted {
+            tracing::warn!(shard = ?saved.shard, recovery_status = ?replica.recovery_status, "this replica is recovering until it rejoins");
         }
         // What was read may only have reached the system's cache. Nothing is acknowledged before this is flushed.
         replica.writer.insist();
@@ -31,7 +33,7 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Starts a new shard, on one of its voters. The others make their copies when they hear from it; all must answer.
+    /// Starts a new shard, on one of its voters. The others make their replicas when they hear from it; all must answer.
     pub fn found(now: Moment, host: Host, shard: ShardId, voters: &[NodeId], seed: u64) -> Self {
         let mut members = Members { version: FOUNDING.index, voters: voters.to_vec(), ..Members::default() };
         members.voters.sort_unstable();
@@ -46,22 +48,22 @@ impl Replica {
         replica
     }
 
-    /// Starts a copy that holds nothing, for a message that [`crate::Message::creates_copy`].
+    /// Starts a replica that holds nothing, for a message that [`crate::Message::creates_replica`].
     pub fn empty(now: Moment, host: Host, shard: ShardId, seed: u64) -> Self {
         let mut random = Random(seed);
         let mut replica = Self {
             shard,
-            life: Life::Running,
+            lifecycle: Lifecycle::Running,
             raft: new_raft(host.node, Log::new(host.disk.clone(), shard, Position::default())),
-            writer: Writer::new(Mark { lineage: random.next_u64(), serial: 0 }),
-            post: Post::new(random.next_u64()),
+            writer: Writer::new(FlushMark { lineage: random.next_u64(), serial: 0 }),
+            outbox: Outbox::new(random.next_u64()),
             pages: Pages::new(host.disk.clone(), shard),
             checkpoints: Checkpoints::new(0, &mut random),
             scrub: Scrub::default(),
             members: Members::default(),
-            standing: Promises::NONE.standing,
-            contents: Promises::NONE.contents,
-            admitted_at: 0,
+            recovery_status: HardState::NONE.recovery_status,
+            contents: HardState::NONE.contents,
+            rejoined_at: 0,
             least_candidate: Position::default(),
             settled_version: 0,
             campaign: Campaign::new(now),
@@ -78,19 +80,19 @@ impl Replica {
         replica
     }
 
-    fn recover(&mut self, now: Moment, saved: &SavedCopy) -> Result<(), DiskError> {
+    fn recover(&mut self, now: Moment, saved: &SavedReplica) -> Result<(), DiskError> {
         let damaged = |what: &str| DiskError::Damaged(what.to_owned());
         let state: State = saved::decode(&saved.state).ok_or_else(|| damaged("the log's state is unreadable"))?;
-        self.become_follower(now, state.promises.term);
-        self.raft.vote = state.promises.vote;
-        self.admitted_at = state.promises.admitted_at;
-        self.least_candidate = state.promises.least_candidate;
-        let proof = judge(state.mark, saved.witness);
-        self.standing = state.promises.standing.max(proof);
-        if proof == Standing::Voter {
+        self.become_follower(now, state.hard_state.term);
+        self.raft.vote = state.hard_state.vote;
+        self.rejoined_at = state.hard_state.rejoined_at;
+        self.least_candidate = state.hard_state.least_candidate;
+        let proof = judge(state.mark, saved.guarded_mark);
+        self.recovery_status = state.hard_state.recovery_status.max(proof);
+        if proof == RecoveryStatus::Trusted {
             self.writer = Writer::new(state.mark);
         }
-        match state.promises.contents {
+        match state.hard_state.contents {
             Contents::Whole => {}
             Contents::Damaged => return Err(damaged("found before the restart")),
             Contents::Partial => {
@@ -119,7 +121,7 @@ impl Replica {
         let last_index = log.last().index;
         if is_log_useless || last_index != state.last_index {
             // The log and the page store are from different times, or entries are missing from the end.
-            self.standing = Standing::KnownStale;
+            self.recovery_status = RecoveryStatus::Stale;
         }
         self.restart_from(now, log, checkpoint.members);
         self.become_follower(now, base.term);
@@ -129,15 +131,15 @@ impl Replica {
         } else if saved.entries.as_ref().is_some_and(|stored| *stored.start() <= base.index) {
             self.submit_housekeeping(now, LogJob::Trim(base.index));
         }
-        // Soon, in case every copy has just restarted; a living leader is safe from this behind the pre-vote.
+        // Soon, in case every replica has just restarted; a living leader is safe from this behind the pre-vote.
         self.campaign.at = now + self.host.settings.heartbeat + self.stagger();
         Ok(())
     }
 
-    /// Carries on, in the same term, from a checkpoint at the floor of `log`.
+    /// Carries on, in the same term, from a checkpoint at the compaction index of `log`.
     pub(super) fn restart_from(&mut self, now: Moment, log: Log, members: Members) {
         let (term, vote, leader) = (self.raft.term, self.raft.vote, self.raft.leader_id);
-        self.checkpoints = Checkpoints::new(log.floor(), &mut self.random);
+        self.checkpoints = Checkpoints::new(log.compaction_index(), &mut self.random);
         self.writer.forget_contents(log.last().index);
         self.raft = new_raft(self.host.node, log);
         self.raft.become_follower(term, if leader == self.host.node.0 { raft::INVALID_ID } else { leader });
@@ -152,24 +154,24 @@ impl Replica {
     fn plant_voting(&mut self) {
         #[cfg(feature = "planted")]
         if crate::planted::is_planted(crate::planted::Bug::WipedNodeVotes) && self.contents == Contents::Whole {
-            self.standing = Standing::Voter;
+            self.recovery_status = RecoveryStatus::Trusted;
         }
     }
 }
 
-/// The best standing that the witness allows a log that was found at `mark`.
-fn judge(mark: Mark, witness: Option<Mark>) -> Standing {
-    match witness {
-        None => Standing::Unproven,
-        Some(noted) if noted.lineage == mark.lineage && noted.serial <= mark.serial => Standing::Voter,
-        Some(_) => Standing::KnownStale,
+/// The best recovery status that the rollback guard allows a log that was found at `mark`.
+fn judge(mark: FlushMark, guarded_mark: Option<FlushMark>) -> RecoveryStatus {
+    match guarded_mark {
+        None => RecoveryStatus::Unverified,
+        Some(noted) if noted.lineage == mark.lineage && noted.serial <= mark.serial => RecoveryStatus::Trusted,
+        Some(_) => RecoveryStatus::Stale,
     }
 }
 
 fn new_raft(node: NodeId, log: Log) -> Raft<Log> {
     let config = raft::Config {
         pre_vote: true,
-        // With no ticks, this only makes a copy that has a leader ignore candidates.
+        // With no ticks, this only makes a replica that has a leader ignore candidates.
         check_quorum: true,
         skip_bcast_commit: true,
         ..raft::Config::new(node.0)

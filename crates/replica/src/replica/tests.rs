@@ -1,4 +1,4 @@
-//! The rules that only a late or unlucky message puts to the test, tried on one copy with messages made by hand.
+//! The rules that only a late or unlucky message puts to the test, tried on one replica with messages made by hand.
 //! Whole groups are tested in `tests/group`.
 
 use std::cell::Cell;
@@ -11,9 +11,11 @@ use loom_units::{Moment, NodeId, ShardId};
 use super::Replica;
 use crate::log::Position;
 use crate::message::{Append, Body, Message};
-use crate::saved::{self, Promises, State};
-use crate::{Completion, Disk, DiskError, Host, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
-use crate::{Members, Settings, Standing, payload};
+use crate::saved::{self, HardState, State};
+use crate::{
+    Completion, Disk, DiskError, FlushMark, Host, LogEntry, LogJob, Outcome, PageJob, PageVisitor, SavedReplica,
+};
+use crate::{Members, RecoveryStatus, Settings, payload};
 
 const SHARD: ShardId = ShardId(256);
 const SECOND: u64 = 1_000_000_000;
@@ -23,7 +25,7 @@ const SECOND: u64 = 1_000_000_000;
 struct CountingDisk(Cell<usize>);
 
 impl Disk for CountingDisk {
-    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
+    fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
         Ok(Vec::new())
     }
     fn submit_log(&self, _: ShardId, _: LogJob) {
@@ -39,15 +41,15 @@ impl Disk for CountingDisk {
     fn scan_pages(&self, _: ShardId, _: &[u8], _: &mut PageVisitor<'_>) -> Result<(), DiskError> {
         Ok(())
     }
-    fn read_note(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
+    fn read_metadata(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
         Ok(None)
     }
-    fn write_note(&self, _: &str, _: Vec<u8>) {}
+    fn write_metadata(&self, _: &str, _: Vec<u8>) {}
 }
 
-/// A silent copy on node 1, which has just founded a group of five.
+/// A recovering replica on node 1, which has just founded a group of five.
 struct Bench {
-    copy: Replica,
+    replica: Replica,
     disk: Rc<CountingDisk>,
     now: Moment,
 }
@@ -57,7 +59,7 @@ impl Bench {
         let disk = Rc::new(CountingDisk::default());
         let host = Host { node: NodeId(1), disk: disk.clone(), settings: Settings::default() };
         let mut bench = Self {
-            copy: Replica::found(Moment(0), host, SHARD, &[1, 2, 3, 4, 5].map(NodeId), 1),
+            replica: Replica::found(Moment(0), host, SHARD, &[1, 2, 3, 4, 5].map(NodeId), 1),
             disk,
             now: Moment(0),
         };
@@ -68,29 +70,35 @@ impl Bench {
 
     /// Returns the names of the messages that go to the sender at once.
     fn tell(&mut self, term: u64, body: Body) -> Vec<&'static str> {
-        let message = Message { from_nonce: 7, to_nonce: self.copy.post.nonce, term, standing: Standing::Voter, body };
-        self.copy.handle_message(self.now, NodeId(2), message);
+        let message = Message {
+            from_generation: 7,
+            to_generation: self.replica.outbox.generation,
+            term,
+            recovery_status: RecoveryStatus::Trusted,
+            body,
+        };
+        self.replica.handle_message(self.now, NodeId(2), message);
         self.poll()
     }
 
     fn flush(&mut self) -> Vec<&'static str> {
-        (0..self.disk.0.take()).for_each(|_| self.copy.handle_disk(self.now, Completion::Log(SHARD, Outcome::Done)));
+        (0..self.disk.0.take()).for_each(|_| self.replica.handle_disk(self.now, Completion::Log(SHARD, Outcome::Done)));
         self.poll()
     }
 
     fn poll(&mut self) -> Vec<&'static str> {
         let mut out = Vec::new();
-        self.copy.poll(self.now, &mut out);
+        self.replica.poll(self.now, &mut out);
         out.iter().filter(|(to, _)| *to == NodeId(2)).map(|(_, message)| message.name()).collect()
     }
 
-    fn grants_roll_call(&mut self, term: u64, last: Position) -> bool {
+    fn grants_recovery_vote(&mut self, term: u64, last: Position) -> bool {
         self.now.0 += SECOND;
         assert!(
-            !self.tell(term, Body::RollCall { last, accepts_loss: false }).contains(&"here"),
+            !self.tell(term, Body::AskRecoveryVote { last, accepts_loss: false }).contains(&"recovery-vote"),
             "a vote must be flushed first"
         );
-        self.flush().contains(&"here")
+        self.flush().contains(&"recovery-vote")
     }
 }
 
@@ -98,40 +106,43 @@ fn at(term: u64, index: u64) -> Position {
     Position { term, index }
 }
 
-fn append(previous: Position, terms: &[u64], committed: u64, admission: Option<u64>) -> Body {
+fn append(previous: Position, terms: &[u64], committed: u64, rejoin_grant: Option<u64>) -> Body {
     let entries = terms.iter().map(|term| (*term, Bytes::new())).collect();
-    Body::Append(Append { previous, entries, committed, settled_version: 0, admission })
+    Body::Append(Append { previous, entries, committed, settled_version: 0, rejoin_grant })
 }
 
 #[test]
-fn a_roll_call_is_granted_only_for_a_higher_term_and_a_log_as_good() {
+fn a_recovery_election_is_granted_only_for_a_higher_term_and_a_log_as_good() {
     let mut bench = Bench::new();
     bench.tell(3, append(at(1, 1), &[2, 3], 1, Some(9)));
     bench.flush();
-    assert!(!bench.grants_roll_call(3, at(3, 3)));
-    assert!(!bench.grants_roll_call(4, at(2, 50)));
-    assert!(!bench.grants_roll_call(4, at(3, 2)));
-    assert!(bench.grants_roll_call(4, at(3, 3)));
-    assert!(bench.tell(4, Body::RollCall { last: at(3, 3), accepts_loss: false }).contains(&"here"), "a repeat");
+    assert!(!bench.grants_recovery_vote(3, at(3, 3)));
+    assert!(!bench.grants_recovery_vote(4, at(2, 50)));
+    assert!(!bench.grants_recovery_vote(4, at(3, 2)));
+    assert!(bench.grants_recovery_vote(4, at(3, 3)));
+    assert!(
+        bench.tell(4, Body::AskRecoveryVote { last: at(3, 3), accepts_loss: false }).contains(&"recovery-vote"),
+        "a repeat"
+    );
 }
 
 #[test]
-fn an_admission_ends_with_the_message_that_changes_the_term() {
+fn a_rejoin_grant_ends_with_the_message_that_changes_the_term() {
     let mut bench = Bench::new();
     assert_eq!(bench.tell(2, append(at(1, 1), &[], 1, Some(3))), ["ack"]);
-    assert_eq!(bench.tell(3, append(at(1, 1), &[2, 2, 3], 4, None)), ["presence"]);
-    assert_eq!((bench.flush(), bench.copy.log().last()), (vec![], at(1, 1)));
+    assert_eq!(bench.tell(3, append(at(1, 1), &[2, 2, 3], 4, None)), ["status"]);
+    assert_eq!((bench.flush(), bench.replica.log().last()), (vec![], at(1, 1)));
 }
 
 #[test]
-fn an_admitted_copy_votes_once_it_holds_the_entry_and_knows_it_committed() {
+fn a_rejoining_replica_votes_once_it_holds_the_entry_and_knows_it_committed() {
     let mut bench = Bench::new();
     bench.tell(2, append(at(1, 1), &[2], 1, Some(3)));
-    assert_eq!(bench.copy.standing, Standing::KnownStale);
+    assert_eq!(bench.replica.recovery_status, RecoveryStatus::Stale);
     bench.tell(2, append(at(2, 2), &[2], 2, Some(3)));
-    assert_eq!(bench.copy.standing, Standing::Unproven);
+    assert_eq!(bench.replica.recovery_status, RecoveryStatus::Unverified);
     bench.tell(2, append(at(2, 3), &[], 3, Some(3)));
-    assert_eq!(bench.copy.standing, Standing::Voter);
+    assert_eq!(bench.replica.recovery_status, RecoveryStatus::Trusted);
 }
 
 #[test]
@@ -139,8 +150,8 @@ fn the_flush_of_a_replaced_entry_vouches_for_nothing() {
     let mut bench = Bench::new();
     bench.tell(2, append(at(1, 1), &[2, 2], 1, Some(9)));
     bench.tell(3, append(at(1, 1), &[3, 3], 1, Some(9)));
-    bench.copy.handle_disk(bench.now, Completion::Log(SHARD, Outcome::Done));
-    assert_eq!(bench.copy.writer.flushed, 1);
+    bench.replica.handle_disk(bench.now, Completion::Log(SHARD, Outcome::Done));
+    assert_eq!(bench.replica.writer.flushed, 1);
 }
 
 #[test]
@@ -151,17 +162,23 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
         let mut bench = Bench::new();
         bench.tell(
             2,
-            Body::Append(Append { previous: at(1, 1), entries, committed: 2, settled_version: 0, admission: Some(2) }),
+            Body::Append(Append {
+                previous: at(1, 1),
+                entries,
+                committed: 2,
+                settled_version: 0,
+                rejoin_grant: Some(2),
+            }),
         );
-        assert!(bench.copy.pages().read(b"any").is_err(), "{data:?}");
+        assert!(bench.replica.pages().read(b"any").is_err(), "{data:?}");
     }
 }
 
 /// `postcard` has no field names, so a reordered field would misread old disks and older nodes without any error.
 #[test]
 fn the_formats_stay_as_they_are() {
-    let promises = Promises { term: 3, vote: 4, admitted_at: 5, members_version: 6, ..Promises::NONE };
-    let state = State { mark: Mark { lineage: 1, serial: 2 }, promises, committed: 7, last_index: 8 };
+    let hard_state = HardState { term: 3, vote: 4, rejoined_at: 5, members_version: 6, ..HardState::NONE };
+    let state = State { mark: FlushMark { lineage: 1, serial: 2 }, hard_state, committed: 7, last_index: 8 };
     assert_eq!(saved::encode(&state), [1, 1, 2, 3, 4, 2, 0, 5, 6, 0, 0, 7, 8][..]);
 
     let members = Members { version: 1, voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
@@ -169,7 +186,8 @@ fn the_formats_stay_as_they_are() {
     assert_eq!(saved::encode(&saved::Checkpoint { position: at(8, 9), members }), [1, 8, 9, 1, 1, 2, 1, 3, 0][..]);
 
     let body = append(at(4, 5), &[6], 7, Some(8));
-    let message = Message { from_nonce: 1, to_nonce: 2, term: 3, standing: Standing::Unproven, body };
+    let message =
+        Message { from_generation: 1, to_generation: 2, term: 3, recovery_status: RecoveryStatus::Unverified, body };
     assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8]);
 }
 
@@ -177,7 +195,7 @@ fn the_formats_stay_as_they_are() {
 struct BusyDisk;
 
 impl Disk for BusyDisk {
-    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
+    fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
         Ok(Vec::new())
     }
     fn submit_log(&self, _: ShardId, _: LogJob) {
@@ -195,16 +213,17 @@ impl Disk for BusyDisk {
     fn scan_pages(&self, _: ShardId, _: &[u8], _: &mut PageVisitor<'_>) -> Result<(), DiskError> {
         Ok(())
     }
-    fn read_note(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
+    fn read_metadata(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
         Ok(None)
     }
-    fn write_note(&self, _: &str, _: Vec<u8>) {}
+    fn write_metadata(&self, _: &str, _: Vec<u8>) {}
 }
 
 #[test]
 fn a_failed_read_at_the_start_is_no_damage() {
-    let state = saved::encode(&State { mark: Mark::default(), promises: Promises::NONE, committed: 1, last_index: 1 });
-    let saved = SavedCopy { shard: SHARD, state, entries: Some(1..=1), record: None, witness: None };
+    let state =
+        saved::encode(&State { mark: FlushMark::default(), hard_state: HardState::NONE, committed: 1, last_index: 1 });
+    let saved = SavedReplica { shard: SHARD, state, entries: Some(1..=1), record: None, guarded_mark: None };
     let host = Host { node: NodeId(1), disk: Rc::new(BusyDisk), settings: Settings::default() };
     assert!(matches!(Replica::open(Moment(0), host, saved, 1), Err(DiskError::Unavailable(_))));
 }

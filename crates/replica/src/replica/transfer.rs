@@ -5,7 +5,7 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Replica;
 use crate::message::Body;
-use crate::{Refusal, Standing};
+use crate::{CommandError, RecoveryStatus};
 
 pub(super) struct Transfer {
     to: NodeId,
@@ -18,18 +18,18 @@ impl Replica {
     /// [`Self::is_transferring`] turns false and the term goes on.
     ///
     /// A leader also does this by itself, when it is to be removed or its disk is stuck.
-    pub fn transfer_leadership(&mut self, now: Moment, to: Option<NodeId>) -> Result<(), Refusal> {
-        let lead = self.lead.as_ref().filter(|_| self.serving_term().is_some()).ok_or(Refusal::NotServing)?;
+    pub fn transfer_leadership(&mut self, now: Moment, to: Option<NodeId>) -> Result<(), CommandError> {
+        let lead = self.lead.as_ref().filter(|_| self.serving_term().is_some()).ok_or(CommandError::NotServing)?;
         if lead.transfer.is_some() {
-            return Err(Refusal::Busy);
+            return Err(CommandError::Busy);
         }
         let may_lead = |node: NodeId| self.members.voters.contains(&node) && self.members.leaving != Some(node);
         if to.is_some_and(|node| !may_lead(node) || node == self.host.node) {
-            return Err(Refusal::WrongMembers);
+            return Err(CommandError::WrongMembers);
         }
         let fit = lead.peers.iter().filter(|peer| may_lead(peer.node) && self.is_healthy(now, peer.node));
         let chosen = fit.filter(|peer| to.is_none_or(|node| node == peer.node)).max_by_key(|peer| peer.matched);
-        let to = chosen.ok_or(Refusal::Unhealthy)?.node;
+        let to = chosen.ok_or(CommandError::Unhealthy)?.node;
         if let Some(lead) = &mut self.lead {
             lead.transfer = Some(Transfer { to, give_up_at: now + self.host.settings.election_timeout });
         }
@@ -53,8 +53,8 @@ impl Replica {
     /// Whether a transfer has only its last step left.
     pub(super) fn is_drained(&self) -> bool {
         let last_index = self.log().last().index;
-        let heir = self.lead.as_ref().and_then(|lead| lead.peer(lead.transfer.as_ref()?.to));
-        heir.is_some_and(|peer| peer.matched == last_index) && self.applied() == last_index
+        let transferee = self.lead.as_ref().and_then(|lead| lead.peer(lead.transfer.as_ref()?.to));
+        transferee.is_some_and(|peer| peer.matched == last_index) && self.applied() == last_index
     }
 
     /// Runs before a poll applies anything, so the lane has seen the last entry applied while the term still served.
@@ -63,11 +63,11 @@ impl Replica {
         let Some(lead) = &mut self.lead else { return Moment::NEVER };
         let Some(Transfer { to, give_up_at }) = lead.transfer else { return Moment::NEVER };
         if is_drained {
-            let nonces = lead.peers.iter().map(|peer| (peer.node, self.post.nonce_of(peer.node))).collect();
-            self.send(to, Body::TakeOver { nonces });
+            let generations = lead.peers.iter().map(|peer| (peer.node, self.outbox.generation_of(peer.node))).collect();
+            self.send(to, Body::TimeoutNow { generations });
             self.become_follower(now, self.raft.term);
-            // Asking for presences now would tell the other followers to stand too.
-            self.campaign.presence_at = now + self.host.settings.heartbeat;
+            // Asking for statuses now would tell the other followers to stand too.
+            self.campaign.status_at = now + self.host.settings.heartbeat;
         } else if now >= give_up_at {
             lead.transfer = None;
         } else {
@@ -76,16 +76,16 @@ impl Replica {
         Moment::NEVER
     }
 
-    pub(super) fn handle_take_over(&mut self, now: Moment, nonces: &[(NodeId, u64)]) {
-        if self.lead.is_some() || self.standing != Standing::Voter {
+    pub(super) fn handle_timeout_now(&mut self, now: Moment, generations: &[(NodeId, u64)]) {
+        if self.lead.is_some() || self.recovery_status != RecoveryStatus::Trusted {
             return;
         }
         self.apply_committed(now, true);
         if self.applied() < self.committed() || self.writer.flushed < self.log().last().index {
             return self.lose_leader(now);
         }
-        for &(node, nonce) in nonces.iter().filter(|(node, _)| *node != self.host.node) {
-            self.post.learn_nonce(node, nonce, &self.members);
+        for &(node, generation) in generations.iter().filter(|(node, _)| *node != self.host.node) {
+            self.outbox.learn_generation(node, generation, &self.members);
         }
         self.step(now, RaftMessage { msg_type: MessageType::MsgTimeoutNow, ..RaftMessage::default() });
     }

@@ -1,18 +1,18 @@
-//! A copy's writes in flight, and what each one's completion sets in motion.
+//! A replica's writes in flight, and what each one's completion sets in motion.
 
 use std::collections::VecDeque;
 
 use loom_units::Moment;
 
-use super::{Life, Replica};
-use crate::saved::{self, Promises, State};
-use crate::{Completion, LogEntry, LogJob, Mark, Outcome, PageJob};
+use super::{Lifecycle, Replica};
+use crate::saved::{self, HardState, State};
+use crate::{Completion, FlushMark, LogEntry, LogJob, Outcome, PageJob};
 
 pub(super) struct Writer {
     /// Of the last append submitted.
-    mark: Mark,
+    mark: FlushMark,
     /// As last submitted, or `None` to write them even if they have not changed.
-    written: Option<Promises>,
+    written: Option<HardState>,
     /// The last entry that has been submitted.
     submitted: u64,
     /// The last entry that is durable.
@@ -20,15 +20,15 @@ pub(super) struct Writer {
     /// The last membership whose commit is durable.
     pub(super) flushed_members_version: u64,
     flushed_serial: u64,
-    /// The last append from before the copy ceased to be known stale.
+    /// The last append from before the replica ceased to be stale.
     last_stale_serial: Option<u64>,
-    log_jobs: VecDeque<(Moment, LogTicket)>,
-    page_jobs: VecDeque<PageTicket>,
+    log_jobs: VecDeque<(Moment, OpenLogJob)>,
+    page_jobs: VecDeque<OpenPageJob>,
     log_trouble: Option<String>,
     page_trouble: Option<String>,
 }
 
-pub(super) enum LogTicket {
+pub(super) enum OpenLogJob {
     Append {
         serial: u64,
         last_index: u64,
@@ -40,7 +40,7 @@ pub(super) enum LogTicket {
     Other,
 }
 
-pub(super) enum PageTicket {
+pub(super) enum OpenPageJob {
     Checkpoint,
     Chunk,
     Clear,
@@ -49,10 +49,10 @@ pub(super) enum PageTicket {
 }
 
 impl Writer {
-    pub(super) fn new(mark: Mark) -> Self {
+    pub(super) fn new(mark: FlushMark) -> Self {
         Self {
             mark,
-            written: Some(Promises::NONE),
+            written: Some(HardState::NONE),
             submitted: 0,
             flushed: 0,
             flushed_members_version: 0,
@@ -70,7 +70,7 @@ impl Writer {
         self.written = None;
     }
 
-    /// The copy is no longer known stale, which the next round will write.
+    /// The replica is no longer stale, which the next round will write.
     pub(super) fn note_recovery(&mut self) {
         self.last_stale_serial = Some(self.mark.serial);
     }
@@ -94,20 +94,20 @@ impl Writer {
         self.cut_after(0);
         self.submitted = last_index;
         self.insist();
-        for (_, ticket) in &mut self.log_jobs {
-            if matches!(ticket, LogTicket::Clear) {
-                *ticket = LogTicket::Other;
+        for (_, open_job) in &mut self.log_jobs {
+            if matches!(open_job, OpenLogJob::Clear) {
+                *open_job = OpenLogJob::Other;
             }
         }
-        self.page_jobs.iter_mut().for_each(|ticket| *ticket = PageTicket::Forgotten);
+        self.page_jobs.iter_mut().for_each(|open_job| *open_job = OpenPageJob::Forgotten);
     }
 
     /// The entries after `index` are being replaced, so no earlier write vouches for those indexes.
     fn cut_after(&mut self, index: u64) {
         self.submitted = self.submitted.min(index);
         self.flushed = self.flushed.min(index);
-        for (_, ticket) in &mut self.log_jobs {
-            if let LogTicket::Append { last_index, .. } = ticket {
+        for (_, open_job) in &mut self.log_jobs {
+            if let OpenLogJob::Append { last_index, .. } = open_job {
                 *last_index = index.min(*last_index);
             }
         }
@@ -115,7 +115,7 @@ impl Writer {
 }
 
 impl Replica {
-    /// A completion whose [`Completion::shard`] is this copy's.
+    /// A completion whose [`Completion::shard`] is this replica's.
     pub fn handle_disk(&mut self, now: Moment, completion: Completion) {
         match completion {
             Completion::Log(_, Outcome::Done) => self.finish_log_job(now),
@@ -129,31 +129,31 @@ impl Replica {
                 self.note_stall(now, &reason);
                 self.writer.page_trouble = Some(reason);
             }
-            Completion::Note(..) => {}
+            Completion::Metadata(..) => {}
         }
     }
 
     fn note_stall(&mut self, now: Moment, reason: &str) {
         if self.writer.trouble().is_none() {
-            tracing::error!(shard = ?self.shard, reason, "this copy waits until its disk takes writes again");
+            tracing::error!(shard = ?self.shard, reason, "this replica waits until its disk takes writes again");
             self.resign(now);
         }
     }
 
     fn finish_log_job(&mut self, now: Moment) {
         self.writer.log_trouble = None;
-        match self.writer.log_jobs.pop_front().map(|(_, ticket)| ticket) {
-            Some(LogTicket::Append { serial, last_index, members_version }) => {
+        match self.writer.log_jobs.pop_front().map(|(_, open_job)| open_job) {
+            Some(OpenLogJob::Append { serial, last_index, members_version }) => {
                 self.writer.flushed_serial = serial;
                 self.writer.flushed = last_index;
                 self.writer.flushed_members_version = members_version;
                 self.raft.raft_log.persisted = last_index;
             }
-            Some(LogTicket::Clear) => self.submit_pages(PageJob::Clear, PageTicket::Clear),
-            Some(LogTicket::Remove) => self.life = Life::Destroyed,
-            Some(LogTicket::Other) | None => {}
+            Some(OpenLogJob::Clear) => self.submit_pages(PageJob::Clear, OpenPageJob::Clear),
+            Some(OpenLogJob::Remove) => self.lifecycle = Lifecycle::Destroyed,
+            Some(OpenLogJob::Other) | None => {}
         }
-        if self.post.release(None, self.writer.flushed_serial) {
+        if self.outbox.release(None, self.writer.flushed_serial) {
             self.allow_time_for_votes(now);
         }
     }
@@ -161,12 +161,12 @@ impl Replica {
     fn finish_page_job(&mut self, now: Moment, damage: Option<String>) {
         self.writer.page_trouble = None;
         match (self.writer.page_jobs.pop_front(), damage) {
-            (Some(PageTicket::Forgotten) | None, _) => {}
-            (Some(PageTicket::Clear), _) => self.finish_clearing(now),
-            (Some(PageTicket::Checkpoint), None) => self.finish_checkpoint(),
-            (Some(PageTicket::Checkpoint), Some(reason)) => self.note_damage(now, &reason),
-            (Some(PageTicket::Chunk), None) => self.finish_chunk(now),
-            (Some(PageTicket::Chunk), Some(_)) => self.clear(now),
+            (Some(OpenPageJob::Forgotten) | None, _) => {}
+            (Some(OpenPageJob::Clear), _) => self.finish_clearing(now),
+            (Some(OpenPageJob::Checkpoint), None) => self.finish_checkpoint(),
+            (Some(OpenPageJob::Checkpoint), Some(reason)) => self.note_damage(now, &reason),
+            (Some(OpenPageJob::Chunk), None) => self.finish_chunk(now),
+            (Some(OpenPageJob::Chunk), Some(_)) => self.clear(now),
         }
     }
 
@@ -180,44 +180,45 @@ impl Replica {
 
     /// Submits, as one job, whatever has changed since the last round.
     pub(super) fn write(&mut self, now: Moment) {
-        let promises = Promises {
+        let hard_state = HardState {
             term: self.raft.term,
             vote: self.raft.vote,
-            standing: self.standing,
+            recovery_status: self.recovery_status,
             contents: self.contents,
-            admitted_at: self.admitted_at,
+            rejoined_at: self.rejoined_at,
             least_candidate: self.least_candidate,
             members_version: self.members.version,
         };
         let last_index = self.log().last().index;
         let has_entries = self.writer.submitted < last_index;
-        if has_entries || self.writer.written != Some(promises) {
+        if has_entries || self.writer.written != Some(hard_state) {
             let entries = has_entries.then(|| self.log().read(self.writer.submitted + 1, last_index, usize::MAX));
             let entries = entries.transpose().expect("entries stay in memory until flushed").unwrap_or_default();
             self.writer.mark.serial += 1;
-            self.writer.written = Some(promises);
+            self.writer.written = Some(hard_state);
             self.writer.submitted = last_index;
             let mark = self.writer.mark;
-            let state = saved::encode(&State { mark, promises, committed: self.committed(), last_index });
-            let ticket = LogTicket::Append { serial: mark.serial, last_index, members_version: self.members.version };
-            self.submit_log(now, LogJob::Append { entries, state, mark }, ticket);
+            let state = saved::encode(&State { mark, hard_state, committed: self.committed(), last_index });
+            let open_job =
+                OpenLogJob::Append { serial: mark.serial, last_index, members_version: self.members.version };
+            self.submit_log(now, LogJob::Append { entries, state, mark }, open_job);
         }
-        self.post.release(Some(self.writer.mark.serial), self.writer.flushed_serial);
+        self.outbox.release(Some(self.writer.mark.serial), self.writer.flushed_serial);
     }
 
     /// Submits a job that nothing waits for, behind the state that justifies it.
     pub(super) fn submit_housekeeping(&mut self, now: Moment, job: LogJob) {
         self.write(now);
-        self.submit_log(now, job, LogTicket::Other);
+        self.submit_log(now, job, OpenLogJob::Other);
     }
 
-    pub(super) fn submit_log(&mut self, now: Moment, job: LogJob, ticket: LogTicket) {
-        self.writer.log_jobs.push_back((now, ticket));
+    pub(super) fn submit_log(&mut self, now: Moment, job: LogJob, open_job: OpenLogJob) {
+        self.writer.log_jobs.push_back((now, open_job));
         self.host.disk.submit_log(self.shard, job);
     }
 
-    pub(super) fn submit_pages(&mut self, job: PageJob, ticket: PageTicket) {
-        self.writer.page_jobs.push_back(ticket);
+    pub(super) fn submit_pages(&mut self, job: PageJob, open_job: OpenPageJob) {
+        self.writer.page_jobs.push_back(open_job);
         self.host.disk.submit_pages(self.shard, job);
     }
 }

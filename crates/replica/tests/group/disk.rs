@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use loom_replica::{Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
+use loom_replica::{Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, PageVisitor, SavedReplica};
 use loom_units::ShardId;
 
 use crate::world::SHARD;
 
-/// The content of a data folder.
+/// The content of a data directory.
 #[derive(Clone, Default)]
-pub(crate) struct Folder {
+pub(crate) struct DataDirectory {
     pub(crate) state: Option<Bytes>,
     pub(crate) entries: BTreeMap<u64, LogEntry>,
     pub(crate) record: Option<Bytes>,
@@ -22,8 +22,8 @@ pub(crate) struct Folder {
 
 #[derive(Default)]
 pub(crate) struct MemoryDisk {
-    pub(crate) folder: RefCell<Folder>,
-    pub(crate) witness: RefCell<Option<Mark>>,
+    pub(crate) directory: RefCell<DataDirectory>,
+    pub(crate) rollback_guard: RefCell<Option<FlushMark>>,
     pub(crate) log_jobs: RefCell<VecDeque<LogJob>>,
     pub(crate) page_jobs: RefCell<VecDeque<PageJob>>,
     /// The index and term of every entry that was ever flushed here.
@@ -31,29 +31,29 @@ pub(crate) struct MemoryDisk {
 }
 
 impl MemoryDisk {
-    /// Does the oldest log job. A crash may come between its flush and the note to the witness.
-    pub(crate) fn do_log_job(&self, tell_witness: bool) {
-        let folder = &mut *self.folder.borrow_mut();
+    /// Does the oldest log job. A crash may come between its flush and the note to the rollback guard.
+    pub(crate) fn do_log_job(&self, tell_guard: bool) {
+        let directory = &mut *self.directory.borrow_mut();
         match self.log_jobs.borrow_mut().pop_front() {
             Some(LogJob::Append { entries, state, mark }) => {
                 if let Some(first) = entries.first() {
-                    let follows = folder.entries.last_key_value().is_none_or(|(last, _)| first.index <= last + 1);
+                    let follows = directory.entries.last_key_value().is_none_or(|(last, _)| first.index <= last + 1);
                     assert!(follows, "entry {} would leave a gap", first.index);
-                    folder.entries.split_off(&first.index);
+                    directory.entries.split_off(&first.index);
                 }
                 self.ever_flushed.borrow_mut().extend(entries.iter().map(|entry| (entry.index, entry.term)));
-                folder.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)));
-                folder.state = Some(state);
-                if tell_witness {
-                    self.witness.replace(Some(mark));
+                directory.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)));
+                directory.state = Some(state);
+                if tell_guard {
+                    self.rollback_guard.replace(Some(mark));
                 }
             }
-            Some(LogJob::Trim(index)) => folder.entries = folder.entries.split_off(&(index + 1)),
-            Some(LogJob::Clear) => folder.entries.clear(),
+            Some(LogJob::Trim(index)) => directory.entries = directory.entries.split_off(&(index + 1)),
+            Some(LogJob::Clear) => directory.entries.clear(),
             Some(LogJob::Remove) => {
-                assert!(folder.pages.is_empty(), "a removed copy would leak its pages");
-                *folder = Folder::default();
-                self.witness.replace(None);
+                assert!(directory.pages.is_empty(), "a removed replica would leak its pages");
+                *directory = DataDirectory::default();
+                self.rollback_guard.replace(None);
             }
             None => {}
         }
@@ -61,27 +61,27 @@ impl MemoryDisk {
 
     /// Does the oldest page job, or only its first `most_pages` pages if a crash interrupts it.
     pub(crate) fn do_page_job(&self, most_pages: usize) -> Outcome {
-        let folder = &mut *self.folder.borrow_mut();
+        let directory = &mut *self.directory.borrow_mut();
         match self.page_jobs.borrow_mut().pop_front() {
             Some(PageJob::Fold { changes, record, .. }) => {
                 let changes = changes.sorted();
                 for &(key, run) in changes.iter().take(most_pages) {
-                    if folder.rotten_pages.contains(key) {
+                    if directory.rotten_pages.contains(key) {
                         return Outcome::Damaged("a rotten page".into());
                     }
-                    let page = loom_pages::fold(&[&folder.pages.remove(key).unwrap_or_default(), run]).unwrap();
-                    folder.pages.extend((!page.is_empty()).then(|| (key.to_vec(), page)));
+                    let page = loom_pages::fold(&[&directory.pages.remove(key).unwrap_or_default(), run]).unwrap();
+                    directory.pages.extend((!page.is_empty()).then(|| (key.to_vec(), page)));
                 }
                 if changes.len() <= most_pages && record.is_some() {
-                    folder.record = record;
+                    directory.record = record;
                 }
             }
             Some(PageJob::Clear) if most_pages == usize::MAX => {
-                folder.record = None;
-                folder.pages.clear();
-                folder.rotten_pages.clear();
+                directory.record = None;
+                directory.pages.clear();
+                directory.rotten_pages.clear();
             }
-            Some(PageJob::Clear) => drop(folder.pages.pop_first()),
+            Some(PageJob::Clear) => drop(directory.pages.pop_first()),
             None => {}
         }
         Outcome::Done
@@ -89,15 +89,15 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
-    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
-        let folder = self.folder.borrow();
-        let ends = folder.entries.first_key_value().zip(folder.entries.last_key_value());
-        Ok(Vec::from_iter(folder.state.clone().map(|state| SavedCopy {
+    fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
+        let directory = self.directory.borrow();
+        let ends = directory.entries.first_key_value().zip(directory.entries.last_key_value());
+        Ok(Vec::from_iter(directory.state.clone().map(|state| SavedReplica {
             shard: SHARD,
             state,
             entries: ends.map(|((first, _), (last, _))| *first..=*last),
-            record: folder.record.clone(),
-            witness: *self.witness.borrow(),
+            record: directory.record.clone(),
+            guarded_mark: *self.rollback_guard.borrow(),
         })))
     }
 
@@ -110,9 +110,9 @@ impl Disk for MemoryDisk {
     }
 
     fn read_entries(&self, _: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
-        let (folder, mut entries, mut bytes) = (self.folder.borrow(), Vec::new(), 0);
+        let (directory, mut entries, mut bytes) = (self.directory.borrow(), Vec::new(), 0);
         for index in indexes {
-            let entry = folder.entries.get(&index).ok_or(DiskError::Damaged(format!("entry {index} is missing")))?;
+            let entry = directory.entries.get(&index).ok_or(DiskError::Damaged(format!("entry {index} is missing")))?;
             entries.push(entry.clone());
             bytes += entry.data.len();
             if bytes >= max_bytes {
@@ -123,15 +123,15 @@ impl Disk for MemoryDisk {
     }
 
     fn read_page(&self, _: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        let folder = self.folder.borrow();
-        if folder.rotten_pages.contains(key) {
+        let directory = self.directory.borrow();
+        if directory.rotten_pages.contains(key) {
             return Err(DiskError::Damaged("a rotten page".into()));
         }
-        Ok(folder.pages.get(key).cloned().unwrap_or_default())
+        Ok(directory.pages.get(key).cloned().unwrap_or_default())
     }
 
     fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {
-        for (key, _) in self.folder.borrow().pages.range(from.to_vec()..) {
+        for (key, _) in self.directory.borrow().pages.range(from.to_vec()..) {
             if !visit(key, &self.read_page(shard, key)?) {
                 break;
             }
@@ -139,11 +139,11 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn read_note(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
-        unreachable!("copies don't use notes")
+    fn read_metadata(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        unreachable!("replicas don't use node metadata")
     }
 
-    fn write_note(&self, _: &str, _: Vec<u8>) {
-        unreachable!("copies don't use notes")
+    fn write_metadata(&self, _: &str, _: Vec<u8>) {
+        unreachable!("replicas don't use node metadata")
     }
 }

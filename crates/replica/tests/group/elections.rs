@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loom_replica::{Refusal, Replication, Settings};
+use loom_replica::{CommandError, Replication, Settings};
 
 use crate::world::{World, id};
 
@@ -38,7 +38,7 @@ fn a_leader_that_only_sends_or_only_hears_is_replaced() {
         world.loses = Box::new(move |from, to, _| if is_deaf { to == 0 } else { from == 0 });
         assert!(time_to_next_leader(&mut world) < Duration::from_millis(1200));
         world.run(5000);
-        assert_eq!((world.copy(0).serving_term(), world.leaders.len()), (None, 2));
+        assert_eq!((world.replica(0).serving_term(), world.leaders.len()), (None, 2));
     }
 }
 
@@ -75,7 +75,7 @@ fn a_leader_commits_without_its_own_disk_until_it_hands_over() {
     world.write(5);
     assert_eq!(world.leader(), Some(0));
     (0..100).for_each(|_| world.propose(0));
-    assert!(!world.copy(0).has_room());
+    assert!(!world.replica(0).has_room());
     assert!(time_to_next_leader(&mut world) < Duration::from_secs(4));
 }
 
@@ -84,25 +84,25 @@ fn a_transfer_confirms_what_was_proposed_first() {
     let mut world = World::five();
     let (confirmed, now) = (world.confirmed.len(), world.now);
     (0..5).for_each(|_| world.propose(0));
-    world.copy(0).transfer_leadership(now, Some(id(3))).unwrap();
-    assert_eq!(world.copy(0).propose(&[]), Err(Refusal::Busy));
+    world.replica(0).transfer_leadership(now, Some(id(3))).unwrap();
+    assert_eq!(world.replica(0).propose(&[]), Err(CommandError::Busy));
     assert!(time_to_next_leader(&mut world) < Duration::from_millis(20));
     assert_eq!((world.leader(), world.confirmed.len()), (Some(3), confirmed + 5));
 }
 
 #[test]
-fn a_transfer_to_a_copy_that_falls_silent_is_called_off() {
+fn a_transfer_to_a_replica_that_falls_silent_is_called_off() {
     let mut world = World::five();
     let now = world.now;
     world.cut(&[3]);
     world.propose(0);
-    world.copy(0).transfer_leadership(now, Some(id(3))).unwrap();
+    world.replica(0).transfer_leadership(now, Some(id(3))).unwrap();
     world.write(2);
     assert_eq!(world.leaders.len(), 1);
 }
 
 #[test]
-fn lazy_replication_sends_fewer_messages_and_works_around_slow_followers() {
+fn thrifty_replication_sends_fewer_messages_and_works_around_slow_followers() {
     let messages = |replication| {
         let mut world = World::founding(1, 5, Settings { replication, ..Settings::default() });
         world.settle();
@@ -120,7 +120,7 @@ fn lazy_replication_sends_fewer_messages_and_works_around_slow_followers() {
         }
         messages
     };
-    let (lazy, eager) = (messages(Replication::LAZY), messages(Replication::Eager));
-    println!("{lazy} messages against {eager}");
-    assert!(lazy * 100 < eager * 60);
+    let (thrifty, eager) = (messages(Replication::THRIFTY), messages(Replication::Eager));
+    println!("{thrifty} messages against {eager}");
+    assert!(thrifty * 100 < eager * 60);
 }

@@ -1,4 +1,4 @@
-//! Whole groups of copies on a simulated clock, network and disk.
+//! Whole groups of replicas on a simulated clock, network and disk.
 
 mod disk;
 mod elections;

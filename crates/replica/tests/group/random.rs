@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::panic::catch_unwind;
 
-use loom_replica::{Replication, Standing};
+use loom_replica::{RecoveryStatus, Replication};
 use loom_units::Random;
 
-use crate::disk::Folder;
+use crate::disk::DataDirectory;
 use crate::world::{NODES, World, id, number, small_settings};
 
 const KINDS_OF_FAULT: u64 = 24;
@@ -22,7 +22,7 @@ fn no_confirmed_write_is_lost_under_a_few_kinds_of_fault() {
     for_each_seed(|seed| {
         let mut random = Random(!seed);
         let mut faults: Vec<_> = (0..2 + random.below(6)).map(|_| random.below(KINDS_OF_FAULT)).collect();
-        // Losing a disk, replacing a copy and healing are always among them.
+        // Losing a disk, replacing a replica and healing are always among them.
         faults.extend([10, 15, 20]);
         play_with(seed, &faults, 300 << random.below(4))
     });
@@ -58,7 +58,7 @@ struct Mischief {
     world: World,
     /// The nodes whose disks were lost, and that have not caught up.
     lost: BTreeSet<usize>,
-    old_folders: Vec<Folder>,
+    old_directories: Vec<DataDirectory>,
     tolerance: usize,
 }
 
@@ -78,8 +78,8 @@ fn play_with(seed: u64, faults: &[u64], most_steps_between: u64) -> World {
     let mut world = World::founding(seed, voters, settings);
     world.unreliability = world.random.below(3) * 4;
     world.settle();
-    let old_folders = (0..NODES).map(|node| world.folder(node)).collect();
-    let mut mischief = Mischief { world, lost: BTreeSet::new(), old_folders, tolerance: voters / 2 };
+    let old_directories = (0..NODES).map(|node| world.directory(node)).collect();
+    let mut mischief = Mischief { world, lost: BTreeSet::new(), old_directories, tolerance: voters / 2 };
     for _ in 0..80 {
         mischief.strike(faults);
         let steps = mischief.world.random.below(most_steps_between) >> mischief.world.random.below(8);
@@ -134,12 +134,12 @@ impl Mischief {
             }
             7 => world.nodes[node].is_full = true,
             8 => world.nodes[node].flush_steps = 1 << world.random.below(11),
-            9 => self.old_folders[node] = world.folder(node),
+            9 => self.old_directories[node] = world.directory(node),
             10..=13 => self.lose_disk(node),
-            14 => drop(leader.map(|leader| world.copy(leader).transfer_leadership(now, None))),
-            15 | 16 => drop(leader.map(|leader| world.copy(leader).replace_copy(id(voter), id(any)))),
-            17 => drop(leader.zip(world.members.learner).map(|(leader, new)| world.copy(leader).remove_copy(new))),
-            18 if world.nodes[node].replica.is_some() => world.copy(node).declare_lost(&[id(voter)]),
+            14 => drop(leader.map(|leader| world.replica(leader).transfer_leadership(now, None))),
+            15 | 16 => drop(leader.map(|leader| world.replica(leader).replace_replica(id(voter), id(any)))),
+            17 => _ = leader.zip(world.members.learner).map(|(leader, new)| world.replica(leader).remove_replica(new)),
+            18 if world.nodes[node].replica.is_some() => world.replica(node).declare_lost(&[id(voter)]),
             19 => (0..NODES).for_each(|node| world.start(node)),
             _ => self.heal(),
         }
@@ -149,24 +149,27 @@ impl Mischief {
         let world = &mut self.world;
         self.lost.retain(|&node| {
             let disk = &world.nodes[node].disk;
-            let is_sound = disk.log_jobs.borrow().is_empty() && disk.folder.borrow().rotten_pages.is_empty();
-            !(is_sound && world.standing(node) == Some(Standing::Voter))
+            let is_sound = disk.log_jobs.borrow().is_empty() && disk.directory.borrow().rotten_pages.is_empty();
+            !(is_sound && world.recovery_status(node) == Some(RecoveryStatus::Trusted))
         });
         if self.lost.len() == self.tolerance {
             return;
         }
         self.lost.insert(node);
         match world.random.below(4) {
-            0 => world.restart_with(node, Folder::default()),
-            1 => world.restart_with(node, self.old_folders[node].clone()),
+            0 => world.restart_with(node, DataDirectory::default()),
+            1 => world.restart_with(node, self.old_directories[node].clone()),
             2 => {
-                let old = self.old_folders[node].clone();
-                world.restart_with(node, Folder { pages: old.pages, record: old.record, ..world.folder(node) });
+                let old = self.old_directories[node].clone();
+                world.restart_with(
+                    node,
+                    DataDirectory { pages: old.pages, record: old.record, ..world.directory(node) },
+                );
             }
             _ => {
-                let mut folder = world.nodes[node].disk.folder.borrow_mut();
-                let key = folder.pages.keys().next_back().cloned();
-                folder.rotten_pages.extend(key);
+                let mut directory = world.nodes[node].disk.directory.borrow_mut();
+                let key = directory.pages.keys().next_back().cloned();
+                directory.rotten_pages.extend(key);
             }
         }
     }
@@ -179,7 +182,7 @@ impl Mischief {
             (state.is_paused, state.is_full, state.flush_steps) = (false, false, 2);
             // Rot is only found by reading.
             if state.replica.is_some() {
-                drop(self.world.copy(node).pages().keys(&[], None, usize::MAX));
+                drop(self.world.replica(node).pages().keys(&[], None, usize::MAX));
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use loom_pages::{Batch, Write};
-use loom_replica::{Refusal, Settings, Standing};
+use loom_replica::{CommandError, RecoveryStatus, Settings};
 
 use crate::world::{World, id, small_settings};
 
@@ -16,13 +16,13 @@ fn with_history() -> World {
 }
 
 #[test]
-fn two_dead_copies_are_replaced_under_load() {
+fn two_dead_replicas_are_replaced_under_load() {
     let mut world = with_history();
     world.kill(3);
     world.kill(4);
     for (old, new) in [(3, 5), (4, 6)] {
-        world.copy(0).replace_copy(id(old), id(new)).unwrap();
-        assert_eq!(world.copy(0).add_copy(id(7)), Err(Refusal::Busy));
+        world.replica(0).replace_replica(id(old), id(new)).unwrap();
+        assert_eq!(world.replica(0).add_replica(id(7)), Err(CommandError::Busy));
         world.run_until("the change ends", |world| {
             world.write(1);
             !world.view(0).changing
@@ -34,15 +34,15 @@ fn two_dead_copies_are_replaced_under_load() {
     assert!(world.view(0).counters.repair_bytes_sent > 0);
 
     world.start(3);
-    world.run_until("the old copy erases itself", |world| world.nodes[3].replica.is_none());
-    assert!(world.folder(3).state.is_none());
+    world.run_until("the old replica erases itself", |world| world.nodes[3].replica.is_none());
+    assert!(world.directory(3).state.is_none());
 }
 
 #[test]
 fn a_leader_hands_over_before_it_is_replaced() {
     let mut world = with_history();
-    world.copy(0).replace_copy(id(0), id(5)).unwrap();
-    world.run_until("the old copy erases itself", |world| world.nodes[0].replica.is_none());
+    world.replica(0).replace_replica(id(0), id(5)).unwrap();
+    world.run_until("the old replica erases itself", |world| world.nodes[0].replica.is_none());
     world.settle();
     assert_eq!(world.members.voters, [1, 2, 3, 4, 5].map(id));
 }
@@ -51,7 +51,7 @@ fn a_leader_hands_over_before_it_is_replaced() {
 fn a_replacement_survives_a_kill_at_any_moment() {
     for (round, milliseconds) in (5..400).step_by(9).enumerate() {
         let mut world = with_history();
-        world.copy(0).replace_copy(id(4), id(5)).unwrap();
+        world.replica(0).replace_replica(id(4), id(5)).unwrap();
         world.run(milliseconds);
         let killed = [0, 5][round % 2];
         world.kill(killed);
@@ -66,48 +66,48 @@ fn a_replacement_survives_a_kill_at_any_moment() {
 fn a_replacement_can_be_called_off() {
     let mut world = with_history();
     world.kill(5);
-    world.copy(0).replace_copy(id(4), id(5)).unwrap();
+    world.replica(0).replace_replica(id(4), id(5)).unwrap();
     world.run(500);
-    world.copy(0).remove_copy(id(5)).unwrap();
+    world.replica(0).remove_replica(id(5)).unwrap();
     world.settle();
     assert_eq!(world.members.voters, [0, 1, 2, 3, 4].map(id));
 }
 
 #[test]
-fn a_single_copy_grows_to_five_and_shrinks_again() {
+fn a_single_replica_grows_to_five_and_shrinks_again() {
     let mut world = World::founding(1, 1, crate::world::small_settings());
     world.write(100);
     for node in 1..5 {
-        world.copy(0).add_copy(id(node)).unwrap();
+        world.replica(0).add_replica(id(node)).unwrap();
         world.settle();
     }
     for node in 0..4 {
         let leader = world.leader().unwrap();
-        world.copy(leader).remove_copy(id(node)).unwrap();
+        world.replica(leader).remove_replica(id(node)).unwrap();
         world.settle();
         world.run(300);
     }
-    assert_eq!(world.copy(4).remove_copy(id(4)), Err(Refusal::WrongMembers));
+    assert_eq!(world.replica(4).remove_replica(id(4)), Err(CommandError::WrongMembers));
 }
 
 #[test]
-fn a_copy_that_was_replaced_long_ago_does_not_revive_its_group() {
+fn a_replica_that_was_replaced_long_ago_does_not_revive_its_group() {
     let mut world = World::founding(1, 3, crate::world::small_settings());
     world.write(10);
     world.settle();
     world.power_off(2);
     for (old, new) in [(2, 5), (1, 6), (0, 7)] {
         let leader = world.leader().unwrap();
-        world.copy(leader).replace_copy(id(old), id(new)).unwrap();
+        world.replica(leader).replace_replica(id(old), id(new)).unwrap();
         world.run_until("it is replaced", |world| !world.members.contains(id(old)));
         world.settle();
     }
     world.run(1000);
     world.start(2);
     world.run(100);
-    world.copy(2).declare_lost(&[id(0), id(1)]);
+    world.replica(2).declare_lost(&[id(0), id(1)]);
     world.run(10_000);
-    assert_eq!((world.standing(2), world.view(2).leader), (Some(Standing::Unproven), None));
+    assert_eq!((world.recovery_status(2), world.view(2).leader), (Some(RecoveryStatus::Unverified), None));
 }
 
 /// Five voters, of which these have missed so much that they need a snapshot. At its pace, that takes a minute.
@@ -125,7 +125,7 @@ fn a_snapshot_keeps_its_pace_only_while_the_shard_can_commit_without_it() {
     let mut world = with_laggards(&[3, 4]);
     world.cut(&[]);
     world.run(5000);
-    assert_eq!(world.view(0).copies.iter().filter(|copy| copy.receiving_snapshot).count(), 2);
+    assert_eq!(world.view(0).replicas.iter().filter(|replica| replica.receiving_snapshot).count(), 2);
     world.kill(2);
     let began = world.now;
     world.write(1);
@@ -133,7 +133,7 @@ fn a_snapshot_keeps_its_pace_only_while_the_shard_can_commit_without_it() {
 }
 
 #[test]
-fn a_snapshot_that_a_roll_call_waits_for_is_not_paced() {
+fn a_snapshot_that_a_recovery_election_waits_for_is_not_paced() {
     let mut world = with_laggards(&[4]);
     (0..5).for_each(|node| world.power_off(node));
     world.cut(&[]);
@@ -153,7 +153,7 @@ fn a_voter_that_is_cut_off_during_a_snapshot_keeps_its_vote() {
     world.run_until("the snapshot starts", |world| world.view(4).members.version == 0);
     world.cut(&[4]);
     world.run(20_000);
-    assert_eq!(world.standing(4), Some(Standing::Voter));
+    assert_eq!(world.recovery_status(4), Some(RecoveryStatus::Trusted));
     world.kill(0);
     world.kill(1);
     world.cut(&[]);
@@ -161,12 +161,12 @@ fn a_voter_that_is_cut_off_during_a_snapshot_keeps_its_vote() {
 }
 
 #[test]
-fn a_voter_that_gave_up_its_log_for_a_snapshot_does_not_elect_a_replaced_copy() {
+fn a_voter_that_gave_up_its_log_for_a_snapshot_does_not_elect_a_replaced_replica() {
     let mut world = World::founding(1, 3, crate::world::small_settings());
     world.write(10);
     world.settle();
     world.kill(2);
-    world.copy(0).replace_copy(id(2), id(5)).unwrap();
+    world.replica(0).replace_replica(id(2), id(5)).unwrap();
     world.settle();
     world.cut(&[1]);
     world.write(300);
@@ -180,52 +180,52 @@ fn a_voter_that_gave_up_its_log_for_a_snapshot_does_not_elect_a_replaced_copy() 
 }
 
 #[test]
-fn a_removed_copy_stays_until_every_voter_holds_its_removal() {
+fn a_removed_replica_stays_until_every_voter_holds_its_removal() {
     let mut world = with_history();
     world.cut(&[3]);
-    world.copy(0).replace_copy(id(4), id(5)).unwrap();
+    world.replica(0).replace_replica(id(4), id(5)).unwrap();
     world.run(10_000);
     assert!(!world.members.contains(id(4)) && world.nodes[4].replica.is_some());
     world.cut(&[]);
-    world.run_until("the old copy erases itself", |world| world.nodes[4].replica.is_none());
+    world.run_until("the old replica erases itself", |world| world.nodes[4].replica.is_none());
 }
 
 #[test]
-fn a_copy_that_a_roll_call_admits_just_before_its_removal_commits_still_goes() {
+fn a_replica_that_a_recovery_election_lets_rejoin_just_before_its_removal_commits_still_goes() {
     for steps in 0..20 {
         let mut world = World::five();
-        world.copy(0).remove_copy(id(4)).unwrap();
+        world.replica(0).remove_replica(id(4)).unwrap();
         (0..steps).for_each(|_| world.step());
-        let running: Vec<_> = (0..5).filter(|&node| world.standing(node).is_some()).collect();
+        let running: Vec<_> = (0..5).filter(|&node| world.recovery_status(node).is_some()).collect();
         running.iter().for_each(|&node| world.power_off(node));
         running.iter().for_each(|&node| world.start(node));
         world.run(5000);
         let leader = world.leader().unwrap();
-        // A late append may make it an empty copy again, which goes by its own timeout.
-        let is_kept = world.standing(4).is_some() && world.view(4).applied > 0;
+        // A late append may make it an empty replica again, which goes by its own timeout.
+        let is_kept = world.recovery_status(4).is_some() && world.view(4).applied > 0;
         assert_eq!(world.view(leader).members.contains(id(4)), is_kept, "after {steps} steps");
     }
 }
 
 #[test]
-fn a_page_that_is_longer_than_any_message_reaches_a_new_copy() {
+fn a_page_that_is_longer_than_any_message_reaches_a_new_replica() {
     let mut world = World::five();
     world.longest_message = 100_000;
     for cell in 0..100 {
         let value: Vec<u8> = (0..2000).map(|_| world.random.next_u64() as u8).collect();
         let mut batch = Batch::default();
         batch.write(b"long", Write::Put(&[cell], &value));
-        world.copy(0).propose(&batch.take()).unwrap();
+        world.replica(0).propose(&batch.take()).unwrap();
         world.run(10);
     }
-    world.copy(0).replace_copy(id(4), id(5)).unwrap();
+    world.replica(0).replace_replica(id(4), id(5)).unwrap();
     world.run_until("the change ends", |world| !world.view(0).changing);
     assert_eq!(world.view(5).counters.snapshots_installed, 1);
-    assert_eq!(world.copy(5).pages().read(b"long"), world.copy(0).pages().read(b"long"));
+    assert_eq!(world.replica(5).pages().read(b"long"), world.replica(0).pages().read(b"long"));
 }
 
 #[test]
-fn a_new_copy_is_sent_pages_rather_than_a_long_log_that_was_never_trimmed() {
+fn a_new_replica_is_sent_pages_rather_than_a_long_log_that_was_never_trimmed() {
     let never = loom_replica::Settings::default();
     let (checkpoint_log_bytes, checkpoint_pending_bytes, checkpoint_age) =
         (never.checkpoint_log_bytes, never.checkpoint_pending_bytes, never.checkpoint_age);
@@ -234,7 +234,9 @@ fn a_new_copy_is_sent_pages_rather_than_a_long_log_that_was_never_trimmed() {
     let mut world = World::founding(1, 5, settings);
     world.write(300);
     let leader = world.leader().unwrap();
-    world.copy(leader).replace_copy(id((leader + 1) % 5), id(5)).unwrap();
-    world.run_until("a snapshot starts", |world| world.view(leader).copies.iter().any(|copy| copy.receiving_snapshot));
+    world.replica(leader).replace_replica(id((leader + 1) % 5), id(5)).unwrap();
+    world.run_until("a snapshot starts", |world| {
+        world.view(leader).replicas.iter().any(|replica| replica.receiving_snapshot)
+    });
     world.settle();
 }

@@ -1,18 +1,18 @@
-//! Copies that come back with an old or empty disk, rule by rule. Node 0 leads at first.
+//! Replicas that come back with an old or empty disk, rule by rule. Node 0 leads at first.
 
 use std::time::Duration;
 
-use loom_replica::{Replica, RollCallView, Standing};
+use loom_replica::{RecoveryElectionView, RecoveryStatus, Replica};
 
-use crate::disk::Folder;
+use crate::disk::DataDirectory;
 use crate::world::{SHARD, World, id, small_settings};
 
 const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 
-/// Nodes 0, 1 and 2 hold confirmed writes that 3 and 4, which are cut off, lack. Returns each folder from before.
-fn with_writes_on_three() -> (World, Vec<Folder>) {
+/// Nodes 0, 1 and 2 hold confirmed writes that 3 and 4, which are cut off, lack. Returns each directory from before.
+fn with_writes_on_three() -> (World, Vec<DataDirectory>) {
     let mut world = World::five();
-    let before = ALL.map(|node| world.folder(node)).to_vec();
+    let before = ALL.map(|node| world.directory(node)).to_vec();
     world.cut(&[3, 4]);
     world.write(5);
     (world, before)
@@ -43,74 +43,74 @@ fn heal(world: &mut World) {
 }
 
 #[test]
-fn the_witness_tells_an_intact_disk_from_an_unproven_and_a_stale_one() {
+fn the_rollback_guard_tells_an_intact_disk_from_an_unverified_and_a_stale_one() {
     let (mut world, before) = with_writes_on_three();
     world.kill(0);
     world.start(0);
     reboot(&mut world, &[1]);
     world.restart_with(2, before[2].clone());
-    let standings = [Standing::Voter, Standing::Unproven, Standing::KnownStale].map(Some);
-    assert_eq!([0, 1, 2].map(|node| world.standing(node)), standings);
+    let statuses = [RecoveryStatus::Trusted, RecoveryStatus::Unverified, RecoveryStatus::Stale].map(Some);
+    assert_eq!([0, 1, 2].map(|node| world.recovery_status(node)), statuses);
 
-    // Alone, they write their standings down, and the witness then vouches for those writes.
+    // Alone, they write their recovery statuses down, and the rollback guard then vouches for those writes.
     world.loses = Box::new(|_, _, _| true);
     world.run(100);
     for node in [0, 1, 2] {
         world.kill(node);
         world.start(node);
     }
-    assert_eq!([0, 1, 2].map(|node| world.standing(node)), standings);
+    assert_eq!([0, 1, 2].map(|node| world.recovery_status(node)), statuses);
     reboot(&mut world, &[2]);
-    assert_eq!(world.standing(2), Some(Standing::KnownStale));
+    assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Stale));
     heal(&mut world);
 }
 
 #[test]
-fn a_folder_from_before_a_reboot_is_not_taken_for_a_later_one() {
+fn a_directory_from_before_a_reboot_is_not_taken_for_a_later_one() {
     let (mut world, before) = with_writes_on_three();
-    let longer = world.folder(2);
+    let longer = world.directory(2);
     world.power_off(2);
     world.restart_with(2, before[2].clone());
     world.cut(&[2]);
     world.run(10);
     world.restart_with(2, longer);
-    assert_eq!(world.standing(2), Some(Standing::KnownStale));
+    assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Stale));
 }
 
 #[test]
-fn a_kill_of_all_needs_no_roll_call_and_no_more_than_three() {
+fn a_kill_of_all_needs_no_recovery_election_and_no_more_than_three() {
     let mut world = World::five();
     ALL.into_iter().for_each(|node| world.kill(node));
     world.sent.clear();
     [1, 3, 4].into_iter().for_each(|node| world.start(node));
     assert!(world.run_until("there is a leader", |world| world.leader().is_some()) < Duration::from_millis(300));
-    assert_eq!(world.sent.get("roll-call"), None);
+    assert_eq!(world.sent.get("ask-recovery-vote"), None);
     heal(&mut world);
 }
 
 #[test]
-fn any_two_wiped_or_rewound_copies_rejoin_by_themselves() {
+fn any_two_wiped_or_rewound_replicas_rejoin_by_themselves() {
     for (first, second) in [(0, 1), (1, 2), (0, 4), (3, 4)] {
         let (mut world, before) = with_writes_on_three();
-        world.restart_with(first, Folder::default());
+        world.restart_with(first, DataDirectory::default());
         world.restart_with(second, before[second].clone());
         heal(&mut world);
     }
 }
 
 #[test]
-fn stale_copies_do_not_elect_each_other() {
+fn stale_replicas_do_not_elect_each_other() {
     for is_wiped in [true, false] {
         let (mut world, before) = with_writes_on_three();
         world.cut(&[0, 1]);
-        world.restart_with(2, if is_wiped { Folder::default() } else { before[2].clone() });
+        world.restart_with(2, if is_wiped { DataDirectory::default() } else { before[2].clone() });
         assert_stuck(&mut world);
         heal(&mut world);
     }
 }
 
 #[test]
-fn a_wiped_copy_does_not_help_a_deposed_leader_commit() {
+fn a_wiped_replica_does_not_help_a_deposed_leader_commit() {
     let mut world = World::five();
     world.cut(&[0, 1]);
     world.nodes[0].is_paused = true;
@@ -118,47 +118,47 @@ fn a_wiped_copy_does_not_help_a_deposed_leader_commit() {
     world.write(5);
     let wiped = (2..5).find(|node| world.leader() != Some(*node)).unwrap();
     world.cut(&[0, 1, wiped]);
-    world.restart_with(wiped, Folder::default());
+    world.restart_with(wiped, DataDirectory::default());
     // Their clocks stood still too, so node 0 has no reason to doubt that it leads.
     let confirmed = world.confirmed.len();
     world.nodes[0].is_paused = false;
     world.nodes[1].is_paused = false;
     world.propose(0);
     assert_stuck(&mut world);
-    assert_eq!((world.confirmed.len(), world.standing(wiped)), (confirmed, Some(Standing::KnownStale)));
+    assert_eq!((world.confirmed.len(), world.recovery_status(wiped)), (confirmed, Some(RecoveryStatus::Stale)));
     heal(&mut world);
 }
 
 #[test]
-fn a_silent_copy_is_admitted_only_after_a_commit_without_it() {
+fn a_recovering_replica_rejoins_only_after_a_commit_without_it() {
     let (mut world, _) = with_writes_on_three();
     reboot(&mut world, &[2]);
     assert_stuck(&mut world);
-    assert_eq!(world.standing(2), Some(Standing::Unproven));
+    assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Unverified));
     heal(&mut world);
 }
 
 #[test]
-fn messages_for_an_earlier_life_are_dropped() {
+fn messages_for_an_earlier_generation_are_dropped() {
     let mut world = World::five();
     reboot(&mut world, &[4]);
     world.settle();
-    // The leader goes on sending its admission, addressed to the life that has just ended, and never hears otherwise.
+    // The leader goes on sending its rejoin grant, addressed to the generation that has just ended, and never hears otherwise.
     world.loses = Box::new(|from, _, _| from == 4);
     reboot(&mut world, &[4]);
     world.write(5);
     world.run(2000);
-    assert_eq!(world.standing(4), Some(Standing::Unproven));
+    assert_eq!(world.recovery_status(4), Some(RecoveryStatus::Unverified));
     heal(&mut world);
 }
 
 #[test]
-fn an_admitted_copy_does_not_vote_before_it_has_caught_up_and_is_silent_again_in_the_next_term() {
+fn a_rejoining_replica_does_not_vote_before_it_has_caught_up_and_is_fenced_again_in_the_next_term() {
     let mut world = World::five();
     world.loses = Box::new(|_, to, name| to == 4 && matches!(name, "append" | "chunk"));
     reboot(&mut world, &[4]);
     world.run(500);
-    assert_eq!(world.standing(4), Some(Standing::Unproven));
+    assert_eq!(world.recovery_status(4), Some(RecoveryStatus::Unverified));
     world.kill(0);
     world.kill(1);
     world.cut(&[]);
@@ -167,12 +167,12 @@ fn an_admitted_copy_does_not_vote_before_it_has_caught_up_and_is_silent_again_in
     world.start(1);
     world.loses = Box::new(|_, to, name| to != 4 && name == "append");
     assert_stuck(&mut world);
-    assert_eq!(world.standing(4), Some(Standing::Unproven));
+    assert_eq!(world.recovery_status(4), Some(RecoveryStatus::Unverified));
     heal(&mut world);
 }
 
 #[test]
-fn a_deposed_leaders_long_tail_loses_the_roll_call() {
+fn a_deposed_leaders_long_tail_loses_the_recovery_election() {
     let mut world = World::five();
     world.cut(&[0]);
     (0..20).for_each(|_| world.propose(0));
@@ -183,57 +183,61 @@ fn a_deposed_leaders_long_tail_loses_the_roll_call() {
 }
 
 #[test]
-fn a_roll_call_needs_every_copy_until_an_operator_declares_it_lost() {
+fn a_recovery_election_needs_every_replica_until_an_operator_declares_it_lost() {
     let mut world = World::five();
     reboot(&mut world, &ALL);
     world.power_off(3);
     world.power_off(4);
     assert_stuck(&mut world);
     let awaited = vec![id(3), id(4)];
-    let expected = RollCallView { awaited: awaited.clone(), could_declare_lost: awaited, ..RollCallView::default() };
-    assert_eq!(world.view(1).roll_call, Some(expected));
-    world.copy(1).declare_lost(&[id(3)]);
+    let expected = RecoveryElectionView {
+        awaited: awaited.clone(),
+        could_declare_lost: awaited,
+        ..RecoveryElectionView::default()
+    };
+    assert_eq!(world.view(1).recovery_election, Some(expected));
+    world.replica(1).declare_lost(&[id(3)]);
     assert_stuck(&mut world);
-    world.copy(2).declare_lost(&[id(4)]);
+    world.replica(2).declare_lost(&[id(4)]);
     world.write(1);
     heal(&mut world);
 }
 
 #[test]
-fn an_operators_word_does_not_omit_two_copies_beside_a_stale_one() {
+fn an_operators_declaration_does_not_omit_two_replicas_beside_a_stale_one() {
     let (mut world, before) = with_writes_on_three();
     world.cut(&[0, 1]);
     world.restart_with(2, before[2].clone());
-    world.copy(3).declare_lost(&[id(0), id(1), id(2)]);
+    world.replica(3).declare_lost(&[id(0), id(1), id(2)]);
     assert_stuck(&mut world);
-    assert_eq!(world.view(3).roll_call.unwrap().could_declare_lost, []);
+    assert_eq!(world.view(3).recovery_election.unwrap().could_declare_lost, []);
     heal(&mut world);
 }
 
 #[test]
 fn three_lost_disks_wait_for_an_operator() {
     let mut world = World::five();
-    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, Folder::default()));
+    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
     assert_stuck(&mut world);
-    world.copy(4).declare_lost(&[0, 1, 2].map(id));
+    world.replica(4).declare_lost(&[0, 1, 2].map(id));
     assert_stuck(&mut world);
-    assert!(world.view(4).roll_call.unwrap().needs_salvage);
+    assert!(world.view(4).recovery_election.unwrap().needs_salvage);
     let now = world.now;
-    ALL.into_iter().for_each(|node| world.copy(node).salvage(now));
+    ALL.into_iter().for_each(|node| world.replica(node).salvage(now));
     heal(&mut world);
 }
 
 #[test]
-fn a_roll_call_needs_every_named_vote() {
+fn a_recovery_election_needs_every_named_vote() {
     let mut world = World::five();
     reboot(&mut world, &ALL);
-    world.loses = Box::new(|from, _, name| from == 4 && matches!(name, "here" | "roll-call"));
+    world.loses = Box::new(|from, _, name| from == 4 && matches!(name, "recovery-vote" | "ask-recovery-vote"));
     assert_stuck(&mut world);
     heal(&mut world);
 }
 
 #[test]
-fn the_winner_of_a_roll_call_commits_nothing_until_all_hold_its_first_entry() {
+fn the_winner_of_a_recovery_election_commits_nothing_until_all_hold_its_first_entry() {
     let mut world = World::five();
     reboot(&mut world, &ALL);
     world.loses = Box::new(|from, to, name| (from == 4 || to == 4) && name == "append");
@@ -243,7 +247,7 @@ fn the_winner_of_a_roll_call_commits_nothing_until_all_hold_its_first_entry() {
 }
 
 #[test]
-fn a_rewound_and_rebooted_candidate_loses_the_roll_call() {
+fn a_rewound_and_rebooted_candidate_loses_the_recovery_election() {
     let (mut world, before) = with_writes_on_three();
     ALL.into_iter().for_each(|node| world.power_off(node));
     world.restart_with(0, before[0].clone());
@@ -274,7 +278,7 @@ fn founding_survives_a_kill_of_all_at_any_moment() {
 fn a_wiped_founder_does_not_found_the_shard_again() {
     let mut world = World::five();
     world.cut(&[3, 4]);
-    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, Folder::default()));
+    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
     world.nodes[0].replica = Some(Replica::found(world.now, world.host(0), SHARD, &ALL.map(id), 9));
     assert_stuck(&mut world);
     world.cut(&[]);
@@ -282,15 +286,15 @@ fn a_wiped_founder_does_not_found_the_shard_again() {
 }
 
 #[test]
-fn a_copy_that_says_it_has_caught_up_is_not_stale_again_after_a_power_loss() {
+fn a_replica_that_says_it_has_caught_up_is_not_stale_again_after_a_power_loss() {
     for needs_snapshot in [false, true] {
         let mut world = World::five();
         world.write(if needs_snapshot { 200 } else { 1 });
-        world.restart_with(4, Folder::default());
+        world.restart_with(4, DataDirectory::default());
         world.nodes[4].flush_steps = 400;
-        world.run_until("it has caught up", |world| world.standing(4) == Some(Standing::Voter));
+        world.run_until("it has caught up", |world| world.recovery_status(4) == Some(RecoveryStatus::Trusted));
         world.power_off(4);
         world.start(4);
-        assert_eq!(world.standing(4), Some(Standing::Unproven));
+        assert_eq!(world.recovery_status(4), Some(RecoveryStatus::Unverified));
     }
 }

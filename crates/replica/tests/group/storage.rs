@@ -1,8 +1,8 @@
 //! Checkpoints, trimming, and disks that are full or damaged.
 
-use loom_replica::Standing;
+use loom_replica::RecoveryStatus;
 
-use crate::disk::Folder;
+use crate::disk::DataDirectory;
 use crate::world::World;
 
 #[test]
@@ -11,7 +11,7 @@ fn the_log_stays_bounded_even_with_a_dead_follower() {
     world.kill(4);
     for _ in 0..20 {
         world.write(100);
-        assert!((0..4).all(|node| world.folder(node).entries.len() < 200));
+        assert!((0..4).all(|node| world.directory(node).entries.len() < 200));
     }
     world.start(4);
     world.settle();
@@ -22,11 +22,11 @@ fn the_log_stays_bounded_even_with_a_dead_follower() {
 fn an_idle_group_writes_nothing() {
     let mut world = World::five();
     world.run(5000);
-    let marks = |world: &World| Vec::from_iter(world.nodes.iter().map(|node| *node.disk.witness.borrow()));
+    let marks = |world: &World| Vec::from_iter(world.nodes.iter().map(|node| *node.disk.rollback_guard.borrow()));
     let (before, checkpoints) = (marks(&world), world.view(0).counters.checkpoints);
     world.run(20_000);
     assert_eq!((marks(&world), world.view(0).counters.checkpoints), (before, checkpoints));
-    assert!(world.folder(0).entries.is_empty());
+    assert!(world.directory(0).entries.is_empty());
 }
 
 #[test]
@@ -47,11 +47,11 @@ fn replay_over_a_half_finished_checkpoint_is_right() {
 #[test]
 fn a_checkpoint_ahead_of_the_log_means_known_stale() {
     let mut world = World::five();
-    let old = world.folder(1);
+    let old = world.directory(1);
     world.write(200);
     world.power_off(1);
-    world.restart_with(1, Folder { state: old.state, entries: old.entries, ..world.folder(1) });
-    assert_eq!(world.standing(1), Some(Standing::KnownStale));
+    world.restart_with(1, DataDirectory { state: old.state, entries: old.entries, ..world.directory(1) });
+    assert_eq!(world.recovery_status(1), Some(RecoveryStatus::Stale));
     world.settle();
 }
 
@@ -60,11 +60,11 @@ fn a_leader_that_reads_a_damaged_page_is_rebuilt() {
     let mut world = World::five();
     world.write(200);
     world.run(5000);
-    let key = world.folder(0).pages.into_keys().next().unwrap();
-    world.nodes[0].disk.folder.borrow_mut().rotten_pages.insert(key.clone());
-    assert!(world.copy(0).pages().read(&key).is_err());
+    let key = world.directory(0).pages.into_keys().next().unwrap();
+    world.nodes[0].disk.directory.borrow_mut().rotten_pages.insert(key.clone());
+    assert!(world.replica(0).pages().read(&key).is_err());
     world.step();
-    assert_eq!((world.leader(), world.standing(0)), (None, Some(Standing::KnownStale)));
+    assert_eq!((world.leader(), world.recovery_status(0)), (None, Some(RecoveryStatus::Stale)));
     world.settle();
 }
 
@@ -74,8 +74,8 @@ fn damage_to_a_page_that_nobody_reads_is_found_and_repaired() {
     world.write(200);
     world.run(5000);
     for node in [0, 3] {
-        let (key, _) = world.folder(node).pages.pop_last().unwrap();
-        world.nodes[node].disk.folder.borrow_mut().rotten_pages.insert(key);
+        let (key, _) = world.directory(node).pages.pop_last().unwrap();
+        world.nodes[node].disk.directory.borrow_mut().rotten_pages.insert(key);
     }
     world.run(20_000);
     assert!([0, 3].iter().all(|&node| world.view(node).counters.snapshots_installed == 1));
@@ -90,24 +90,24 @@ fn the_scrub_waits_while_the_shard_has_a_bare_quorum() {
         world.run(5000);
         world.cut(&[3, 4]);
         world.run(1000);
-        let (key, _) = world.folder(rotten).pages.pop_last().unwrap();
-        world.nodes[rotten].disk.folder.borrow_mut().rotten_pages.insert(key);
+        let (key, _) = world.directory(rotten).pages.pop_last().unwrap();
+        world.nodes[rotten].disk.directory.borrow_mut().rotten_pages.insert(key);
         world.run(30_000);
-        assert_eq!((world.leader(), world.standing(rotten)), (Some(0), Some(Standing::Voter)));
+        assert_eq!((world.leader(), world.recovery_status(rotten)), (Some(0), Some(RecoveryStatus::Trusted)));
         world.cut(&[]);
-        world.run_until("the copy is rebuilt", |world| world.view(rotten).counters.snapshots_installed == 1);
+        world.run_until("the replica is rebuilt", |world| world.view(rotten).counters.snapshots_installed == 1);
         world.settle();
     }
 }
 
 #[test]
-fn a_damaged_copy_keeps_its_files_while_the_others_are_away() {
+fn a_damaged_replica_keeps_its_files_while_the_others_are_away() {
     let mut world = World::five();
     world.write(200);
     world.cut(&[1]);
-    world.restart_with(1, Folder { record: Some(Default::default()), ..world.folder(1) });
+    world.restart_with(1, DataDirectory { record: Some(Default::default()), ..world.directory(1) });
     world.run(20_000);
-    assert!(!world.folder(1).pages.is_empty());
+    assert!(!world.directory(1).pages.is_empty());
     world.cut(&[]);
     world.settle();
 }

@@ -1,4 +1,4 @@
-//! One shard's copies, their surroundings, and the promises that are checked all the time.
+//! One shard's replicas, their surroundings, and the promises that are checked all the time.
 
 mod checks;
 
@@ -7,11 +7,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use loom_pages::{Batch, Write};
-use loom_replica::{Completion, Disk, Host, Members, Message, Outcome, Replica, Settings, Standing, View};
+use loom_replica::{Completion, Disk, Host, Members, Message, Outcome, RecoveryStatus, Replica, Settings, View};
 use loom_units::{Moment, NodeId, Random, ShardId};
 
 use self::checks::marker;
-use crate::disk::{Folder, MemoryDisk};
+use crate::disk::{DataDirectory, MemoryDisk};
 
 pub(crate) const SHARD: ShardId = ShardId(256);
 pub(crate) const NODES: usize = 8;
@@ -56,7 +56,7 @@ pub(crate) struct World {
     /// Longer messages are lost.
     pub(crate) longest_message: usize,
     pub(crate) sent: BTreeMap<&'static str, u64>,
-    /// The latest membership that any copy has applied.
+    /// The latest membership that any replica has applied.
     pub(crate) members: Members,
     /// By index and term.
     pub(crate) confirmed: BTreeSet<(u64, u64)>,
@@ -80,7 +80,7 @@ pub(crate) fn small_settings() -> Settings {
         window_bytes: 4000,
         snapshot_bytes_per_second: 200_000,
         scrub_rest: Duration::from_secs(10),
-        orphan_timeout: Duration::from_secs(5),
+        empty_replica_timeout: Duration::from_secs(5),
         ..Settings::default()
     }
 }
@@ -124,21 +124,21 @@ impl World {
         Host { node: id(node), disk: self.nodes[node].disk.clone(), settings: self.settings.clone() }
     }
 
-    /// The copy, to be given a command.
-    pub(crate) fn copy(&mut self, node: usize) -> &mut Replica {
+    /// The replica, to be given a command.
+    pub(crate) fn replica(&mut self, node: usize) -> &mut Replica {
         self.nodes[node].poll_at = self.now;
-        self.nodes[node].replica.as_mut().expect("the node has a copy")
+        self.nodes[node].replica.as_mut().expect("the node has a replica")
     }
 
     pub(crate) fn view(&self, node: usize) -> View {
-        self.nodes[node].replica.as_ref().expect("the node has a copy").view(self.now)
+        self.nodes[node].replica.as_ref().expect("the node has a replica").view(self.now)
     }
 
-    pub(crate) fn standing(&self, node: usize) -> Option<Standing> {
-        self.nodes[node].replica.as_ref().map(|copy| copy.view(self.now).standing)
+    pub(crate) fn recovery_status(&self, node: usize) -> Option<RecoveryStatus> {
+        self.nodes[node].replica.as_ref().map(|replica| replica.view(self.now).recovery_status)
     }
 
-    /// The running copy that serves the latest term.
+    /// The running replica that serves the latest term.
     pub(crate) fn leader(&self) -> Option<usize> {
         let serving = (0..NODES).filter(|node| self.nodes[*node].serving.is_some() && !self.nodes[*node].is_paused);
         serving.max_by_key(|node| self.nodes[*node].serving)
@@ -159,10 +159,10 @@ impl World {
         self.stop(node);
     }
 
-    /// Ends the process and loses its open writes, and the witness too.
+    /// Ends the process and loses its open writes, and the rollback guard too.
     pub(crate) fn power_off(&mut self, node: usize) {
         self.stop(node);
-        self.nodes[node].disk.witness.replace(None);
+        self.nodes[node].disk.rollback_guard.replace(None);
     }
 
     pub(crate) fn stop(&mut self, node: usize) {
@@ -177,34 +177,36 @@ impl World {
         let now = self.now;
         for node in 0..NODES {
             if self.nodes[node].replica.is_some() && !self.nodes[node].is_paused {
-                self.copy(node).handle_refused(now, id(gone));
+                self.replica(node).handle_refused(now, id(gone));
             }
         }
     }
 
-    pub(crate) fn folder(&self, node: usize) -> Folder {
-        self.nodes[node].disk.folder.borrow().clone()
+    pub(crate) fn directory(&self, node: usize) -> DataDirectory {
+        self.nodes[node].disk.directory.borrow().clone()
     }
 
-    /// Restarts the node with another data folder: an old one, or an empty one.
-    pub(crate) fn restart_with(&mut self, node: usize, folder: Folder) {
+    /// Restarts the node with another data directory: an old one, or an empty one.
+    pub(crate) fn restart_with(&mut self, node: usize, directory: DataDirectory) {
         self.stop(node);
-        self.nodes[node].disk.folder.replace(folder);
+        self.nodes[node].disk.directory.replace(directory);
         self.start(node);
     }
 
     pub(crate) fn start(&mut self, node: usize) {
         if std::mem::take(&mut self.nodes[node].is_down) {
-            let saved = self.nodes[node].disk.saved_copies().unwrap().pop();
+            let saved = self.nodes[node].disk.saved_replicas().unwrap().pop();
             let (host, seed) = (self.host(node), self.random.next_u64());
             self.nodes[node].replica = saved.map(|saved| Replica::open(self.now, host, saved, seed).unwrap());
         }
     }
 
-    /// Proposes a marker that is never removed, and some churn, if this copy takes it.
+    /// Proposes a marker that is never removed, and some churn, if this replica takes it.
     pub(crate) fn propose(&mut self, node: usize) {
-        let Some(copy) = self.nodes[node].replica.as_ref().filter(|copy| copy.has_room()) else { return };
-        let Some(term) = copy.serving_term().map(|term| term.0).filter(|_| !self.nodes[node].is_paused) else { return };
+        let Some(replica) = self.nodes[node].replica.as_ref().filter(|replica| replica.has_room()) else { return };
+        let Some(term) = replica.serving_term().map(|term| term.0).filter(|_| !self.nodes[node].is_paused) else {
+            return;
+        };
         let mut batch = Batch::default();
         for _ in 0..3 {
             let page = [b'c', self.random.below(12) as u8];
@@ -221,7 +223,7 @@ impl World {
         let (page, cell) = marker(self.proposed.len());
         batch.write(&page, Write::Put(&cell, &[]));
         let batch = batch.take();
-        if let Ok(index) = self.copy(node).propose(&batch) {
+        if let Ok(index) = self.replica(node).propose(&batch) {
             assert!(self.proposed.insert((index, term), batch).is_none(), "term {term} used index {index} twice");
             self.nodes[node].open.push((index, term));
         }
@@ -247,7 +249,7 @@ impl World {
         let start = self.now;
         while !is_done(self) {
             if self.now - start > Duration::from_secs(60) {
-                let views = self.nodes.iter().map(|node| node.replica.as_ref().map(|copy| copy.view(self.now)));
+                let views = self.nodes.iter().map(|node| node.replica.as_ref().map(|replica| replica.view(self.now)));
                 views.enumerate().for_each(|(node, view)| println!("{node}: {view:?}\n"));
                 panic!("it never happened that {what}");
             }
@@ -264,14 +266,17 @@ impl World {
             };
             let lead = world.view(leader);
             let is_level = |node| {
-                world.standing(node) == Some(Standing::Voter)
+                world.recovery_status(node) == Some(RecoveryStatus::Trusted)
                     && (world.view(node).applied, world.view(node).term) == (lead.committed, lead.term)
                     && world.nodes[node].disk.log_jobs.borrow().is_empty()
             };
-            // A copy with rot that nothing has read yet finds it here, and has to be rebuilt first.
+            // A replica with rot that nothing has read yet finds it here, and has to be rebuilt first.
             !lead.changing
                 && lead.members.all().map(number).all(is_level)
-                && lead.members.all().all(|node| world.copy(number(node)).pages().keys(&[], None, usize::MAX).is_ok())
+                && lead
+                    .members
+                    .all()
+                    .all(|node| world.replica(number(node)).pages().keys(&[], None, usize::MAX).is_ok())
         });
         for node in self.members.all().map(number) {
             self.check_pages(node);
@@ -302,11 +307,11 @@ impl World {
             return self.network.entry(self.step + 200).or_default().push((from, to, bytes));
         }
         let (now, message) = (self.now, postcard::from_bytes::<Message>(&bytes).unwrap());
-        if self.nodes[to].replica.is_none() && !self.nodes[to].is_down && message.creates_copy() {
+        if self.nodes[to].replica.is_none() && !self.nodes[to].is_down && message.creates_replica() {
             self.nodes[to].replica = Some(Replica::empty(now, self.host(to), SHARD, self.random.next_u64()));
         }
         if self.nodes[to].replica.is_some() {
-            self.copy(to).handle_message(now, id(from), message);
+            self.replica(to).handle_message(now, id(from), message);
         }
     }
 
@@ -333,24 +338,24 @@ impl World {
             node.pages_done = Some(self.step + 1 + self.random.below(40));
         }
         let now = self.now;
-        completions.into_iter().for_each(|completion| self.copy(index).handle_disk(now, completion));
+        completions.into_iter().for_each(|completion| self.replica(index).handle_disk(now, completion));
     }
 
     fn poll(&mut self, node: usize) {
         let (now, mut out) = (self.now, Vec::new());
         let leader = self.leader().and_then(|leader| self.nodes[leader].replica.as_ref());
-        let healthy = leader.map_or(0, Replica::healthy_copies);
-        self.copy(node).handle_healthy_copies(healthy);
-        self.nodes[node].poll_at = self.copy(node).poll(now, &mut out);
+        let healthy = leader.map_or(0, Replica::healthy_replicas);
+        self.replica(node).handle_healthy_replicas(healthy);
+        self.nodes[node].poll_at = self.replica(node).poll(now, &mut out);
         for (to, message) in out {
-            self.post(node, number(to), &message);
+            self.send(node, number(to), &message);
         }
-        let Some(copy) = &self.nodes[node].replica else { return };
-        if copy.members().version > self.members.version {
-            self.members = copy.members().clone();
+        let Some(replica) = &self.nodes[node].replica else { return };
+        if replica.members().version > self.members.version {
+            self.members = replica.members().clone();
         }
-        let (serving, applied) = (copy.serving_term().map(|term| term.0), copy.applied());
-        self.nodes[node].replica.take_if(|copy| copy.is_destroyed());
+        let (serving, applied) = (replica.serving_term().map(|term| term.0), replica.applied());
+        self.nodes[node].replica.take_if(|replica| replica.is_destroyed());
         if std::mem::replace(&mut self.nodes[node].serving, serving) != serving {
             self.nodes[node].open.clear();
             serving.inspect(|term| self.check_new_leader(node, *term));
@@ -362,7 +367,7 @@ impl World {
         }
     }
 
-    fn post(&mut self, from: usize, to: usize, message: &Message) {
+    fn send(&mut self, from: usize, to: usize, message: &Message) {
         *self.sent.entry(message.name()).or_default() += 1;
         let (random, percent) = (&mut self.random, self.unreliability);
         if (self.loses)(from, to, message.name()) || random.below(100) < percent {

@@ -1,4 +1,4 @@
-//! A node's storage in a temporary folder, with calls that wait for their completions.
+//! A node's storage in a temporary directory, with calls that wait for their completions.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use loom_pages::Write;
-use loom_replica::{Changes, Completion, Disk, LogEntry, LogJob, Mark, Outcome, PageJob};
+use loom_replica::{Changes, Completion, Disk, FlushMark, LogEntry, LogJob, Outcome, PageJob};
 use loom_storage::{LaneDisk, Options, Storage};
 use loom_units::ShardId;
 
@@ -32,7 +32,7 @@ impl Machine {
 
     pub(crate) fn options(&self) -> Options {
         Options {
-            witness_folder: self.path("witness"),
+            rollback_guard_directory: self.path("witness"),
             log_file_bytes: 256 << 10,
             purge_spacing: Duration::ZERO,
             ..Options::new(self.path("data"), "n1", 1)
@@ -54,7 +54,7 @@ impl Running {
 
     pub(crate) fn outcome(&self) -> Outcome {
         self.disk.dispatch();
-        let (Completion::Log(_, outcome) | Completion::Pages(_, outcome) | Completion::Note(_, outcome)) =
+        let (Completion::Log(_, outcome) | Completion::Pages(_, outcome) | Completion::Metadata(_, outcome)) =
             self.completions.recv().unwrap();
         outcome
     }
@@ -77,7 +77,7 @@ pub(crate) fn entry(index: u64, term: u64) -> LogEntry {
 /// An append whose state and mark both tell `serial`.
 pub(crate) fn append(indexes: impl IntoIterator<Item = u64>, term: u64, serial: u64) -> LogJob {
     let entries = indexes.into_iter().map(|index| entry(index, term)).collect();
-    LogJob::Append { entries, state: format!("state {serial:06}").into(), mark: Mark { lineage: 7, serial } }
+    LogJob::Append { entries, state: format!("state {serial:06}").into(), mark: FlushMark { lineage: 7, serial } }
 }
 
 pub(crate) fn key(number: u32) -> Vec<u8> {

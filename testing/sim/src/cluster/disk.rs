@@ -6,7 +6,9 @@ use std::ops::{Bound, Range};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use loom_replica::{Completion, Disk, DiskError, LogEntry, LogJob, Mark, Outcome, PageJob, PageVisitor, SavedCopy};
+use loom_replica::{
+    Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, PageVisitor, SavedReplica,
+};
 use loom_units::{Random, ShardId};
 
 use crate::dice::Dice;
@@ -64,7 +66,7 @@ enum Job {
 pub(crate) struct Platter {
     image: Image,
     backup: Image,
-    witness: BTreeMap<ShardId, Mark>,
+    witness: BTreeMap<ShardId, FlushMark>,
     /// For the checks: the highest entry of each shard that was ever flushed here, whatever became of it.
     pub(crate) ever_flushed: BTreeMap<ShardId, u64>,
     waiting: Vec<Job>,
@@ -92,7 +94,7 @@ impl Platter {
         let outcome = if self.is_full { no_room() } else { Outcome::Done };
         let report = |job: &Job| match job {
             Job::Shard(shard, _) => (0, Completion::Log(*shard, outcome.clone())),
-            Job::Note(lane, name, _) => (*lane, Completion::Note(name.clone(), outcome.clone())),
+            Job::Note(lane, name, _) => (*lane, Completion::Metadata(name.clone(), outcome.clone())),
         };
         let reports = self.flushing.iter().map(report).collect();
         if !self.is_full {
@@ -275,16 +277,16 @@ pub(crate) struct LaneDisk {
 }
 
 impl Disk for LaneDisk {
-    fn saved_copies(&self) -> Result<Vec<SavedCopy>, DiskError> {
+    fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
         let Platter { image, witness, .. } = &*self.platter.borrow();
         let record = |store: &Store| if store.is_broken { Some(Bytes::new()) } else { store.record.clone() };
         let own = image.logs.iter().filter(|(shard, _)| shard.lane().index(self.lanes) == self.lane);
-        let saved = own.map(|(&shard, log)| SavedCopy {
+        let saved = own.map(|(&shard, log)| SavedReplica {
             shard,
             state: log.state.clone().unwrap_or_default(),
             entries: log.entries.front().zip(log.entries.back()).map(|(first, last)| first.index..=last.index),
             record: image.stores.get(&shard).and_then(record),
-            witness: witness.get(&shard).copied(),
+            guarded_mark: witness.get(&shard).copied(),
         });
         Ok(saved.collect())
     }
@@ -335,11 +337,11 @@ impl Disk for LaneDisk {
         Ok(())
     }
 
-    fn read_note(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
+    fn read_metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
         Ok(self.platter.borrow().image.notes.get(name).cloned())
     }
 
-    fn write_note(&self, name: &str, value: Vec<u8>) {
+    fn write_metadata(&self, name: &str, value: Vec<u8>) {
         self.platter.borrow_mut().waiting.push(Job::Note(self.lane, name.to_owned(), value));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use loom_engine::{Committed, Damaged};
-use loom_replica::{DiskError, Replica, Standing, View};
+use loom_replica::{DiskError, RecoveryStatus, Replica, View};
 use loom_units::{ShardId, Term};
 
 use super::machine::Machine;
@@ -57,7 +57,8 @@ impl Cluster {
                 return false;
             };
             let own = group.iter().find(|(holder, ..)| *holder == node);
-            let votes = own.is_some_and(|(.., view)| view.standing == Standing::Voter && view.term == led.term);
+            let votes =
+                own.is_some_and(|(.., view)| view.recovery_status == RecoveryStatus::Trusted && view.term == led.term);
             !led.members.contains(machine.id) || (votes && !machine.disk.borrow().is_damaged())
         })
     }
@@ -96,7 +97,7 @@ impl Cluster {
                 return is_founded.then(|| format!("{shard:?} has no leader{}", views.concat()));
             };
             let is_running = |id| self.index_of(id).is_some_and(|node| self.is_up(node));
-            if let Some(copy) = led.copies.iter().find(|copy| !copy.healthy && is_running(copy.node)) {
+            if let Some(copy) = led.replicas.iter().find(|copy| !copy.healthy && is_running(copy.node)) {
                 return Some(format!("{shard:?}, led by n{node}, has not repaired {copy:?}"));
             }
             let left = UNFINISHED.iter().find(|key| replica.pages().read(key).is_ok_and(|page| !page.is_empty()))?;
@@ -109,8 +110,9 @@ impl Cluster {
         self.groups().iter().find_map(|(shard, group)| {
             let (first, replica, led) = leader(group)?;
             let expected = contents(replica).ok()?;
-            let level =
-                group.iter().filter(|(.., view)| view.applied == led.applied && view.standing == Standing::Voter);
+            let level = group
+                .iter()
+                .filter(|(.., view)| view.applied == led.applied && view.recovery_status == RecoveryStatus::Trusted);
             level.into_iter().find_map(|(second, replica, _)| {
                 let found = contents(replica).ok()?;
                 let key = expected.keys().chain(found.keys()).find(|&key| expected.get(key) != found.get(key))?;

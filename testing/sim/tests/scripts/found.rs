@@ -165,7 +165,7 @@ fn a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit()
     stage.cluster.set_lanes(SPARE, 2);
     stage.cluster.start(SPARE);
     let tells_commit = |packet: &Packet| {
-        packet.has_raft(|message| matches!(message.append(), Some(Append { committed: 2, admission: Some(2), .. })))
+        packet.has_raft(|message| matches!(message.append(), Some(Append { committed: 2, rejoin_grant: Some(2), .. })))
     };
     let mut is_founding = false;
     stage.cluster.hold(move |packet| {

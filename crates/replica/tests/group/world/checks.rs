@@ -1,4 +1,4 @@
-//! What a copy must hold. Each proposal writes a marker of its own, which shows whether a copy has it.
+//! What a replica must hold. Each proposal writes a marker of its own, which shows whether a replica has it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,12 +1,12 @@
-//! Remembers, outside the data folder, how far each copy's log was flushed.
+//! Remembers, outside the data directory, how far each replica's log was flushed.
 //!
 //! A disk can't tell that it was swapped for an older one. A few bytes in shared memory outlive the process and expose
 //! that.
 //!
-//! A witness may be missing, which proves nothing. It must never be *behind*, or it would vouch for an old disk. So
-//! it is removed when it can't be written, and it names the boot that wrote it, in case its folder outlives a reboot.
-//! It is filed by shard (and thus cluster) and node, whichever data folder the node is given: a node that returns to
-//! a folder it used before has an old disk too.
+//! A rollback guard may be missing, which proves nothing. It must never be *behind*, or it would vouch for an old disk. So
+//! it is removed when it can't be written, and it names the boot that wrote it, in case its directory outlives a reboot.
+//! It is filed by shard (and thus cluster) and node, whichever data directory the node is given: a node that returns to
+//! a directory it used before has an old disk too.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -15,42 +15,42 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
-use loom_replica::Mark;
+use loom_replica::FlushMark;
 use loom_units::{NodeId, ShardId, stable_hash};
 
-use crate::guard::{seal, unseal};
+use crate::damage::{seal, unseal};
 
-/// Salts the checksum, so that another format's witness reads as a missing one.
+/// Salts the checksum, so that another format's rollback guard reads as a missing one.
 const FORMAT: &[u8] = b"witness 1";
 
-pub(crate) struct Witness {
-    folder: PathBuf,
+pub(crate) struct RollbackGuard {
+    directory: PathBuf,
     node: NodeId,
     boot: Option<u64>,
     files: HashMap<ShardId, File>,
 }
 
-impl Witness {
-    pub(crate) fn new(folder: PathBuf, node: NodeId) -> Self {
+impl RollbackGuard {
+    pub(crate) fn new(directory: PathBuf, node: NodeId) -> Self {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| stable_hash(&id));
-        Self { folder, node, boot, files: HashMap::new() }
+        Self { directory, node, boot, files: HashMap::new() }
     }
 
-    /// The witness of a copy whose recovered and flushed log stands at `found`.
-    pub(crate) fn recall(&mut self, shard: ShardId, found: Option<Mark>) -> io::Result<Option<Mark>> {
+    /// The rollback guard of a replica whose recovered and flushed log stands at `found`.
+    pub(crate) fn recall(&mut self, shard: ShardId, found: Option<FlushMark>) -> io::Result<Option<FlushMark>> {
         let Some([boot, lineage, serial]) = read(&self.path(shard))? else { return Ok(None) };
         match found {
             _ if Some(boot) != self.boot => Ok(None),
-            // The last process died between a write and its note. The copy may acknowledge that write now.
+            // The last process died between a write and its note. The replica may acknowledge that write now.
             Some(found) if found.lineage == lineage && found.serial > serial => {
-                self.note(shard, found).map(|()| Some(found))
+                self.record(shard, found).map(|()| Some(found))
             }
-            _ => Ok(Some(Mark { lineage, serial })),
+            _ => Ok(Some(FlushMark { lineage, serial })),
         }
     }
 
-    /// After this succeeds, the copy's witness is `mark` or missing.
-    pub(crate) fn note(&mut self, shard: ShardId, mark: Mark) -> io::Result<()> {
+    /// After this succeeds, the replica's rollback guard is `mark` or missing.
+    pub(crate) fn record(&mut self, shard: ShardId, mark: FlushMark) -> io::Result<()> {
         let Some(boot) = self.boot else { return Ok(()) };
         let words = [boot, mark.lineage, mark.serial];
         let bytes = seal(FORMAT, words.iter().flat_map(|word| word.to_le_bytes()).collect());
@@ -65,31 +65,33 @@ impl Witness {
     }
 
     fn file(&mut self, shard: ShardId) -> io::Result<&File> {
-        let (folder, node) = (&self.folder, self.node);
+        let (directory, node) = (&self.directory, self.node);
         Ok(match self.files.entry(shard) {
             Entry::Occupied(open) => open.into_mut(),
             Entry::Vacant(slot) => {
-                DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-                slot.insert(File::options().create(true).truncate(false).write(true).open(path(folder, node, shard))?)
+                DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+                slot.insert(
+                    File::options().create(true).truncate(false).write(true).open(path(directory, node, shard))?,
+                )
             }
         })
     }
 
     fn path(&self, shard: ShardId) -> PathBuf {
-        path(&self.folder, self.node, shard)
+        path(&self.directory, self.node, shard)
     }
 }
 
-pub(crate) fn usual_folder() -> PathBuf {
+pub(crate) fn usual_directory() -> PathBuf {
     let shared_memory = || format!("/dev/shm/loom-witness-{}", rustix::process::geteuid().as_raw()).into();
     std::env::var_os("LOOM_WITNESS_DIR").map_or_else(shared_memory, PathBuf::from)
 }
 
-fn path(folder: &Path, node: NodeId, shard: ShardId) -> PathBuf {
-    folder.join(format!("{:016x}-{:016x}", shard.0, node.0))
+fn path(directory: &Path, node: NodeId, shard: ShardId) -> PathBuf {
+    directory.join(format!("{:016x}-{:016x}", shard.0, node.0))
 }
 
-/// A witness that can't be read just now must not pass for a missing one, or an old disk would go unnoticed.
+/// A rollback guard that can't be read just now must not pass for a missing one, or an old disk would go unnoticed.
 fn read(path: &Path) -> io::Result<Option<[u64; 3]>> {
     use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
     match fs::read(path) {

@@ -1,44 +1,44 @@
-//! Claims a data folder: one process at a time, one node's name, one format.
+//! Claims a data directory: one process at a time, one node's name, one format.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use loom_replica::{CLUSTER_ID_NOTE, DiskError};
+use loom_replica::{CLUSTER_ID_METADATA, DiskError};
 
 use crate::OpenError;
-use crate::guard::{classify, seal, unseal};
+use crate::damage::{classify, seal, unseal};
 
-/// The version of everything in the folder.
+/// The version of everything in the directory.
 pub(crate) const FORMAT: &str = "2";
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A locked data folder.
-pub(crate) struct Folder {
+/// A locked data directory.
+pub(crate) struct DataDirectory {
     path: PathBuf,
     _lock: File,
 }
 
-impl Folder {
+impl DataDirectory {
     pub(crate) fn claim(path: &Path, node: &str) -> Result<Self, OpenError> {
-        let refused = |error: io::Error| OpenError::Refused { folder: path.to_owned(), reason: error.to_string() };
+        let refused = |error: io::Error| OpenError::Refused { directory: path.to_owned(), reason: error.to_string() };
         fs::create_dir_all(path).map_err(refused)?;
-        let folder = path.canonicalize().map_err(refused)?;
-        let Some(lock) = take_lock(&folder.join("lock")).map_err(refused)? else {
-            let holder = fs::read_to_string(folder.join("lock")).unwrap_or_default();
-            return Err(OpenError::InUse { folder, holder });
+        let directory = path.canonicalize().map_err(refused)?;
+        let Some(lock) = take_lock(&directory.join("lock")).map_err(refused)? else {
+            let holder = fs::read_to_string(directory.join("lock")).unwrap_or_default();
+            return Err(OpenError::InUse { directory, holder });
         };
-        let identity = unless_missing(fs::read(folder.join("identity"))).map_err(refused)?;
+        let identity = unless_missing(fs::read(directory.join("identity"))).map_err(refused)?;
         match identity.as_deref().and_then(parse_identity) {
-            Some((found, _)) if found != FORMAT => return Err(OpenError::OtherFormat { folder, found }),
-            Some((_, owner)) if owner != node => return Err(OpenError::OtherNode { folder, owner }),
+            Some((found, _)) if found != FORMAT => return Err(OpenError::OtherFormat { directory, found }),
+            Some((_, owner)) if owner != node => return Err(OpenError::OtherNode { directory, owner }),
             Some(_) => {}
-            None => write_identity(&folder, node).map_err(refused)?,
+            None => write_identity(&directory, node).map_err(refused)?,
         }
-        Ok(Self { path: folder, _lock: lock })
+        Ok(Self { path: directory, _lock: lock })
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -47,15 +47,15 @@ impl Folder {
 
     /// The note that outlives the log.
     pub(crate) fn read_cluster_id(&self) -> Result<Option<Vec<u8>>, DiskError> {
-        let sealed = unless_missing(fs::read(self.path.join(CLUSTER_ID_NOTE))).map_err(|error| classify(&error))?;
-        sealed.map(|sealed| unseal(CLUSTER_ID_NOTE.as_bytes(), &sealed).map(Vec::from)).transpose()
+        let sealed = unless_missing(fs::read(self.path.join(CLUSTER_ID_METADATA))).map_err(|error| classify(&error))?;
+        sealed.map(|sealed| unseal(CLUSTER_ID_METADATA.as_bytes(), &sealed).map(Vec::from)).transpose()
     }
 
     pub(crate) fn write_cluster_id(&self, value: &[u8]) -> io::Result<()> {
-        let path = self.path.join(CLUSTER_ID_NOTE);
+        let path = self.path.join(CLUSTER_ID_METADATA);
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(&seal(CLUSTER_ID_NOTE.as_bytes(), value.to_vec()))?;
+        file.write_all(&seal(CLUSTER_ID_METADATA.as_bytes(), value.to_vec()))?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         flush_listing(&self.path)
@@ -70,9 +70,9 @@ pub(crate) fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> 
     }
 }
 
-/// Makes the creation or removal of a folder's files durable.
-pub(crate) fn flush_listing(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+/// Makes the creation or removal of a directory's files durable.
+pub(crate) fn flush_listing(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
 }
 
 fn take_lock(path: &Path) -> io::Result<Option<File>> {
@@ -99,11 +99,11 @@ fn parse_identity(bytes: &[u8]) -> Option<(String, String)> {
     (text == identity(format, node)).then(|| (format.to_owned(), node.to_owned()))
 }
 
-fn write_identity(folder: &Path, node: &str) -> io::Result<()> {
-    let mut file = File::create(folder.join("identity"))?;
+fn write_identity(directory: &Path, node: &str) -> io::Result<()> {
+    let mut file = File::create(directory.join("identity"))?;
     file.write_all(identity(FORMAT, node).as_bytes())?;
     file.sync_all()?;
-    folder.parent().map_or(Ok(()), flush_listing)
+    directory.parent().map_or(Ok(()), flush_listing)
 }
 
 fn identity(format: &str, node: &str) -> String {
@@ -117,10 +117,10 @@ mod tests {
 
     #[test]
     fn another_format_is_refused_and_a_damaged_identity_is_replaced() {
-        let folder = tempfile::tempdir().unwrap();
-        fs::write(folder.path().join("identity"), identity("1", "n1")).unwrap();
-        assert!(matches!(Folder::claim(folder.path(), "n1"), Err(OpenError::OtherFormat { .. })));
-        fs::write(folder.path().join("identity"), identity(FORMAT, "n1").replace("n1", "n7")).unwrap();
-        assert!(Folder::claim(folder.path(), "n1").is_ok());
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("identity"), identity("1", "n1")).unwrap();
+        assert!(matches!(DataDirectory::claim(directory.path(), "n1"), Err(OpenError::OtherFormat { .. })));
+        fs::write(directory.path().join("identity"), identity(FORMAT, "n1").replace("n1", "n7")).unwrap();
+        assert!(DataDirectory::claim(directory.path(), "n1").is_ok());
     }
 }

@@ -13,19 +13,19 @@ use loom_units::Moment;
 use super::peer::Peer;
 use crate::{Members, Replication};
 
-pub(super) struct Laziness {
+pub(super) struct Thrifty {
     /// For each round of uncommitted entries, its last index and when it was offered.
     rounds: VecDeque<(u64, Moment)>,
     /// A running average of the time to commit.
     pub(super) usual: Duration,
     /// Nothing is held back until this entry is committed.
-    race_until: u64,
+    broadcast_until: u64,
 }
 
-impl Laziness {
+impl Thrifty {
     /// A term starts with a race, which finds the first eager followers.
     pub(super) fn new(first_index: u64) -> Self {
-        Self { rounds: VecDeque::new(), usual: Duration::ZERO, race_until: first_index }
+        Self { rounds: VecDeque::new(), usual: Duration::ZERO, broadcast_until: first_index }
     }
 
     pub(super) fn note_entries(&mut self, now: Moment, last_index: u64, committed: u64) {
@@ -51,21 +51,21 @@ impl Laziness {
     /// When the oldest uncommitted round counts as late, unless that no longer matters.
     pub(super) fn late_at(&self, replication: Replication, committed: u64) -> Moment {
         match (replication, self.rounds.front()) {
-            (Replication::Lazy { patience, .. }, Some((_, offered))) if committed >= self.race_until => {
+            (Replication::Thrifty { patience, .. }, Some((_, offered))) if committed >= self.broadcast_until => {
                 *offered + self.usual + patience
             }
             _ => Moment::NEVER,
         }
     }
 
-    pub(super) fn race(&mut self, until: u64) {
-        self.race_until = until;
+    pub(super) fn broadcast(&mut self, until: u64) {
+        self.broadcast_until = until;
     }
 
     /// How long entries are held back from a follower that is not eager.
-    pub(super) fn hold(&self, replication: Replication, committed: u64) -> Duration {
+    pub(super) fn delay(&self, replication: Replication, committed: u64) -> Duration {
         match replication {
-            Replication::Lazy { hold, .. } if committed >= self.race_until => hold,
+            Replication::Thrifty { delay, .. } if committed >= self.broadcast_until => delay,
             _ => Duration::ZERO,
         }
     }
@@ -77,9 +77,9 @@ mod tests {
 
     #[test]
     fn a_round_that_a_change_of_members_committed_is_not_late_for_ever() {
-        let mut laziness = Laziness::new(1);
-        laziness.note_entries(Moment(0), 2, 1);
-        laziness.note_entries(Moment(1), 2, 2);
-        assert_eq!(laziness.late_at(Replication::LAZY, 2), Moment::NEVER);
+        let mut thrifty = Thrifty::new(1);
+        thrifty.note_entries(Moment(0), 2, 1);
+        thrifty.note_entries(Moment(1), 2, 2);
+        assert_eq!(thrifty.late_at(Replication::THRIFTY, 2), Moment::NEVER);
     }
 }

@@ -1,0 +1,129 @@
+//! Who the other replicas are in their present generations, and the messages on their way to them.
+//!
+//! Each start of a replica draws a generation id. A message is addressed to the generation id last heard from its receiver, so nothing
+//! that was meant for a replica before it restarted can reach it afterwards.
+
+use std::collections::VecDeque;
+
+use loom_units::{Moment, NodeId};
+
+use crate::log::Position;
+use crate::message::{Body, Message};
+use crate::{Members, RecoveryStatus};
+
+/// Beyond this many contacts, the longest silent one that is not a member is forgotten.
+const MOST_CONTACTS: usize = 16;
+/// Beyond this many votes waiting for a slow disk, the oldest is dropped.
+const MOST_AWAITING_FLUSH: usize = 32;
+
+pub(crate) struct Outbox {
+    pub(crate) generation: u64,
+    contacts: Vec<Contact>,
+    ready: Vec<Envelope>,
+    /// Each waits for the append with this serial, or for the next to be submitted.
+    awaiting_flush: VecDeque<(Option<u64>, Envelope)>,
+}
+
+/// What is known of another replica's present generation.
+pub(crate) struct Contact {
+    pub(crate) node: NodeId,
+    pub(crate) generation: u64,
+    pub(crate) recovery_status: Option<RecoveryStatus>,
+    pub(crate) heard: Option<Moment>,
+    pub(crate) last_status: Option<LastStatus>,
+}
+
+/// From a replica's last status.
+#[derive(Clone, Copy)]
+pub(crate) struct LastStatus {
+    pub(crate) at: Moment,
+    pub(crate) last: Position,
+    pub(crate) has_leader: bool,
+}
+
+struct Envelope {
+    to: NodeId,
+    to_generation: u64,
+    term: u64,
+    body: Body,
+}
+
+impl Outbox {
+    pub(crate) fn new(generation: u64) -> Self {
+        Self { generation: generation.max(1), contacts: Vec::new(), ready: Vec::new(), awaiting_flush: VecDeque::new() }
+    }
+
+    pub(crate) fn contact(&self, node: NodeId) -> Option<&Contact> {
+        self.contacts.iter().find(|contact| contact.node == node)
+    }
+
+    pub(crate) fn contact_mut(&mut self, node: NodeId) -> Option<&mut Contact> {
+        self.contacts.iter_mut().find(|contact| contact.node == node)
+    }
+
+    pub(crate) fn generation_of(&self, node: NodeId) -> u64 {
+        self.contact(node).map_or(0, |contact| contact.generation)
+    }
+
+    pub(crate) fn recovery_status_of(&self, node: NodeId) -> Option<RecoveryStatus> {
+        self.contact(node)?.recovery_status
+    }
+
+    /// Notes a replica's generation id, and says whether it is new. Generation ids have no order, so a late message may bring back an
+    /// old one; the next from the living replica puts that right.
+    pub(crate) fn learn_generation(&mut self, node: NodeId, generation: u64, members: &Members) -> bool {
+        if self.contact(node).is_some_and(|contact| contact.generation == generation) {
+            return false;
+        }
+        let strangers = self.contacts.iter().filter(|contact| !members.contains(contact.node));
+        let evicted = strangers.min_by_key(|contact| contact.heard).filter(|_| self.contacts.len() >= MOST_CONTACTS);
+        let evicted = evicted.map(|contact| contact.node);
+        self.contacts.retain(|contact| contact.node != node && Some(contact.node) != evicted);
+        self.contacts.push(Contact { node, generation, recovery_status: None, heard: None, last_status: None });
+        true
+    }
+
+    /// Notes a message's sender, and says whether its generation id is new.
+    pub(crate) fn hear(&mut self, now: Moment, from: NodeId, message: &Message, members: &Members) -> bool {
+        let is_new = self.learn_generation(from, message.from_generation, members);
+        let contact = self.contact_mut(from).expect("it was just noted");
+        contact.heard = Some(now);
+        // Within one generation a recovery status only improves, so a worse one comes from a late message.
+        contact.recovery_status =
+            Some(contact.recovery_status.map_or(message.recovery_status, |known| known.min(message.recovery_status)));
+        is_new
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, term: u64, body: Body) {
+        self.ready.push(Envelope { to, to_generation: self.generation_of(to), term, body });
+    }
+
+    /// Sends once everything that this replica has decided so far is durable.
+    pub(crate) fn send_after_flush(&mut self, to: NodeId, term: u64, body: Body) {
+        if self.awaiting_flush.len() == MOST_AWAITING_FLUSH {
+            self.awaiting_flush.pop_front();
+        }
+        self.awaiting_flush.push_back((None, Envelope { to, to_generation: self.generation_of(to), term, body }));
+    }
+
+    /// Told after each flush, and after each round of writes with the last serial submitted. Says whether any held
+    /// message was let go.
+    pub(crate) fn release(&mut self, submitted_serial: Option<u64>, flushed_serial: u64) -> bool {
+        let before = self.ready.len();
+        for (awaited, _) in &mut self.awaiting_flush {
+            *awaited = awaited.or(submitted_serial);
+        }
+        let is_due =
+            |(awaited, _): &mut (Option<u64>, Envelope)| awaited.is_some_and(|serial| serial <= flushed_serial);
+        while let Some((_, envelope)) = self.awaiting_flush.pop_front_if(is_due) {
+            self.ready.push(envelope);
+        }
+        self.ready.len() > before
+    }
+
+    pub(crate) fn deliver(&mut self, recovery_status: RecoveryStatus, out: &mut Vec<(NodeId, Message)>) {
+        out.extend(self.ready.drain(..).map(|Envelope { to, to_generation, term, body }| {
+            (to, Message { from_generation: self.generation, to_generation, term, recovery_status, body })
+        }));
+    }
+}

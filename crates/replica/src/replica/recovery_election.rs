@@ -1,0 +1,266 @@
+//! Electing a leader when too few replicas may vote: after most have rebooted, and when a shard is founded.
+//!
+//! A recovering replica may have forgotten entries and votes, so no majority that includes one proves anything. But as long
+//! as no more disks are lost than the group tolerates, *some* replica has each committed entry. So the candidate asks
+//! every replica and needs every answer, and commits nothing until all hold its first entry.
+
+use loom_units::{Moment, NodeId};
+
+use super::Replica;
+use super::start::FOUNDING;
+use crate::log::Position;
+use crate::message::{Body, Status};
+use crate::outbox::LastStatus;
+use crate::{RecoveryElectionView, RecoveryStatus};
+
+/// A recovery election in progress.
+pub(super) struct RecoveryElection {
+    /// The other replicas that it names.
+    named: Vec<NodeId>,
+    /// Those of them that have not granted it.
+    awaited: Vec<NodeId>,
+    accepts_loss: bool,
+}
+
+impl RecoveryElection {
+    pub(super) fn names(&self, node: NodeId) -> bool {
+        self.named.contains(&node)
+    }
+}
+
+/// What the voters' recent statuses add up to.
+#[derive(Default)]
+struct Tally {
+    present: Vec<NodeId>,
+    absent: Vec<NodeId>,
+    stale: Vec<NodeId>,
+    voting: usize,
+    best: Position,
+    someone_has_leader: bool,
+}
+
+impl Replica {
+    /// An operator's declaration that these nodes' disks are gone for good. Any one replica may be told. It holds until the
+    /// group has a leader.
+    ///
+    /// A recovery election then goes ahead without those that don't answer, if they and the stale replicas together are
+    /// within the group's tolerance.
+    pub fn declare_lost(&mut self, nodes: &[NodeId]) {
+        for node in nodes {
+            if self.lead.is_none() && self.members.voters.contains(node) && !self.campaign.lost.contains(node) {
+                self.campaign.lost.push(*node);
+            }
+        }
+    }
+
+    /// An operator's declaration to go on from the best log that is left, which may lack commits, because more replicas are
+    /// known to be stale than the group tolerates. It does nothing unless [`RecoveryElectionView::needs_salvage`].
+    ///
+    /// Tell each of the shard's *current* voters. Replicas don't pass this on: to one that was replaced long ago, its
+    /// erased fellows look just the same, and it would revive its old state.
+    pub fn salvage(&mut self, now: Moment) {
+        self.campaign.accepts_loss |=
+            self.recovery_election_view(now).is_some_and(|recovery_election| recovery_election.needs_salvage);
+    }
+
+    /// Nobody is known to want this shard founded any more. That may be wrong, so the replica erases itself only if it
+    /// knows of no commit but the founding, and so holds no write, *and* the group can't miss it.
+    ///
+    /// A first leader commits once every replica holds its entry, which is before they hear of it. So a replica that holds
+    /// that entry may belong to a shard in use, and its erasure would be one more lost disk.
+    pub fn abandon_founding(&mut self, now: Moment, is_founder: bool) {
+        if self.committed() != FOUNDING.index {
+            return;
+        }
+        let tally = self.tally(now);
+        let declared = tally.absent.iter().filter(|node| self.campaign.lost.contains(node)).count();
+        let is_waiting = self.leader().is_none() && self.needs_recovery_election(&tally) && !tally.absent.is_empty();
+        // The founder may forget that it gave up, so the others stay while it could still succeed.
+        let counts_as_lost = self.recovery_status == RecoveryStatus::Stale && (is_waiting || is_founder);
+        let is_hopeless = is_waiting && declared > 0 && declared + tally.stale.len() > self.members.tolerance();
+        if counts_as_lost || is_hopeless {
+            self.destroy_at(now);
+        }
+    }
+
+    pub(super) fn announce(&mut self, asks: bool) {
+        for node in self.members.clone().all() {
+            if node != self.host.node {
+                self.send_status(node, asks && self.members.voters.contains(&node));
+            }
+        }
+    }
+
+    pub(super) fn send_status(&mut self, to: NodeId, asks: bool) {
+        let status = Status {
+            asks,
+            is_voter: self.members.voters.contains(&self.host.node),
+            has_leader: self.leader().is_some(),
+            last: self.log().last(),
+            committed: self.log().position(self.committed()),
+            lost: self.campaign.lost.clone(),
+        };
+        self.send(to, Body::Status(Box::new(status)));
+    }
+
+    pub(super) fn handle_status(&mut self, now: Moment, from: NodeId, term: u64, status: &Status) {
+        if self.lead.is_none() {
+            // Without this, replicas that disagree on whether a change of membership is committed may never elect.
+            self.raft.raft_log.maybe_commit(status.committed.index, status.committed.term);
+        }
+        if !self.members.contains(from) && self.members.version != 0 {
+            self.tell_if_removed(from);
+        } else if term > self.raft.term {
+            self.become_follower(now, term);
+        } else if term == self.raft.term && self.leader() == Some(from) && !status.has_leader {
+            self.lose_leader(now);
+        }
+        if let Some(contact) = self.outbox.contact_mut(from) {
+            contact.last_status = Some(LastStatus { at: now, last: status.last, has_leader: status.has_leader });
+        }
+        self.fence_if_recovering(from);
+        if status.asks {
+            self.send_status(from, false);
+        }
+        if self.leader().is_none() {
+            self.declare_lost(&status.lost);
+            if self.campaign.candidacies == 0
+                && self.raft.vote == raft::INVALID_ID
+                && self.plan_recovery_election(now).is_some()
+            {
+                self.campaign.at = self.campaign.at.min(now + self.stagger());
+            }
+        }
+    }
+
+    fn tally(&self, now: Moment) -> Tally {
+        let own = LastStatus { at: now, last: self.log().last(), has_leader: self.leader().is_some() };
+        let is_recent = |report: &LastStatus| now - report.at < self.host.settings.election_timeout * 2;
+        let mut tally = Tally::default();
+        for &node in &self.members.voters {
+            let known = match self.outbox.contact(node) {
+                _ if node == self.host.node => Some((self.recovery_status, own)),
+                contact => {
+                    contact.and_then(|contact| contact.recovery_status.zip(contact.last_status.filter(is_recent)))
+                }
+            };
+            let Some((recovery_status, report)) = known else {
+                tally.absent.push(node);
+                continue;
+            };
+            tally.present.push(node);
+            tally.stale.extend((recovery_status == RecoveryStatus::Stale).then_some(node));
+            tally.voting += usize::from(recovery_status == RecoveryStatus::Trusted);
+            tally.best = tally.best.max(report.last);
+            tally.someone_has_leader |= report.has_leader;
+        }
+        tally
+    }
+
+    fn needs_recovery_election(&self, tally: &Tally) -> bool {
+        self.members.version != 0 && !tally.someone_has_leader && tally.voting < self.members.quorum()
+    }
+
+    /// Whether some replica that answers is sure to hold each committed entry.
+    fn is_within_tolerance(&self, tally: &Tally) -> bool {
+        let is_founding = self.committed() <= FOUNDING.index && tally.absent.is_empty();
+        is_founding || tally.absent.len() + tally.stale.len() <= self.members.tolerance()
+    }
+
+    /// The recovery election that this replica can hold now, if any.
+    fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
+        let mut tally = self.tally(now);
+        let accepts_loss = self.campaign.accepts_loss && tally.absent.is_empty();
+        let may_omit = tally.absent.iter().all(|node| self.campaign.lost.contains(node));
+        let is_allowed = accepts_loss || may_omit && self.is_within_tolerance(&tally);
+        let has_best_log = self.log().last() >= tally.best && self.is_good_enough(self.log().last(), accepts_loss);
+        tally.present.retain(|node| *node != self.host.node);
+        (self.needs_recovery_election(&tally) && is_allowed && has_best_log).then(|| RecoveryElection {
+            awaited: tally.present.clone(),
+            named: tally.present,
+            accepts_loss,
+        })
+    }
+
+    /// Whether a candidate with this last entry holds all that this replica holds, or gave up for a snapshot.
+    fn is_good_enough(&self, last: Position, accepts_loss: bool) -> bool {
+        last >= self.log().last() && (accepts_loss || last >= self.least_candidate)
+    }
+
+    pub(super) fn recovery_election_view(&self, now: Moment) -> Option<RecoveryElectionView> {
+        let tally = self.tally(now);
+        if self.leader().is_some() || !self.needs_recovery_election(&tally) {
+            return None;
+        }
+        let is_within_tolerance = self.is_within_tolerance(&tally);
+        let needs_salvage = !is_within_tolerance && tally.absent.is_empty();
+        let mut awaited = tally.absent;
+        awaited.retain(|node| !is_within_tolerance || !self.campaign.lost.contains(node));
+        let could_declare_lost = if is_within_tolerance { awaited.clone() } else { Vec::new() };
+        Some(RecoveryElectionView { awaited, stale: tally.stale, could_declare_lost, needs_salvage })
+    }
+
+    /// Starts a recovery election, if one is needed and allowed.
+    pub(super) fn try_recovery_election(&mut self, now: Moment) -> bool {
+        let Some(recovery_election) = self.plan_recovery_election(now) else { return false };
+        // Statuses have already raised this replica's term to the highest of theirs.
+        self.raft.become_candidate();
+        self.follow_raft(now);
+        tracing::info!(shard = ?self.shard, term = self.raft.term, "holding a recovery election");
+        self.campaign.recovery_election = Some(recovery_election);
+        self.campaign.candidacies += 1;
+        self.ask_for_recovery_votes();
+        self.allow_time_for_votes(now);
+        self.count_recovery_votes(now);
+        true
+    }
+
+    /// Asks those that have not granted yet. This is repeated, since a single lost message would fail the recovery election.
+    pub(super) fn ask_for_recovery_votes(&mut self) {
+        let Some(RecoveryElection { awaited, accepts_loss, .. }) = &self.campaign.recovery_election else { return };
+        let call = Body::AskRecoveryVote { last: self.log().last(), accepts_loss: *accepts_loss };
+        for &node in awaited {
+            self.outbox.send_after_flush(node, self.raft.term, call.clone());
+        }
+    }
+
+    pub(super) fn handle_ask_recovery_vote(
+        &mut self,
+        now: Moment,
+        from: NodeId,
+        term: u64,
+        last: Position,
+        accepts_loss: bool,
+    ) {
+        let candidate = Some(self.outbox.generation_of(from));
+        let is_repeat = term == self.raft.term && self.following.recovery_vote_for == candidate;
+        if !is_repeat {
+            // Strictly above, because a recovering replica can't know whom it voted for in its own term.
+            if term <= self.raft.term || !self.is_good_enough(last, accepts_loss) || self.has_living_leader(now) {
+                return self.send_status(from, false);
+            }
+            self.become_follower(now, term);
+            self.raft.vote = from.0;
+            self.following.recovery_vote_for = candidate;
+            self.postpone_election(now);
+        }
+        self.outbox.send_after_flush(from, term, Body::RecoveryVote);
+    }
+
+    pub(super) fn handle_recovery_vote(&mut self, now: Moment, from: NodeId) {
+        if let Some(recovery_election) = &mut self.campaign.recovery_election {
+            recovery_election.awaited.retain(|node| *node != from);
+        }
+        self.count_recovery_votes(now);
+    }
+
+    fn count_recovery_votes(&mut self, now: Moment) {
+        if let Some(mut recovery_election) =
+            self.campaign.recovery_election.take_if(|recovery_election| recovery_election.awaited.is_empty())
+        {
+            recovery_election.named.push(self.host.node);
+            self.raft.become_leader();
+            self.take_lead(now, recovery_election.named);
+        }
+    }
+}
