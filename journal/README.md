@@ -42,6 +42,8 @@ Entries tell what was known when they were written, so their figures are of that
 - [The authoring API](authoring-api.md): fields as handles, and ownership checked by the compiler.
 - [State that outlives its code](state-outlives-code.md): versions and upgrades of stored state.
 - [Finding a context by name](finding-by-name.md): a directory whose changes commute.
+- [Follow-ups that follow](follow-ups-that-follow.md): reaching a context that has changed owner, once and in order.
+- [Dead letters](dead-letters.md): keeping what nobody handled, and what happens at the bound.
 - [Timers and rolling upgrades, measured](timers-and-upgrades-measured.md): lateness, and an upgrade under load.
 - [Wrong clocks](wrong-clocks.md): a time that only a majority moves, and timers that are early by neither of two clocks.
 - [Postponing instead of failing](postponing.md): what the watchdog may count, and timers and follow-ups that meet an old build.

@@ -173,7 +173,7 @@ impl Engine {
     fn handle_from_shard(&mut self, from: ShardId, message: Message) {
         match message {
             Message::Response(ticket, response) => self.take_delivery_response(from, ticket, response),
-            Message::Release(release) => self.take_release(*release),
+            Message::Release(release) => self.take_release(&release),
             Message::Branch(branch) => self.take_branch(from, *branch),
             Message::Answer(answer) => self.take_answer(from, *answer),
             Message::Resolve(resolution) => self.take_resolution(&resolution),

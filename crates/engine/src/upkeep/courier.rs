@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use super::dead_letters::unreadable;
 use super::{Hint, Redirect};
 use crate::events::{Origin, records};
+use crate::state::Slot;
 use crate::state::layout::{DORMANT, Key, OUTBOX, OUTBOX_COUNT, decode, encode, join, read_counter, write_counter};
-use crate::state::{Slot, Stops};
 use crate::{Address, Damaged, Engine, Message, Predecessor, Purpose, Release, Request, Response, Undelivered};
 
 /// Follow-ups in flight on one line.
@@ -101,8 +101,6 @@ pub(crate) struct Couriers {
     /// Senders whose lines are not known yet.
     unexamined: Vec<Path>,
     tickets: HashMap<u64, LineId>,
-    /// Releases that came while their receivers could not be written.
-    deferred_releases: Vec<Release>,
 }
 
 #[derive(Default)]
@@ -133,7 +131,7 @@ struct Sent {
 
 impl Couriers {
     pub(crate) fn is_empty(&self) -> bool {
-        self.lines.is_empty() && self.unexamined.is_empty() && self.deferred_releases.is_empty()
+        self.lines.is_empty() && self.unexamined.is_empty()
     }
 
     pub(super) fn look_at(&mut self, sender: Path) {
@@ -390,20 +388,12 @@ impl Engine {
             line.sent.drain(..).for_each(|sent| drop(couriers.tickets.remove(&sent.ticket)));
             couriers.active.push(id.clone());
         }
-        for release in std::mem::take(&mut couriers.deferred_releases) {
-            self.take_release(release);
-        }
     }
 
     /// If this is lost, the last records stay until the sender's next follow-up acknowledges them.
-    pub(crate) fn take_release(&mut self, release: Release) {
-        // A backup may have cut the sender's shard already. Then it has the follow-up, and must have the outcome too.
-        let receiver = release.receiver.as_str();
-        if self.state.stopped_by(receiver, Stops::Writes).or(self.state.frozen_by(receiver)).is_some() {
-            return self.couriers.deferred_releases.push(release);
-        }
+    pub(crate) fn take_release(&mut self, release: &Release) {
         let client = records::sender_key(release.sender.as_str(), &release.client);
-        if let Some(slot) = self.state.open(&release.receiver) {
+        if let Some(slot) = self.state.open_for_upkeep(&release.receiver) {
             self.acknowledge(slot, &client, release.at, release.ack);
         }
     }

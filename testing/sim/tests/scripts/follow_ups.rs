@@ -1,6 +1,6 @@
 //! Follow-ups whose receivers change owner at the worst moment, and the dead letters of those that are rejected.
 
-use loom_engine::{Message, Purpose};
+use loom_engine::{Message, Purpose, Step};
 use loom_protocol::Outcome;
 use loom_sim::workloads::{Caravan, CaravanEvent, Seat};
 use loom_sim::{Packet, Shape, Simulation, Violation};
@@ -193,24 +193,29 @@ fn a_listing_goes_through_more_senders_than_a_shard_reads_at_once() -> Verdict {
     stage.finish()
 }
 
-/// The receiver's shard is cut after the sender's. In between, the sender learns of a redirect, delivers the follow-up
-/// at a shard that has been cut too, and releases the first shard's record of it.
+/// The backup's snapshot of the sender has the follow-up bound for the old address. Before the other shards are stopped,
+/// it is redirected, applied and acknowledged at both addresses.
 #[test]
-fn a_backup_that_has_one_in_the_outbox_also_has_its_redirect() -> Verdict {
-    let is_last_cut = |packet: &Packet| packet.to == OLD_CAMP && carries!(packet, Message::Cut(..));
+fn one_that_is_redirected_and_applied_while_a_backup_begins_is_restored_once() -> Verdict {
+    let is_late_stop = |packet: &Packet| {
+        [OLD_CAMP, NEW_CAMP].contains(&packet.to) && carries!(packet, Message::Hold(hold) if hold.step == Step::Stop)
+    };
     let mut stage = stage()?;
     act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
     stage.cluster.hold(|packet| is_answer_from(packet, OLD_CAMP));
-    stage.cluster.hold(is_last_cut);
+    stage.cluster.hold(is_late_stop);
     write(&mut stage, OLD, 1, 1, Fallback::TakeBack)?;
     stage.await_held()?;
     stage.start_backups(0);
-    stage.run_until("the cut", |this| this.cluster.held().iter().any(is_last_cut))?;
+    stage.run_until("the stop", |this| this.cluster.held().iter().any(is_late_stop))?;
     stage.run_for(ms(10))?;
-    let (cuts, answers) = stage.cluster.stop_holding().into_iter().partition(is_last_cut);
+    let (stops, answers) = stage.cluster.stop_holding().into_iter().partition(is_late_stop);
+    stage.cluster.hold(|packet| packet.to == OLD_CAMP && carries!(packet, Message::Release(_)));
     stage.cluster.release(answers);
-    stage.run_for(ms(40))?;
-    stage.cluster.release(cuts);
+    stage.await_held()?;
+    stage.release_all();
+    stage.run_for(ms(5))?;
+    stage.cluster.release(stops);
     stage.run_for(ms(300))?;
     stage.finish()?;
     assert!(stage.check_backups()? > 0);
