@@ -1,0 +1,83 @@
+//! The repository's chores, as `cargo xtask`. `.ci/run` has everything that a change must pass.
+
+mod cycles;
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+/// The test programs that start no process and take seconds. `scripts` is the simulator's.
+const QUICK_TESTS: &[&str] =
+    &["api", "cluster", "golden", "group", "model", "properties", "rules", "scripts", "secret", "tokens"];
+
+/// The repository's chores.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Check quickly, without real nodes: format, cycles, lints, unit tests, the simulator's scripts and a few seeds
+    Check,
+    /// Check that no crate in `crates/` has a cycle between its modules
+    Cycles,
+}
+
+fn main() -> Result<()> {
+    let task = Task::parse();
+    std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
+    match task {
+        Task::Check => check(),
+        Task::Cycles => check_cycles(),
+    }
+}
+
+fn check() -> Result<()> {
+    let start = Instant::now();
+    run(&mut cargo("fmt --all --check"))?;
+    check_cycles()?;
+    run(&mut cargo("clippy --workspace --all-targets --all-features -- -D warnings"))?;
+
+    let mut tests = cargo("test --quiet --workspace --lib --bins");
+    for name in QUICK_TESTS {
+        tests.args(["--test", name]);
+    }
+    run(&mut tests)?;
+
+    // The tests' build has left the simulator beside this program. `cargo run` would build it again, with other features.
+    let simulator = std::env::current_exe()?.with_file_name("loom-sim");
+    run(Command::new(simulator).arg("0..50"))?;
+
+    println!("All passed in {} s.", start.elapsed().as_secs());
+    Ok(())
+}
+
+fn check_cycles() -> Result<()> {
+    let mut found = Vec::new();
+    for package in std::fs::read_dir("crates")? {
+        let sources = package?.path().join("src");
+        for root in [sources.join("lib.rs"), sources.join("main.rs")] {
+            if root.exists() {
+                found.extend(cycles::find(&root)?);
+            }
+        }
+    }
+    found.sort();
+    ensure!(found.is_empty(), "these imports are part of a cycle between modules:\n{}", found.join("\n"));
+    Ok(())
+}
+
+fn cargo(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO"));
+    command.args(arguments.split(' '));
+    command
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let program = command.get_program().display().to_string();
+    let arguments = Vec::from_iter(command.get_args().map(|argument| argument.to_string_lossy()));
+    println!("== {program} {}", arguments.join(" "));
+    let status = command.status().with_context(|| format!("can't start {program}"))?;
+    ensure!(status.success(), "{program} failed");
+    Ok(())
+}
