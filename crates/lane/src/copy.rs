@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_engine::{Address, Committed, Damaged, Engine, Message, SomeKeys, Uncertainty, read_map};
 use loom_replica::{Pages, Replica};
-use loom_units::{HashMap, Moment, NodeId, Now, Term};
+use loom_units::{HashMap, LogIndex, Moment, NodeId, Now, Term};
 
 use crate::packet::{Letter, Peer, Whereabouts};
 use crate::post::Post;
@@ -32,7 +32,7 @@ pub(crate) struct Leading {
     /// How many it has run since the balancer's last sample.
     pub(crate) events: u64,
     /// The log indexes of the batches that have not committed yet.
-    proposed: VecDeque<u64>,
+    proposed: VecDeque<LogIndex>,
     last_proposal: Moment,
 }
 

@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loom_units::ShardId;
+use loom_units::{LogIndex, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::Changes;
@@ -26,7 +26,12 @@ pub trait Disk {
     fn submit_pages(&self, shard: ShardId, job: PageJob);
     /// The entries with these indexes, stopping after the one that brings their data to `max_bytes`.
     /// Never empty: a missing entry is [`DiskError::Damaged`].
-    fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError>;
+    fn read_entries(
+        &self,
+        shard: ShardId,
+        indexes: Range<LogIndex>,
+        max_bytes: usize,
+    ) -> Result<Vec<LogEntry>, DiskError>;
     /// A stored page, or nothing (an empty vector) if there is none.
     fn read_page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError>;
     /// Shows `visit` each stored page whose key is at least `from`, in order, until it returns false.
@@ -74,7 +79,7 @@ pub enum LogJob {
         mark: FlushMark,
     },
     /// Drops the entries up to and including this index.
-    Trim(u64),
+    Trim(LogIndex),
     /// Drops every entry, and keeps the state.
     Clear,
     /// Drops every entry, the state and the rollback guard. The replica is no longer among the saved ones.
@@ -147,9 +152,9 @@ pub enum DiskError {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     /// Its place in the log, from 1.
-    pub index: u64,
+    pub index: LogIndex,
     /// The term of the leader that made it.
-    pub term: u64,
+    pub term: Term,
     /// Opaque to the disk, already compressed, and perhaps empty.
     pub data: Bytes,
 }
@@ -171,7 +176,7 @@ pub struct SavedReplica {
     /// From the last [`LogJob::Append`] that survived. Empty if it is damaged.
     pub state: Bytes,
     /// The indexes of the stored entries, if there are any.
-    pub entries: Option<RangeInclusive<u64>>,
+    pub entries: Option<RangeInclusive<LogIndex>>,
     /// From the last [`PageJob::Fold`] that had one. `Some` of nothing if it is damaged.
     pub record: Option<Bytes>,
     /// The last mark noted outside the data directory, or `None` after a reboot. The replica compares it with its state to

@@ -4,6 +4,7 @@
 //! `docs/replication.md` describes the protocol, above all how a replica whose disk may be old gets its vote back.
 
 mod changes;
+mod consensus;
 mod disk;
 #[doc(hidden)]
 pub mod fuzzing;

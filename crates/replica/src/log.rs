@@ -1,13 +1,11 @@
 //! A replica's log: every entry's term, the newest entries' data, and the way to the rest on disk.
 //!
-//! `raft` is shown indexes and terms only. It decides votes, conflicts and commits; the data never passes through it.
+//! It changes only through [`crate::consensus::Consensus`], which owns it.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use loom_units::ShardId;
-use raft::eraftpb::{Entry, Snapshot};
-use raft::{GetEntriesContext, RaftState, StorageError};
+use loom_units::{LogIndex, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, DiskError, LogEntry};
@@ -18,16 +16,19 @@ pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 32;
 /// An entry's identity. Of two logs, the one whose last position is greater is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Position {
-    pub(crate) term: u64,
-    pub(crate) index: u64,
+    pub(crate) term: Term,
+    pub(crate) index: LogIndex,
 }
+
+/// The first entry of every log, which lists the founding voters.
+pub(crate) const FOUNDING: Position = Position { term: Term(1), index: LogIndex(1) };
 
 pub(crate) struct Log {
     disk: Rc<dyn Disk>,
     shard: ShardId,
     /// Where each term starts. The first is the *compaction index*: the last entry that has been trimmed.
     terms: Vec<Position>,
-    last_index: u64,
+    last_index: LogIndex,
     /// The newest entries, among them all that are not flushed, each with the log's size before it.
     cache: VecDeque<(LogEntry, u64)>,
     size: u64,
@@ -47,13 +48,17 @@ impl Log {
     }
 
     /// Takes in the stored entries up to `last_index`, finding where terms change by bisection.
-    pub(crate) fn recover(&mut self, last_index: u64) -> Result<(), DiskError> {
+    pub(crate) fn recover(&mut self, last_index: LogIndex) -> Result<(), DiskError> {
         while self.last_index < last_index {
-            let start = self.stored_position(self.last_index + 1)?;
-            let (mut inside, mut beyond) = (start.index, last_index + 1);
-            while beyond - inside > 1 {
-                let middle = inside.midpoint(beyond);
-                *if self.stored_position(middle)?.term == start.term { &mut inside } else { &mut beyond } = middle;
+            let start = self.stored_position(self.last_index.next())?;
+            let (mut inside, mut beyond) = (start.index, last_index.next());
+            while beyond.entries_since(inside) > 1 {
+                let middle = LogIndex(inside.0.midpoint(beyond.0));
+                if self.stored_position(middle)?.term == start.term {
+                    inside = middle;
+                } else {
+                    beyond = middle;
+                }
             }
             self.terms.push(start);
             self.last_index = inside;
@@ -61,11 +66,15 @@ impl Log {
         Ok(())
     }
 
-    pub(crate) fn stored_position(&self, index: u64) -> Result<Position, DiskError> {
+    pub(crate) fn stored_position(&self, index: LogIndex) -> Result<Position, DiskError> {
         Ok(Position { term: self.read_stored(index, index, 1)?[0].term, index })
     }
 
-    pub(crate) fn compaction_index(&self) -> u64 {
+    pub(crate) fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub(crate) fn compaction_index(&self) -> LogIndex {
         self.terms[0].index
     }
 
@@ -74,23 +83,23 @@ impl Log {
     }
 
     /// The position of an entry from the compaction index to the last.
-    pub(crate) fn position(&self, index: u64) -> Position {
+    pub(crate) fn position(&self, index: LogIndex) -> Position {
         assert!((self.compaction_index()..=self.last_index).contains(&index), "entry {index} is outside the log");
         let later = self.terms.partition_point(|start| start.index <= index);
         Position { term: self.terms[later - 1].term, index }
     }
 
     /// The last entry, at or before `hint`, at which a log that holds `hint` could agree with this one; or the compaction index.
-    pub(crate) fn last_possible_match(&self, hint: Position) -> u64 {
+    pub(crate) fn last_possible_match(&self, hint: Position) -> LogIndex {
         let newer = self.terms.iter().find(|start| start.term > hint.term);
-        let end = newer.map_or(self.last_index, |start| start.index.saturating_sub(1));
+        let end = newer.map_or(self.last_index, |start| start.index.previous());
         end.min(hint.index).max(self.compaction_index())
     }
 
     /// Adds an entry, in place of any at or after its index.
     pub(crate) fn push(&mut self, entry: LogEntry) {
         assert!(
-            entry.index > self.compaction_index() && entry.index <= self.last_index + 1,
+            entry.index > self.compaction_index() && entry.index <= self.last_index.next(),
             "the log would have a gap"
         );
         if entry.index <= self.last_index {
@@ -109,10 +118,11 @@ impl Log {
     }
 
     /// Entries from `first` to at most `last`, and at least one, closing at `max_bytes`.
-    pub(crate) fn read(&self, first: u64, last: u64, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
-        let Some(skipped) = first.checked_sub(self.first_cached()) else {
-            return self.read_stored(first, last.min(self.first_cached() - 1), max_bytes);
-        };
+    pub(crate) fn read(&self, first: LogIndex, last: LogIndex, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+        if first < self.first_cached() {
+            return self.read_stored(first, last.min(self.first_cached().previous()), max_bytes);
+        }
+        let skipped = first.entries_since(self.first_cached());
         let start = self.cache[skipped as usize].1;
         let wanted = self.cache.range(skipped as usize..).take_while(|(entry, before)| {
             entry.index <= last && (entry.index == first || before - start < max_bytes as u64)
@@ -120,26 +130,30 @@ impl Log {
         Ok(wanted.map(|(entry, _)| entry.clone()).collect())
     }
 
-    fn read_stored(&self, first: u64, last: u64, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
-        let entries = self.disk.read_entries(self.shard, first..last + 1, max_bytes)?;
-        if entries.is_empty() || !entries.iter().map(|entry| entry.index).eq(first..first + entries.len() as u64) {
+    fn read_stored(&self, first: LogIndex, last: LogIndex, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let entries = self.disk.read_entries(self.shard, first..last.next(), max_bytes)?;
+        if entries.is_empty() || !entries.iter().map(|entry| entry.index).eq(first.until(first + entries.len() as u64))
+        {
             return Err(DiskError::Damaged(format!("entries from {first} are missing")));
         }
         Ok(entries)
     }
 
-    pub(crate) fn first_cached(&self) -> u64 {
-        self.last_index + 1 - self.cache.len() as u64
+    pub(crate) fn first_cached(&self) -> LogIndex {
+        self.cache.front().map_or(self.last_index.next(), |(entry, _)| entry.index)
     }
 
     /// The size of the entries after `index`, unless some of them have left memory.
-    pub(crate) fn bytes_after(&self, index: u64) -> Option<usize> {
-        let skipped = (index + 1).checked_sub(self.first_cached())?;
+    pub(crate) fn bytes_after(&self, index: LogIndex) -> Option<usize> {
+        if index.next() < self.first_cached() {
+            return None;
+        }
+        let skipped = index.next().entries_since(self.first_cached());
         Some(self.cache.get(skipped as usize).map_or(0, |(_, before)| (self.size - before) as usize))
     }
 
     /// Lets flushed entries leave memory: those up to `unwanted`, and more while the rest exceed `max_bytes`.
-    pub(crate) fn evict(&mut self, flushed: u64, unwanted: u64, max_bytes: usize) {
+    pub(crate) fn evict(&mut self, flushed: LogIndex, unwanted: LogIndex, max_bytes: usize) {
         while let Some((entry, before)) = self.cache.front()
             && entry.index <= flushed
             && (entry.index <= unwanted || self.size - before > max_bytes as u64)
@@ -149,55 +163,10 @@ impl Log {
     }
 
     /// Raises the compaction index.
-    pub(crate) fn trim(&mut self, compaction_index: u64) {
-        let compaction_index = self.position(compaction_index);
-        self.terms.retain(|start| start.index > compaction_index.index);
-        self.terms.insert(0, compaction_index);
-        self.evict(compaction_index.index, compaction_index.index, 0);
-    }
-}
-
-/// An entry as `raft` sees it.
-pub(crate) fn outline(Position { term, index }: Position) -> Entry {
-    Entry { term, index, ..Entry::default() }
-}
-
-impl raft::Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::default())
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        _: impl Into<Option<u64>>,
-        context: GetEntriesContext,
-    ) -> raft::Result<Vec<Entry>> {
-        // `raft` may wait only when it reads in order to send, which the leader's own flow control does in its place.
-        if context.can_async() {
-            return Err(StorageError::LogTemporarilyUnavailable.into());
-        }
-        Ok((low..high).map(|index| outline(self.position(index))).collect())
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        match index {
-            _ if index < self.compaction_index() => Err(StorageError::Compacted.into()),
-            _ if index > self.last_index => Err(StorageError::Unavailable.into()),
-            _ => Ok(self.position(index).term),
-        }
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.compaction_index() + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last_index)
-    }
-
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    pub(crate) fn trim(&mut self, index: LogIndex) {
+        let position = self.position(index);
+        self.terms.retain(|start| start.index > index);
+        self.terms.insert(0, position);
+        self.evict(index, index, 0);
     }
 }

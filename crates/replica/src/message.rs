@@ -1,21 +1,24 @@
 //! What replicas of one shard say to each other. The packet that carries a message gives it a version and a checksum.
 
 use bytes::Bytes;
-use loom_units::NodeId;
+use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::RecoveryStatus;
 use crate::log::Position;
 use crate::saved::Checkpoint;
 
+/// Stands for a generation that is not known. No replica draws it.
+pub(crate) const NO_GENERATION: GenerationId = GenerationId(0);
+
 /// From one replica to another of the same shard. The lane adds the shard's id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
-    pub(crate) from_generation: u64,
-    /// Zero if the sender has never heard from the receiver.
-    pub(crate) to_generation: u64,
+    pub(crate) from_generation: GenerationId,
+    /// [`NO_GENERATION`] if the sender has never heard from the receiver.
+    pub(crate) to_generation: GenerationId,
     /// The sender's term; in a pre-vote and its grant, the term that would follow.
-    pub(crate) term: u64,
+    pub(crate) term: Term,
     pub(crate) recovery_status: RecoveryStatus,
     pub(crate) body: Body,
 }
@@ -73,7 +76,7 @@ pub(crate) enum Body {
     Ack(Ack),
     /// The follower lacks the entry at index `previous`. The logs agree at `hint` at the latest.
     Mismatch {
-        previous: u64,
+        previous: LogIndex,
         hint: Position,
     },
     Status(Box<Status>),
@@ -95,7 +98,7 @@ pub(crate) enum Body {
     RecoveryVote,
     /// The leader has stepped down in the receiver's favour. The generation ids save it a round trip.
     TimeoutNow {
-        generations: Vec<(NodeId, u64)>,
+        generations: Vec<(NodeId, GenerationId)>,
     },
     Chunk(Box<Chunk>),
     /// The chunks before `number` are stored. Zero asks for a fresh start.
@@ -105,8 +108,20 @@ pub(crate) enum Body {
     },
     /// The committed membership with this version leaves the receiver out.
     Removed {
-        version: u64,
+        version: LogIndex,
     },
+}
+
+impl Body {
+    /// Whether it tells of a vote, the sender's own as a candidate included, which must be on the disk first.
+    pub(crate) fn needs_flush(&self) -> bool {
+        match self {
+            Self::AskVote { kind, .. } => *kind != Ballot::Pre,
+            Self::Vote { pre, granted } => !pre && *granted,
+            Self::AskRecoveryVote { .. } | Self::RecoveryVote => true,
+            _ => false,
+        }
+    }
 }
 
 /// New entries or, with none, a heartbeat.
@@ -114,22 +129,22 @@ pub(crate) enum Body {
 pub struct Append {
     pub(crate) previous: Position,
     /// Each one's term and data.
-    pub entries: Vec<(u64, Bytes)>,
+    pub entries: Vec<(Term, Bytes)>,
     /// The index up to which the leader has committed.
-    pub committed: u64,
+    pub committed: LogIndex,
     /// The last membership that all of its voters are known to hold.
-    pub(crate) settled_version: u64,
+    pub(crate) settled_version: LogIndex,
     /// Admits a recovering replica for this term. It may vote once it holds the entry with this index, committed.
-    pub rejoin_grant: Option<u64>,
+    pub rejoin_grant: Option<LogIndex>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Ack {
     /// The logs agree up to here.
-    pub(crate) agreed: u64,
+    pub(crate) agreed: LogIndex,
     /// And up to here that is durable.
-    pub(crate) flushed: u64,
-    pub(crate) members_version: u64,
+    pub(crate) flushed: LogIndex,
+    pub(crate) members_version: LogIndex,
 }
 
 /// A replica's account of itself: a request to rejoin, and what a recovery election is planned from.

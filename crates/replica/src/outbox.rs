@@ -5,10 +5,10 @@
 
 use std::collections::VecDeque;
 
-use loom_units::{Moment, NodeId};
+use loom_units::{GenerationId, Moment, NodeId, Term};
 
 use crate::log::Position;
-use crate::message::{Body, Message};
+use crate::message::{Body, Message, NO_GENERATION};
 use crate::{Members, RecoveryStatus};
 
 /// Beyond this many contacts, the longest silent one that is not a member is forgotten.
@@ -17,7 +17,7 @@ const MOST_CONTACTS: usize = 16;
 const MOST_AWAITING_FLUSH: usize = 32;
 
 pub(crate) struct Outbox {
-    pub(crate) generation: u64,
+    pub(crate) generation: GenerationId,
     contacts: Vec<Contact>,
     ready: Vec<Envelope>,
     /// Each waits for the append with this serial, or for the next to be submitted.
@@ -27,7 +27,7 @@ pub(crate) struct Outbox {
 /// What is known of another replica's present generation.
 pub(crate) struct Contact {
     pub(crate) node: NodeId,
-    pub(crate) generation: u64,
+    pub(crate) generation: GenerationId,
     pub(crate) recovery_status: Option<RecoveryStatus>,
     pub(crate) heard: Option<Moment>,
     pub(crate) last_status: Option<LastStatus>,
@@ -43,14 +43,19 @@ pub(crate) struct LastStatus {
 
 struct Envelope {
     to: NodeId,
-    to_generation: u64,
-    term: u64,
+    to_generation: GenerationId,
+    term: Term,
     body: Body,
 }
 
 impl Outbox {
-    pub(crate) fn new(generation: u64) -> Self {
-        Self { generation: generation.max(1), contacts: Vec::new(), ready: Vec::new(), awaiting_flush: VecDeque::new() }
+    pub(crate) fn new(generation: GenerationId) -> Self {
+        Self {
+            generation: generation.max(GenerationId(1)),
+            contacts: Vec::new(),
+            ready: Vec::new(),
+            awaiting_flush: VecDeque::new(),
+        }
     }
 
     pub(crate) fn contact(&self, node: NodeId) -> Option<&Contact> {
@@ -61,8 +66,8 @@ impl Outbox {
         self.contacts.iter_mut().find(|contact| contact.node == node)
     }
 
-    pub(crate) fn generation_of(&self, node: NodeId) -> u64 {
-        self.contact(node).map_or(0, |contact| contact.generation)
+    pub(crate) fn generation_of(&self, node: NodeId) -> GenerationId {
+        self.contact(node).map_or(NO_GENERATION, |contact| contact.generation)
     }
 
     pub(crate) fn recovery_status_of(&self, node: NodeId) -> Option<RecoveryStatus> {
@@ -71,7 +76,7 @@ impl Outbox {
 
     /// Notes a replica's generation id, and says whether it is new. Generation ids have no order, so a late message may bring back an
     /// old one; the next from the living replica puts that right.
-    pub(crate) fn learn_generation(&mut self, node: NodeId, generation: u64, members: &Members) -> bool {
+    pub(crate) fn learn_generation(&mut self, node: NodeId, generation: GenerationId, members: &Members) -> bool {
         if self.contact(node).is_some_and(|contact| contact.generation == generation) {
             return false;
         }
@@ -94,12 +99,12 @@ impl Outbox {
         is_new
     }
 
-    pub(crate) fn send(&mut self, to: NodeId, term: u64, body: Body) {
+    pub(crate) fn send(&mut self, to: NodeId, term: Term, body: Body) {
         self.ready.push(Envelope { to, to_generation: self.generation_of(to), term, body });
     }
 
     /// Sends once everything that this replica has decided so far is durable.
-    pub(crate) fn send_after_flush(&mut self, to: NodeId, term: u64, body: Body) {
+    pub(crate) fn send_after_flush(&mut self, to: NodeId, term: Term, body: Body) {
         if self.awaiting_flush.len() == MOST_AWAITING_FLUSH {
             self.awaiting_flush.pop_front();
         }

@@ -1,6 +1,7 @@
 //! The two small values that a replica keeps on disk beside its entries and pages. The disk adds the checksums.
 
 use bytes::Bytes;
+use loom_units::{LogIndex, Term};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,20 +15,21 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) struct State {
     pub(crate) mark: FlushMark,
     pub(crate) hard_state: HardState,
-    pub(crate) committed: u64,
-    pub(crate) last_index: u64,
+    pub(crate) committed: LogIndex,
+    pub(crate) last_index: LogIndex,
 }
 
 /// The part of the state whose change is worth a flush of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HardState {
-    pub(crate) term: u64,
+    pub(crate) term: Term,
+    /// A node's id, or zero for none.
     pub(crate) vote: u64,
     pub(crate) recovery_status: RecoveryStatus,
     pub(crate) contents: Contents,
     /// The entry for which this replica was last admitted. Older memberships say nothing about it.
-    pub(crate) rejoined_at: u64,
-    pub(crate) members_version: u64,
+    pub(crate) rejoined_at: LogIndex,
+    pub(crate) members_version: LogIndex,
     /// The base of the last snapshot that this replica gave up its log for. It votes for nobody whose log is worse, as
     /// it would not have with that log: a candidate with an old membership may not have to ask anyone who knows better.
     pub(crate) least_candidate: Position,
@@ -35,13 +37,13 @@ pub(crate) struct HardState {
 
 impl HardState {
     pub(crate) const NONE: Self = Self {
-        term: 0,
+        term: Term::NONE,
         vote: 0,
         recovery_status: RecoveryStatus::Stale,
         contents: Contents::Whole,
-        rejoined_at: 0,
-        members_version: 0,
-        least_candidate: Position { term: 0, index: 0 },
+        rejoined_at: LogIndex::NONE,
+        members_version: LogIndex::NONE,
+        least_candidate: Position { term: Term::NONE, index: LogIndex::NONE },
     };
 }
 

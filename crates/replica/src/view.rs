@@ -1,6 +1,6 @@
 //! What a replica tells the cluster layer about its group.
 
-use loom_units::{NodeId, Term};
+use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
 /// One replica's knowledge of its group. Only a leader's is complete.
@@ -21,11 +21,11 @@ pub struct View {
     /// This replica's recovery status.
     pub recovery_status: RecoveryStatus,
     /// The last entry that it knows to be committed.
-    pub committed: u64,
+    pub committed: LogIndex,
     /// The last entry that it has applied.
-    pub applied: u64,
+    pub applied: LogIndex,
     /// The last entry that its page store covers.
-    pub checkpointed: u64,
+    pub checkpointed: LogIndex,
     /// Why its disk takes no writes, if so.
     pub disk_trouble: Option<String>,
     /// Counts since it was opened.
@@ -36,7 +36,7 @@ pub struct View {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     /// The index of the entry that set this. It rises with every change, and is 0 if nothing is known.
-    pub version: u64,
+    pub version: LogIndex,
     /// The replicas that count. There is one more than usual for a moment in each replacement.
     pub voters: Vec<NodeId>,
     /// The replica that is catching up, and will then be a voter.
@@ -72,8 +72,8 @@ impl Members {
 pub struct ReplicaView {
     /// Where it is.
     pub node: NodeId,
-    /// Its generation id, or 0 if it has not been heard from.
-    pub generation: u64,
+    /// Its generation, or zero if it has not been heard from.
+    pub generation: GenerationId,
     /// Its recovery status when it was last heard from.
     pub recovery_status: Option<RecoveryStatus>,
     /// Whether it was heard from within the last two election timeouts. Followers don't hear from each other.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use loom_pages::Write;
 use loom_replica::{Changes, Completion, Disk, FlushMark, LogEntry, LogJob, PageJob};
 use loom_storage::{LaneDisk, Options, Storage};
-use loom_units::ShardId;
+use loom_units::{LogIndex, ShardId, Term};
 
 const SHARDS: [ShardId; 5] = [ShardId(0x100), ShardId(0x200), ShardId(0x300), ShardId(0x400), ShardId(0x500)];
 const FLUSH_INTERVAL: Duration = Duration::from_millis(2);
@@ -59,9 +59,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
 fn append(disk: &LaneDisk, index: u64) {
     for shard in SHARDS {
-        let entries = vec![LogEntry { index, term: 1, data: ENTRY.into() }];
+        let entries = vec![LogEntry { index: LogIndex(index), term: Term(1), data: ENTRY.into() }];
         disk.submit_log(shard, LogJob::Append { entries, state: "state".into(), mark: FlushMark::default() });
-        disk.submit_log(shard, LogJob::Trim(index.saturating_sub(1000)));
+        disk.submit_log(shard, LogJob::Trim(LogIndex(index.saturating_sub(1000))));
     }
     disk.dispatch();
 }

@@ -8,7 +8,7 @@ use std::sync::mpsc::Sender;
 use loom_replica::{
     CLUSTER_ID_METADATA, Disk, DiskError, LogEntry, LogJob, PageJob, PageVisitor, SavedReplica, SetAside,
 };
-use loom_units::ShardId;
+use loom_units::{LogIndex, ShardId};
 
 use crate::Shared;
 use crate::checkpointer::Request;
@@ -62,7 +62,12 @@ impl Disk for LaneDisk {
         }
     }
 
-    fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+    fn read_entries(
+        &self,
+        shard: ShardId,
+        indexes: Range<LogIndex>,
+        max_bytes: usize,
+    ) -> Result<Vec<LogEntry>, DiskError> {
         self.shared.log.entries(shard, indexes, max_bytes)
     }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
 use loom_replica::{CLUSTER_ID_METADATA, DiskError, FlushMark, LogEntry, LogJob};
-use loom_units::ShardId;
+use loom_units::{LogIndex, ShardId, Term};
 use raft_engine::{Command, Config, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::Entry;
 
@@ -37,7 +37,7 @@ pub(crate) struct LoggedReplica {
     pub(crate) shard: ShardId,
     pub(crate) mark: Option<FlushMark>,
     pub(crate) state: Bytes,
-    pub(crate) entries: Option<RangeInclusive<u64>>,
+    pub(crate) entries: Option<RangeInclusive<LogIndex>>,
 }
 
 pub(crate) struct Log {
@@ -128,7 +128,8 @@ impl Log {
             let mut groups = engine.raft_groups();
             groups.sort_unstable();
             let replicas = groups.into_iter().filter(|&group| group != NODE_GROUP).filter_map(|group| {
-                let entries = engine.first_index(group).zip(engine.last_index(group)).map(|(first, last)| first..=last);
+                let entries = engine.first_index(group).zip(engine.last_index(group));
+                let entries = entries.map(|(first, last)| LogIndex(first)..=LogIndex(last));
                 let stored = engine.get(group, STATE);
                 let (mark, state) = stored.as_deref().and_then(decode_state).unzip();
                 let replica = LoggedReplica { shard: ShardId(group), mark, state: state.unwrap_or_default(), entries };
@@ -141,17 +142,17 @@ impl Log {
     pub(crate) fn entries(
         &self,
         shard: ShardId,
-        indexes: Range<u64>,
+        indexes: Range<LogIndex>,
         max_bytes: usize,
     ) -> Result<Vec<LogEntry>, DiskError> {
-        let read = |index| self.with(|engine| engine.get_entry::<Entries>(shard.0, index).map_err(convert));
+        let read = |index: LogIndex| self.with(|engine| engine.get_entry::<Entries>(shard.0, index.0).map_err(convert));
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for index in indexes {
+        for index in indexes.start.until(indexes.end) {
             // A purge may move an entry between the engine's finding it and reading it.
             let entry = read(index).or_else(|_| read(index))?;
             let entry = entry.ok_or_else(|| DiskError::Damaged(format!("entry {index} of {shard:?} is missing")))?;
             bytes += entry.data.len();
-            entries.push(LogEntry { index, term: entry.term, data: entry.data });
+            entries.push(LogEntry { index, term: Term(entry.term), data: entry.data });
             if bytes >= max_bytes {
                 break;
             }
@@ -196,7 +197,7 @@ fn encode(engine: &Engine, jobs: &[Job], serial: u64) -> raft_engine::Result<Log
                 states.insert(*group, Some(value));
             }
             Job::Shard(ShardId(group), LogJob::Trim(last)) => {
-                batch.add_command(*group, Command::Compact { index: last + 1 });
+                batch.add_command(*group, Command::Compact { index: last.next().0 });
             }
             Job::Shard(ShardId(group), LogJob::Clear) => {
                 states.entry(*group).or_insert_with(|| engine.get(*group, STATE));
@@ -220,7 +221,7 @@ fn encode(engine: &Engine, jobs: &[Job], serial: u64) -> raft_engine::Result<Log
 }
 
 fn to_protobuf(entry: &LogEntry) -> Entry {
-    Entry { index: entry.index, term: entry.term, data: entry.data.clone(), ..Entry::default() }
+    Entry { index: entry.index.0, term: entry.term.0, data: entry.data.clone(), ..Entry::default() }
 }
 
 fn decode_state(value: &[u8]) -> Option<(FlushMark, Bytes)> {

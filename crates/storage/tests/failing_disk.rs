@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use loom_pages::Write;
 use loom_replica::{Disk, Outcome};
+use loom_units::LogIndex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use support::{Machine, Running, SHARD, append, entry, fold, key, run};
 
@@ -30,7 +31,7 @@ fn a_full_disk_only_delays_writes() {
 
     limit_files_to(Some(100_000));
     assert!(matches!(node.log(append(11..=200, 1, 2)), Outcome::Stalled(_)));
-    assert_eq!(node.disk.read_entries(SHARD, 10..11, 1).unwrap(), [entry(10, 1)]);
+    assert_eq!(node.disk.read_entries(SHARD, LogIndex(10)..LogIndex(11), 1).unwrap(), [entry(10, 1)]);
     limit_files_to(unlimited);
     wait_until_done(&node);
 
@@ -44,8 +45,8 @@ fn a_full_disk_only_delays_writes() {
     let replica = node.disk.saved_replicas().unwrap().remove(0);
     assert_eq!(
         (replica.entries, replica.record, replica.guarded_mark.unwrap().serial),
-        (Some(1..=200), Some("second".into()), 2)
+        (Some(LogIndex(1)..=LogIndex(200)), Some("second".into()), 2)
     );
-    assert_eq!(node.disk.read_entries(SHARD, 1..201, usize::MAX).unwrap().len(), 200);
+    assert_eq!(node.disk.read_entries(SHARD, LogIndex(1)..LogIndex(201), usize::MAX).unwrap().len(), 200);
     assert_eq!(node.disk.read_page(SHARD, &key(1999)).unwrap(), run(big));
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use loom_pages::Write;
 use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, LogJob, Outcome, PageJob, SavedReplica};
 use loom_storage::{OpenError, Options, Storage};
-use loom_units::{Random, ShardId};
+use loom_units::{LogIndex, Random, ShardId};
 use support::{Machine, Running, SHARD, append, entry, fold, key, run};
 
 fn saved(machine: &Machine) -> SavedReplica {
@@ -45,7 +45,7 @@ fn entries_state_pages_and_metadata_survive_a_restart() {
     let node = machine.start();
     node.log(append(1..=9, 1, 1));
     node.log(append(6..=7, 2, 2));
-    node.log(LogJob::Trim(3));
+    node.log(LogJob::Trim(LogIndex(3)));
     node.pages(fold(0..3000, Write::Put(b"a", &[1; 700]), "first"));
     node.pages(fold(1..2999, Write::ERASE, "second"));
     node.disk.write_metadata("cluster", b"founded".to_vec());
@@ -54,11 +54,14 @@ fn entries_state_pages_and_metadata_survive_a_restart() {
 
     let node = machine.start();
     let replica = node.disk.saved_replicas().unwrap().remove(0);
-    assert_eq!((replica.entries, &replica.state[..]), (Some(4..=7), &b"state 000002"[..]));
+    assert_eq!((replica.entries, &replica.state[..]), (Some(LogIndex(4)..=LogIndex(7)), &b"state 000002"[..]));
     assert_eq!((replica.record.unwrap(), replica.guarded_mark.unwrap().serial), ("second".into(), 2));
-    assert_eq!(node.disk.read_entries(SHARD, 5..8, usize::MAX).unwrap(), [entry(5, 1), entry(6, 2), entry(7, 2)]);
-    assert_eq!(node.disk.read_entries(SHARD, 5..8, 1).unwrap().len(), 1);
-    assert!(matches!(node.disk.read_entries(SHARD, 3..5, 1), Err(DiskError::Damaged(_))));
+    assert_eq!(
+        node.disk.read_entries(SHARD, LogIndex(5)..LogIndex(8), usize::MAX).unwrap(),
+        [entry(5, 1), entry(6, 2), entry(7, 2)]
+    );
+    assert_eq!(node.disk.read_entries(SHARD, LogIndex(5)..LogIndex(8), 1).unwrap().len(), 1);
+    assert!(matches!(node.disk.read_entries(SHARD, LogIndex(3)..LogIndex(5), 1), Err(DiskError::Damaged(_))));
     assert_eq!(node.disk.read_page(SHARD, &key(0)).unwrap(), run(Write::Put(b"a", &[1; 700])));
     assert!(node.disk.read_page(SHARD, &key(1)).unwrap().is_empty());
     let mut keys = Vec::new();
@@ -86,7 +89,7 @@ fn a_cleared_log_keeps_its_state_and_a_removed_one_nothing() {
     }
     node.log(append(3..=4, 3, 3));
     drop(node);
-    assert_eq!(saved(&machine).entries, Some(3..=4));
+    assert_eq!(saved(&machine).entries, Some(LogIndex(3)..=LogIndex(4)));
 
     let node = machine.start();
     node.pages(fold(0..1, Write::Put(b"a", b"b"), "record"));
@@ -205,7 +208,10 @@ fn a_damaged_log_is_set_aside_whole_and_never_served_in_part() {
 fn a_damaged_entry_is_an_error_when_it_is_read() {
     let machine = used_machine(30);
     damage(&machine.path("data/log"), b"entry 000010");
-    assert!(matches!(machine.start().disk.read_entries(SHARD, 10..11, 1), Err(DiskError::Damaged(_))));
+    assert!(matches!(
+        machine.start().disk.read_entries(SHARD, LogIndex(10)..LogIndex(11), 1),
+        Err(DiskError::Damaged(_))
+    ));
 }
 
 /// As after a power loss that took the record, or when an operator removes it to save what can be saved.
@@ -215,7 +221,7 @@ fn without_the_record_of_flushes_the_log_is_cut_short_and_the_rollback_guard_sho
     damage(&machine.path("data/log"), b"state 000010");
     fs::remove_file(machine.path("data/log/FLUSHED")).unwrap();
     let cut_short = saved(&machine);
-    assert_eq!((cut_short.entries, cut_short.guarded_mark.unwrap().serial), (Some(1..=9), 30));
+    assert_eq!((cut_short.entries, cut_short.guarded_mark.unwrap().serial), (Some(LogIndex(1)..=LogIndex(9)), 30));
 }
 
 #[test]
@@ -225,7 +231,7 @@ fn a_torn_write_is_no_damage() {
     machine.start().log(append([31], 1, 31));
     fs::write(machine.path("data/log/FLUSHED"), record).unwrap();
     edit(&machine.path(FIRST_LOG_FILE), |bytes| bytes.truncate(bytes.len() - 20));
-    assert_eq!(saved(&machine).entries, Some(1..=30));
+    assert_eq!(saved(&machine).entries, Some(LogIndex(1)..=LogIndex(30)));
     assert!(!machine.path("data/set-aside").exists());
 }
 
@@ -337,7 +343,7 @@ fn a_trimmed_log_stays_small_beside_an_idle_one() {
     node.disk.submit_log(idle, append(1..=100, 1, 1));
     node.outcome();
     for round in 0..200 {
-        node.disk.submit_log(SHARD, LogJob::Trim(round * 200));
+        node.disk.submit_log(SHARD, LogJob::Trim(LogIndex(round * 200)));
         node.log(append(round * 200 + 1..=round * 200 + 200, 1, round));
         node.outcome();
         // Purges share a thread with page jobs, so this waits for them.
@@ -346,7 +352,7 @@ fn a_trimmed_log_stays_small_beside_an_idle_one() {
     drop(node);
     let bytes: u64 = files(&machine.path("data/log")).iter().map(|file| file.metadata().unwrap().len()).sum();
     assert!(bytes < 8 << 20, "{bytes} bytes are left of about 40 MB");
-    assert_eq!(machine.start().disk.read_entries(idle, 1..101, usize::MAX).unwrap().len(), 100);
+    assert_eq!(machine.start().disk.read_entries(idle, LogIndex(1)..LogIndex(101), usize::MAX).unwrap().len(), 100);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use loom_pages::Write;
 use loom_replica::{Disk, LogJob, Outcome};
 use loom_storage::Options;
-use loom_units::{Random, ShardId};
+use loom_units::{LogIndex, Random, ShardId};
 use support::{Machine, Running, SHARD, append, fold};
 
 /// Set for the process that is killed, which is this same test.
@@ -53,10 +53,10 @@ fn write_until_killed(machine: PathBuf) -> ! {
     assert!(matches!(node.pages(fold(0..1, Write::Put(b"a", b"b"), "record")), Outcome::Done));
     println!("intact");
 
-    let mut last = saved.first().and_then(|replica| replica.entries.clone()).map_or(1, |entries| *entries.end());
+    let mut last = saved.first().and_then(|replica| replica.entries.clone()).map_or(1, |entries| entries.end().0);
     loop {
         node.disk.submit_pages(SHARD, fold(0..(last % 500) as u32, Write::Put(b"a", &[1; 900]), "record"));
-        node.disk.submit_log(SHARD, LogJob::Trim(last - 1));
+        node.disk.submit_log(SHARD, LogJob::Trim(LogIndex(last - 1)));
         node.log(append(last + 1..=last + 30, 1, last));
         node.outcome();
         node.outcome();

@@ -41,6 +41,11 @@ impl LogIndex {
         Self(self.0.saturating_sub(1))
     }
 
+    /// The indexes from this up to, but not including, `end`.
+    pub fn until(self, end: Self) -> impl Iterator<Item = Self> {
+        (self.0..end.0).map(Self)
+    }
+
     /// How many entries come after `earlier`, up to and including this. Zero if `earlier` is in fact later.
     pub fn entries_since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)

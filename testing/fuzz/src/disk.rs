@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock, mpsc};
 use loom_pages::{Batch, Cells, Write};
 use loom_replica::{Changes, Disk, FlushMark, LogEntry, LogJob, PageJob};
 use loom_storage::{Options, Storage};
-use loom_units::ShardId;
+use loom_units::{LogIndex, ShardId, Term};
 
 use crate::Target;
 
@@ -63,7 +63,7 @@ static FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let (report, done) = mpsc::channel();
     let storage = Storage::open(options(machine.path()), move |_, completions| drop(report.send(completions))).unwrap();
     let disk = storage.disk(0);
-    let entries = (1..=ENTRIES).map(entry).collect();
+    let entries = (1..=ENTRIES).map(LogIndex).map(entry).collect();
     disk.submit_log(SHARD, LogJob::Append { entries, state: "state".into(), mark: FlushMark::default() });
     let mut changes = Changes::default();
     (0..PAGES).for_each(|page| changes.add(&[page], &run()).unwrap());
@@ -90,8 +90,8 @@ fn options(machine: &Path) -> Options {
     Options { rollback_guard_directory, log_file_bytes: 64 << 10, ..Options::new(machine.join("data"), "n1", 1) }
 }
 
-fn entry(index: u64) -> LogEntry {
-    LogEntry { index, term: 1, data: format!("entry {index}").into() }
+fn entry(index: LogIndex) -> LogEntry {
+    LogEntry { index, term: Term(1), data: format!("entry {index}").into() }
 }
 
 /// Every four bytes of the input damage one byte of a file. Reads may then fail, but must not return wrong data.
@@ -115,7 +115,7 @@ fn data_folder(input: &[u8]) {
     let disk = storage.disk(0);
     for copy in disk.saved_replicas().unwrap_or_default() {
         assert!(copy.shard == SHARD && (copy.state.is_empty() || copy.state == "state"));
-        let indexes = copy.entries.map_or(0..0, |indexes| *indexes.start()..indexes.end() + 1);
+        let indexes = copy.entries.map_or(Default::default(), |indexes| *indexes.start()..indexes.end().next());
         for read in disk.read_entries(SHARD, indexes, usize::MAX).unwrap_or_default() {
             assert_eq!(read, entry(read.index));
         }

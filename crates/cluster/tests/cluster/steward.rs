@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_cluster::{Charter, Directory, Health, Load, NodeRecord, Order, Overview, Record, ShardRecord, Steward};
 use loom_replica::{Members, RecoveryStatus, ReplicaView, View};
-use loom_units::{Moment, NodeId, ShardId, Term};
+use loom_units::{GenerationId, LogIndex, Moment, NodeId, ShardId, Term};
 
 const SHARD: ShardId = ShardId(256);
 
@@ -72,7 +72,7 @@ impl Group {
             let up = self.directory.is_up(node);
             ReplicaView {
                 node,
-                generation: 1,
+                generation: GenerationId(1),
                 recovery_status: None,
                 reachable: up,
                 healthy: up,
@@ -88,9 +88,9 @@ impl Group {
             replicas: self.members.iter().map(copy).collect(),
             recovery_election: None,
             recovery_status: RecoveryStatus::Trusted,
-            committed: 0,
-            applied: 0,
-            checkpointed: 0,
+            committed: LogIndex(0),
+            applied: LogIndex(0),
+            checkpointed: LogIndex(0),
             disk_trouble: None,
             counters: Default::default(),
         }

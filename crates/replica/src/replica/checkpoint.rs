@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_units::{Moment, Random};
+use loom_units::{LogIndex, Moment, Random};
 
 use super::Replica;
 use super::writer::OpenPageJob;
@@ -29,7 +29,7 @@ const FREE_EVERY: Duration = Duration::from_millis(5);
 
 pub(super) struct Checkpoints {
     /// The last entry that the page store covers.
-    pub(super) covered: u64,
+    pub(super) covered: LogIndex,
     /// All that was ever applied, before compression. Differences of it measure stretches of the log.
     applied_bytes: u64,
     /// `applied_bytes` at the last freeze.
@@ -43,7 +43,7 @@ pub(super) struct Checkpoints {
     percent: u32,
     running: Option<Running>,
     /// Finished checkpoints that the log has not been trimmed to, each with `applied_bytes` at its entry.
-    untrimmed: VecDeque<(u64, u64)>,
+    untrimmed: VecDeque<(LogIndex, u64)>,
 }
 
 struct Running {
@@ -54,7 +54,7 @@ struct Running {
 }
 
 impl Checkpoints {
-    pub(super) fn new(covered: u64, random: &mut Random) -> Self {
+    pub(super) fn new(covered: LogIndex, random: &mut Random) -> Self {
         Self {
             covered,
             applied_bytes: 0,
@@ -85,7 +85,7 @@ impl Replica {
         self.checkpoints.first_change.get_or_insert(now);
         let behind_since = self.checkpoints.behind_since.take().unwrap_or(now);
         let halvings = if is_urgent { 0 } else { FOLLOWERS_HALVINGS.saturating_sub((now - behind_since).as_secs()) };
-        let entries = self.log().read(self.applied() + 1, self.committed(), APPLY_BYTES_PER_POLL >> halvings);
+        let entries = self.log().read(self.applied().next(), self.committed(), APPLY_BYTES_PER_POLL >> halvings);
         match entries.and_then(|entries| entries.iter().try_for_each(|entry| self.apply(now, entry))) {
             Ok(()) if may_apply(self) => {
                 self.checkpoints.behind_since = Some(behind_since);
@@ -105,7 +105,7 @@ impl Replica {
             Payload::Members(members) => self.adopt_members(now, Members { version: entry.index, ..members }),
         }
         self.checkpoints.applied_bytes += ENTRY_OVERHEAD_BYTES as u64;
-        self.raft.raft_log.applied = entry.index;
+        self.consensus.note_applied(entry.index);
         Ok(())
     }
 
@@ -139,9 +139,9 @@ impl Replica {
         }
         self.trim(now);
         let peers = self.lead.iter().flat_map(|lead| &lead.peers);
-        let unwanted = peers.map(|peer| peer.matched).fold(self.applied(), u64::min);
+        let unwanted = peers.map(|peer| peer.matched).fold(self.applied(), LogIndex::min);
         let most = self.host.settings.cache_bytes.max(self.host.settings.backlog_bytes);
-        self.raft.raft_log.store.evict(self.writer.flushed, unwanted, most);
+        self.consensus.evict(self.writer.flushed, unwanted, most);
         deadline
     }
 
@@ -196,7 +196,7 @@ impl Replica {
             compaction_index = Some(index);
         }
         if let Some(compaction_index) = compaction_index {
-            self.raft.raft_log.store.trim(compaction_index);
+            self.consensus.compact(compaction_index);
             self.submit_housekeeping(now, LogJob::Trim(compaction_index));
         }
     }

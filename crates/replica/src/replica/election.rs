@@ -2,19 +2,15 @@
 
 use std::time::Duration;
 
-use loom_units::{Moment, NodeId};
-use raft::StateRole;
-use raft::eraftpb::{Message as RaftMessage, MessageType};
+use loom_units::{LogIndex, Moment, NodeId, Term};
 
 use super::Replica;
 use super::recovery_election::RecoveryElection;
 use crate::RecoveryStatus;
+use crate::consensus::{ElectionInput, ElectionOutput, Role};
 use crate::log::Position;
 use crate::message::{Ballot, Body};
 use crate::saved::Contents;
-
-/// How `raft` marks the vote requests of a leadership transfer.
-const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
 
 /// A replica's search for a leader.
 pub(super) struct Campaign {
@@ -54,12 +50,12 @@ impl Replica {
             return Moment::NEVER;
         }
         if now >= self.campaign.at {
-            self.raft.leader_id = raft::INVALID_ID;
+            self.consensus.forget_leader();
         }
         if self.leader().is_some() {
             return self.campaign.at;
         }
-        if self.members.version == 0 {
+        if self.members.version == LogIndex::NONE {
             return self.poll_empty_replica(now);
         }
         if now >= self.campaign.status_at {
@@ -104,7 +100,7 @@ impl Replica {
         self.campaign.at = now + pause + self.jitter(pause);
         self.campaign.tries += 1;
         if !self.try_recovery_election(now) && self.may_vote_for(self.log().last()) {
-            self.step(now, RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() });
+            self.step(now, ElectionInput::Campaign);
         }
     }
 
@@ -126,7 +122,7 @@ impl Replica {
 
     /// A vote, or a request for votes, is about to leave. Each failed candidacy doubles the wait, for slow disks.
     pub(super) fn allow_time_for_votes(&mut self, now: Moment) {
-        if self.raft.state == StateRole::Candidate {
+        if self.consensus.role() == Role::Candidate {
             let wait = self.host.settings.election_timeout / 4 * (1 << self.campaign.candidacies.min(5));
             self.campaign.at = now + wait + self.jitter(wait / 2);
         } else {
@@ -137,7 +133,7 @@ impl Replica {
     /// The leader is certainly gone, so there is no timeout to wait for.
     pub(super) fn lose_leader(&mut self, now: Moment) {
         self.campaign.at = now + self.stagger();
-        self.raft.leader_id = raft::INVALID_ID;
+        self.consensus.forget_leader();
     }
 
     /// How long this replica lets others go first, when all learn at once that they need a leader.
@@ -146,78 +142,64 @@ impl Replica {
         self.host.settings.election_timeout / 50 * ahead.count() as u32
     }
 
-    /// What `raft` does not know to check, of a candidate with this last entry.
+    /// What Raft does not know to check, of a candidate with this last entry.
     fn may_vote_for(&self, last: Position) -> bool {
         self.recovery_status == RecoveryStatus::Trusted && last >= self.least_candidate
     }
 
-    pub(super) fn handle_ask_vote(&mut self, now: Moment, from: NodeId, term: u64, kind: Ballot, last: Position) {
+    pub(super) fn handle_ask_vote(&mut self, now: Moment, from: NodeId, term: Term, kind: Ballot, last: Position) {
         if !self.may_vote_for(last) {
             return self.send_status(from, false);
         }
         if !self.has_living_leader(now) {
-            self.raft.leader_id = raft::INVALID_ID;
+            self.consensus.forget_leader();
         }
-        let msg_type = if kind == Ballot::Pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
-        let context = if kind == Ballot::Transfer { TRANSFER_CONTEXT.into() } else { Default::default() };
-        let request = RaftMessage { index: last.index, log_term: last.term, context, ..RaftMessage::default() };
-        self.step(now, RaftMessage { msg_type, from: from.0, term, ..request });
+        self.step(now, ElectionInput::AskVote { from, term, kind, last });
     }
 
-    pub(super) fn handle_vote(&mut self, now: Moment, from: NodeId, term: u64, pre: bool, granted: bool) {
+    pub(super) fn handle_vote(&mut self, now: Moment, from: NodeId, term: Term, pre: bool, granted: bool) {
         // A pre-vote granted for some other term answers an earlier question.
-        if self.campaign.recovery_election.is_some() || term == 0 || pre && granted && term != self.raft.term + 1 {
+        if self.campaign.recovery_election.is_some()
+            || term == Term::NONE
+            || pre && granted && term != self.term().next()
+        {
             return;
         }
-        let msg_type = if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
-        self.step(now, RaftMessage { msg_type, from: from.0, term, reject: !granted, ..RaftMessage::default() });
+        self.step(now, ElectionInput::Vote { from, term, pre, granted });
     }
 
-    /// Gives `raft` a message about an election, and posts what it has to say.
-    pub(super) fn step(&mut self, now: Moment, message: RaftMessage) {
-        let was_candidate_in = (self.raft.state == StateRole::Candidate).then_some(self.raft.term);
-        self.raft.msgs.clear();
-        if let Err(error) = self.raft.step(message) {
-            tracing::debug!(shard = ?self.shard, %error, "a message about an election was dropped");
-        }
-        self.follow_raft(now);
-        if self.raft.state == StateRole::Candidate && was_candidate_in != Some(self.raft.term) {
+    /// Takes a step in an ordinary election, and sends what comes of it.
+    pub(super) fn step(&mut self, now: Moment, input: ElectionInput) {
+        let was_candidate = self.consensus.role() == Role::Candidate;
+        let old_term = self.term();
+        let outputs = self.consensus.step(input);
+        self.follow_consensus(now);
+        if self.consensus.role() == Role::Candidate && (!was_candidate || self.term() != old_term) {
             self.campaign.candidacies += 1;
             self.allow_time_for_votes(now);
         }
-        for message in std::mem::take(&mut self.raft.msgs) {
-            self.send_election_message(now, &message);
+        for output in outputs {
+            self.send_election_message(now, output);
         }
     }
 
-    fn send_election_message(&mut self, now: Moment, message: &RaftMessage) {
-        let (to, term, granted) = (NodeId(message.to), message.term, !message.reject);
-        let last = Position { term: message.log_term, index: message.index };
-        match message.msg_type {
-            MessageType::MsgRequestPreVote => self.outbox.send(to, term, Body::AskVote { kind: Ballot::Pre, last }),
-            MessageType::MsgRequestVote => {
-                let kind = if message.context == TRANSFER_CONTEXT { Ballot::Transfer } else { Ballot::Ordinary };
-                self.outbox.send_after_flush(to, term, Body::AskVote { kind, last });
-            }
-            MessageType::MsgRequestPreVoteResponse => {
-                self.outbox.send(to, term, Body::Vote { pre: true, granted });
-                if granted {
-                    self.make_way_for(now, to);
-                }
-            }
-            MessageType::MsgRequestVoteResponse if granted => {
-                self.postpone_election(now);
-                self.outbox.send_after_flush(to, term, Body::Vote { pre: false, granted });
-            }
-            MessageType::MsgRequestVoteResponse => self.outbox.send(to, term, Body::Vote { pre: false, granted }),
+    fn send_election_message(&mut self, now: Moment, ElectionOutput { to, term, body }: ElectionOutput) {
+        match body {
+            Body::Vote { pre: true, granted: true } => self.make_way_for(now, to),
+            Body::Vote { pre: false, granted: true } => self.postpone_election(now),
             _ => {}
+        }
+        if body.needs_flush() {
+            self.outbox.send_after_flush(to, term, body);
+        } else {
+            self.outbox.send(to, term, body);
         }
     }
 
     /// Avoids a split vote with a replica that has just been granted a pre-vote.
     fn make_way_for(&mut self, now: Moment, rival: NodeId) {
-        if self.raft.state == StateRole::PreCandidate && rival < self.host.node {
-            self.become_follower(now, self.raft.term);
+        if self.consensus.role() == Role::PreCandidate && rival < self.host.node {
+            self.become_follower(now, self.term());
         }
         self.campaign.at = self.campaign.at.max(now + self.host.settings.election_timeout / 10 + self.stagger());
     }

@@ -1,37 +1,37 @@
 //! Taking a leader's entries, acknowledging them, and earning back the vote after a restart.
 
-use loom_units::{Moment, NodeId};
-use raft::StateRole;
+use loom_units::{GenerationId, LogIndex, Moment, NodeId, Term};
 
 use super::Replica;
-use crate::log::{Position, outline};
+use crate::RecoveryStatus;
+use crate::consensus::{Appended, Role};
+use crate::log::Position;
 use crate::message::{Ack, Append, Body};
 use crate::saved::Contents;
-use crate::{LogEntry, RecoveryStatus};
 
 /// A replica's dealings with the leader of one term. A new term starts afresh, which is what ends a rejoin grant.
 pub(super) struct Following {
-    pub(super) term: u64,
+    pub(super) term: Term,
     /// The entry that a recovering replica was admitted for.
-    pub(super) rejoin_grant: Option<u64>,
+    pub(super) rejoin_grant: Option<LogIndex>,
     /// The log is known to agree with the leader's up to here.
-    pub(super) agreed: u64,
+    pub(super) agreed: LogIndex,
     pub(super) owes_ack: bool,
     /// The generation id of the candidate whose recovery election this replica granted, in this generation.
-    pub(super) recovery_vote_for: Option<u64>,
-    acknowledged: u64,
+    pub(super) recovery_vote_for: Option<GenerationId>,
+    acknowledged: LogIndex,
     acknowledged_at: Moment,
 }
 
 impl Following {
-    pub(super) fn new(term: u64) -> Self {
+    pub(super) fn new(term: Term) -> Self {
         Self {
             term,
             rejoin_grant: None,
-            agreed: 0,
+            agreed: LogIndex::NONE,
             owes_ack: false,
             recovery_vote_for: None,
-            acknowledged: 0,
+            acknowledged: LogIndex::NONE,
             acknowledged_at: Moment(0),
         }
     }
@@ -39,11 +39,11 @@ impl Following {
 
 impl Replica {
     /// Accepts the sender as the leader of `term`, which is at least this replica's.
-    pub(super) fn follow(&mut self, now: Moment, leader: NodeId, term: u64) {
-        if term > self.raft.term || self.raft.state != StateRole::Follower {
+    pub(super) fn follow(&mut self, now: Moment, leader: NodeId, term: Term) {
+        if term > self.term() || self.consensus.role() != Role::Follower {
             self.become_follower(now, term);
         }
-        self.raft.leader_id = leader.0;
+        self.consensus.follow(leader);
         self.trust_leader(now);
     }
 
@@ -51,14 +51,13 @@ impl Replica {
         self.recovery_status == RecoveryStatus::Trusted || self.following.rejoin_grant.is_some()
     }
 
-    pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: u64, append: Append) {
+    pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: Term, append: Append) {
         self.follow(now, from, term);
         self.settled_version = self.settled_version.max(append.settled_version);
         if let Some(index) = append.rejoin_grant.filter(|_| !self.may_acknowledge()) {
             self.following.rejoin_grant = Some(index);
             self.rejoined_at = index;
-            // Whatever vote it may have forgotten in this term, it casts no other.
-            self.raft.vote = from.0;
+            self.consensus.spend_vote_on_leader();
             if self.contents == Contents::Damaged {
                 self.clear(now);
             }
@@ -67,7 +66,7 @@ impl Replica {
             self.send_status(from, false);
         } else if self.contents == Contents::Whole {
             self.take_entries(now, from, append);
-        } else if append.previous.index > 0 {
+        } else if append.previous.index > LogIndex::NONE {
             self.send(from, Body::Mismatch { previous: append.previous.index, hint: Position::default() });
         } else if self.incoming.is_some() {
             // This leader still has the whole log, and will send that in place of the rest of a snapshot.
@@ -80,30 +79,22 @@ impl Replica {
         let is_heartbeat = entries.is_empty();
         if previous.index < self.committed() {
             // Committed entries agree with every later leader's, and may have been trimmed here.
-            entries.drain(..entries.len().min((self.committed() - previous.index) as usize));
+            entries.drain(..entries.len().min(self.committed().entries_since(previous.index) as usize));
             previous = self.log().position(self.committed());
         }
-        let indexes = previous.index.saturating_add(1)..;
-        let outlines: Vec<_> =
-            entries.iter().zip(indexes.clone()).map(|(&(term, _), index)| outline(Position { term, index })).collect();
-        let matched = (previous.index <= self.log().last().index)
-            .then(|| self.raft.raft_log.maybe_append(previous.index, previous.term, committed, &outlines));
-        let Some((first_new, agreed)) = matched.flatten() else {
+        let Some(Appended { first_new, agreed }) = self.consensus.append_from_leader(previous, entries, committed)
+        else {
             let hint = self.log().position(self.log().last_possible_match(previous));
             return self.send(from, Body::Mismatch { previous: previous.index, hint });
         };
-        if first_new != 0 {
-            for ((term, data), index) in entries.into_iter().zip(indexes).filter(|(_, index)| *index >= first_new) {
-                self.store(LogEntry { index, term, data });
-            }
-            let last = self.log().last();
-            self.raft.raft_log.stable_entries(last.index, last.term);
+        if let Some(first_new) = first_new {
+            self.writer.cut_after(first_new.previous());
         }
         let following = &mut self.following;
         following.agreed = following.agreed.max(agreed);
         // New entries are acknowledged when flushed; but a slow disk must not look like a dead node meanwhile.
         let is_overdue = now - following.acknowledged_at >= self.host.settings.heartbeat * 2;
-        following.owes_ack |= is_heartbeat || first_new == 0 || is_overdue;
+        following.owes_ack |= is_heartbeat || first_new.is_none() || is_overdue;
     }
 
     /// An admitted replica is no longer stale once it holds the entry that it was admitted for, and votes once that is

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use loom_units::{Moment, NodeId};
-use raft::eraftpb::Entry;
+use loom_units::{LogIndex, Moment, NodeId};
 
 use super::Replica;
 use super::peer::{Peer, Rejoin};
@@ -20,17 +19,17 @@ const STUCK_DISK_TIMEOUTS: u32 = 6;
 /// What a leader keeps for its term.
 pub(super) struct Lead {
     /// The first entry of the term.
-    pub(super) first_index: u64,
+    pub(super) first_index: LogIndex,
     pub(super) peers: Vec<Peer>,
     /// The replicas that the recovery election named, this one too, until all of them hold the first entry.
     pub(super) named: Vec<NodeId>,
     /// The last entry of this term that changes the membership.
-    pub(super) change_index: u64,
+    pub(super) change_index: LogIndex,
     /// Removed replicas that have not been told.
     pub(super) dismissed: Vec<NodeId>,
     pub(super) transfer: Option<Transfer>,
     /// What was committed at the last tick but one, and at the last. A follower that holds the former keeps up.
-    pub(super) recent_commits: [u64; 2],
+    pub(super) recent_commits: [LogIndex; 2],
     pub(super) snapshots_begun: u64,
     /// How many replicas were healthy at the last tick.
     pub(super) healthy: usize,
@@ -49,10 +48,10 @@ impl Lead {
 }
 
 impl Replica {
-    /// `raft` has just made this replica leader and added an empty entry; by a recovery election if any replicas are `named`.
+    /// This replica has just been elected, and has appended an empty entry; by a recovery election if any replicas are `named`.
     pub(super) fn take_lead(&mut self, now: Moment, named: Vec<NodeId>) {
-        let first_index = self.adopt_own_entry(Bytes::new());
-        tracing::info!(shard = ?self.shard, term = self.raft.term, by_recovery_election = !named.is_empty(), "leading");
+        let first_index = self.log().last().index;
+        tracing::info!(shard = ?self.shard, term = self.term().0, by_recovery_election = !named.is_empty(), "leading");
         self.counters.elections += 1;
         self.trust_leader(now);
         let others = self.members.all().filter(|node| *node != self.host.node);
@@ -68,7 +67,7 @@ impl Replica {
             first_index,
             peers,
             named,
-            change_index: 0,
+            change_index: LogIndex::NONE,
             dismissed: Vec::new(),
             transfer: None,
             recent_commits: [first_index; 2],
@@ -84,23 +83,10 @@ impl Replica {
         self.lead.as_ref().map(|lead| lead.thrifty.usual)
     }
 
-    pub(super) fn append_own(&mut self, data: Bytes) -> u64 {
-        assert!(self.raft.append_entry(&mut [Entry::default()]), "`raft` is given no limit on uncommitted entries");
-        self.adopt_own_entry(data)
-    }
-
-    /// Gives its data to the entry that `raft` has just added.
-    fn adopt_own_entry(&mut self, data: Bytes) -> u64 {
-        let (index, term) = (self.raft.raft_log.last_index(), self.raft.term);
-        self.store(LogEntry { index, term, data });
-        self.raft.raft_log.stable_entries(index, term);
-        index
-    }
-
     /// Stops leading or standing, and spares the followers their timeout.
     pub(super) fn resign(&mut self, now: Moment) {
         let was_leading = self.lead.is_some();
-        self.become_follower(now, self.raft.term);
+        self.become_follower(now, self.term());
         if was_leading {
             self.announce(false);
         }
@@ -113,13 +99,13 @@ impl Replica {
             .outbox
             .recovery_status_of(node)
             .is_some_and(|recovery_status| recovery_status != RecoveryStatus::Trusted);
-        let fresh_index = self.log().last().index + 1;
+        let fresh_index = self.log().last().index.next();
         let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(node)) else { return };
         if is_recovering && peer.rejoin == Rejoin::Unneeded {
             peer.restart(fresh_index);
             peer.owes_heartbeat = false;
             peer.rejoin = Rejoin::Fenced(fresh_index);
-            self.append_own(Bytes::new());
+            self.consensus.append_own(Bytes::new());
         } else if !is_recovering && peer.is_fenced() {
             peer.rejoin = Rejoin::Unneeded;
         }
@@ -134,21 +120,21 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_mismatch(&mut self, now: Moment, from: NodeId, previous: u64, hint: Position) {
-        let is_shorter_by_snapshot = hint.index == 0 && self.has_long_history();
-        let log = &self.raft.raft_log.store;
+    pub(super) fn handle_mismatch(&mut self, now: Moment, from: NodeId, previous: LogIndex, hint: Position) {
+        let is_shorter_by_snapshot = hint.index == LogIndex::NONE && self.has_long_history();
+        let log = self.consensus.log();
         let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
         // A fenced replica must not count as answering, or a leader that can admit nobody would never make way.
         let Some(peer) = peer.filter(|peer| !peer.is_fenced()) else { return };
         peer.answered = now;
-        let is_current = if peer.is_probing { previous == peer.next - 1 } else { previous < peer.next };
+        let is_current = if peer.is_probing { previous == peer.next.previous() } else { previous < peer.next };
         if !is_current || previous <= peer.matched || peer.snapshot.is_some() {
             return;
         }
         if previous <= log.compaction_index() || is_shorter_by_snapshot {
             self.begin_snapshot(now, from);
         } else {
-            peer.probe(log.last_possible_match(hint).clamp(peer.matched, previous - 1));
+            peer.probe(log.last_possible_match(hint).clamp(peer.matched, previous.previous()));
         }
     }
 
@@ -159,19 +145,15 @@ impl Replica {
         if lead.named.iter().any(|node| held_by(*node) < lead.first_index) {
             return;
         }
-        let before = self.raft.raft_log.committed;
-        for (id, progress) in self.raft.mut_prs().iter_mut() {
-            progress.matched = held_by(NodeId(*id));
-        }
-        self.raft.maybe_commit();
+        let before = self.consensus.committed();
+        self.consensus.commit_by_quorum(held_by);
         #[cfg(feature = "planted")]
         if crate::planted::is_planted(crate::planted::Bug::CommitOnTwo) {
-            let furthest = lead.peers.iter().map(|peer| peer.matched).max().unwrap_or(0);
-            let term = self.raft.term;
-            self.raft.raft_log.maybe_commit(furthest.min(flushed), term);
+            let furthest = lead.peers.iter().map(|peer| peer.matched).max().unwrap_or_default();
+            self.consensus.learn_committed(Position { term: self.consensus.term(), index: furthest.min(flushed) });
         }
         lead.named.clear();
-        let committed = self.raft.raft_log.committed;
+        let committed = self.consensus.committed();
         if committed > before {
             lead.thrifty.note_commit(now, committed, &mut lead.peers, &self.members);
         }
@@ -249,7 +231,7 @@ impl Replica {
         let (window_bytes, message_bytes) = (self.host.settings.window_bytes, self.host.settings.message_bytes);
         while peer.next <= last_index && peer.takes_entries(window_bytes) {
             let release = *peer.waiting_since.get_or_insert(now) + delay;
-            let fills_message = self.log().bytes_after(peer.next - 1).is_none_or(|bytes| bytes >= message_bytes);
+            let fills_message = self.log().bytes_after(peer.next.previous()).is_none_or(|bytes| bytes >= message_bytes);
             if !(peer.is_eager || peer.owes_heartbeat || fills_message || now >= release) {
                 due = due.min(release);
                 break;
@@ -260,7 +242,7 @@ impl Replica {
                 self.counters.repair_bytes_read += bytes as u64;
                 self.counters.repair_bytes_sent += bytes as u64;
             }
-            let sent_index = peer.next - 1 + entries.len() as u64;
+            let sent_index = peer.next.previous() + entries.len() as u64;
             self.send_append(peer, entries);
             peer.note_sent(sent_index, bytes);
         }
@@ -276,7 +258,7 @@ impl Replica {
     fn send_append(&mut self, peer: &mut Peer, entries: Vec<LogEntry>) {
         peer.owes_heartbeat = false;
         let append = Append {
-            previous: self.log().position(peer.next - 1),
+            previous: self.log().position(peer.next.previous()),
             entries: entries.into_iter().map(|entry| (entry.term, entry.data)).collect(),
             committed: self.committed(),
             settled_version: self.settled_version,

@@ -4,11 +4,11 @@
 //! three disks. Each step is an entry that holds the whole membership and what is still to do, so any leader can carry
 //! on; it takes effect when applied, and the next is not proposed before that.
 
-use loom_units::{Moment, NodeId};
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use loom_units::{LogIndex, Moment, NodeId};
 
 use super::Replica;
 use super::peer::Peer;
+use crate::consensus::Role;
 use crate::message::Body;
 use crate::{CommandError, Members, payload};
 
@@ -65,7 +65,7 @@ impl Replica {
     }
 
     fn propose_members(&mut self, members: &Members) {
-        let index = self.append_own(payload::encode_members(members));
+        let index = self.consensus.append_own(payload::encode_members(members));
         if let Some(lead) = &mut self.lead {
             lead.change_index = index;
         }
@@ -114,18 +114,11 @@ impl Replica {
         let old = std::mem::replace(&mut self.members, members);
         let is_voter = self.members.voters.contains(&self.host.node);
         // Votes gathered so far were counted against the old voters.
-        if self.lead.is_some() && !is_voter || self.lead.is_none() && self.raft.state != raft::StateRole::Follower {
+        if self.lead.is_some() && !is_voter || self.lead.is_none() && self.consensus.role() != Role::Follower {
             self.resign(now);
         }
-        let added = self.members.voters.iter().filter(|node| !old.voters.contains(node));
-        let removed = old.voters.iter().filter(|node| !self.members.voters.contains(node));
-        let changes = added.map(|node| (ConfChangeType::AddNode, node));
-        for (change_type, node) in changes.chain(removed.map(|node| (ConfChangeType::RemoveNode, node))) {
-            let change = ConfChangeSingle { change_type, node_id: node.0, ..ConfChangeSingle::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..ConfChangeV2::default() };
-            self.raft.apply_conf_change(&change).expect("a committed membership has a voter");
-        }
-        let next = self.log().last().index + 1;
+        self.consensus.change_voters(&old.voters, &self.members.voters);
+        let next = self.log().last().index.next();
         let Some(lead) = &mut self.lead else { return };
         lead.dismissed.extend(old.all().filter(|node| !self.members.contains(*node)));
         lead.peers.retain(|peer| self.members.contains(peer.node));
@@ -142,7 +135,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_removed(&mut self, now: Moment, version: u64) {
+    pub(super) fn handle_removed(&mut self, now: Moment, version: LogIndex) {
         // A membership from before this replica joined leaves it out too. Replay may yet show that it joined again.
         let is_replaying = self.applied() < self.committed() && self.committed() > version;
         // A recovery election admits every voter, also one whose removal is in the log and commits with that very rejoin grant.

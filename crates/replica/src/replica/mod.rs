@@ -1,6 +1,6 @@
 //! The replica itself: its interface, and the order in which its parts take their turns.
 //!
-//! `raft` decides votes, log conflicts and commits. It is never ticked: every timeout here is a deadline, so an idle
+//! [`Consensus`] decides votes, log conflicts and commits. It has no clock: every timeout here is a deadline, so an idle
 //! replica sleeps and a seed reproduces a run.
 
 mod checkpoint;
@@ -23,16 +23,16 @@ mod writer;
 
 use std::time::Duration;
 
-use loom_units::{Moment, NodeId, Random, ShardId, Term};
-use raft::{Raft, StateRole};
+use loom_units::{LogIndex, Moment, NodeId, Random, ShardId, Term};
 
 use self::checkpoint::Checkpoints;
 use self::election::Campaign;
 use self::follower::Following;
 use self::leader::Lead;
-use self::rebuild::{Incoming, Lifecycle};
+use self::rebuild::Incoming;
 use self::scrub::Scrub;
 use self::writer::Writer;
+use crate::consensus::{Consensus, Role};
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body, Message};
 use crate::outbox::Outbox;
@@ -48,7 +48,7 @@ pub struct Replica {
     shard: ShardId,
     random: Random,
     lifecycle: Lifecycle,
-    raft: Raft<Log>,
+    consensus: Consensus,
     writer: Writer,
     outbox: Outbox,
     pages: Pages,
@@ -57,10 +57,10 @@ pub struct Replica {
     /// As of the last applied entry.
     members: Members,
     /// The last membership that all of its voters are known to hold.
-    settled_version: u64,
+    settled_version: LogIndex,
     recovery_status: RecoveryStatus,
     contents: Contents,
-    rejoined_at: u64,
+    rejoined_at: LogIndex,
     /// See [`crate::saved::HardState::least_candidate`].
     least_candidate: Position,
     campaign: Campaign,
@@ -73,6 +73,13 @@ pub struct Replica {
     /// Reused for compression, both ways.
     scratch: Vec<u8>,
     counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lifecycle {
+    Running,
+    Destroying,
+    Destroyed,
 }
 
 impl Replica {
@@ -103,10 +110,10 @@ impl Replica {
                 self.handle_ask_recovery_vote(now, from, term, last, accepts_loss)
             }
             Body::Removed { version } => self.handle_removed(now, version),
-            Body::Append(_) | Body::Chunk(_) if term < self.raft.term => self.send_status(from, false),
+            Body::Append(_) | Body::Chunk(_) if term < self.term() => self.send_status(from, false),
             Body::Append(append) => self.handle_append(now, from, term, append),
             Body::Chunk(chunk) => self.handle_chunk(now, from, term, *chunk),
-            _ if term != self.raft.term => {}
+            _ if term != self.term() => {}
             Body::Ack(ack) => self.handle_ack(now, from, ack),
             Body::Mismatch { previous, hint } => self.handle_mismatch(now, from, previous, hint),
             Body::WantChunk { snapshot, number } => self.handle_want_chunk(now, from, snapshot, number),
@@ -145,19 +152,20 @@ impl Replica {
         self.write(now);
         deadline = deadline.min(self.poll_checkpoints(now));
         self.poll_scrub(now);
+        self.consensus.check_invariants();
         self.outbox.deliver(self.recovery_status, out);
         if self.is_drained() { now } else { deadline }
     }
 
     /// Appends an encoded `loom_pages::Batch`, which may be empty, and returns its index. It is committed once
     /// [`Self::applied`] reaches that index while [`Self::serving_term`] is unchanged.
-    pub fn propose(&mut self, batch: &[u8]) -> Result<u64, CommandError> {
+    pub fn propose(&mut self, batch: &[u8]) -> Result<LogIndex, CommandError> {
         self.serving_term().ok_or(CommandError::NotServing)?;
         if self.is_transferring() {
             return Err(CommandError::Busy);
         }
         let data = payload::encode_writes(batch, &mut self.scratch);
-        Ok(self.append_own(data))
+        Ok(self.consensus.append_own(data))
     }
 
     /// Whether a leader's backlog is within its bound. A proposal is taken even if not.
@@ -168,17 +176,17 @@ impl Replica {
 
     /// The term, if this replica leads and has applied an entry of that term. Once it ends, a term never serves again.
     pub fn serving_term(&self) -> Option<Term> {
-        self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| Term(self.raft.term))
+        self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| self.term())
     }
 
     /// The last entry that [`Self::pages`] reflects. At a leader it rises only in [`Self::poll`].
-    pub fn applied(&self) -> u64 {
-        self.raft.raft_log.applied
+    pub fn applied(&self) -> LogIndex {
+        self.consensus.applied()
     }
 
     /// Who leads, as far as this replica knows.
     pub fn leader(&self) -> Option<NodeId> {
-        (self.raft.leader_id != raft::INVALID_ID).then_some(NodeId(self.raft.leader_id))
+        self.consensus.leader()
     }
 
     /// Whose replica this is.
@@ -197,15 +205,19 @@ impl Replica {
     }
 
     fn log(&self) -> &Log {
-        &self.raft.raft_log.store
+        self.consensus.log()
     }
 
-    fn committed(&self) -> u64 {
-        self.raft.raft_log.committed
+    fn term(&self) -> Term {
+        self.consensus.term()
+    }
+
+    fn committed(&self) -> LogIndex {
+        self.consensus.committed()
     }
 
     fn send(&mut self, to: NodeId, body: Body) {
-        self.outbox.send(to, self.raft.term, body);
+        self.outbox.send(to, self.term(), body);
     }
 
     /// A random duration up to `most`.
@@ -214,23 +226,23 @@ impl Replica {
     }
 
     /// Ends any leadership or candidacy, and moves on to `term` if it is later.
-    fn become_follower(&mut self, now: Moment, term: u64) {
-        self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
-        self.follow_raft(now);
+    fn become_follower(&mut self, now: Moment, term: Term) {
+        self.consensus.become_follower(term);
+        self.follow_consensus(now);
     }
 
-    /// Brings everything else into line after `raft` may have changed its term or role.
-    fn follow_raft(&mut self, now: Moment) {
-        if self.following.term != self.raft.term {
-            self.following = Following::new(self.raft.term);
+    /// Brings everything else into line after the term or the role may have changed.
+    fn follow_consensus(&mut self, now: Moment) {
+        if self.following.term != self.term() {
+            self.following = Following::new(self.term());
         }
-        if self.raft.state != StateRole::Candidate {
+        if self.consensus.role() != Role::Candidate {
             self.campaign.recovery_election = None;
         }
-        match (self.raft.state == StateRole::Leader, self.lead.is_some()) {
+        match (self.consensus.role() == Role::Leader, self.lead.is_some()) {
             (true, false) => self.take_lead(now, Vec::new()),
             (false, true) => {
-                tracing::info!(shard = ?self.shard, term = self.raft.term, "no longer leading");
+                tracing::info!(shard = ?self.shard, term = self.term().0, "no longer leading");
                 self.lead = None;
                 self.postpone_election(now);
             }
@@ -243,9 +255,9 @@ impl Replica {
         let named_as_candidate =
             self.campaign.recovery_election.as_ref().is_some_and(|recovery_election| recovery_election.names(node));
         if named_as_candidate || self.lead.as_ref().is_some_and(|lead| lead.named.contains(&node)) {
-            self.become_follower(now, self.raft.term);
+            self.become_follower(now, self.term());
         }
-        let next = self.log().last().index + 1;
+        let next = self.log().last().index.next();
         if let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(node)) {
             peer.restart(next);
             self.fence_if_recovering(node);

@@ -2,17 +2,17 @@
 
 use std::collections::VecDeque;
 
-use loom_units::{Moment, NodeId};
+use loom_units::{LogIndex, Moment, NodeId};
 
-use super::snapshot::Outgoing;
-use crate::message::Ack;
+use crate::message::{Ack, Chunk};
+use crate::saved::Checkpoint;
 
 pub(super) struct Peer {
     pub(super) node: NodeId,
     /// Its disk holds the leader's log up to here.
-    pub(super) matched: u64,
+    pub(super) matched: LogIndex,
     /// The first entry that has not been sent.
-    pub(super) next: u64,
+    pub(super) next: LogIndex,
     /// Whether `next` is a guess, to be confirmed by a heartbeat before entries follow.
     pub(super) is_probing: bool,
     pub(super) rejoin: Rejoin,
@@ -21,7 +21,7 @@ pub(super) struct Peer {
     pub(super) snapshot_bytes: Option<u64>,
     /// When it last answered in this term. That shows the link to work both ways.
     pub(super) answered: Moment,
-    pub(super) members_version: u64,
+    pub(super) members_version: LogIndex,
     pub(super) owes_heartbeat: bool,
     /// Whether it was sent entries since the last tick, and so needs no heartbeat.
     pub(super) was_fed: bool,
@@ -30,7 +30,7 @@ pub(super) struct Peer {
     /// Since when it has had entries waiting to be sent.
     pub(super) waiting_since: Option<Moment>,
     /// The last index and the size of each message that is not yet flushed there.
-    in_flight: VecDeque<(u64, usize)>,
+    in_flight: VecDeque<(LogIndex, usize)>,
     in_flight_bytes: usize,
 }
 
@@ -39,23 +39,47 @@ pub(super) enum Rejoin {
     /// It has not been seen silent.
     Unneeded,
     /// It is recovering, and is sent nothing until the entry with this index is committed without it.
-    Fenced(u64),
+    Fenced(LogIndex),
     /// It is admitted for the entry with this index.
-    Granted(u64),
+    Granted(LogIndex),
+}
+
+/// A snapshot that is being sent.
+pub(super) struct Outgoing {
+    pub(super) id: u64,
+    pub(super) base: Checkpoint,
+    /// The number of the chunk that is in flight, or is to be read next.
+    pub(super) number: u64,
+    pub(super) in_flight: Option<Chunk>,
+    /// What has been read and not yet sent.
+    pub(super) pieces: VecDeque<Vec<u8>>,
+    /// The key that the next read starts at, unless all is read.
+    pub(super) cursor: Option<Vec<u8>>,
+    /// When the pace allows the next chunk.
+    pub(super) next_at: Moment,
+    /// Whether the shard can commit nothing until a snapshot ends. The pace, which is there to spare events, is then off.
+    pub(super) is_urgent: bool,
+    pub(super) resend_at: Moment,
+}
+
+impl Outgoing {
+    pub(super) fn base_index(&self) -> LogIndex {
+        self.base.position.index
+    }
 }
 
 impl Peer {
-    pub(super) fn new(now: Moment, node: NodeId, next: u64) -> Self {
+    pub(super) fn new(now: Moment, node: NodeId, next: LogIndex) -> Self {
         Self {
             node,
-            matched: 0,
+            matched: LogIndex::NONE,
             next,
             is_probing: false,
             rejoin: Rejoin::Unneeded,
             snapshot: None,
             snapshot_bytes: None,
             answered: now,
-            members_version: 0,
+            members_version: LogIndex::NONE,
             owes_heartbeat: false,
             was_fed: false,
             is_eager: false,
@@ -66,14 +90,14 @@ impl Peer {
     }
 
     /// Forgets all that it said in an earlier generation.
-    pub(super) fn restart(&mut self, next: u64) {
+    pub(super) fn restart(&mut self, next: LogIndex) {
         *self = Self::new(self.answered, self.node, next);
-        self.probe(next - 1);
+        self.probe(next.previous());
     }
 
     /// Asks whether it holds the entry at `previous`.
-    pub(super) fn probe(&mut self, previous: u64) {
-        self.next = previous + 1;
+    pub(super) fn probe(&mut self, previous: LogIndex) {
+        self.next = previous.next();
         self.is_probing = true;
         self.owes_heartbeat = true;
         self.in_flight.clear();
@@ -88,8 +112,8 @@ impl Peer {
         !self.is_probing && !self.is_fenced() && self.in_flight_bytes < window_bytes
     }
 
-    pub(super) fn note_sent(&mut self, last_index: u64, bytes: usize) {
-        self.next = last_index + 1;
+    pub(super) fn note_sent(&mut self, last_index: LogIndex, bytes: usize) {
+        self.next = last_index.next();
         self.was_fed = true;
         self.in_flight.push_back((last_index, bytes));
         self.in_flight_bytes += bytes;
@@ -99,8 +123,8 @@ impl Peer {
         self.answered = now;
         self.matched = self.matched.max(ack.flushed.min(ack.agreed));
         self.members_version = self.members_version.max(ack.members_version);
-        if ack.agreed + 1 >= self.next {
-            self.next = ack.agreed + 1;
+        if ack.agreed.next() >= self.next {
+            self.next = ack.agreed.next();
             self.is_probing = false;
             self.snapshot = None;
         }

@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use loom_pages::Malformed;
-use loom_units::{Moment, NodeId};
+use loom_units::{GenerationId, Moment, NodeId, Term};
 
+use super::follower::Following;
 use super::writer::{OpenLogJob, OpenPageJob};
-use super::{Following, Replica};
+use super::{Lifecycle, Replica};
 use crate::log::{Log, Position};
 use crate::message::{Body, Chunk};
 use crate::outbox::Outbox;
@@ -18,17 +19,10 @@ use crate::payload::{self, Payload};
 use crate::saved::{self, Checkpoint, Contents};
 use crate::{Changes, LogJob, Members, PageJob, RecoveryStatus};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lifecycle {
-    Running,
-    Destroying,
-    Destroyed,
-}
-
 /// A snapshot that is being received.
 pub(super) struct Incoming {
     /// The leader's term, and its number for the snapshot.
-    id: (u64, u64),
+    id: (Term, u64),
     base: Checkpoint,
     /// How many chunks are stored.
     stored: u64,
@@ -48,7 +42,7 @@ impl Replica {
         if self.lifecycle == Lifecycle::Running {
             self.lifecycle = Lifecycle::Destroying;
             self.recovery_status = RecoveryStatus::Stale;
-            self.become_follower(now, self.raft.term);
+            self.become_follower(now, self.term());
             self.clear(now);
         }
     }
@@ -64,10 +58,10 @@ impl Replica {
     /// Begins a new generation as an empty, recovering replica, leaving what is on the disk until a leader admits it.
     pub(super) fn set_aside(&mut self, now: Moment, reason: &str) {
         tracing::error!(shard = ?self.shard, reason, "this replica is damaged, and will be rebuilt from the others");
-        self.become_follower(now, self.raft.term);
+        self.become_follower(now, self.term());
         self.recovery_status = RecoveryStatus::Stale;
-        self.following = Following::new(self.raft.term);
-        self.outbox = Outbox::new(self.random.next_u64());
+        self.following = Following::new(self.term());
+        self.outbox = Outbox::new(GenerationId(self.random.next_u64()));
         self.announce(false);
         self.forget_contents(now, Contents::Damaged);
     }
@@ -95,13 +89,13 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_chunk(&mut self, now: Moment, from: NodeId, term: u64, chunk: Chunk) {
+    pub(super) fn handle_chunk(&mut self, now: Moment, from: NodeId, term: Term, chunk: Chunk) {
         self.follow(now, from, term);
         if !self.may_acknowledge() {
             return self.send_status(from, false);
         }
         let (id, base) = ((term, chunk.snapshot), chunk.base.position);
-        if base.index <= self.committed() || self.raft.raft_log.match_term(base.index, base.term) {
+        if base.index <= self.committed() || self.consensus.holds(base) {
             self.following.agreed = self.following.agreed.max(base.index);
             self.following.owes_ack = true;
             return;
@@ -135,7 +129,7 @@ impl Replica {
     pub(super) fn finish_chunk(&mut self, now: Moment) {
         let Some(mut incoming) = self.incoming.take() else { return };
         let (term, snapshot) = incoming.id;
-        let leader = self.leader().filter(|_| term == self.raft.term);
+        let leader = self.leader().filter(|_| term == self.term());
         if incoming.storing.take() != Some(true) {
             incoming.stored += 1;
             if let Some(leader) = leader {

@@ -4,11 +4,11 @@
 //! as no more disks are lost than the group tolerates, *some* replica has each committed entry. So the candidate asks
 //! every replica and needs every answer, and commits nothing until all hold its first entry.
 
-use loom_units::{Moment, NodeId};
+use loom_units::{LogIndex, Moment, NodeId, Term};
 
 use super::Replica;
-use super::start::FOUNDING;
-use crate::log::Position;
+
+use crate::log::{FOUNDING, Position};
 use crate::message::{Body, Status};
 use crate::outbox::LastStatus;
 use crate::{RecoveryElectionView, RecoveryStatus};
@@ -103,16 +103,16 @@ impl Replica {
         self.send(to, Body::Status(Box::new(status)));
     }
 
-    pub(super) fn handle_status(&mut self, now: Moment, from: NodeId, term: u64, status: &Status) {
+    pub(super) fn handle_status(&mut self, now: Moment, from: NodeId, term: Term, status: &Status) {
         if self.lead.is_none() {
             // Without this, replicas that disagree on whether a change of membership is committed may never elect.
-            self.raft.raft_log.maybe_commit(status.committed.index, status.committed.term);
+            self.consensus.learn_committed(status.committed);
         }
-        if !self.members.contains(from) && self.members.version != 0 {
+        if !self.members.contains(from) && self.members.version != LogIndex::NONE {
             self.tell_if_removed(from);
-        } else if term > self.raft.term {
+        } else if term > self.term() {
             self.become_follower(now, term);
-        } else if term == self.raft.term && self.leader() == Some(from) && !status.has_leader {
+        } else if term == self.term() && self.leader() == Some(from) && !status.has_leader {
             self.lose_leader(now);
         }
         if let Some(contact) = self.outbox.contact_mut(from) {
@@ -125,7 +125,7 @@ impl Replica {
         if self.leader().is_none() {
             self.declare_lost(&status.lost);
             if self.campaign.candidacies == 0
-                && self.raft.vote == raft::INVALID_ID
+                && self.consensus.vote().is_none()
                 && self.plan_recovery_election(now).is_some()
             {
                 self.campaign.at = self.campaign.at.min(now + self.stagger());
@@ -158,7 +158,7 @@ impl Replica {
     }
 
     fn needs_recovery_election(&self, tally: &Tally) -> bool {
-        self.members.version != 0 && !tally.someone_has_leader && tally.voting < self.members.quorum()
+        self.members.version != LogIndex::NONE && !tally.someone_has_leader && tally.voting < self.members.quorum()
     }
 
     /// Whether some replica that answers is sure to hold each committed entry.
@@ -204,9 +204,9 @@ impl Replica {
     pub(super) fn try_recovery_election(&mut self, now: Moment) -> bool {
         let Some(recovery_election) = self.plan_recovery_election(now) else { return false };
         // Statuses have already raised this replica's term to the highest of theirs.
-        self.raft.become_candidate();
-        self.follow_raft(now);
-        tracing::info!(shard = ?self.shard, term = self.raft.term, "holding a recovery election");
+        self.consensus.begin_recovery_election();
+        self.follow_consensus(now);
+        tracing::info!(shard = ?self.shard, term = self.term().0, "holding a recovery election");
         self.campaign.recovery_election = Some(recovery_election);
         self.campaign.candidacies += 1;
         self.ask_for_recovery_votes();
@@ -220,7 +220,7 @@ impl Replica {
         let Some(RecoveryElection { awaited, accepts_loss, .. }) = &self.campaign.recovery_election else { return };
         let call = Body::AskRecoveryVote { last: self.log().last(), accepts_loss: *accepts_loss };
         for &node in awaited {
-            self.outbox.send_after_flush(node, self.raft.term, call.clone());
+            self.outbox.send_after_flush(node, self.consensus.term(), call.clone());
         }
     }
 
@@ -228,19 +228,19 @@ impl Replica {
         &mut self,
         now: Moment,
         from: NodeId,
-        term: u64,
+        term: Term,
         last: Position,
         accepts_loss: bool,
     ) {
         let candidate = Some(self.outbox.generation_of(from));
-        let is_repeat = term == self.raft.term && self.following.recovery_vote_for == candidate;
+        let is_repeat = term == self.term() && self.following.recovery_vote_for == candidate;
         if !is_repeat {
             // Strictly above, because a recovering replica can't know whom it voted for in its own term.
-            if term <= self.raft.term || !self.is_good_enough(last, accepts_loss) || self.has_living_leader(now) {
+            if term <= self.term() || !self.is_good_enough(last, accepts_loss) || self.has_living_leader(now) {
                 return self.send_status(from, false);
             }
             self.become_follower(now, term);
-            self.raft.vote = from.0;
+            self.consensus.cast_recovery_vote(from);
             self.following.recovery_vote_for = candidate;
             self.postpone_election(now);
         }
@@ -259,7 +259,7 @@ impl Replica {
             self.campaign.recovery_election.take_if(|recovery_election| recovery_election.awaited.is_empty())
         {
             recovery_election.named.push(self.host.node);
-            self.raft.become_leader();
+            self.consensus.win_recovery_election();
             self.take_lead(now, recovery_election.named);
         }
     }

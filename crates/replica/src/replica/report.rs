@@ -1,6 +1,6 @@
 //! A replica's account of its group, for the cluster layer and for its own decisions about membership.
 
-use loom_units::{Moment, NodeId, Term};
+use loom_units::{Moment, NodeId};
 
 use super::Replica;
 use crate::{RecoveryStatus, ReplicaView, View};
@@ -18,7 +18,7 @@ impl Replica {
     /// What this replica knows of its group.
     pub fn view(&self, now: Moment) -> View {
         View {
-            term: Term(self.raft.term),
+            term: self.term(),
             leader: self.leader(),
             members: self.members.clone(),
             changing: self.is_changing(),
@@ -50,7 +50,7 @@ impl Replica {
                 recovery_status: Some(self.durable_recovery_status()),
                 reachable: true,
                 healthy: self.durable_recovery_status() == RecoveryStatus::Trusted && self.writer.trouble().is_none(),
-                lag: self.committed().saturating_sub(self.writer.flushed),
+                lag: self.committed().entries_since(self.writer.flushed),
                 receiving_snapshot: self.incoming.is_some(),
             };
         }
@@ -69,7 +69,7 @@ impl Replica {
             recovery_status,
             reachable,
             healthy: reachable && recovery_status == Some(RecoveryStatus::Trusted) && keeps_up,
-            lag: peer.map_or(0, |peer| self.committed().saturating_sub(peer.matched)),
+            lag: peer.map_or(0, |peer| self.committed().entries_since(peer.matched)),
             receiving_snapshot: peer.is_some_and(|peer| peer.snapshot.is_some()),
         }
     }

@@ -7,40 +7,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use loom_pages::{Batch, Malformed, runs, writes};
-use loom_units::{Moment, NodeId};
+use loom_units::{LogIndex, Moment, NodeId};
 
 use super::Replica;
-use super::peer::Peer;
+use super::peer::{Outgoing, Peer};
 use crate::message::{Body, Chunk};
-use crate::saved::Checkpoint;
 use crate::{DiskError, payload};
 
 /// A page that is longer than this many usual chunks is cut up, since no link carries a packet of any length. The
 /// pieces are large because the follower rewrites the page for each.
 const LONGEST_CHUNK: usize = 64;
-
-pub(super) struct Outgoing {
-    id: u64,
-    base: Checkpoint,
-    /// The number of the chunk that is in flight, or is to be read next.
-    number: u64,
-    in_flight: Option<Chunk>,
-    /// What has been read and not yet sent.
-    pieces: VecDeque<Vec<u8>>,
-    /// The key that the next read starts at, unless all is read.
-    cursor: Option<Vec<u8>>,
-    /// When the pace allows the next chunk.
-    next_at: Moment,
-    /// Whether the shard can commit nothing until a snapshot ends. The pace, which is there to spare events, is then off.
-    is_urgent: bool,
-    resend_at: Moment,
-}
-
-impl Outgoing {
-    pub(super) fn base_index(&self) -> u64 {
-        self.base.position.index
-    }
-}
 
 impl Replica {
     pub(super) fn begin_snapshot(&mut self, now: Moment, to: NodeId) {
@@ -49,10 +25,10 @@ impl Replica {
         lead.snapshots_begun += 1;
         let id = lead.snapshots_begun;
         let Some(peer) = lead.peer_mut(to) else { return };
-        tracing::info!(shard = ?self.shard, ?to, index = base.position.index, "sending a snapshot");
+        tracing::info!(shard = ?self.shard, ?to, index = base.position.index.0, "sending a snapshot");
         // Heartbeats now ask for the base, so an ordinary acknowledgement tells when the snapshot is installed.
         peer.probe(base.position.index);
-        peer.matched = 0;
+        peer.matched = LogIndex::NONE;
         peer.snapshot_bytes = Some(0);
         peer.snapshot = Some(Outgoing {
             id,

@@ -1,18 +1,20 @@
 //! The three ways in which a replica starts, and how far it trusts what its disk holds.
 
-use loom_units::{Moment, NodeId, Random, ShardId};
-use raft::Raft;
+use loom_units::{GenerationId, LogIndex, Moment, NodeId, Random, ShardId, Term};
 
-use super::{Campaign, Checkpoints, Following, Lifecycle, Replica, Scrub, Writer};
-use crate::log::{Log, Position};
+use super::checkpoint::Checkpoints;
+use super::election::Campaign;
+use super::follower::Following;
+use super::scrub::Scrub;
+use super::writer::Writer;
+use super::{Lifecycle, Replica};
+use crate::consensus::Consensus;
+use crate::log::{FOUNDING, Log, Position};
 use crate::outbox::Outbox;
 use crate::saved::{self, Checkpoint, Contents, HardState, State};
 use crate::{
     Counters, DiskError, FlushMark, Host, LogEntry, LogJob, Members, Pages, RecoveryStatus, SavedReplica, payload,
 };
-
-/// The first entry of every log, which lists the founding voters.
-pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 
 impl Replica {
     /// Starts a replica that the disk holds. `seed` must differ at every call, also across restarts: the generation id comes
@@ -40,9 +42,8 @@ impl Replica {
         members.voters.dedup();
         let mut replica = Self::empty(now, host, shard, seed);
         replica.become_follower(now, FOUNDING.term);
-        replica.store(LogEntry { index: FOUNDING.index, term: FOUNDING.term, data: payload::encode_members(&members) });
-        replica.raft.raft_log.unstable.offset = FOUNDING.index + 1;
-        replica.raft.raft_log.commit_to(FOUNDING.index);
+        let data = payload::encode_members(&members);
+        replica.consensus.found(LogEntry { index: FOUNDING.index, term: FOUNDING.term, data });
         replica.apply_committed(now, true);
         replica.lose_leader(now);
         replica
@@ -54,20 +55,20 @@ impl Replica {
         let mut replica = Self {
             shard,
             lifecycle: Lifecycle::Running,
-            raft: new_raft(host.node, Log::new(host.disk.clone(), shard, Position::default())),
+            consensus: Consensus::new(host.node, Log::new(host.disk.clone(), shard, Position::default())),
             writer: Writer::new(FlushMark { lineage: random.next_u64(), serial: 0 }),
-            outbox: Outbox::new(random.next_u64()),
+            outbox: Outbox::new(GenerationId(random.next_u64())),
             pages: Pages::new(host.disk.clone(), shard),
-            checkpoints: Checkpoints::new(0, &mut random),
+            checkpoints: Checkpoints::new(LogIndex::NONE, &mut random),
             scrub: Scrub::default(),
             members: Members::default(),
             recovery_status: HardState::NONE.recovery_status,
             contents: HardState::NONE.contents,
-            rejoined_at: 0,
+            rejoined_at: LogIndex::NONE,
             least_candidate: Position::default(),
-            settled_version: 0,
+            settled_version: LogIndex::NONE,
             campaign: Campaign::new(now),
-            following: Following::new(0),
+            following: Following::new(Term::NONE),
             lead: None,
             incoming: None,
             heard: now,
@@ -83,8 +84,9 @@ impl Replica {
     fn recover(&mut self, now: Moment, saved: &SavedReplica) -> Result<(), DiskError> {
         let damaged = |what: &str| DiskError::Damaged(what.to_owned());
         let state: State = saved::decode(&saved.state).ok_or_else(|| damaged("the log's state is unreadable"))?;
-        self.become_follower(now, state.hard_state.term);
-        self.raft.vote = state.hard_state.vote;
+        let vote = Some(NodeId(state.hard_state.vote)).filter(|node| node.0 != 0);
+        self.consensus.restore_hard_state(state.hard_state.term, vote);
+        self.follow_consensus(now);
         self.rejoined_at = state.hard_state.rejoined_at;
         self.least_candidate = state.hard_state.least_candidate;
         let proof = judge(state.mark, saved.guarded_mark);
@@ -109,7 +111,7 @@ impl Replica {
         let mut log = Log::new(self.host.disk.clone(), self.shard, base);
         let mut is_log_useless = false;
         if let Some(stored) = &saved.entries {
-            if *stored.start() > base.index + 1 {
+            if *stored.start() > base.index.next() {
                 return Err(damaged("the page store is older than the log's first entry"));
             }
             is_log_useless =
@@ -125,7 +127,7 @@ impl Replica {
         }
         self.restart_from(now, log, checkpoint.members);
         self.become_follower(now, base.term);
-        self.raft.raft_log.commit_to(state.committed.min(last_index));
+        self.consensus.restore_committed(state.committed);
         if is_log_useless {
             self.submit_housekeeping(now, LogJob::Clear);
         } else if saved.entries.as_ref().is_some_and(|stored| *stored.start() <= base.index) {
@@ -138,14 +140,11 @@ impl Replica {
 
     /// Carries on, in the same term, from a checkpoint at the compaction index of `log`.
     pub(super) fn restart_from(&mut self, now: Moment, log: Log, members: Members) {
-        let (term, vote, leader) = (self.raft.term, self.raft.vote, self.raft.leader_id);
         self.checkpoints = Checkpoints::new(log.compaction_index(), &mut self.random);
         self.writer.forget_contents(log.last().index);
-        self.raft = new_raft(self.host.node, log);
-        self.raft.become_follower(term, if leader == self.host.node.0 { raft::INVALID_ID } else { leader });
-        self.raft.vote = vote;
-        self.follow_raft(now);
-        self.following.agreed = 0;
+        self.consensus.replace_log(log);
+        self.follow_consensus(now);
+        self.following.agreed = LogIndex::NONE;
         self.pages.reset(self.contents == Contents::Whole);
         self.members = Members::default();
         self.adopt_members(now, members);
@@ -166,15 +165,4 @@ fn judge(mark: FlushMark, guarded_mark: Option<FlushMark>) -> RecoveryStatus {
         Some(noted) if noted.lineage == mark.lineage && noted.serial <= mark.serial => RecoveryStatus::Trusted,
         Some(_) => RecoveryStatus::Stale,
     }
-}
-
-fn new_raft(node: NodeId, log: Log) -> Raft<Log> {
-    let config = raft::Config {
-        pre_vote: true,
-        // With no ticks, this only makes a replica that has a leader ignore candidates.
-        check_quorum: true,
-        skip_bcast_commit: true,
-        ..raft::Config::new(node.0)
-    };
-    Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("a node's id is never zero")
 }

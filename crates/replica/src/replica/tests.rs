@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use loom_units::{Moment, NodeId, ShardId};
+use loom_units::{GenerationId, LogIndex, Moment, NodeId, ShardId, Term};
 
 use super::Replica;
 use crate::log::Position;
@@ -32,7 +32,7 @@ impl Disk for CountingDisk {
         self.0.update(|open| open + 1);
     }
     fn submit_pages(&self, _: ShardId, _: PageJob) {}
-    fn read_entries(&self, _: ShardId, _: Range<u64>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+    fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
         Err(DiskError::Damaged("nothing is stored".into()))
     }
     fn read_page(&self, _: ShardId, _: &[u8]) -> Result<Vec<u8>, DiskError> {
@@ -71,9 +71,9 @@ impl Bench {
     /// Returns the names of the messages that go to the sender at once.
     fn tell(&mut self, term: u64, body: Body) -> Vec<&'static str> {
         let message = Message {
-            from_generation: 7,
+            from_generation: GenerationId(7),
             to_generation: self.replica.outbox.generation,
-            term,
+            term: Term(term),
             recovery_status: RecoveryStatus::Trusted,
             body,
         };
@@ -103,12 +103,14 @@ impl Bench {
 }
 
 fn at(term: u64, index: u64) -> Position {
-    Position { term, index }
+    Position { term: Term(term), index: LogIndex(index) }
 }
 
 fn append(previous: Position, terms: &[u64], committed: u64, rejoin_grant: Option<u64>) -> Body {
-    let entries = terms.iter().map(|term| (*term, Bytes::new())).collect();
-    Body::Append(Append { previous, entries, committed, settled_version: 0, rejoin_grant })
+    let entries = terms.iter().map(|term| (Term(*term), Bytes::new())).collect();
+    let committed = LogIndex(committed);
+    let rejoin_grant = rejoin_grant.map(LogIndex);
+    Body::Append(Append { previous, entries, committed, settled_version: LogIndex::NONE, rejoin_grant })
 }
 
 #[test]
@@ -151,23 +153,23 @@ fn the_flush_of_a_replaced_entry_vouches_for_nothing() {
     bench.tell(2, append(at(1, 1), &[2, 2], 1, Some(9)));
     bench.tell(3, append(at(1, 1), &[3, 3], 1, Some(9)));
     bench.replica.handle_disk(bench.now, Completion::Log(SHARD, Outcome::Done));
-    assert_eq!(bench.replica.writer.flushed, 1);
+    assert_eq!(bench.replica.writer.flushed, LogIndex(1));
 }
 
 #[test]
 fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
     let no_voters = payload::encode_members(&Members::default());
     for data in [&[9][..], &[1, 200], &[2, 255, 255, 255, 255, 0], &[2, 9, 0, 0, 0, 240], &[3], &no_voters] {
-        let entries = vec![(2, Bytes::copy_from_slice(data))];
+        let entries = vec![(Term(2), Bytes::copy_from_slice(data))];
         let mut bench = Bench::new();
         bench.tell(
             2,
             Body::Append(Append {
                 previous: at(1, 1),
                 entries,
-                committed: 2,
-                settled_version: 0,
-                rejoin_grant: Some(2),
+                committed: LogIndex(2),
+                settled_version: LogIndex::NONE,
+                rejoin_grant: Some(LogIndex(2)),
             }),
         );
         assert!(bench.replica.pages().read(b"any").is_err(), "{data:?}");
@@ -177,17 +179,28 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
 /// `postcard` has no field names, so a reordered field would misread old disks and older nodes without any error.
 #[test]
 fn the_formats_stay_as_they_are() {
-    let hard_state = HardState { term: 3, vote: 4, rejoined_at: 5, members_version: 6, ..HardState::NONE };
-    let state = State { mark: FlushMark { lineage: 1, serial: 2 }, hard_state, committed: 7, last_index: 8 };
+    let hard_state =
+        HardState { term: Term(3), vote: 4, rejoined_at: LogIndex(5), members_version: LogIndex(6), ..HardState::NONE };
+    let state = State {
+        mark: FlushMark { lineage: 1, serial: 2 },
+        hard_state,
+        committed: LogIndex(7),
+        last_index: LogIndex(8),
+    };
     assert_eq!(saved::encode(&state), [1, 1, 2, 3, 4, 2, 0, 5, 6, 0, 0, 7, 8][..]);
 
-    let members = Members { version: 1, voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
+    let members = Members { version: LogIndex(1), voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
     assert_eq!(payload::encode_members(&members), [3, 1, 1, 2, 1, 3, 0][..]);
     assert_eq!(saved::encode(&saved::Checkpoint { position: at(8, 9), members }), [1, 8, 9, 1, 1, 2, 1, 3, 0][..]);
 
     let body = append(at(4, 5), &[6], 7, Some(8));
-    let message =
-        Message { from_generation: 1, to_generation: 2, term: 3, recovery_status: RecoveryStatus::Unverified, body };
+    let message = Message {
+        from_generation: GenerationId(1),
+        to_generation: GenerationId(2),
+        term: Term(3),
+        recovery_status: RecoveryStatus::Unverified,
+        body,
+    };
     assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8]);
 }
 
@@ -204,7 +217,7 @@ impl Disk for BusyDisk {
     fn submit_pages(&self, _: ShardId, _: PageJob) {
         panic!("the page store was written");
     }
-    fn read_entries(&self, _: ShardId, _: Range<u64>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+    fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
         Err(DiskError::Unavailable("out of memory".into()))
     }
     fn read_page(&self, _: ShardId, _: &[u8]) -> Result<Vec<u8>, DiskError> {
@@ -221,9 +234,19 @@ impl Disk for BusyDisk {
 
 #[test]
 fn a_failed_read_at_the_start_is_no_damage() {
-    let state =
-        saved::encode(&State { mark: FlushMark::default(), hard_state: HardState::NONE, committed: 1, last_index: 1 });
-    let saved = SavedReplica { shard: SHARD, state, entries: Some(1..=1), record: None, guarded_mark: None };
+    let state = saved::encode(&State {
+        mark: FlushMark::default(),
+        hard_state: HardState::NONE,
+        committed: LogIndex(1),
+        last_index: LogIndex(1),
+    });
+    let saved = SavedReplica {
+        shard: SHARD,
+        state,
+        entries: Some(LogIndex(1)..=LogIndex(1)),
+        record: None,
+        guarded_mark: None,
+    };
     let host = Host { node: NodeId(1), disk: Rc::new(BusyDisk), settings: Settings::default() };
     assert!(matches!(Replica::open(Moment(0), host, saved, 1), Err(DiskError::Unavailable(_))));
 }

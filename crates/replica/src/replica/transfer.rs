@@ -1,9 +1,9 @@
 //! Handing leadership over with nothing left in doubt: stop proposing, finish what was proposed, then step down.
 
-use loom_units::{Moment, NodeId};
-use raft::eraftpb::{Message as RaftMessage, MessageType};
+use loom_units::{GenerationId, Moment, NodeId};
 
 use super::Replica;
+use crate::consensus::ElectionInput;
 use crate::message::Body;
 use crate::{CommandError, RecoveryStatus};
 
@@ -65,7 +65,7 @@ impl Replica {
         if is_drained {
             let generations = lead.peers.iter().map(|peer| (peer.node, self.outbox.generation_of(peer.node))).collect();
             self.send(to, Body::TimeoutNow { generations });
-            self.become_follower(now, self.raft.term);
+            self.become_follower(now, self.term());
             // Asking for statuses now would tell the other followers to stand too.
             self.campaign.status_at = now + self.host.settings.heartbeat;
         } else if now >= give_up_at {
@@ -76,7 +76,7 @@ impl Replica {
         Moment::NEVER
     }
 
-    pub(super) fn handle_timeout_now(&mut self, now: Moment, generations: &[(NodeId, u64)]) {
+    pub(super) fn handle_timeout_now(&mut self, now: Moment, generations: &[(NodeId, GenerationId)]) {
         if self.lead.is_some() || self.recovery_status != RecoveryStatus::Trusted {
             return;
         }
@@ -87,6 +87,6 @@ impl Replica {
         for &(node, generation) in generations.iter().filter(|(node, _)| *node != self.host.node) {
             self.outbox.learn_generation(node, generation, &self.members);
         }
-        self.step(now, RaftMessage { msg_type: MessageType::MsgTimeoutNow, ..RaftMessage::default() });
+        self.step(now, ElectionInput::TimeoutNow);
     }
 }

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use loom_units::Moment;
+use loom_units::{LogIndex, Moment};
 
 use super::{Lifecycle, Replica};
 use crate::saved::{self, HardState, State};
-use crate::{Completion, FlushMark, LogEntry, LogJob, Outcome, PageJob};
+use crate::{Completion, FlushMark, LogJob, Outcome, PageJob};
 
 pub(super) struct Writer {
     /// Of the last append submitted.
@@ -14,11 +14,11 @@ pub(super) struct Writer {
     /// As last submitted, or `None` to write them even if they have not changed.
     written: Option<HardState>,
     /// The last entry that has been submitted.
-    submitted: u64,
+    submitted: LogIndex,
     /// The last entry that is durable.
-    pub(super) flushed: u64,
+    pub(super) flushed: LogIndex,
     /// The last membership whose commit is durable.
-    pub(super) flushed_members_version: u64,
+    pub(super) flushed_members_version: LogIndex,
     flushed_serial: u64,
     /// The last append from before the replica ceased to be stale.
     last_stale_serial: Option<u64>,
@@ -31,8 +31,8 @@ pub(super) struct Writer {
 pub(super) enum OpenLogJob {
     Append {
         serial: u64,
-        last_index: u64,
-        members_version: u64,
+        last_index: LogIndex,
+        members_version: LogIndex,
     },
     Clear,
     Remove,
@@ -53,9 +53,9 @@ impl Writer {
         Self {
             mark,
             written: Some(HardState::NONE),
-            submitted: 0,
-            flushed: 0,
-            flushed_members_version: 0,
+            submitted: LogIndex::NONE,
+            flushed: LogIndex::NONE,
+            flushed_members_version: LogIndex::NONE,
             flushed_serial: mark.serial,
             last_stale_serial: None,
             log_jobs: VecDeque::new(),
@@ -90,8 +90,8 @@ impl Writer {
     }
 
     /// Disowns every open job, because the log is now another one, stored up to `last_index`.
-    pub(super) fn forget_contents(&mut self, last_index: u64) {
-        self.cut_after(0);
+    pub(super) fn forget_contents(&mut self, last_index: LogIndex) {
+        self.cut_after(LogIndex::NONE);
         self.submitted = last_index;
         self.insist();
         for (_, open_job) in &mut self.log_jobs {
@@ -103,7 +103,7 @@ impl Writer {
     }
 
     /// The entries after `index` are being replaced, so no earlier write vouches for those indexes.
-    fn cut_after(&mut self, index: u64) {
+    pub(super) fn cut_after(&mut self, index: LogIndex) {
         self.submitted = self.submitted.min(index);
         self.flushed = self.flushed.min(index);
         for (_, open_job) in &mut self.log_jobs {
@@ -147,7 +147,7 @@ impl Replica {
                 self.writer.flushed_serial = serial;
                 self.writer.flushed = last_index;
                 self.writer.flushed_members_version = members_version;
-                self.raft.raft_log.persisted = last_index;
+                self.consensus.note_flushed(last_index);
             }
             Some(OpenLogJob::Clear) => self.submit_pages(PageJob::Clear, OpenPageJob::Clear),
             Some(OpenLogJob::Remove) => self.lifecycle = Lifecycle::Destroyed,
@@ -170,19 +170,11 @@ impl Replica {
         }
     }
 
-    /// Adds an entry to the log, to be written in the next round.
-    pub(super) fn store(&mut self, entry: LogEntry) {
-        if entry.index <= self.log().last().index {
-            self.writer.cut_after(entry.index - 1);
-        }
-        self.raft.raft_log.store.push(entry);
-    }
-
     /// Submits, as one job, whatever has changed since the last round.
     pub(super) fn write(&mut self, now: Moment) {
         let hard_state = HardState {
-            term: self.raft.term,
-            vote: self.raft.vote,
+            term: self.term(),
+            vote: self.consensus.vote().map_or(0, |node| node.0),
             recovery_status: self.recovery_status,
             contents: self.contents,
             rejoined_at: self.rejoined_at,
@@ -192,7 +184,7 @@ impl Replica {
         let last_index = self.log().last().index;
         let has_entries = self.writer.submitted < last_index;
         if has_entries || self.writer.written != Some(hard_state) {
-            let entries = has_entries.then(|| self.log().read(self.writer.submitted + 1, last_index, usize::MAX));
+            let entries = has_entries.then(|| self.log().read(self.writer.submitted.next(), last_index, usize::MAX));
             let entries = entries.transpose().expect("entries stay in memory until flushed").unwrap_or_default();
             self.writer.mark.serial += 1;
             self.writer.written = Some(hard_state);

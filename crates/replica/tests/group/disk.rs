@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use loom_replica::{Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, PageVisitor, SavedReplica};
-use loom_units::ShardId;
+use loom_units::{LogIndex, ShardId, Term};
 
 use crate::world::SHARD;
 
@@ -14,7 +14,7 @@ use crate::world::SHARD;
 #[derive(Clone, Default)]
 pub(crate) struct DataDirectory {
     pub(crate) state: Option<Bytes>,
-    pub(crate) entries: BTreeMap<u64, LogEntry>,
+    pub(crate) entries: BTreeMap<LogIndex, LogEntry>,
     pub(crate) record: Option<Bytes>,
     pub(crate) pages: BTreeMap<Vec<u8>, Vec<u8>>,
     pub(crate) rotten_pages: BTreeSet<Vec<u8>>,
@@ -27,7 +27,7 @@ pub(crate) struct MemoryDisk {
     pub(crate) log_jobs: RefCell<VecDeque<LogJob>>,
     pub(crate) page_jobs: RefCell<VecDeque<PageJob>>,
     /// The index and term of every entry that was ever flushed here.
-    pub(crate) ever_flushed: RefCell<BTreeSet<(u64, u64)>>,
+    pub(crate) ever_flushed: RefCell<BTreeSet<(LogIndex, Term)>>,
 }
 
 impl MemoryDisk {
@@ -37,7 +37,7 @@ impl MemoryDisk {
         match self.log_jobs.borrow_mut().pop_front() {
             Some(LogJob::Append { entries, state, mark }) => {
                 if let Some(first) = entries.first() {
-                    let follows = directory.entries.last_key_value().is_none_or(|(last, _)| first.index <= last + 1);
+                    let follows = directory.entries.last_key_value().is_none_or(|(last, _)| first.index <= last.next());
                     assert!(follows, "entry {} would leave a gap", first.index);
                     directory.entries.split_off(&first.index);
                 }
@@ -48,7 +48,7 @@ impl MemoryDisk {
                     self.rollback_guard.replace(Some(mark));
                 }
             }
-            Some(LogJob::Trim(index)) => directory.entries = directory.entries.split_off(&(index + 1)),
+            Some(LogJob::Trim(index)) => directory.entries = directory.entries.split_off(&index.next()),
             Some(LogJob::Clear) => directory.entries.clear(),
             Some(LogJob::Remove) => {
                 assert!(directory.pages.is_empty(), "a removed replica would leak its pages");
@@ -109,9 +109,9 @@ impl Disk for MemoryDisk {
         self.page_jobs.borrow_mut().push_back(job);
     }
 
-    fn read_entries(&self, _: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+    fn read_entries(&self, _: ShardId, indexes: Range<LogIndex>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
         let (directory, mut entries, mut bytes) = (self.directory.borrow(), Vec::new(), 0);
-        for index in indexes {
+        for index in indexes.start.until(indexes.end) {
             let entry = directory.entries.get(&index).ok_or(DiskError::Damaged(format!("entry {index} is missing")))?;
             entries.push(entry.clone());
             bytes += entry.data.len();

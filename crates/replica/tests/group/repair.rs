@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use loom_pages::{Batch, Write};
 use loom_replica::{CommandError, RecoveryStatus, Settings};
+use loom_units::LogIndex;
 
 use crate::world::{World, id, small_settings};
 
@@ -150,7 +151,7 @@ fn a_voter_that_is_cut_off_during_a_snapshot_keeps_its_vote() {
     world.cut(&[4]);
     world.write(300);
     world.cut(&[]);
-    world.run_until("the snapshot starts", |world| world.view(4).members.version == 0);
+    world.run_until("the snapshot starts", |world| world.view(4).members.version == LogIndex::NONE);
     world.cut(&[4]);
     world.run(20_000);
     assert_eq!(world.recovery_status(4), Some(RecoveryStatus::Trusted));
@@ -171,7 +172,7 @@ fn a_voter_that_gave_up_its_log_for_a_snapshot_does_not_elect_a_replaced_replica
     world.cut(&[1]);
     world.write(300);
     world.cut(&[]);
-    world.run_until("the snapshot starts", |world| world.view(1).members.version == 0);
+    world.run_until("the snapshot starts", |world| world.view(1).members.version == LogIndex::NONE);
     world.cut(&[1, 2]);
     world.start(2);
     let terms = world.leaders.len();
@@ -202,7 +203,7 @@ fn a_replica_that_a_recovery_election_lets_rejoin_just_before_its_removal_commit
         world.run(5000);
         let leader = world.leader().unwrap();
         // A late append may make it an empty replica again, which goes by its own timeout.
-        let is_kept = world.recovery_status(4).is_some() && world.view(4).applied > 0;
+        let is_kept = world.recovery_status(4).is_some() && world.view(4).applied > LogIndex::NONE;
         assert_eq!(world.view(leader).members.contains(id(4)), is_kept, "after {steps} steps");
     }
 }

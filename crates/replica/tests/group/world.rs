@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use loom_pages::{Batch, Write};
 use loom_replica::{Completion, Disk, Host, Members, Message, Outcome, RecoveryStatus, Replica, Settings, View};
-use loom_units::{Moment, NodeId, Random, ShardId};
+use loom_units::{LogIndex, Moment, NodeId, Random, ShardId, Term};
 
 use self::checks::marker;
 use crate::disk::{DataDirectory, MemoryDisk};
@@ -37,9 +37,9 @@ pub(crate) struct Node {
     log_done: Option<(u64, usize)>,
     pages_done: Option<u64>,
     poll_at: Moment,
-    serving: Option<u64>,
+    serving: Option<Term>,
     /// The index and term of each proposal that awaits its commit.
-    open: Vec<(u64, u64)>,
+    open: Vec<(LogIndex, Term)>,
 }
 
 /// Says, from its sender, receiver and name, whether a message is lost.
@@ -59,9 +59,9 @@ pub(crate) struct World {
     /// The latest membership that any replica has applied.
     pub(crate) members: Members,
     /// By index and term.
-    pub(crate) confirmed: BTreeSet<(u64, u64)>,
-    pub(crate) leaders: BTreeMap<u64, usize>,
-    proposed: BTreeMap<(u64, u64), Vec<u8>>,
+    pub(crate) confirmed: BTreeSet<(LogIndex, Term)>,
+    pub(crate) leaders: BTreeMap<Term, usize>,
+    proposed: BTreeMap<(LogIndex, Term), Vec<u8>>,
     least_disks: usize,
     step: u64,
     network: BTreeMap<u64, Vec<(usize, usize, Vec<u8>)>>,
@@ -204,7 +204,7 @@ impl World {
     /// Proposes a marker that is never removed, and some churn, if this replica takes it.
     pub(crate) fn propose(&mut self, node: usize) {
         let Some(replica) = self.nodes[node].replica.as_ref().filter(|replica| replica.has_room()) else { return };
-        let Some(term) = replica.serving_term().map(|term| term.0).filter(|_| !self.nodes[node].is_paused) else {
+        let Some(term) = replica.serving_term().filter(|_| !self.nodes[node].is_paused) else {
             return;
         };
         let mut batch = Batch::default();
@@ -354,7 +354,7 @@ impl World {
         if replica.members().version > self.members.version {
             self.members = replica.members().clone();
         }
-        let (serving, applied) = (replica.serving_term().map(|term| term.0), replica.applied());
+        let (serving, applied) = (replica.serving_term(), replica.applied());
         self.nodes[node].replica.take_if(|replica| replica.is_destroyed());
         if std::mem::replace(&mut self.nodes[node].serving, serving) != serving {
             self.nodes[node].open.clear();

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use loom_pages::Write;
 use loom_replica::{Changes, Completion, Disk, FlushMark, LogEntry, LogJob, Outcome, PageJob};
 use loom_storage::{LaneDisk, Options, Storage};
-use loom_units::ShardId;
+use loom_units::{LogIndex, ShardId, Term};
 
 pub(crate) const SHARD: ShardId = ShardId(0x100);
 
@@ -71,7 +71,8 @@ impl Running {
 }
 
 pub(crate) fn entry(index: u64, term: u64) -> LogEntry {
-    LogEntry { index, term, data: format!("entry {index:06} of term {term};").repeat(40).into() }
+    let data = format!("entry {index:06} of term {term};").repeat(40).into();
+    LogEntry { index: LogIndex(index), term: Term(term), data }
 }
 
 /// An append whose state and mark both tell `serial`.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use loom_replica::{
     Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, PageVisitor, SavedReplica,
 };
-use loom_units::{Random, ShardId};
+use loom_units::{LogIndex, Random, ShardId};
 
 use crate::dice::Dice;
 
@@ -46,7 +46,7 @@ struct Image {
 struct Log {
     state: Option<Bytes>,
     entries: VecDeque<LogEntry>,
-    rotten: BTreeSet<u64>,
+    rotten: BTreeSet<LogIndex>,
 }
 
 #[derive(Clone, Default)]
@@ -68,7 +68,7 @@ pub(crate) struct Platter {
     backup: Image,
     witness: BTreeMap<ShardId, FlushMark>,
     /// For the checks: the highest entry of each shard that was ever flushed here, whatever became of it.
-    pub(crate) ever_flushed: BTreeMap<ShardId, u64>,
+    pub(crate) ever_flushed: BTreeMap<ShardId, LogIndex>,
     waiting: Vec<Job>,
     flushing: Vec<Job>,
     /// Each shard's open jobs, and how many pages of the first are done.
@@ -205,7 +205,7 @@ impl Platter {
         match job {
             LogJob::Append { entries, state, mark } => {
                 let highest = self.ever_flushed.entry(shard).or_default();
-                *highest = entries.last().map_or(0, |entry| entry.index).max(*highest);
+                *highest = entries.last().map_or(LogIndex::NONE, |entry| entry.index).max(*highest);
                 log.append(entries);
                 log.state = Some(state);
                 self.witness.insert(shard, mark);
@@ -236,8 +236,8 @@ impl Log {
         let Some(first) = entries.first().map(|entry| entry.index) else { return };
         if let (Some(front), Some(back)) = (self.entries.front(), self.entries.back()) {
             // The real log would panic, at every try.
-            assert!((front.index..=back.index + 1).contains(&first), "entry {first} does not fit the stored log");
-            self.entries.truncate((first - front.index) as usize);
+            assert!((front.index..=back.index.next()).contains(&first), "entry {first} does not fit the stored log");
+            self.entries.truncate(first.entries_since(front.index) as usize);
         }
         self.rotten.retain(|&index| index < first);
         self.entries.extend(entries);
@@ -299,12 +299,17 @@ impl Disk for LaneDisk {
         self.platter.borrow_mut().page_jobs.entry(shard).or_default().0.push_back(job);
     }
 
-    fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+    fn read_entries(
+        &self,
+        shard: ShardId,
+        indexes: Range<LogIndex>,
+        max_bytes: usize,
+    ) -> Result<Vec<LogEntry>, DiskError> {
         let platter = self.platter.borrow();
         let log = platter.image.logs.get(&shard).ok_or_else(|| damaged("there is no log"))?;
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for index in indexes {
-            let place = log.entries.front().and_then(|first| index.checked_sub(first.index));
+        for index in indexes.start.until(indexes.end) {
+            let place = log.entries.front().and_then(|first| index.0.checked_sub(first.index.0));
             let entry =
                 place.and_then(|place| log.entries.get(place as usize)).filter(|_| !log.rotten.contains(&index));
             let entry = entry.ok_or_else(|| damaged("an entry is missing or fails its checksum"))?;

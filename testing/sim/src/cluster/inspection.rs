@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use loom_engine::{Committed, Damaged};
 use loom_replica::{DiskError, RecoveryStatus, Replica, View};
-use loom_units::{ShardId, Term};
+use loom_units::{LogIndex, ShardId, Term};
 
 use super::machine::Machine;
 use super::{Arrival, Cluster};
@@ -17,7 +17,7 @@ const UNFINISHED: [&[u8]; 3] = [b"!intents", b"!decisions", b"!arrivals"];
 pub(super) struct Reign {
     node: usize,
     term: Term,
-    committed: u64,
+    committed: LogIndex,
 }
 
 /// Each running copy of one shard, with its node.
@@ -93,7 +93,7 @@ impl Cluster {
         self.groups().iter().find_map(|(shard, group)| {
             let Some((node, replica, led)) = leader(group) else {
                 let views: Vec<_> = group.iter().map(|(node, _, view)| format!("\n  n{node}: {view:?}")).collect();
-                let is_founded = group.iter().any(|(.., view)| view.members.version > 0);
+                let is_founded = group.iter().any(|(.., view)| view.members.version > LogIndex::NONE);
                 return is_founded.then(|| format!("{shard:?} has no leader{}", views.concat()));
             };
             let is_running = |id| self.index_of(id).is_some_and(|node| self.is_up(node));

@@ -4,7 +4,7 @@ use loom_cluster::{Record, ShardRecord};
 use loom_replica::Append;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Harm, Packet, Shape, Simulation, Violation, node_name};
-use loom_units::Term;
+use loom_units::{LogIndex, Term};
 use serde_json::json;
 
 use crate::stage::*;
@@ -165,7 +165,9 @@ fn a_shard_survives_a_power_loss_before_its_followers_hear_of_its_first_commit()
     stage.cluster.set_lanes(SPARE, 2);
     stage.cluster.start(SPARE);
     let tells_commit = |packet: &Packet| {
-        packet.has_raft(|message| matches!(message.append(), Some(Append { committed: 2, rejoin_grant: Some(2), .. })))
+        packet.has_raft(|message| {
+            matches!(message.append(), Some(Append { committed: LogIndex(2), rejoin_grant: Some(LogIndex(2)), .. }))
+        })
     };
     let mut is_founding = false;
     stage.cluster.hold(move |packet| {

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loom_units::Term;
+
 use super::World;
 
 impl World {
@@ -30,7 +32,7 @@ impl World {
         assert!(expected.iter().all(|(key, page)| pages.read(key).unwrap() == *page), "node {node} has wrong pages");
     }
 
-    pub(super) fn check_new_leader(&mut self, node: usize, term: u64) {
+    pub(super) fn check_new_leader(&mut self, node: usize, term: Term) {
         assert_eq!(self.leaders.insert(term, node), None, "term {term} served twice");
         let Some(held) = self.held_markers(node) else { return };
         for proposal in self.confirmed.iter().filter(|(_, of_term)| *of_term < term) {
