@@ -125,6 +125,8 @@ pub(crate) struct Plan {
     pub(crate) is_gentle: bool,
     /// Whether all jumps befall the clock of one machine, which may then cost nothing but time.
     pub(crate) has_one_bad_clock: bool,
+    /// A node that has been down for so long, when the storm begins, that the others have forgotten its clock.
+    pub(crate) absent: Option<usize>,
 }
 
 impl Plan {
@@ -150,6 +152,7 @@ impl Plan {
             longest_fault: ms(if is_gentle { 14_000 } else { random.pick(&[600, 2000, 5000]) }) * stretch,
             is_gentle,
             has_one_bad_clock: false,
+            absent: None,
         }
     }
 
@@ -169,6 +172,9 @@ impl Plan {
             more.push(Fault::Hang);
         }
         plan.faults.extend(more.repeat(share));
+        if random.one_in(2) {
+            plan.absent = Some(random.index(plan.shape.lanes.len()));
+        }
         plan
     }
 }

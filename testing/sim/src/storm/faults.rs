@@ -44,7 +44,8 @@ impl<W: Workload> Storm<'_, W> {
         let loses_data = matches!(fault, Fault::Harm | Fault::Destroy);
         let is_an_outage = !matches!(fault, Fault::Join | Fault::Heat | Fault::ClockJump | Fault::OldBuild);
         let counts = loses_data || (self.plan.is_gentle && is_an_outage);
-        if self.simulation.destroyed.contains(&node) || (counts && !self.may_lose(node, lasts)) {
+        let is_gone = self.simulation.destroyed.contains(&node) || self.plan.absent == Some(node);
+        if is_gone || (counts && !self.may_lose(node, lasts)) {
             return;
         }
         let cluster = &mut self.simulation.cluster;

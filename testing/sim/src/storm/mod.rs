@@ -21,6 +21,8 @@ use crate::simulation::{Simulation, TICK};
 use crate::verdict::{Violation, demand};
 use crate::workloads::Workload;
 
+/// Longer than a node remembers the clock of another.
+const ABSENCE: Duration = ms(12_000);
 const LONGEST_WAIT: Duration = ms(10_000);
 /// What a client's floor at one address counts for.
 const FLOOR_BYTES: u64 = 256;
@@ -43,6 +45,11 @@ impl<'a, W: Workload> Storm<'a, W> {
 
     pub(crate) fn blow(mut self) -> Result<(), Violation> {
         self.simulation.is_stormy = true;
+        if let Some(node) = self.plan.absent {
+            self.simulation.cluster.kill(node);
+            self.lost.push((node, Moment::NEVER));
+            self.simulation.run_for(ABSENCE)?;
+        }
         let mut clients: Vec<_> = (0..self.plan.clients).map(|_| self.simulation.add_client(None)).collect();
         let end = self.now() + self.plan.duration;
         while self.now() < end {
