@@ -153,11 +153,15 @@ impl Engine {
     }
 
     pub(crate) fn release_held_outputs(&mut self, slot: Slot) {
-        let (mut counter, earliest) = (self.output_counter(slot), self.earliest_emitter(slot));
+        self.release_outputs_through(slot, self.earliest_emitter(slot));
+    }
+
+    fn release_outputs_through(&mut self, slot: Slot, clock: u64) {
+        let mut counter = self.output_counter(slot);
         let held = self.state.pages[slot].cells.scan(HELD_OUTPUT);
         let held = held
             .filter_map(|(key, data)| Some((split_stamp(&key[HELD_OUTPUT.len()..])?.0, Key::from(key), data.to_vec())));
-        let free: Vec<_> = held.take_while(|(stamp, ..)| stamp.clock <= earliest).collect();
+        let free: Vec<_> = held.take_while(|(stamp, ..)| stamp.clock <= clock).collect();
         for (stamp, key, data) in &free {
             self.state.write(slot, Write::Remove(key));
             self.publish(slot, &mut counter, *stamp, data);
@@ -171,8 +175,10 @@ impl Engine {
     /// The context leaves its path, for `moved_to` unless that is empty.
     ///
     /// No output is still to come before this. Every intent that emits here has locked the context's existence or
-    /// its owner's list, so all were resolved before it could be removed, and the last released what was held.
+    /// its owner's list, so those of all other events were resolved before it could be removed. What is still held back
+    /// was waiting for this event alone.
     pub(crate) fn end_incarnation(&mut self, slot: Slot, moved_to: &[u8]) {
+        self.release_outputs_through(slot, u64::MAX);
         let next = self.output_counter(slot).emitted + 1;
         let moved_to = str::from_utf8(moved_to).ok().and_then(|path| path.parse().ok());
         let incarnations = Incarnations::load(&mut self.state, slot);

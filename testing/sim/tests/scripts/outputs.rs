@@ -132,6 +132,24 @@ fn outputs_that_are_held_back_come_before_the_end() -> Verdict {
 }
 
 #[test]
+fn so_do_those_that_are_held_back_by_the_deleting_event_itself() -> Verdict {
+    let mut grove = grove()?;
+    grove.place(&path("/branch:a/branch:d"), SPARE)?;
+    let subscriber = subscribe(&mut grove, CHILD, Start::default())?;
+    grove.cluster.hold(|packet| {
+        packet.from == SPARE && packet.messages().any(|message| matches!(message.engine(), Some(Message::Answer(_))))
+    });
+    let pause = Step::Call("d".into(), vec![Step::Digest]);
+    let deletion = grove.send(at_owner([at_child(Step::Announce(1)), pause, delete()]));
+    grove.await_held()?;
+    commit(&mut grove, at_owner([at_child(Step::Announce(2))]))?;
+    grove.release_all();
+    assert!(committed(&grove.reply(deletion)?));
+    assert_receives(&mut grove, subscriber, "from 1, 1, 2, ended")?;
+    grove.finish()
+}
+
+#[test]
 fn a_subscriber_is_told_at_once_where_an_ancestor_took_its_context() -> Verdict {
     let mut grove = grove()?;
     grove.place(&path(GRANDCHILD), SPARE)?;
