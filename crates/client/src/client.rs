@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use loom_protocol::{Encoding, Path};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
-use crate::hub::{self, Command};
+use crate::hub::{self, Command, Handle};
 use crate::transport::Transport;
 use crate::{Error, Session, Settings, Subscription};
 
@@ -17,7 +17,7 @@ use crate::{Error, Session, Settings, Subscription};
 pub struct Client(Arc<Shared>);
 
 struct Shared {
-    hub: mpsc::UnboundedSender<Command>,
+    hub: Handle,
     transport: Arc<Transport>,
     sessions_made: AtomicU64,
 }
@@ -27,7 +27,7 @@ impl Client {
     pub async fn connect(settings: Settings) -> Result<Self, Error> {
         let client = Self::start(settings)?;
         let (answer, answered) = oneshot::channel();
-        client.command(Command::AwaitConnection(answer));
+        client.0.hub.send(Command::AwaitConnection(answer));
         answered.await.map_err(|_| Error::Stopped)?.map(|()| client)
     }
 
@@ -39,14 +39,14 @@ impl Client {
 
     /// A new sender of events, with an order of its own. It costs no message, and little memory.
     pub fn session(&self) -> Session {
-        Session::new(self.clone(), self.0.sessions_made.fetch_add(1, Ordering::Relaxed))
+        Session::new(self.0.hub.clone(), self.encoding(), self.0.sessions_made.fetch_add(1, Ordering::Relaxed))
     }
 
     /// Subscribes to a context's outputs, from the one numbered `from`, or else from now on.
     ///
     /// It returns once a node has confirmed, so the outputs of every event sent after that will be seen.
     pub async fn subscribe(&self, context: &Path, from: Option<u64>) -> Result<Subscription, Error> {
-        Subscription::open(self.clone(), context, from).await
+        Subscription::open(self.0.hub.clone(), context, from).await
     }
 
     /// The cluster's time, in Unix ms.
@@ -57,10 +57,5 @@ impl Client {
     /// The encoding of this client's connections. Arguments in it are sent as they are.
     pub fn encoding(&self) -> Encoding {
         self.0.transport.settings.encoding
-    }
-
-    /// If the hub is gone, the command's waiter is dropped, which tells whoever waits.
-    pub(crate) fn command(&self, command: Command) {
-        let _ = self.0.hub.send(command);
     }
 }

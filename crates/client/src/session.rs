@@ -7,8 +7,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::hub::{Command, Request, SessionId};
-use crate::{Client, Error};
+use crate::Error;
+use crate::hub::{Command, Handle, Request, SessionId};
 
 /// The most unanswered calls that a session holds. A further one fails with [`Error::Backlog`].
 pub const MAX_OPEN_CALLS: usize = 4096;
@@ -25,7 +25,8 @@ const MAX_HOPS: usize = 8;
 pub struct Session(Arc<Shared>);
 
 struct Shared {
-    client: Client,
+    hub: Handle,
+    encoding: Encoding,
     id: SessionId,
     places: Arc<Semaphore>,
 }
@@ -40,8 +41,8 @@ pub struct Committed<R> {
 }
 
 impl Session {
-    pub(crate) fn new(client: Client, id: SessionId) -> Self {
-        Self(Arc::new(Shared { client, id, places: Arc::new(Semaphore::new(MAX_OPEN_CALLS)) }))
+    pub(crate) fn new(hub: Handle, encoding: Encoding, id: SessionId) -> Self {
+        Self(Arc::new(Shared { hub, encoding, id, places: Arc::new(Semaphore::new(MAX_OPEN_CALLS)) }))
     }
 
     /// Sends an event, and reads its result as `R`.
@@ -51,7 +52,7 @@ impl Session {
         event: &str,
         args: &(impl Serialize + ?Sized),
     ) -> Answer<R> {
-        let args = Payload::from_value(self.0.client.encoding(), args).map_err(Error::BadArguments);
+        let args = Payload::from_value(self.0.encoding, args).map_err(Error::BadArguments);
         let sent = args.map(|args| self.send(to, event, args));
         Box::pin(async move { typed(sent?.await?) })
     }
@@ -64,7 +65,7 @@ impl Session {
         event: &str,
         args: &(impl Serialize + ?Sized),
     ) -> Result<Committed<R>, Error> {
-        let args = Payload::from_value(self.0.client.encoding(), args).map_err(Error::BadArguments)?;
+        let args = Payload::from_value(self.0.encoding, args).map_err(Error::BadArguments)?;
         let mut outcome = self.send(to, event, args.clone()).await?;
         for _ in 0..MAX_HOPS {
             let Outcome::Rejected(_, rejection) = &outcome else { break };
@@ -81,10 +82,10 @@ impl Session {
             let place = self.0.places.clone().try_acquire_owned().map_err(|_| Error::Backlog)?;
             let (waiter, outcome) = oneshot::channel();
             let request = Request { to: to.clone(), event: event.into(), args, waiter, place };
-            self.0.client.command(Command::Call(self.0.id, request));
+            self.0.hub.send(Command::Call(self.0.id, request));
             Ok(outcome)
         });
-        let keeps_running = self.0.client.clone();
+        let keeps_running = self.0.hub.clone();
         async move {
             let outcome = queued?.await.map_err(|_| Error::Stopped);
             drop(keeps_running);
@@ -94,7 +95,7 @@ impl Session {
 
     /// Catches what would make a node close the connection, for then the call would be repeated for ever.
     fn sendable(&self, event: &str, mut args: Payload) -> Result<Payload, Error> {
-        let encoding = self.0.client.encoding();
+        let encoding = self.0.encoding;
         if args.encoding != encoding {
             let mut bytes = Vec::new();
             args.write_as(encoding, &mut bytes).map_err(Error::BadArguments)?;
@@ -111,7 +112,7 @@ impl Session {
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        self.client.command(Command::EndSession(self.id));
+        self.hub.send(Command::EndSession(self.id));
     }
 }
 

@@ -1,15 +1,14 @@
 //! The reader's end of a subscription.
 
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures_util::Stream;
-use loom_protocol::{Output, Path};
+use loom_protocol::Path;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::hub::{Command, Subscriber};
-use crate::{Client, Error};
+use crate::hub::{Command, Handle, Subscriber};
+use crate::{Error, Update};
 
 /// With this many updates unread, the flow stops until half are read, and then resumes where it stopped.
 const UNREAD_UPDATES: usize = 8192;
@@ -18,29 +17,17 @@ const UNREAD_UPDATES: usize = 8192;
 pub struct Subscription {
     first: u64,
     updates: mpsc::Receiver<Result<Update, Error>>,
-    _keeps_running: Client,
-}
-
-/// What a [`Subscription`] yields.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Update {
-    /// The next output.
-    Output(Arc<Output>),
-    /// Some outputs are no longer kept, because the reader was away or behind for too long.
-    Gap {
-        /// The number of the output that follows.
-        next: u64,
-    },
+    _keeps_running: Handle,
 }
 
 impl Subscription {
-    pub(crate) async fn open(client: Client, context: &Path, from: Option<u64>) -> Result<Self, Error> {
+    pub(crate) async fn open(hub: Handle, context: &Path, from: Option<u64>) -> Result<Self, Error> {
         let (sender, mut updates) = mpsc::channel(UNREAD_UPDATES);
         let (confirmed, confirmation) = oneshot::channel();
         let subscriber = Subscriber { next: from.map(|n| n.max(1)), confirmed: Some(confirmed), updates: sender };
-        client.command(Command::Subscribe(context.clone(), subscriber));
+        hub.send(Command::Subscribe(context.clone(), subscriber));
         match confirmation.await {
-            Ok(first) => Ok(Self { first, updates, _keeps_running: client }),
+            Ok(first) => Ok(Self { first, updates, _keeps_running: hub }),
             Err(_) => Err(updates.recv().await.and_then(Result::err).unwrap_or(Error::Stopped)),
         }
     }

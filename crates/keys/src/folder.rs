@@ -10,7 +10,9 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 
-use crate::NODE_NAME;
+/// The name in every node's certificate. Nodes trust each other for being signed by the cluster's authority, which
+/// signs nothing else, so they need no host names.
+pub const NODE_NAME: &str = "node.loom.invalid";
 
 pub(crate) const AUTHORITY_CERTIFICATE: &str = "ca.pem";
 const AUTHORITY_KEY: &str = "ca.key";

@@ -15,6 +15,6 @@ mod folder;
 mod tls;
 mod token;
 
-pub use folder::{KeysArgs, authority_certificate};
-pub use tls::{NODE_NAME, Tls};
+pub use folder::{KeysArgs, NODE_NAME, authority_certificate};
+pub use tls::Tls;
 pub use token::{BadToken, Grant, TokenArgs, TokenChecker, TokenRules};

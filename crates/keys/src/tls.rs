@@ -11,10 +11,6 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 
 use crate::folder::{self, AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, PUBLIC_CERTIFICATE, PUBLIC_KEY};
 
-/// The name in every node's certificate. Nodes trust each other for being signed by the cluster's authority, which
-/// signs nothing else, so they need no host names.
-pub const NODE_NAME: &str = "node.loom.invalid";
-
 /// A node's TLS settings.
 #[derive(Clone)]
 pub struct Tls {

@@ -1,6 +1,6 @@
 //! Reads a client's frame one message at a time, so that a node can put the rest of a large one off.
 
-use crate::{BadFrame, ClientMessage, Encoding, Refusal, binary, json};
+use crate::{BadFrame, Encoding, FrameStep, Refusal, binary, json};
 
 /// A place in a client's frame. Each step must be given the same frame.
 #[derive(Debug)]
@@ -11,15 +11,6 @@ enum Place {
     Json(json::Cursor),
     Binary(binary::Cursor),
     End,
-}
-
-/// What one step through a frame found.
-#[derive(Debug)]
-pub struct FrameStep {
-    /// How many of the frame's bytes it went over. That is one message, or a bounded part of the work on a checksum.
-    pub bytes: usize,
-    /// The next message, or the reason to refuse it, if the step came to one.
-    pub message: Option<Result<ClientMessage, Refusal>>,
 }
 
 impl FrameCursor {

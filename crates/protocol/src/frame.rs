@@ -12,17 +12,12 @@
 //! assert_eq!(out, br#"[{"op":"hello","node":"n3","time":7}]"#);
 //! ```
 
-use crate::{Call, ClientMessage, Encoding, FrameCursor, NodeMessage, Refusal, binary, json};
+use crate::{BadFrame, Call, ClientMessage, Encoding, FrameCursor, NodeMessage, Refusal, binary, json};
 
 /// Where an open frame begins in its buffer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[must_use = "the frame must be closed"]
 pub struct FrameStart(pub usize);
-
-/// A frame from a node that can't be read.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("unreadable frame: {0}")]
-pub struct BadFrame(pub String);
 
 impl Encoding {
     /// The WebSocket subprotocol that selects this encoding. JSON goes in text frames, the other in binary ones.

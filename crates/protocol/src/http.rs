@@ -1,20 +1,7 @@
 //! The bodies and status codes of `POST /v1/call`.
 
-use compact_str::CompactString;
-
 use crate::refusal::too_large;
-use crate::{BadFrame, Call, ErrorCode, MAX_CALL_BYTES, Outcome, Refusal, Reply, json};
-
-/// The id that a node makes up for an HTTP call that has none.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EventId {
-    /// As in [`Call`].
-    pub client: CompactString,
-    /// As in [`Call`].
-    pub seq: u64,
-    /// As in [`Call`].
-    pub at: u64,
-}
+use crate::{BadFrame, Call, ErrorCode, EventId, MAX_CALL_BYTES, Outcome, Refusal, Reply, json};
 
 /// Reads a request's body. `mint` is asked for an id if the body has none of `client`, `seq` and `at`.
 pub fn decode_http_call(body: &[u8], mint: impl FnOnce() -> EventId) -> Result<Call, Refusal> {

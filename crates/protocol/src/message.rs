@@ -275,3 +275,14 @@ pub enum Role {
     /// Runs the cluster.
     Operator,
 }
+
+/// The id that a node makes up for an HTTP call that has none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EventId {
+    /// As in [`Call`].
+    pub client: CompactString,
+    /// As in [`Call`].
+    pub seq: u64,
+    /// As in [`Call`].
+    pub at: u64,
+}

@@ -7,16 +7,14 @@ use loom_engine::{Application, Failure, FieldId, Placement, RETURNED, Scope};
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload, Rejection};
 
 use crate::access::{Admission, permit};
-use crate::context::{mark_current, stored_version};
+use crate::context::{CREATED, FieldVisitor, mark_current, stored_version};
 use crate::encoding::{EMPTY_MAP, check_depth, decode_arguments, encode};
-use crate::fields::{FieldVisitor, inspect_names};
+use crate::fields::inspect_names;
 use crate::invocation::{Invocation, Mode, flatten};
 use crate::{Applicant, Context, Root, Undelivered, finding, schema};
 
 /// Starts the names of Loom's own methods, which every build has.
 const RESERVED: &str = "loom.";
-/// Tells a context on another shard that it has just been created.
-pub(crate) const CREATED: &str = "loom.created";
 
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
 ///

@@ -1,15 +1,23 @@
 //! What the macros say about a type of context, and how its state is brought up to date before a method sees it.
 
-use loom_engine::{FieldId, Placement, Scope};
-use loom_protocol::Payload;
-use loom_units::stable_hash;
+mod address;
+mod event_schemas;
+mod undelivered;
 
+use loom_engine::{FieldId, Placement, Scope};
+use loom_protocol::{CallError, ErrorCode, Payload};
+use loom_units::stable_hash;
+use schemars::JsonSchema;
+
+pub use self::address::{Address, BadAddress};
+pub use self::event_schemas::EventSchemas;
+pub use self::undelivered::{Undelivered, arguments_of};
+use crate::Applicant;
 use crate::access::Admission;
-use crate::fields::{Cell, FieldVisitor};
-use crate::invocation::{Invocation, Mode, fail};
+use crate::cell::Cell;
+use crate::invocation::{Invocation, Mode};
 use crate::link::Link;
-use crate::schema::EventSchemas;
-use crate::{Applicant, Undelivered};
+use crate::unable::fail;
 
 /// An owner's way to call a context of type `C`, wherever it lives. It has `C`'s events and internal methods.
 ///
@@ -74,6 +82,16 @@ pub trait Events: Sized + 'static {
     fn describe_events(events: &mut EventSchemas<'_>);
 }
 
+/// Walks a context's fields, without any state at hand.
+pub trait FieldVisitor<C> {
+    /// A field that holds data. `inspect` shows it to people, and never fails.
+    fn data(&mut self, _name: &'static str, _shape: &'static str, _inspect: fn(&Scope, FieldId) -> serde_json::Value) {}
+    /// A field of children.
+    fn children<T: Context>(&mut self, name: &'static str);
+    /// The field of outputs.
+    fn outputs<T: JsonSchema>(&mut self, _name: &'static str) {}
+}
+
 /// The context at `/`, which names no owner. It stands for the whole application.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` is not the root of an application",
@@ -98,6 +116,9 @@ pub trait Beneath<O>: Context {}
 
 /// An `O`, or beneath one.
 pub trait Within<O> {}
+
+/// Tells a context on another shard that it has just been created.
+pub(crate) const CREATED: &str = "loom.created";
 
 /// Absent for version 1, so that types which never change pay nothing.
 const VERSION_FIELD: FieldId = FieldId::of("$version");
@@ -132,6 +153,12 @@ fn upgrade<C: Context>(context: &C, scope: &Scope, stored: u32) {
 /// Records that the state at `scope` has the version of this build.
 pub(crate) fn mark_current<C: Context>(scope: &Scope) {
     Cell::new(scope, VERSION_FIELD, &[]).write(&C::VERSION);
+}
+
+/// The error for an event that `C` lacks.
+#[cold]
+pub fn unknown_event<C: Context>(event: &str) -> CallError {
+    CallError::new(ErrorCode::UnknownEvent, format!("a context of kind `{}` has no event `{event:.64}`", C::KIND))
 }
 
 /// A path's owner and the kind of its last segment. `None` for the root, which may also be written as empty text.

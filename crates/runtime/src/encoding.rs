@@ -27,7 +27,7 @@ pub use self::guard::decode_boxed;
 use self::read::{Decoder, ReadError};
 use self::sink::{Buffer, Sink, Tally};
 use self::write::{Form, WriteError, write, write_map_header};
-use crate::invocation::fail;
+use crate::unable::fail;
 
 /// An empty MessagePack map.
 pub(crate) const EMPTY_MAP: u8 = 0x80;

@@ -3,7 +3,6 @@
 //! A field is a handle on cells, not the data itself. An event locks, logs and undoes only the cells that it touches,
 //! so the choice of field decides what conflicts with what.
 
-mod cell;
 mod children;
 mod counter;
 mod map;
@@ -11,17 +10,15 @@ mod outputs;
 mod recent;
 mod value;
 
-pub(crate) use cell::Cell;
 pub use children::{Children, Parcel};
 pub use counter::Counter;
 use loom_engine::{FieldId, Scope};
 pub use map::{Key, Map};
 pub use outputs::Outputs;
 pub use recent::Recent;
-use schemars::JsonSchema;
 pub use value::Value;
 
-use crate::Context;
+use crate::context::FieldVisitor;
 
 /// How many entries of a collection `inspect` shows.
 const MAX_INSPECTED: usize = 1_000;
@@ -39,16 +36,6 @@ pub trait Field<C> {
     fn bind(scope: &Scope, id: FieldId) -> Self;
     #[doc(hidden)]
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>);
-}
-
-/// Walks a context's fields, without any state at hand.
-pub trait FieldVisitor<C> {
-    /// A field that holds data. `inspect` shows it to people, and never fails.
-    fn data(&mut self, _name: &'static str, _shape: &'static str, _inspect: fn(&Scope, FieldId) -> serde_json::Value) {}
-    /// A field of children.
-    fn children<T: Context>(&mut self, name: &'static str);
-    /// The field of outputs.
-    fn outputs<T: JsonSchema>(&mut self, _name: &'static str) {}
 }
 
 /// The start of a long list of names, and how many are left out.

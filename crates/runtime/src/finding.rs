@@ -13,10 +13,12 @@ use loom_engine::{CallKind, FieldId, Reach, Scope};
 use loom_protocol::{Path, Payload};
 use serde::{Deserialize, Serialize};
 
+use crate::cell::Cell;
+use crate::context::FieldVisitor;
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
-use crate::fields::{Cell, FieldVisitor};
-use crate::invocation::{Invocation, fail};
+use crate::invocation::Invocation;
 use crate::link::{Link, call_here};
+use crate::unable::fail;
 use crate::{Context, Name};
 
 /// The kind of the directory's contexts.

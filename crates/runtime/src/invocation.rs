@@ -1,18 +1,15 @@
 //! From what a method returns to what its caller gets.
 
 use std::any::TypeId;
-use std::fmt::Display;
 use std::marker::PhantomData;
 
 use loom_engine::{Failure, Scope};
-use loom_protocol::{CallError, ErrorCode, Rejection};
+use loom_protocol::{CallError, Rejection};
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Context;
-use crate::encoding::{EMPTY_MAP, encode, encode_public};
-use crate::link::carry;
+use crate::encoding::{EMPTY_MAP, encode, encode_public, measure};
 
 /// Why a method may fail. Written by [`#[loom::refusal]`](macro@crate::refusal).
 #[diagnostic::on_unimplemented(
@@ -142,14 +139,12 @@ fn result_schema<T: JsonSchema + 'static>(generator: &mut SchemaGenerator) -> Sc
     if is_unit { json_schema!({ "type": "object", "properties": {} }) } else { generator.subschema_for::<T>() }
 }
 
-/// The error for an event that `C` lacks.
-#[cold]
-pub fn unknown_event<C: Context>(event: &str) -> CallError {
-    CallError::new(ErrorCode::UnknownEvent, format!("a context of kind `{}` has no event `{event:.64}`", C::KIND))
-}
-
-/// Ends an event that this build can't run, naming the context. See [`Failure::Unable`].
-#[cold]
-pub(crate) fn fail(scope: &Scope, reason: impl Display) -> ! {
-    scope.give_up(format!("{}: {reason}", scope.path()))
+/// Counts a value that passes between two contexts against the event's limits. One that could not cross to another
+/// shard so fails the event on one shard too.
+#[inline]
+pub(crate) fn carry(scope: &Scope, value: &impl Serialize) {
+    match measure(value) {
+        Ok(bytes) => scope.carry(bytes),
+        Err(too_deep) => scope.abort(Rejection::new("handler_failed", too_deep.to_string())),
+    }
 }

@@ -32,8 +32,8 @@
 compile_error!("Loom suspends handlers by unwinding: remove `panic = \"abort\"` from the profile in Cargo.toml");
 
 mod access;
-mod address;
 mod application;
+mod cell;
 mod command;
 mod context;
 mod cx;
@@ -45,20 +45,20 @@ mod link;
 mod post;
 mod schema;
 pub mod testing;
+mod unable;
 mod values;
 
 pub use access::Applicant;
-pub use address::{Address, BadAddress};
 pub use application::application;
 pub use command::{Command, main};
-pub use context::{Beneath, Context, Events, OwnedBy, Ref, Root};
+pub use context::{Address, BadAddress, Beneath, Context, Events, OwnedBy, Ref, Root, Undelivered};
 pub use cx::Cx;
 pub use fields::{Children, Counter, Field, Key, Map, Outputs, Parcel, Recent, Value};
 pub use invocation::Refuse;
 pub use loom_engine::{Application, Placement};
 pub use loom_macros::{context, data, events, refusal};
 pub use loom_protocol::{Caller, Path, Rejection, Role};
-pub use post::{Alarm, FollowUp, Timer, Undelivered};
+pub use post::{Alarm, FollowUp, Timer};
 pub use values::{Bounded, Name, OutOfRange, Text};
 pub use {schemars, serde};
 
@@ -76,14 +76,14 @@ pub mod generated {
     pub use loom_protocol::Payload;
 
     pub use crate::access::{Admission, home, permit};
-    pub use crate::context::{Within, check_fields, check_version, enter, split_last};
+    pub use crate::context::{
+        EventSchemas, FieldVisitor, Within, arguments_of, check_fields, check_version, enter, split_last, unknown_event,
+    };
     pub use crate::cx::cx;
     pub use crate::encoding::{Arguments, TooDeep, decode_arguments, decode_boxed, encode, measure};
-    pub use crate::fields::FieldVisitor;
-    pub use crate::invocation::{Invocation, Mode, Plain, Returns, unknown_event};
+    pub use crate::invocation::{Invocation, Mode, Plain, Returns};
     pub use crate::link::{Link, call_here};
-    pub use crate::post::{Post, arguments_of};
-    pub use crate::schema::EventSchemas;
+    pub use crate::post::Post;
 }
 
 #[cfg(doctest)]

@@ -1,12 +1,13 @@
 //! The inside of a typed reference: where an owned context is, and how to call it if that is another shard.
 
 use loom_engine::{CallKind, Reach, Scope};
-use loom_protocol::{Path, Rejection};
+use loom_protocol::Path;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::{decode, measure};
-use crate::invocation::{Mode, fail};
+use crate::encoding::decode;
+use crate::invocation::{Mode, carry};
+use crate::unable::fail;
 
 /// Where an owned context is.
 #[derive(Clone)]
@@ -39,16 +40,6 @@ impl Link {
         match self {
             Self::Here(scope) | Self::Elsewhere(Remote { owner: scope, .. }) => carry(scope, argument),
         }
-    }
-}
-
-/// Counts a value that passes between two contexts against the event's limits. One that could not cross to another
-/// shard so fails the event on one shard too.
-#[inline]
-pub(crate) fn carry(scope: &Scope, value: &impl Serialize) {
-    match measure(value) {
-        Ok(bytes) => scope.carry(bytes),
-        Err(too_deep) => scope.abort(Rejection::new("handler_failed", too_deep.to_string())),
     }
 }
 

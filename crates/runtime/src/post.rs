@@ -7,10 +7,10 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use loom_engine::Scope;
-use loom_protocol::{Encoding, Path, Payload, Rejection};
+use loom_protocol::{Encoding, Path, Payload};
 use serde::de::DeserializeOwned;
 
-use crate::{Address, Context};
+use crate::Context;
 
 /// Takes a call, and delivers it.
 pub trait Post {
@@ -108,40 +108,4 @@ impl Post for Alarm<'_> {
             }
         }
     }
-}
-
-/// A follow-up that its receiver rejected, as an `#[on_rejected]` method is told of it.
-#[derive(Clone, Debug)]
-pub struct Undelivered(pub(crate) loom_engine::Undelivered);
-
-impl Undelivered {
-    /// The address to which it was sent, even if it followed its receiver to another.
-    pub fn to(&self) -> &Path {
-        &self.0.to
-    }
-
-    /// The receiver, if it is a `C`.
-    pub fn address<C: Context>(&self) -> Option<Address<C>> {
-        self.to().clone().try_into().ok()
-    }
-
-    /// The method that it was to run.
-    pub fn event(&self) -> &str {
-        &self.0.event
-    }
-
-    /// Why it was rejected.
-    pub fn rejection(&self) -> &Rejection {
-        &self.0.rejection
-    }
-
-    /// Whether it was this method of a `C`.
-    pub fn was<C: Context>(&self, method: &str) -> bool {
-        self.event() == method && C::is_path(self.to().as_str())
-    }
-}
-
-/// The arguments that a rejected follow-up had.
-pub fn arguments_of(undelivered: &Undelivered) -> &Payload {
-    &undelivered.0.args
 }

@@ -4,7 +4,7 @@ use loom_engine::{FieldId, Scope};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 
-use crate::fields::FieldVisitor;
+use crate::context::{EventSchemas, FieldVisitor};
 use crate::{Context, Root};
 
 /// The answer to `GET /v1/schema`.
@@ -42,33 +42,6 @@ fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut 
         "outputs": fields.outputs,
     });
     contexts.insert(C::KIND.to_owned(), context);
-}
-
-/// Collects the events of one type of context.
-pub struct EventSchemas<'a> {
-    generator: &'a mut SchemaGenerator,
-    events: Map<String, Value>,
-}
-
-impl EventSchemas<'_> {
-    /// Adds an event whose arguments are an `A`. `returns` gives its result's schema and its rejections' codes.
-    pub fn add<A: JsonSchema>(
-        &mut self,
-        name: &str,
-        description: &str,
-        read_only: bool,
-        returns: fn(&mut SchemaGenerator) -> (Schema, &'static [&'static str]),
-    ) {
-        let (result, rejections) = returns(self.generator);
-        let event = json!({
-            "description": description,
-            "read_only": read_only,
-            "args": A::json_schema(self.generator),
-            "result": result,
-            "rejections": rejections,
-        });
-        self.events.insert(name.to_owned(), event);
-    }
 }
 
 struct FieldSchemas<'a> {

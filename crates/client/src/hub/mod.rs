@@ -16,6 +16,7 @@ use self::calls::Calls;
 pub(crate) use self::calls::{Request, SessionId};
 use self::nodes::Nodes;
 pub(crate) use self::watches::Subscriber;
+pub use self::watches::Update;
 use self::watches::Watches;
 use crate::Error;
 use crate::link::{News, NodeIndex};
@@ -39,6 +40,17 @@ pub(crate) enum Command {
     AwaitConnection(oneshot::Sender<Result<(), Error>>),
 }
 
+/// The way to a hub, which runs until every clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Handle(mpsc::UnboundedSender<Command>);
+
+impl Handle {
+    /// If the hub is gone, the command's waiter is dropped, which tells whoever waits.
+    pub(crate) fn send(&self, command: Command) {
+        let _ = self.0.send(command);
+    }
+}
+
 struct Hub {
     transport: Arc<Transport>,
     nodes: Nodes,
@@ -48,8 +60,8 @@ struct Hub {
     next_tick: Moment,
 }
 
-/// Starts a hub, which runs until every sender is dropped.
-pub(crate) fn spawn(transport: Arc<Transport>) -> mpsc::UnboundedSender<Command> {
+/// Starts a hub.
+pub(crate) fn spawn(transport: Arc<Transport>) -> Handle {
     let (commands, queued_commands) = mpsc::unbounded_channel();
     let (news, queued_news) = mpsc::channel(QUEUED_NEWS);
     let hub = Hub {
@@ -61,7 +73,7 @@ pub(crate) fn spawn(transport: Arc<Transport>) -> mpsc::UnboundedSender<Command>
         next_tick: Moment(0),
     };
     tokio::spawn(hub.run(queued_commands, queued_news));
-    commands
+    Handle(commands)
 }
 
 impl Hub {

@@ -2,18 +2,31 @@
 //! reader has caught up.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::{ClientMessage, NodeMessage, Path};
+use loom_protocol::{ClientMessage, NodeMessage, Output, Path};
 use loom_units::Moment;
 use tokio::sync::{mpsc, oneshot};
 
 use super::nodes::Nodes;
+use crate::Error;
 use crate::link::NodeIndex;
-use crate::{Error, Update};
 
 /// A request that has had no answer for this long is made again.
 const OVERDUE: Duration = Duration::from_secs(6);
+
+/// What a [`Subscription`](crate::Subscription) yields.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Update {
+    /// The next output.
+    Output(Arc<Output>),
+    /// Some outputs are no longer kept, because the reader was away or behind for too long.
+    Gap {
+        /// The number of the output that follows.
+        next: u64,
+    },
+}
 
 /// The hub's end of a [`Subscription`](crate::Subscription).
 pub(crate) struct Subscriber {

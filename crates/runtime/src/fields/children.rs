@@ -7,8 +7,7 @@ use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
 use super::{Field, FieldVisitor};
-use crate::application::CREATED;
-use crate::context::mark_current;
+use crate::context::{CREATED, mark_current};
 use crate::encoding::EMPTY_MAP;
 use crate::link::{Link, call_here};
 use crate::{Address, Context, Name, OwnedBy, Ref, finding};

@@ -2,7 +2,8 @@
 
 use loom_engine::{FieldId, Scope};
 
-use super::{Cell, Field, FieldVisitor};
+use super::{Field, FieldVisitor};
+use crate::cell::Cell;
 
 /// A number that starts at 0. Events that only [`add`](Self::add) to it never wait for each other.
 pub struct Counter {

@@ -7,8 +7,9 @@ use loom_engine::{FieldId, Scope};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::cell::{inspect, unreadable};
-use super::{Cell, Field, FieldVisitor, MAX_INSPECTED};
+use super::{Field, FieldVisitor, MAX_INSPECTED};
+use crate::cell::Cell;
+use crate::cell::{inspect, unreadable};
 use crate::encoding::decode;
 use crate::{Address, Context, Name, Text};
 

@@ -6,8 +6,9 @@ use loom_engine::{FieldId, Scope};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::cell::{inspect, unreadable};
-use super::{Cell, Field, FieldVisitor};
+use super::{Field, FieldVisitor};
+use crate::cell::Cell;
+use crate::cell::{inspect, unreadable};
 use crate::encoding::decode;
 
 /// The last `N` of all the entries ever pushed, which are numbered from 1. `N` is at most 65,536.

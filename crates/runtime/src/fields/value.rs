@@ -6,7 +6,8 @@ use loom_engine::{FieldId, Scope};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Cell, Field, FieldVisitor};
+use super::{Field, FieldVisitor};
+use crate::cell::Cell;
 
 /// One value, read and written whole. Until it is set, it is `T`'s default.
 pub struct Value<T> {

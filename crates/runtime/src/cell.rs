@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::encoding::{decode, with_stored};
-use crate::invocation::fail;
+use crate::unable::fail;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Cell<'a> {
