@@ -60,6 +60,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [The worst window](the-worst-window.md): repair that hurt more than the failure, and the gaps between turns.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
+- [Testing every placement](testing-every-placement.md): a shard for each context in the test kit, and generated handlers.
 - [Filters that must match](filters-that-must-match.md): scripts that can't go empty, and two rules that nothing tested.
 - [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.
 - [What three readings found](review-findings.md): input that the simulator never makes.

@@ -134,6 +134,11 @@ impl Calls {
         Some(Round { is_progress, has_diverged: self.used_in_run < self.list.len() })
     }
 
+    /// Has the next round count as progress if it has any answer, however far earlier rounds got.
+    pub(crate) fn count_progress_afresh(&mut self) {
+        self.furthest = Some(0);
+    }
+
     /// The calls that are now to be sent for the first time.
     pub(crate) fn take_unsent(&mut self) -> Range<usize> {
         let answered = self.list.len() - self.unanswered;

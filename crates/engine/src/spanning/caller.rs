@@ -36,7 +36,11 @@ impl Engine {
         } else if job.mode == Mode::Real && job.deadline == Moment::NEVER {
             job.deadline = self.now.moment + self.pace.allowance(job.timeouts);
         }
-        job.firm |= round.has_diverged;
+        if round.has_diverged && !job.firm {
+            // Only from here on are its reads protected, so it must be given the time to make its calls again.
+            job.firm = true;
+            job.calls.count_progress_afresh();
+        }
         if round.is_progress {
             self.note_progress(job);
         }

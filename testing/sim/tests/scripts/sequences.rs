@@ -12,7 +12,11 @@ const BOTTOM_NODE: usize = 2;
 
 /// Three contexts, each the owner of the next, on nodes of their own.
 fn stage() -> Result<Simulation<Programs>, Violation> {
-    let mut stage = Simulation::found(&Shape::of(7), 1)?;
+    stage_in(&Shape::of(7))
+}
+
+fn stage_in(shape: &Shape) -> Result<Simulation<Programs>, Violation> {
+    let mut stage = Simulation::found(shape, 1)?;
     for (node, context) in [TOP, MIDDLE, BOTTOM].into_iter().enumerate() {
         stage.place(&path(context), node)?;
     }
@@ -69,6 +73,22 @@ fn a_sequence_that_has_timed_out_ends_though_others_keep_changing_what_it_reads(
         disturb(&mut stage, &[context], event)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_callee_whose_sequence_outlasts_every_value_that_it_reads_still_ends() -> Verdict {
+    let mut stage = stage_in(&Shape { latency: ms(10), ..Shape::of(7) })?;
+    // It takes longer than the time between two changes, which is longer than any attempt may go without progress.
+    let event = stage.send(run(TOP, vec![call_child(sequence(400))]));
+    for _ in 0..12 {
+        stage.run_for(ms(5000))?;
+        if let Some(outcome) = stage.outcome(event) {
+            assert!(committed(outcome));
+            return stage.finish();
+        }
+        stage.send(run(MIDDLE, vec![Op::Get, Op::Set]));
+    }
+    panic!("the event has starved");
 }
 
 #[test]
