@@ -1,4 +1,4 @@
-"""An outside witness of Loom's promises. It exits with 1 if one was broken. See docs/verification.md."""
+"""A black-box checker of Loom's promises. It exits with 1 if one was broken. See docs/verification.md."""
 
 import argparse
 import asyncio
@@ -10,14 +10,14 @@ import sys
 from . import check, crowds, drills, floods, local, losses, machine, play, record
 
 COMMANDS = """run: start nodes here, play and disturb them, and check the record; record: play against --cluster;
-check: check a record; doctor: show that the checks fail on doctored copies of a (short) record;
+check: check a record; falsify: show that the checks fail on falsified copies of a (short) record;
 drill: scripts for what random faults never reach"""
 
 
 def parse():
     parser = argparse.ArgumentParser(prog="python3 -m testing.blackbox", description=__doc__)
     add = parser.add_argument
-    add("command", choices=["run", "record", "check", "doctor", "drill"], help=COMMANDS)
+    add("command", choices=["run", "record", "check", "falsify", "drill"], help=COMMANDS)
     add("record", type=pathlib.Path, help="the record's folder, which `run`, `record` and `drill` make")
     add("--seconds", type=float, default=200)
     add("--rate", type=float, default=1500, help="events a second")
@@ -54,7 +54,7 @@ def run_drill(options, script):
 def main():
     options = parse()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # So that the nodes are stopped.
-    if options.command not in ("check", "doctor"):
+    if options.command not in ("check", "falsify"):
         options.record.mkdir(parents=True)
     if options.command == "record":
         return play.play(options, asyncio.run(play.name_nodes(options.cluster.split(","))))
@@ -66,7 +66,7 @@ def main():
             verdicts = [run_drill(options, script) for script in scripts if options.only in (None, script.__name__)]
     else:
         gc.disable()  # Millions of objects and no cycles: collecting would double the time.
-        verdicts = (check.doctor if options.command == "doctor" else check.check)(record.load(options.record))
+        verdicts = (check.falsify if options.command == "falsify" else check.check)(record.load(options.record))
     broken = any(verdict.breaches for verdict in verdicts)
     print(*verdicts, *machine.evidence(options.record, in_full=broken), sep="\n")
     sys.exit(broken)

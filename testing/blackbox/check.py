@@ -1,4 +1,4 @@
-"""Holds a record against every promise, and shows on doctored records that each check can fail."""
+"""Holds a record against every promise, and shows on falsified records that each check can fail."""
 
 import copy
 
@@ -115,7 +115,7 @@ def overstate(record):
     )
 
 
-DOCTORINGS = {
+FALSIFICATIONS = {
     lose_a_trade: "replay",
     apply_a_walk_twice: "replay",
     serve_a_stale_read: "order",
@@ -132,15 +132,15 @@ DOCTORINGS = {
 }
 
 
-def doctor(record):
-    """Each doctoring must add a breach to the check that is meant for it."""
+def falsify(record):
+    """Each falsification must add a breach to the check that is meant for it."""
 
     def breaches(record):
         return {verdict.name: len(verdict.breaches) for verdict in check(record)}
 
-    verdict, before = Verdict("doctored records are caught"), breaches(record)
-    for doctoring, name in DOCTORINGS.items():
-        doctored = copy.deepcopy(record)
-        doctoring(doctored)
-        verdict.expect(breaches(doctored)[name] > before[name], lambda: f"`{name}` missed {doctoring.__name__}")
+    verdict, before = Verdict("falsified records are caught"), breaches(record)
+    for falsification, name in FALSIFICATIONS.items():
+        falsified = copy.deepcopy(record)
+        falsification(falsified)
+        verdict.expect(breaches(falsified)[name] > before[name], lambda: f"`{name}` missed {falsification.__name__}")
     return [verdict]

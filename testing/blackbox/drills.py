@@ -15,7 +15,7 @@ ANSWER_LIMIT = 5
 TREASURY = {"players": 0, "gold": 77}
 OPENING = {"to": "/", "event": "open_region", "args": {"region": "0", "treasury": TREASURY["gold"]}}
 FOUNDING_DELAYS = [0.002, 0.005, 0.01, 0.02, 0.04, 0.08, 0.16, 5]  # Or until the first event is answered.
-FOUNDING_LOSSES = [(slice(5), ["witness"]), (slice(2), ["data", "witness"]), (slice(3, 5), ["data", "witness"])]
+FOUNDING_LOSSES = [(slice(5), ["guard"]), (slice(2), ["data", "guard"]), (slice(3, 5), ["data", "guard"])]
 GOSSIP = 0.1  # Three hops of 15 ms, and as much again for the asking.
 
 
@@ -72,7 +72,7 @@ async def founding(drill):
     drill.expect("init with four machines", 412, (await drill.ask("/v1/init", {}))[0])
     drill.expect("init that settles for one", 200, (await drill.ask("/v1/init", {"tolerate": 1}))[0])
     await drill.open_a_region()
-    drill.restart(drill.nodes[:1], "data", "witness")
+    drill.restart(drill.nodes[:1], "data", "guard")
     drill.expect("init at a wiped node", 409, (await drill.ask("/v1/init", {}))[0])
     await drill.expect_audit("after a wipe", True)
 
@@ -89,7 +89,7 @@ async def all_reboot_and_one_stays_away(drill):
     await drill.cluster.found(5)
     await drill.open_a_region()
     drill.nodes[4].stop()
-    drill.restart(drill.nodes[:4], "witness")
+    drill.restart(drill.nodes[:4], "guard")
     await drill.expect_audit("while one is missing", False)
     drill.expect("awaited", ["n4"], [entry["node"] for entry in (await drill.ask("/v1/status"))[1]["awaited"]])
     drill.expect("declaring a live node lost", 409, (await drill.ask("/v1/lost", {"node": "n1"}))[0])

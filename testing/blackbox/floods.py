@@ -152,7 +152,7 @@ class Flood(Crowd):
         await self.within(60, *(self.play("builder", settle(region, rooms, 1)) for region, rooms in sizes.items()))
         for region, node in pins.items():
             self.drill.expect(f"the node of region {region}", node, await self.host(region))
-        return min([await self.time_a_call() for _ in range(3)])  # A trial that is slowed would make too small a flood.
+        return min([await self.time_a_call() for _ in range(3)])  # A timing that is slowed would make too small a flood.
 
     async def time_a_call(self):
         began, calls = time.time(), [self.toil() for _ in range(1200)]

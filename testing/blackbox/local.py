@@ -1,4 +1,4 @@
-"""Nodes on this machine, started by the documented command line, and the faults that the witness does to them."""
+"""Nodes on this machine, started by the documented command line, and the faults that the checker does to them."""
 
 import asyncio
 import os
@@ -20,10 +20,10 @@ HEALING = 60
 def free_address():
     """A port below those that the system hands to clients, so that it is still free at a restart."""
     while True:
-        with socket.socket() as trial:
+        with socket.socket() as probe:
             try:
-                trial.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 30_000)))
-                return "%s:%d" % trial.getsockname()
+                probe.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 30_000)))
+                return "%s:%d" % probe.getsockname()
             except OSError:
                 pass
 
@@ -31,7 +31,7 @@ def free_address():
 class Node:
     def __init__(self, name, folder):
         self.name, self.address, self.peer_address, self.process = name, free_address(), free_address(), None
-        self.data, self.old_data, self.witness = (folder / f"{name}.{part}" for part in ("data", "old", "witness"))
+        self.data, self.old_data, self.guard = (folder / f"{name}.{part}" for part in ("data", "old", "guard"))
         self.labels = ["--machine", name]
 
     def stop(self):
@@ -43,7 +43,7 @@ class Node:
     def erase(self):
         self.stop()
         shutil.rmtree(self.data)
-        shutil.rmtree(self.witness)
+        shutil.rmtree(self.guard)
 
 
 class Cluster:
@@ -62,13 +62,13 @@ class Cluster:
         shutil.rmtree(self.folder)
 
     def start(self, node):
-        node.witness.mkdir(exist_ok=True)
+        node.guard.mkdir(exist_ok=True)
         command = [self.options.binary, "node", "--name", node.name, "--data", node.data, *node.labels]
         command += ["--listen", node.address, "--peer-listen", node.peer_address, "--cores", str(self.options.cores)]
         command += ["--seeds", ",".join(seed.peer_address for seed in self.nodes[:3]), "--insecure"]
         with open(self.options.record / f"{node.name}.log", "a") as log:
             node.process = subprocess.Popen(
-                command, stderr=log, env={**os.environ, "LOOM_WITNESS_DIR": str(node.witness)}
+                command, stderr=log, env={**os.environ, "LOOM_WITNESS_DIR": str(node.guard)}
             )
 
     def running(self):
@@ -149,5 +149,5 @@ class Cluster:
             if "rewind" in what:
                 node.old_data.rename(node.data)
             if "reboot" in what:
-                shutil.rmtree(node.witness)
+                shutil.rmtree(node.guard)
             self.start(node)

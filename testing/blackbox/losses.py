@@ -1,4 +1,4 @@
-"""Drills of the operator's word `lost`, given while the cluster's picture of itself is at its least settled."""
+"""Drills of the operator's declaration `lost`, given while the cluster's picture of itself is at its least settled."""
 
 import asyncio
 import itertools
@@ -16,7 +16,7 @@ async def _open_room(drill, room):
 
 
 async def _declare(drill, nodes, asked):
-    """Asks without rest, so that the word is given at the first instant at which it is taken."""
+    """Asks without rest, so that the declaration is given at the first instant at which it is taken."""
     for node in nodes:
         deadline, status = time.time() + 12, None
         while status != 200 and time.time() < deadline:
@@ -34,7 +34,7 @@ async def _bring_back(drill, nodes, what):
 
 
 async def lost_right_after_restarts(drill):
-    """One or two restart and die, and the others reboot. The word is given once, and must be enough."""
+    """One or two restart and die, and the others reboot. The declaration is given once, and must be enough."""
     await drill.cluster.found(5)
     await drill.open_a_region()
     for room, (delay, count, empty) in enumerate(itertools.product(DELAYS, [1, 2], [False, True])):
@@ -45,7 +45,7 @@ async def lost_right_after_restarts(drill):
         await asyncio.sleep(delay)
         for node in gone:
             node.stop()
-        drill.restart(left, "witness")
+        drill.restart(left, "guard")
         await _declare(drill, gone, room % len(left))
         await drill.expect_audit(what, True)
         for earlier in range(room + 1):
@@ -55,8 +55,8 @@ async def lost_right_after_restarts(drill):
         await _bring_back(drill, gone, what)
 
 
-async def an_old_word_is_not_held_against_a_node(drill):
-    """A node that was declared lost comes back, and fails again. The shard must wait for a new word."""
+async def an_old_declaration_is_not_held_against_a_node(drill):
+    """A node that was declared lost comes back, and fails again. The shard must wait for a new declaration."""
     await drill.cluster.found(5)
     await drill.open_a_region()
     away = drill.nodes[4:5]
@@ -64,13 +64,13 @@ async def an_old_word_is_not_held_against_a_node(drill):
         what = f"in outage {room + 1}"
         drill.expect(f"a new room {what}", ("ok", {}), await _open_room(drill, room))
         away[0].stop()
-        drill.restart(drill.nodes[rebooted], "witness")
-        await drill.expect_audit(f"before the word {what}", False, WAITS_ON)
+        drill.restart(drill.nodes[rebooted], "guard")
+        await drill.expect_audit(f"before the declaration {what}", False, WAITS_ON)
         drill.expect(f"awaited {what}", ["n4"], [one["node"] for one in (await drill.ask("/v1/status"))[1]["awaited"]])
         await _declare(drill, away, 0)
-        await drill.expect_audit(f"after the word {what}", True)
+        await drill.expect_audit(f"after the declaration {what}", True)
         drill.expect(f"the room {what}", ("rejected", "exists"), await _open_room(drill, room))
         await _bring_back(drill, away, what)
 
 
-DRILLS = [lost_right_after_restarts, an_old_word_is_not_held_against_a_node]
+DRILLS = [lost_right_after_restarts, an_old_declaration_is_not_held_against_a_node]

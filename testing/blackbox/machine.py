@@ -23,7 +23,7 @@ TITLES = {"flush": "a flush of 4 KiB took", "core": "a nap and 1 ms of work were
 
 @contextlib.contextmanager
 def watched(folder):
-    """Samples from a process of its own, which the witness's work can't hold up."""
+    """Samples from a process of its own, which the checker's work can't hold up."""
     watcher = multiprocessing.get_context("spawn").Process(target=_watch, args=(folder, os.getpid()), daemon=True)
     watcher.start()
     try:

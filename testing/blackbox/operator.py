@@ -1,4 +1,4 @@
-"""The witness as an operator: it notes what the cluster says of itself, and moves contexts about."""
+"""The checker as an operator: it notes what the cluster says of itself, and moves contexts about."""
 
 import asyncio
 import random

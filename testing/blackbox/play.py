@@ -30,7 +30,7 @@ async def name_nodes(addresses):
 async def _conduct(options, nodes, disturb):
     random.seed(options.seed)
     layout, recorder = traffic.Layout(options.regions, options.rooms), Recorder(options.record, "conductor")
-    operator, caller = Operator(nodes, recorder, layout), Caller(nodes, Client("witness", recorder, False, []))
+    operator, caller = Operator(nodes, recorder, layout), Caller(nodes, Client("checker", recorder, False, []))
     for event in layout.set_up():
         await caller.call(*event)
     for context in operator.contexts[1:]:
@@ -62,7 +62,7 @@ async def _conduct(options, nodes, disturb):
     await asyncio.to_thread(listener.join)
     await _stop(watching)
     if any(process.exitcode for process in [listener, *players]):
-        raise SystemExit("one of the witness's processes failed, so the record is not whole")
+        raise SystemExit("one of the checker's processes failed, so the record is not whole")
 
 
 def _run(work, *args):

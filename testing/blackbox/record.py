@@ -12,7 +12,7 @@
 | `probe` | a single question, the answer that the documents give, and the one that came |
 | `machine` | how long a flush took, or how late a sleeper woke, where the nodes ran; evidence, which no check reads |
 
-Times are seconds on the witness's clock, so all its processes must run on one machine.
+Times are seconds on the checker's clock, so all its processes must run on one machine.
 """
 
 import json

@@ -155,7 +155,7 @@ def moves(record, events):
 
 
 def tolerates(record):
-    """It never counts a copy on a node that we have taken away, and it is whole again at the end."""
+    """It never counts a replica on a node that we have taken away, and it is whole again at the end."""
     verdict = Verdict("tolerates")
     for status in record["status"]:
         gone = {

@@ -1,4 +1,4 @@
-"""What the witness's clients play. Each part is an endless generator of (target, event, args)."""
+"""What the checker's clients play. Each part is an endless generator of (target, event, args)."""
 
 import random
 

@@ -1,4 +1,4 @@
-"""A small WebSocket and HTTP client, so that the witness shares no code with what it watches."""
+"""A small WebSocket and HTTP client, so that the checker shares no code with what it watches."""
 
 import asyncio
 import base64

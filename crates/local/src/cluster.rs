@@ -35,7 +35,7 @@ pub struct LocalCluster {
     pub(crate) copies_taken: usize,
     folder: PathBuf,
     /// In memory where the system allows it: what is here outlives a process and its disk, but not a reboot.
-    witness_folder: PathBuf,
+    rollback_guard_directory: PathBuf,
     seeds: String,
     operator: Operator,
 }
@@ -64,16 +64,16 @@ impl LocalCluster {
         let parent = options.parent_folder.clone().unwrap_or_else(std::env::temp_dir);
         fs::create_dir_all(&parent)?;
         let folder = make_folder(&parent).with_context(|| format!("making a folder in {}", parent.display()))?;
-        let witness_folder = make_folder(Path::new("/dev/shm")).or_else(|_| make_folder(&parent))?;
+        let rollback_guard_directory = make_folder(Path::new("/dev/shm")).or_else(|_| make_folder(&parent))?;
         let mut cluster = Self {
             nodes: Vec::new(),
-            janitor: Janitor::hire(&[folder.path(), witness_folder.path()])?,
+            janitor: Janitor::hire(&[folder.path(), rollback_guard_directory.path()])?,
             operator: Operator::new(options.access.as_ref())?,
             options,
             delay: Duration::ZERO,
             copies_taken: 0,
             folder: folder.keep(),
-            witness_folder: witness_folder.keep(),
+            rollback_guard_directory: rollback_guard_directory.keep(),
             seeds: String::new(),
         };
         for _ in 0..cluster.options.nodes {
@@ -114,7 +114,7 @@ impl LocalCluster {
                 Ok(())
             })?;
         }
-        self.await_that("every copy to be in service", |cluster| {
+        self.await_that("every replica to be in service", |cluster| {
             let status = cluster.status()?;
             ensure!(status.ready && status.tolerates >= cluster.full_tolerance(), "{status:?}");
             Ok(())
@@ -179,7 +179,7 @@ impl LocalCluster {
     }
 
     /// A node's `--data`.
-    pub fn data_folder(&self, node: usize) -> PathBuf {
+    pub fn data_directory(&self, node: usize) -> PathBuf {
         self.folder.join(self.name(node))
     }
 
@@ -226,8 +226,8 @@ impl LocalCluster {
         self.all().filter_map(|node| Some((node, self.nodes[node].process.take_exit()?))).collect()
     }
 
-    pub(crate) fn witness_folder(&self, node: usize) -> PathBuf {
-        self.witness_folder.join(self.name(node))
+    pub(crate) fn rollback_guard_directory(&self, node: usize) -> PathBuf {
+        self.rollback_guard_directory.join(self.name(node))
     }
 
     pub(crate) fn spawn(&mut self, node: usize) -> Result<()> {
@@ -239,7 +239,7 @@ impl LocalCluster {
             command.args(["-c", &cpus.to_string()]).arg(&binary);
         }
         let name = self.name(node);
-        command.args(["node", "--name", &name, "--machine", &name, "--data"]).arg(self.data_folder(node));
+        command.args(["node", "--name", &name, "--machine", &name, "--data"]).arg(self.data_directory(node));
         command.args(["--listen", &self.address(node), "--peer-listen", &self.peer_address(node)]);
         command.args(["--seeds", &self.seeds, "--cores", &options.cores.to_string()]);
         if options.zones > 0 {
@@ -247,10 +247,10 @@ impl LocalCluster {
         }
         command.args(options.access.is_none().then_some("--insecure"));
         command.args(options.allow_faults.then_some("--allow-faults"));
-        command.args(&options.flags).env("LOOM_WITNESS_DIR", self.witness_folder(node)).env("NO_COLOR", "1");
+        command.args(&options.flags).env("LOOM_WITNESS_DIR", self.rollback_guard_directory(node)).env("NO_COLOR", "1");
         command.envs(options.environment.iter().cloned());
 
-        fs::create_dir_all(self.witness_folder(node))?;
+        fs::create_dir_all(self.rollback_guard_directory(node))?;
         options.log_folder.iter().try_for_each(fs::create_dir_all)?;
         let log = File::options().create(true).append(true).open(self.log_file(node))?;
         command.process_group(self.janitor.group()).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

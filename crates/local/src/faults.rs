@@ -76,13 +76,13 @@ impl LocalCluster {
     /// Kills a node and empties its disk. It stays down until restarted.
     pub fn wipe(&mut self, node: usize) -> Result<()> {
         self.kill(node);
-        remove_folder(&self.data_folder(node)).context("emptying a node's disk")
+        remove_folder(&self.data_directory(node)).context("emptying a node's disk")
     }
 
     /// Kills a node and empties its machine's memory, as a reboot does. It stays down until restarted.
     pub fn power_off(&mut self, node: usize) -> Result<()> {
         self.kill(node);
-        remove_folder(&self.witness_folder(node)).context("removing a node's witness")
+        remove_folder(&self.rollback_guard_directory(node)).context("removing a node's rollback guard")
     }
 
     /// Copies a node's disk as it is at one moment. The node is stopped meanwhile.
@@ -95,7 +95,7 @@ impl LocalCluster {
         while !self.nodes[node].process.is_still() && start.elapsed() < GRACE {
             std::thread::sleep(Duration::from_micros(200));
         }
-        let copied = copy_folder(&self.data_folder(node), &copy.0);
+        let copied = copy_folder(&self.data_directory(node), &copy.0);
         self.nodes[node].process.set_paused(was_paused);
         copied.context("copying a node's disk").map(|()| copy)
     }
@@ -103,7 +103,7 @@ impl LocalCluster {
     /// Kills a node and gives it an old disk. It stays down until restarted.
     pub fn rewind(&mut self, node: usize, copy: DiskCopy) -> Result<()> {
         self.wipe(node)?;
-        fs::rename(&copy.0, self.data_folder(node)).context("putting an old disk back")
+        fs::rename(&copy.0, self.data_directory(node)).context("putting an old disk back")
     }
 
     /// SIGSTOP: the node's sockets stay open, and it says nothing.

@@ -148,9 +148,9 @@ pub(crate) fn find(root: &Scope, args: &Payload) -> Invocation {
 
 /// The findable contexts in a child's subtree, as suffixes of the child's path. It is visited only if it may own some.
 pub(crate) fn findable_within<C: Context>(link: impl FnOnce() -> Link) -> Vec<String> {
-    let mut survey = Survey { seen: smallvec::SmallVec::new(), found: false };
-    C::each_field(&mut survey);
-    if !survey.found {
+    let mut search = FindableSearch { seen: smallvec::SmallVec::new(), found: false };
+    C::each_field(&mut search);
+    if !search.found {
         return Vec::from_iter(C::FINDABLE.then(String::new));
     }
     match link() {
@@ -167,12 +167,12 @@ pub(crate) fn list_findable<C: Context>(scope: &Scope) -> Vec<String> {
 }
 
 /// Works out whether any type beneath a type is findable.
-struct Survey {
+struct FindableSearch {
     seen: smallvec::SmallVec<[&'static str; 8]>,
     found: bool,
 }
 
-impl<C> FieldVisitor<C> for Survey {
+impl<C> FieldVisitor<C> for FindableSearch {
     fn children<T: Context>(&mut self, _: &'static str) {
         self.found |= T::FINDABLE;
         if !self.seen.contains(&T::KIND) {

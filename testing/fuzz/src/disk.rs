@@ -86,7 +86,7 @@ fn collect(root: &Path, path: &Path, files: &mut Vec<(PathBuf, Vec<u8>)>) {
 }
 
 fn options(machine: &Path) -> Options {
-    let rollback_guard_directory = machine.join("witness");
+    let rollback_guard_directory = machine.join("guard");
     Options { rollback_guard_directory, log_file_bytes: 64 << 10, ..Options::new(machine.join("data"), "n1", 1) }
 }
 
@@ -113,13 +113,13 @@ fn data_folder(input: &[u8]) {
 
     let Ok(storage) = Storage::open(options(machine.path()), |_, _| {}) else { return };
     let disk = storage.disk(0);
-    for copy in disk.saved_replicas().unwrap_or_default() {
-        assert!(copy.shard == SHARD && (copy.state.is_empty() || copy.state == "state"));
-        let indexes = copy.entries.map_or(Default::default(), |indexes| *indexes.start()..indexes.end().next());
+    for replica in disk.saved_replicas().unwrap_or_default() {
+        assert!(replica.shard == SHARD && (replica.state.is_empty() || replica.state == "state"));
+        let indexes = replica.entries.map_or(Default::default(), |indexes| *indexes.start()..indexes.end().next());
         for read in disk.read_entries(SHARD, indexes, usize::MAX).unwrap_or_default() {
             assert_eq!(read, entry(read.index));
         }
-        if copy.record.is_some_and(|record| record == "record") {
+        if replica.record.is_some_and(|record| record == "record") {
             let expected = loom_pages::fold(&[&run()]).unwrap();
             (0..PAGES).flat_map(|page| disk.read_page(SHARD, &[page])).for_each(|page| assert_eq!(page, expected));
         }

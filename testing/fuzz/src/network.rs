@@ -153,9 +153,9 @@ fn packet(input: &[u8]) {
     }
 }
 
-/// A header, and the tags of each kind of letter with small numbers for its fields.
+/// A header, and the tags of each kind of envelope with small numbers for its fields.
 fn packet_seeds() -> Vec<Vec<u8>> {
     let seed = |tags: [u8; 3], filler| [&[1, 9, 0, 9][..], &tags, &[filler; 40]].concat();
-    let tags = (0..8).flat_map(|letter| (0..16).flat_map(move |kind| [[letter, 1, kind], [letter, kind, 0]]));
+    let tags = (0..8).flat_map(|envelope| (0..16).flat_map(move |kind| [[envelope, 1, kind], [envelope, kind, 0]]));
     tags.flat_map(|tags| [seed(tags, 0), seed(tags, 1)]).collect()
 }

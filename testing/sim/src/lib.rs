@@ -1,11 +1,12 @@
 //! A deterministic simulator: Loom's production lanes on a simulated clock, network and disk.
 //!
-//! A seed decides a cluster, a workload and a storm of faults, and reproduces its run exactly ([`run_seed`]). A script
+//! A seed decides a cluster, a workload and a series of faults, and reproduces its run exactly ([`run_seed`]). A script
 //! stages one interleaving on a [`Simulation`] instead. Both end by healing the cluster, demanding progress, and
 //! checking all that clients saw. `docs/simulator.md` lists the faults and the checks.
 
 mod cluster;
 mod dice;
+mod nemesis;
 mod outside;
 mod plan;
 #[cfg(feature = "planted")]
@@ -13,9 +14,8 @@ pub mod planted;
 mod restoration;
 mod seeds;
 mod simulation;
-mod storm;
 mod trace;
-mod verdict;
+mod violation;
 pub mod workloads;
 
 pub use cluster::{Cluster, Harm, Packet, Weather, node_name};
@@ -24,6 +24,6 @@ pub use seeds::{
     FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, FIRST_PROGRAMS_SEED, Failure, Summary, TIMER_SEEDS, for_each_seed,
     run_seed, run_seed_with_backups,
 };
-pub use simulation::{Simulation, Ticket};
+pub use simulation::{EventHandle, Simulation};
 pub use trace::print_trace;
-pub use verdict::Violation;
+pub use violation::Violation;

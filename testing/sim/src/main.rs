@@ -24,7 +24,7 @@ struct Arguments {
     /// Stop after so many failures.
     #[arg(long, default_value_t = 5)]
     failures: u64,
-    /// Take backups all through each storm, and restore and judge them.
+    /// Take backups all through the faults, and restore and judge them.
     #[arg(long)]
     backups: bool,
     /// Instead of a cluster, play generated programs on several layouts of shards, and compare the answers.

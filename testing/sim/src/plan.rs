@@ -86,9 +86,9 @@ pub(crate) enum Fault {
     Weather,
     SlowDisk,
     ClockJump,
-    /// Rounds of faults at the copies of one shard.
-    Ambush,
-    /// The handler of a timer or follow-up hangs once, and the watchdog convicts it.
+    /// Rounds of faults at the replicas of one shard.
+    Targeted,
+    /// The handler of a timer or follow-up hangs once, and the watchdog finds it poisoned.
     Hang,
     /// A node can't run timers and follow-ups.
     OldBuild,
@@ -100,8 +100,8 @@ const GENTLE: [Fault; 11] = {
     [Kill, PowerLoss, Restart, Harm, Destroy, Pause, Isolate, Join, Drain, Heat, FullDisk]
 };
 const WILD: [Fault; 7] = [
-    Fault::Ambush,
-    Fault::Ambush,
+    Fault::Targeted,
+    Fault::Targeted,
     Fault::Blackout,
     Fault::Partition,
     Fault::Weather,
@@ -125,7 +125,7 @@ pub(crate) struct Plan {
     pub(crate) is_gentle: bool,
     /// Whether all jumps befall the clock of one machine, which may then cost nothing but time.
     pub(crate) has_one_bad_clock: bool,
-    /// A node that has been down for so long, when the storm begins, that the others have forgotten its clock.
+    /// A node that has been down for so long, when the faults begin, that the others have forgotten its clock.
     pub(crate) absent: Option<usize>,
 }
 
@@ -138,7 +138,7 @@ impl Plan {
             faults.extend(std::iter::repeat_n(fault, random.pick(if is_rare { &[0, 0, 1] } else { &[0, 0, 1, 4] })));
         }
         let duration = ms(if is_gentle { 18_000 } else { random.pick(&[2500, 2500, 5000, 5000, 12_000]) });
-        // A few runs are slowed down, to reach what comes only with time: replaced copies, adopted shards, sweeps.
+        // A few runs are slowed down, to reach what comes only with time: replaced replicas, adopted shards, sweeps.
         let stretch = if !is_gentle && random.one_in(20) { 6 } else { 1 };
         Self {
             shape: Shape::draw(random),
@@ -156,7 +156,7 @@ impl Plan {
         }
     }
 
-    /// A storm in which one machine's clock keeps jumping while others are down, handlers hang and builds are old.
+    /// A run in which one machine's clock keeps jumping while others are down, handlers hang and builds are old.
     /// Most of these clusters tolerate the loss of only one machine.
     pub(crate) fn draw_for_timers(random: &mut Random) -> Self {
         let mut plan = Self::draw(random);
@@ -167,7 +167,7 @@ impl Plan {
         plan.has_one_bad_clock = true;
         let share = 1 + plan.faults.len() / 6;
         let mut more = vec![Fault::ClockJump, Fault::ClockJump, Fault::Kill, Fault::OldBuild];
-        // A conviction lasts for a retry window, which a run must be able to wait out. A hang is also an outage.
+        // A quarantine lasts for a retry window, which a run must be able to wait out. A hang is also an outage.
         if plan.shape.tuning.retry_window <= ms(15_000) && !plan.is_gentle {
             more.push(Fault::Hang);
         }

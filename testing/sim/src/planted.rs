@@ -22,7 +22,7 @@ enum Site {
 /// All of them.
 pub const BUGS: [Bug; 8] = [
     Bug { name: "a reply before commit", site: Site::Engine(engine::Bug::EarlyReply) },
-    Bug { name: "commit on two copies", site: Site::Replica(replica::Bug::CommitOnTwo) },
+    Bug { name: "commit on two replicas", site: Site::Replica(replica::Bug::CommitOnTwo) },
     Bug { name: "a skipped flush", site: Site::Replica(replica::Bug::SkippedFlush) },
     Bug { name: "a retry record lost in failover", site: Site::Engine(engine::Bug::LostRetryRecord) },
     Bug { name: "a half-applied trade", site: Site::Engine(engine::Bug::HalfTrade) },

@@ -12,7 +12,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::cluster::EPOCH_MS;
 use crate::outside::{Backup, Exchange};
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 use crate::workloads::Workload;
 
 /// Longer than any workload's timers.

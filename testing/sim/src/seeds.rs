@@ -10,11 +10,11 @@ use loom_protocol::Outcome;
 use loom_units::{Moment, Random};
 
 use crate::dice::Dice;
+use crate::nemesis::Nemesis;
 use crate::plan::Plan;
 use crate::simulation::Simulation;
-use crate::storm::Storm;
 use crate::trace::trace;
-use crate::verdict::Violation;
+use crate::violation::Violation;
 use crate::workloads::{Caravan, Emberfall, Grove, Guild, Harbor, Programs, Workload};
 
 /// What a run did.
@@ -76,7 +76,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, false)
 }
 
-/// The same storm, while an operator takes one backup after another. Each is restored and judged at the end.
+/// The same run, while an operator takes one backup after another. Each is restored and judged at the end.
 pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, true)
 }
@@ -135,7 +135,7 @@ fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
     if backups {
         simulation.start_backups(random.fork().0);
     }
-    Storm::new(&mut simulation, &plan).blow()?;
+    Nemesis::new(&mut simulation, &plan).blow()?;
     simulation.finish()?;
     let outcomes = || simulation.exchanges.iter().flat_map(|exchange| &exchange.ending).map(|(_, outcome)| outcome);
     Ok(Summary {

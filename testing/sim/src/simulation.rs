@@ -1,4 +1,4 @@
-//! One run: a founded cluster and its users. A seed's storm and a test's script both drive it through these methods.
+//! One run: a founded cluster and its users. A seed's nemesis and a test's script both drive it through these methods.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,18 +8,18 @@ use loom_protocol::{ClientMessage, NodeMessage, Outcome, Path};
 use loom_units::{HashMap, Moment, Random, ShardId};
 use serde_json::{Value, json};
 
-use crate::cluster::{Arrival, Cluster, node_name};
+use crate::cluster::{Cluster, Notice, node_name};
 use crate::dice::{Dice, ms};
-use crate::outside::{Archivist, Client, Exchange, Operator, Subscriber};
+use crate::outside::{BackupTaker, Client, Exchange, Operator, Subscriber};
 use crate::plan::Shape;
 use crate::restoration;
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 use crate::workloads::Workload;
 
 /// How often clients look at their timers.
 pub(crate) const TICK: Duration = ms(5);
-/// How long a healed cluster may take over anything. It is far above the promised 10 s, since a storm may leave
-/// every node with copies to repair.
+/// How long a healed cluster may take over anything. It is far above the promised 10 s, since the nemesis may leave
+/// every node with replicas to repair.
 const PATIENCE: Duration = ms(30_000);
 /// How long a healed cluster is given for its last timers, follow-ups and outputs, before they are first looked for.
 const SETTLING: Duration = ms(1000);
@@ -30,7 +30,7 @@ const PACKET_TIME: Duration = ms(7);
 
 /// Names an event that was submitted.
 #[derive(Clone, Copy, Debug)]
-pub struct Ticket(usize);
+pub struct EventHandle(usize);
 
 /// A cluster that runs `W`'s application, with clients, subscribers and an operator.
 pub struct Simulation<W: Workload> {
@@ -39,7 +39,7 @@ pub struct Simulation<W: Workload> {
     pub(crate) workload: W,
     pub(crate) clients: Vec<Client>,
     pub(crate) operator: Operator,
-    archivist: Option<Archivist>,
+    backup_taker: Option<BackupTaker>,
     /// What was asked for, in step with `exchanges`.
     events: Vec<W::Event>,
     pub(crate) exchanges: Vec<Exchange>,
@@ -51,7 +51,7 @@ pub struct Simulation<W: Workload> {
     pub(crate) clocks_right_since: Moment,
     /// Machines that will never run again.
     pub(crate) destroyed: Vec<usize>,
-    pub(crate) is_stormy: bool,
+    pub(crate) has_faults: bool,
     pub(crate) random: Random,
 }
 
@@ -69,7 +69,7 @@ impl<W: Workload> Simulation<W> {
             workload: W::new(random.fork()),
             clients: Vec::new(),
             operator: Operator::default(),
-            archivist: None,
+            backup_taker: None,
             events: Vec::new(),
             exchanges: Vec::new(),
             subscribers: Vec::new(),
@@ -77,7 +77,7 @@ impl<W: Workload> Simulation<W> {
             retry_window: shape.tuning.retry_window,
             clocks_right_since: Moment(0),
             destroyed: Vec::new(),
-            is_stormy: false,
+            has_faults: false,
             random,
         };
         simulation.run_for(ms(300))?;
@@ -112,23 +112,23 @@ impl<W: Workload> Simulation<W> {
     }
 
     /// Has a client send an event, behind its earlier ones.
-    pub fn submit(&mut self, client: usize, event: W::Event) -> Ticket {
+    pub fn submit(&mut self, client: usize, event: W::Event) -> EventHandle {
         self.clients[client].submit(W::request(&event), &mut self.exchanges);
         self.events.push(event);
-        Ticket(self.events.len() - 1)
+        EventHandle(self.events.len() - 1)
     }
 
     /// The event's final reply, if it has come.
-    pub fn outcome(&self, ticket: Ticket) -> Option<&Outcome> {
-        self.exchanges[ticket.0].ending.as_ref().map(|(_, outcome)| outcome)
+    pub fn outcome(&self, handle: EventHandle) -> Option<&Outcome> {
+        self.exchanges[handle.0].ending.as_ref().map(|(_, outcome)| outcome)
     }
 
     /// Sends an event from a new client, and waits for its final reply.
     pub fn call(&mut self, event: W::Event) -> Result<Outcome, Violation> {
         let client = self.add_client(None);
-        let ticket = self.submit(client, event);
-        self.run_until("a reply", |simulation| simulation.outcome(ticket).is_some())?;
-        Ok(self.outcome(ticket).cloned().expect("it was waited for"))
+        let handle = self.submit(client, event);
+        self.run_until("a reply", |simulation| simulation.outcome(handle).is_some())?;
+        Ok(self.outcome(handle).cloned().expect("it was waited for"))
     }
 
     /// Has a client send one of its answered calls again, at any node.
@@ -205,7 +205,7 @@ impl<W: Workload> Simulation<W> {
 
     /// Has an operator take one backup after another, until the run is finished.
     pub fn start_backups(&mut self, seed: u64) {
-        self.archivist = Some(Archivist::new(Random(seed)));
+        self.backup_taker = Some(BackupTaker::new(Random(seed)));
     }
 
     /// Takes a machine away for good, with its disk.
@@ -267,7 +267,7 @@ impl<W: Workload> Simulation<W> {
         if let Some(evidence) = self.cluster.wrong_account() {
             return Err(Violation::new("accounts", evidence));
         }
-        self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("copies", evidence)))
+        self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("replicas", evidence)))
     }
 
     /// Lists every dead letter through the operator's API, a few at a time.
@@ -291,7 +291,7 @@ impl<W: Workload> Simulation<W> {
         let kept = self.dead_letters()?;
         self.workload.check_dead_letters(&self.events, &self.exchanges, &kept, self.may_have_forgotten())?;
         let counted = self.insist("status", json!({}), |answer| answer.status == 200)?["dead_letters"].take();
-        demand("letters", counted == kept.len(), || {
+        demand("follow_ups", counted == kept.len(), || {
             format!("{counted} dead letters are counted, and {} listed", kept.len())
         })
     }
@@ -305,7 +305,7 @@ impl<W: Workload> Simulation<W> {
     /// expired, since nobody knows whether that came before it.
     pub fn check_backups(&self) -> Result<u64, Violation> {
         let is_known = self.exchanges.iter().all(|exchange| !matches!(exchange.ending, Some((_, Outcome::Error(_)))));
-        let mut backups = self.archivist.iter().flat_map(|archivist| &archivist.finished).filter(|_| is_known);
+        let mut backups = self.backup_taker.iter().flat_map(|backup_taker| &backup_taker.finished).filter(|_| is_known);
         backups.try_fold(0, |count, backup| {
             restoration::check(
                 &self.workload,
@@ -341,8 +341,8 @@ impl<W: Workload> Simulation<W> {
     }
 
     fn heal(&mut self) -> Result<(), Violation> {
-        self.is_stormy = false;
-        self.archivist.iter_mut().for_each(|archivist| archivist.is_retired = true);
+        self.has_faults = false;
+        self.backup_taker.iter_mut().for_each(|backup_taker| backup_taker.is_retired = true);
         self.cluster.heal();
         self.clocks_right_since = self.clocks_right_since.min(self.cluster.time());
         for node in (0..self.cluster.size()).filter(|node| !self.destroyed.contains(node)) {
@@ -377,18 +377,20 @@ impl<W: Workload> Simulation<W> {
         for client in &mut self.clients {
             client.poll(&mut self.cluster, &mut self.exchanges)?;
         }
-        self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.is_stormy));
-        if let Some(archivist) = self.archivist.as_mut() {
-            archivist.poll(&mut self.cluster);
+        self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.has_faults));
+        if let Some(backup_taker) = self.backup_taker.as_mut() {
+            backup_taker.poll(&mut self.cluster);
         }
-        while let Some(arrival) = self.cluster.next_arrival(limit) {
-            match arrival {
-                Arrival::Broken(check, evidence) => return Err(Violation::new(check, evidence)),
-                Arrival::Answer(id, response) => self.operator.handle_answer(id, response)?,
-                Arrival::Held => break,
-                Arrival::Message(connection, NodeMessage::Reply(reply)) => {
-                    if let Some(archivist) = self.archivist.as_mut().filter(|archivist| archivist.uses(connection)) {
-                        archivist.handle_reply(&mut self.cluster, reply);
+        while let Some(notice) = self.cluster.next_notice(limit) {
+            match notice {
+                Notice::Broken(check, evidence) => return Err(Violation::new(check, evidence)),
+                Notice::Answer(id, response) => self.operator.handle_answer(id, response)?,
+                Notice::Held => break,
+                Notice::Message(connection, NodeMessage::Reply(reply)) => {
+                    if let Some(backup_taker) =
+                        self.backup_taker.as_mut().filter(|backup_taker| backup_taker.uses(connection))
+                    {
+                        backup_taker.handle_reply(&mut self.cluster, reply);
                         continue;
                     }
                     let Some(client) = self.clients.iter_mut().find(|client| client.uses(connection)) else { continue };
@@ -402,12 +404,12 @@ impl<W: Workload> Simulation<W> {
                         may_expire_before,
                     )?;
                     if let Some(place) =
-                        ended.filter(|&place| matches!(self.outcome(Ticket(place)), Some(Outcome::Ok(..))))
+                        ended.filter(|&place| matches!(self.outcome(EventHandle(place)), Some(Outcome::Ok(..))))
                     {
                         self.workload.learn(&self.events[place]);
                     }
                 }
-                Arrival::Message(connection, message) => {
+                Notice::Message(connection, message) => {
                     if let Some(subscriber) = self.subscribers.iter_mut().find(|subscriber| subscriber.uses(connection))
                     {
                         subscriber.handle_message(&mut self.cluster, message)?;

@@ -28,7 +28,7 @@ fn every_layout_gives_the_answers_of_one_shard() {
 }
 
 #[test]
-fn a_cluster_in_any_storm_gives_the_answers_of_one_shard() {
+fn a_cluster_under_any_faults_gives_the_answers_of_one_shard() {
     let (mut failures, mut commits) = (Vec::new(), 0);
     for_each_seed(FIRST_PROGRAMS_SEED..FIRST_PROGRAMS_SEED + 150, cores(), run_seed, |result| {
         match result {

@@ -32,7 +32,7 @@ fn a_thousand_seeds_keep_every_promise() {
 }
 
 #[test]
-fn every_backup_taken_in_a_storm_restores_to_the_world_at_its_stamp() {
+fn every_backup_taken_amid_faults_restores_to_the_world_at_its_stamp() {
     let (mut failures, mut backups) = (Vec::new(), 0);
     for_each_seed(0..200, cores(), run_seed_with_backups, |result| {
         match result {
@@ -61,7 +61,7 @@ fn a_seed_reproduces_its_run_exactly() {
 }
 
 #[test]
-fn names_are_found_and_state_is_upgraded_through_any_storm() {
+fn names_are_found_and_state_is_upgraded_through_any_faults() {
     let mut failures = Vec::new();
     for_each_seed(FIRST_AUTHORING_SEED..FIRST_AUTHORING_SEED + 100, cores(), run_seed, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));
@@ -71,7 +71,7 @@ fn names_are_found_and_state_is_upgraded_through_any_storm() {
 }
 
 #[test]
-fn follow_ups_find_travelling_contexts_or_are_kept_through_any_storm() {
+fn follow_ups_find_travelling_contexts_or_are_kept_through_any_faults() {
     let mut failures = Vec::new();
     for_each_seed(FIRST_CARAVAN_SEED..FIRST_CARAVAN_SEED + 100, cores(), run_seed_with_backups, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));

@@ -1,6 +1,6 @@
 //! What a node costs while nothing happens, and what each WebSocket adds: `cargo bench -p loom-system-tests --bench footprint`.
 
-#[allow(dead_code, reason = "shared with the trials, which use all of it")]
+#[allow(dead_code, reason = "shared with the tests, which use all of it")]
 #[path = "../tests/node/support.rs"]
 mod support;
 
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use loom_protocol::Role;
 use serde_json::json;
-use support::Trial;
+use support::Fixture;
 use tungstenite::Message;
 
 const SETTLING: Duration = Duration::from_secs(3);
@@ -19,31 +19,31 @@ const MAX_SOCKETS: usize = 25_000;
 
 fn main() {
     for (name, start) in
-        [("insecure", Trial::insecure as fn(usize) -> Trial), ("secure", |nodes| Trial::secure(nodes, &[]))]
+        [("insecure", Fixture::insecure as fn(usize) -> Fixture), ("secure", |nodes| Fixture::secure(nodes, &[]))]
     {
         idle(name, &start(5));
         sockets(name, &start(1));
     }
 }
 
-fn idle(name: &str, trial: &Trial) {
+fn idle(name: &str, fixture: &Fixture) {
     sleep(SETTLING);
-    let before: Vec<_> = trial.cluster.all().map(|node| trial.cluster.usage(node).cpu).collect();
+    let before: Vec<_> = fixture.cluster.all().map(|node| fixture.cluster.usage(node).cpu).collect();
     sleep(IDLING);
     for (node, before) in before.into_iter().enumerate() {
-        let usage = trial.cluster.usage(node);
+        let usage = fixture.cluster.usage(node);
         let (percent, megabytes) =
             (100.0 * (usage.cpu - before).div_duration_f64(IDLING), usage.memory_bytes as f64 / 1e6);
         println!("{name}, idle node {node} of 5: {percent:.2}% of a core, {megabytes:.1} MB");
     }
 }
 
-fn sockets(name: &str, trial: &Trial) {
-    let count = (trial.metric("loom_connection_limit") as usize - 16).min(MAX_SOCKETS);
-    let (before, start) = (trial.cluster.usage(0), Instant::now());
+fn sockets(name: &str, fixture: &Fixture) {
+    let count = (fixture.metric("loom_connection_limit") as usize - 16).min(MAX_SOCKETS);
+    let (before, start) = (fixture.cluster.usage(0), Instant::now());
     let open = |number| {
-        let token = trial.keys.as_ref().map(|keys| keys.token(&format!("p{number}"), Role::Player));
-        let mut socket = trial.try_socket(0, token.as_deref()).expect("the node has room");
+        let token = fixture.keys.as_ref().map(|keys| keys.token(&format!("p{number}"), Role::Player));
+        let mut socket = fixture.try_socket(0, token.as_deref()).expect("the node has room");
         socket.send(&json!({"op": "subscribe", "context": "/"}));
         socket
     };
@@ -51,7 +51,7 @@ fn sockets(name: &str, trial: &Trial) {
     sockets.iter_mut().for_each(|socket| assert_eq!(socket.next().expect("it stays open")["op"], "subscribed"));
     let opening = start.elapsed();
 
-    let (mut shouter, mut bystander) = (trial.socket(0, "shouter"), trial.socket(0, "bystander"));
+    let (mut shouter, mut bystander) = (fixture.socket(0, "shouter"), fixture.socket(0, "bystander"));
     let (shout, start) = (shouter.prepare("/", "shout", json!({"bytes": 100})), Instant::now());
     shouter.send(&shout);
     let ping = |_| {
@@ -63,9 +63,9 @@ fn sockets(name: &str, trial: &Trial) {
     sockets.iter_mut().for_each(|socket| assert_eq!(socket.next().expect("it stays open")["op"], "output"));
     let fan_out = start.elapsed();
     sleep(SETTLING);
-    let settled = trial.cluster.usage(0);
+    let settled = fixture.cluster.usage(0);
     sleep(IDLING / 2);
-    let percent = 100.0 * (trial.cluster.usage(0).cpu - settled.cpu).div_duration_f64(IDLING / 2);
+    let percent = 100.0 * (fixture.cluster.usage(0).cpu - settled.cpu).div_duration_f64(IDLING / 2);
     let each = settled.memory_bytes.saturating_sub(before.memory_bytes) as usize / count;
     println!(
         "{name}, {count} subscribed sockets: {each} bytes each, {percent:.2}% of a core when idle, \

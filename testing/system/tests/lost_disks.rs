@@ -1,4 +1,4 @@
-//! Real nodes that can't go on without an operator's word, and do with it.
+//! Real nodes that can't go on without an operator's declaration, and do with it.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};

@@ -176,17 +176,17 @@ impl<'a> Timeline<'a> {
 
     /// The events of each of these parts that need nothing outside it, first sent first.
     pub(super) fn confined_to(&self, parts: &HashSet<Part>) -> HashMap<Part, Vec<Index>> {
-        let homes = self.by_time.par_iter().flat_map_iter(|&index| {
+        let pairs = self.by_time.par_iter().flat_map_iter(|&index| {
             let event = &self.run.record(index).event;
             let first = event.parts().next().filter(|_| event.passes().next().is_none());
-            let is_home = |home: &Part| {
-                parts.contains(home) && event.parts().all(|part| part.lineage().any(|outer| outer == *home))
+            let is_enclosing = |enclosing: &Part| {
+                parts.contains(enclosing) && event.parts().all(|part| part.lineage().any(|outer| outer == *enclosing))
             };
-            first.into_iter().flat_map(Part::lineage).filter(is_home).map(move |home| (home, index))
+            first.into_iter().flat_map(Part::lineage).filter(is_enclosing).map(move |enclosing| (enclosing, index))
         });
         let mut confined: HashMap<Part, Vec<Index>> = HashMap::default();
-        for (home, index) in homes.collect_vec_list().into_iter().flatten() {
-            confined.entry(home).or_default().push(index);
+        for (enclosing, index) in pairs.collect_vec_list().into_iter().flatten() {
+            confined.entry(enclosing).or_default().push(index);
         }
         confined
     }
@@ -199,16 +199,17 @@ impl<'a> Timeline<'a> {
 
     /// Judges the events that were under way during `subject`, but that neither it nor any other disturbance excuses.
     pub(super) fn bystanders(&self, subject: &Disturbance, least_limit: Duration) -> Bystanders<'a> {
-        let trial = Trial::new(self, subject, least_limit);
-        let mut found = Bystanders { waits: BTreeMap::new(), limit: trial.limit, stalled: Vec::new() };
+        let criteria = Criteria::new(self, subject, least_limit);
+        let mut found = Bystanders { waits: BTreeMap::new(), limit: criteria.limit, stalled: Vec::new() };
         let mut excused_until: HashMap<Client, Time> = HashMap::default();
-        for record in self.among(&self.by_time, trial.earliest, subject.to) {
-            if excused_until.get(&record.client).is_some_and(|&until| record.sent <= until) || trial.excuses(record) {
+        for record in self.among(&self.by_time, criteria.earliest, subject.to) {
+            if excused_until.get(&record.client).is_some_and(|&until| record.sent <= until) || criteria.excuses(record)
+            {
                 let until = excused_until.entry(record.client).or_default();
                 *until = record.ended.max(*until);
             } else if record.ended >= subject.from && record.sent >= self.play_began {
                 found.waits.entry(record.sent.since(subject.from).as_secs()).or_default().push(record.wait());
-                found.stalled.extend(trial.is_too_slow(record).then_some(record));
+                found.stalled.extend(criteria.is_too_slow(record).then_some(record));
             }
         }
         found.waits.values_mut().for_each(|waits| waits.sort_unstable());
@@ -217,21 +218,21 @@ impl<'a> Timeline<'a> {
 
     /// The same as [`Bystanders::stalled`], found one by one among the few events that were late.
     pub(super) fn stalled(&self, subject: &Disturbance, least_limit: Duration) -> impl Iterator<Item = &'a Record> {
-        let trial = Trial::new(self, subject, least_limit);
-        let judged = trial.earliest.max(self.play_began)..subject.to;
+        let criteria = Criteria::new(self, subject, least_limit);
+        let judged = criteria.earliest.max(self.play_began)..subject.to;
         let stalled = self.late.meeting(subject.from, subject.to).filter(move |&&index| {
             let record = self.run.record(index);
             judged.contains(&record.sent)
-                && trial.is_too_slow(record)
-                && !trial.excuses(record)
-                && !trial.excuses_a_predecessor(index)
+                && criteria.is_too_slow(record)
+                && !criteria.excuses(record)
+                && !criteria.excuses_a_predecessor(index)
         });
         stalled.map(|&index| self.run.record(index))
     }
 }
 
 /// The terms on which the bystanders of one disturbance are judged.
-struct Trial<'t, 'a> {
+struct Criteria<'t, 'a> {
     timeline: &'t Timeline<'a>,
     /// What is further away than the longest wait has no bearing.
     earliest: Time,
@@ -239,23 +240,23 @@ struct Trial<'t, 'a> {
     limit: Duration,
 }
 
-impl<'t, 'a> Trial<'t, 'a> {
+impl<'t, 'a> Criteria<'t, 'a> {
     fn new(timeline: &'t Timeline<'a>, subject: &Disturbance, limit: Duration) -> Self {
         let (earliest, latest) = (subject.from.minus(LONGEST_WAIT), subject.to.plus(LONGEST_WAIT));
-        let trial = Self { timeline, earliest, latest, limit };
+        let criteria = Self { timeline, earliest, latest, limit };
 
         // A cluster that was slow before is not slow because of this. What explains the very first may be too early.
         let (from, edge) = (earliest.max(timeline.play_began), earliest.plus(timeline.run.margin).min(subject.from));
         let before =
             timeline.among(&timeline.unexplained, from, subject.from).chain(timeline.among(&timeline.slow, from, edge));
         let is_usual = |record: &Record| {
-            let (from, to) = trial.span(record);
+            let (from, to) = criteria.span(record);
             !builds(&record.event) && timeline.all.meeting(from, to).next().is_none()
         };
         let raise = |limit, record: &Record| {
             if 2 * record.wait() > limit && is_usual(record) { 2 * record.wait() } else { limit }
         };
-        Self { limit: before.fold(limit, raise), ..trial }
+        Self { limit: before.fold(limit, raise), ..criteria }
     }
 
     /// When a disturbance must have been under way to bear on an event.

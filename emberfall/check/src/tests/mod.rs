@@ -28,21 +28,21 @@ fn stamp(clock: u64) -> Stamp {
     Stamp { clock: 100 + clock, shard: 0 }
 }
 
-fn home(player: u32) -> Room {
+fn room_of(player: u32) -> Room {
     room((player - 1) / 2)
 }
 
 fn walk(player: u32, steps: u64) -> (Event, Answer) {
-    (Event::Walk { room: home(player), player: player.into(), x: 1, y: 2 }, Answer::Walked { steps })
+    (Event::Walk { room: room_of(player), player: player.into(), x: 1, y: 2 }, Answer::Walked { steps })
 }
 
 fn say(player: u32) -> (Event, Answer) {
-    (Event::Say { room: home(player), player: player.into(), text: "hello".into() }, Answer::Done)
+    (Event::Say { room: room_of(player), player: player.into(), text: "hello".into() }, Answer::Done)
 }
 
 /// The first trade of its room: the seller's item goes to the next player for 40 gold.
 fn trade(seller: u32) -> (Event, Answer) {
-    let (room, item) = (home(seller), Name::item(0));
+    let (room, item) = (room_of(seller), Name::item(0));
     let event = Event::Trade { room, seller: seller.into(), buyer: (seller + 1).into(), item, count: 1, price: 40 };
     (event, Answer::Traded { entry: 1, fee: 2, seller_gold: 138, buyer_gold: 60 })
 }
@@ -51,7 +51,10 @@ fn trade(seller: u32) -> (Event, Answer) {
 fn inspect(player: u32, steps: u64) -> (Event, Answer) {
     let (x, y) = if steps == 0 { (0, 0) } else { (1, 2) };
     let items = Digest(0).with_items(Name::item(0), 1);
-    (Event::Inspect { room: home(player), player: player.into() }, Answer::Inspected { gold: 100, items, x, y, steps })
+    (
+        Event::Inspect { room: room_of(player), player: player.into() },
+        Answer::Inspected { gold: 100, items, x, y, steps },
+    )
 }
 
 impl Story {
@@ -59,8 +62,12 @@ impl Story {
         let regions = [0, 1].map(|region| Event::OpenRegion { region: Name::number(region), treasury: 1_000 });
         let rooms =
             [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(region, name)| Event::OpenRoom { room: Room::new(region, name) });
-        let spawn =
-            |player| Event::Spawn { room: home(player), player: player.into(), gold: 100, items: Items::of_each(1, 1) };
+        let spawn = |player| Event::Spawn {
+            room: room_of(player),
+            player: player.into(),
+            gold: 100,
+            items: Items::of_each(1, 1),
+        };
         let mut history = History::default();
         for (seq, event) in (1..).zip(regions.into_iter().chain(rooms).chain((1..=4).map(spawn))) {
             let ending = Ending::Decided(Stamp { clock: seq, shard: 0 }, Answer::Done);

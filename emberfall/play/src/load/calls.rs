@@ -279,7 +279,7 @@ impl Calls {
 
     fn back_off(&mut self, key: u32, link: LinkId, error: &CallError, now: Time, network: &mut Network) {
         let Open { client: number, ref event, .. } = self.open[key as usize];
-        // An error on a link that the client has left is about a copy that it has already replaced.
+        // An error on a link that the client has left is about a call that it has already sent again.
         let Some(client) = self.clients.get_mut(&number).filter(|client| client.link == link && !client.waiting) else {
             return;
         };

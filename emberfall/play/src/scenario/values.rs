@@ -200,7 +200,7 @@ impl fmt::Display for Action {
 #[serde(try_from = "String")]
 pub(crate) enum Target {
     Host(Place),
-    Copy(Place),
+    Replica(Place),
     Any,
     All,
 }
@@ -208,7 +208,7 @@ pub(crate) enum Target {
 impl Target {
     pub(crate) fn place(self) -> Option<Place> {
         match self {
-            Self::Host(place) | Self::Copy(place) => Some(place),
+            Self::Host(place) | Self::Replica(place) => Some(place),
             Self::Any | Self::All => None,
         }
     }
@@ -221,7 +221,7 @@ impl TryFrom<String> for Target {
         let target = match (text.as_str(), text.strip_prefix("copy:")) {
             ("any", _) => Ok(Self::Any),
             ("all", _) => Ok(Self::All),
-            (_, Some(path)) => path.parse().map(Self::Copy),
+            (_, Some(path)) => path.parse().map(Self::Replica),
             (path, None) => path.parse().map(Self::Host),
         };
         target.map_err(|_| "expected the path of the world, a region or a room; \"copy:PATH\"; \"any\"; or \"all\"")

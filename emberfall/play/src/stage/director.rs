@@ -165,13 +165,13 @@ impl<'a> Director<'a> {
         let stage = self.run.stage;
         let (healthy, mut found) = (stage.healthy_nodes(), Vec::new());
         let mut targets: Vec<Target> = happening.on.iter().map(|target| *target.get_ref()).collect();
-        targets.sort_by_key(|target| (!matches!(target, Target::Host(_)), !matches!(target, Target::Copy(_))));
+        targets.sort_by_key(|target| (!matches!(target, Target::Host(_)), !matches!(target, Target::Replica(_))));
         for target in targets {
             let mut candidates = match target {
                 Target::All => return Ok(healthy),
                 Target::Any => healthy.clone(),
                 Target::Host(place) => vec![placement::locate(stage, place)?.node],
-                Target::Copy(place) => {
+                Target::Replica(place) => {
                     let placement = placement::locate(stage, place)?;
                     placement.copies.into_iter().filter(|node| *node != placement.node).collect()
                 }

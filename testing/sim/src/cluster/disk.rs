@@ -38,7 +38,7 @@ pub enum Harm {
 #[derive(Clone, Default)]
 struct Image {
     logs: BTreeMap<ShardId, Log>,
-    notes: BTreeMap<String, Vec<u8>>,
+    metadata: BTreeMap<String, Vec<u8>>,
     stores: BTreeMap<ShardId, Store>,
 }
 
@@ -59,14 +59,14 @@ struct Store {
 
 enum Job {
     Shard(ShardId, LogJob),
-    Note(usize, String, Vec<u8>),
+    Metadata(usize, String, Vec<u8>),
 }
 
 #[derive(Default)]
 pub(crate) struct Platter {
     image: Image,
     backup: Image,
-    witness: BTreeMap<ShardId, FlushMark>,
+    rollback_guard: BTreeMap<ShardId, FlushMark>,
     /// For the checks: the highest entry of each shard that was ever flushed here, whatever became of it.
     pub(crate) ever_flushed: BTreeMap<ShardId, LogIndex>,
     waiting: Vec<Job>,
@@ -77,7 +77,7 @@ pub(crate) struct Platter {
     pub(crate) fails_reads: bool,
 }
 
-/// A completion, and the lane that asked for it if it is a note's.
+/// A completion, and the lane that asked for it if it is for node metadata.
 pub(crate) type Report = (usize, Completion);
 
 impl Platter {
@@ -94,7 +94,7 @@ impl Platter {
         let outcome = if self.is_full { no_room() } else { Outcome::Done };
         let report = |job: &Job| match job {
             Job::Shard(shard, _) => (0, Completion::Log(*shard, outcome.clone())),
-            Job::Note(lane, name, _) => (*lane, Completion::Metadata(name.clone(), outcome.clone())),
+            Job::Metadata(lane, name, _) => (*lane, Completion::Metadata(name.clone(), outcome.clone())),
         };
         let reports = self.flushing.iter().map(report).collect();
         if !self.is_full {
@@ -149,7 +149,7 @@ impl Platter {
     }
 
     pub(crate) fn reboot(&mut self) {
-        self.witness.clear();
+        self.rollback_guard.clear();
     }
 
     /// What opening the data folder does: page stores without a log are set aside, and never used again.
@@ -169,7 +169,7 @@ impl Platter {
             Harm::Wipe => self.image = Image::default(),
             Harm::Rewind => self.image = self.backup.clone(),
             Harm::TornLog => {
-                (self.image.logs, self.image.notes) = (self.backup.logs.clone(), self.backup.notes.clone())
+                (self.image.logs, self.image.metadata) = (self.backup.logs.clone(), self.backup.metadata.clone())
             }
             Harm::OldPages => self.image.stores = self.backup.stores.clone(),
             Harm::BrokenStore => {
@@ -199,7 +199,7 @@ impl Platter {
     fn apply(&mut self, job: Job) {
         let (shard, job) = match job {
             Job::Shard(shard, job) => (shard, job),
-            Job::Note(_, name, value) => return drop(self.image.notes.insert(name, value)),
+            Job::Metadata(_, name, value) => return drop(self.image.metadata.insert(name, value)),
         };
         let log = self.image.logs.entry(shard).or_default();
         match job {
@@ -208,13 +208,13 @@ impl Platter {
                 *highest = entries.last().map_or(LogIndex::NONE, |entry| entry.index).max(*highest);
                 log.append(entries);
                 log.state = Some(state);
-                self.witness.insert(shard, mark);
+                self.rollback_guard.insert(shard, mark);
             }
             LogJob::Trim(last) => while log.entries.pop_front_if(|entry| entry.index <= last).is_some() {},
             LogJob::Clear => log.entries.clear(),
             LogJob::Remove => {
                 log.state = None;
-                self.witness.remove(&shard);
+                self.rollback_guard.remove(&shard);
             }
         }
         if log.state.is_none() {
@@ -258,7 +258,7 @@ impl Store {
             return Err(damaged("the store can't be opened"));
         }
         for (key, run) in runs {
-            let page = loom_pages::fold(&[self.page(key)?, run]).expect("a copy submits only well-formed runs");
+            let page = loom_pages::fold(&[self.page(key)?, run]).expect("a replica submits only well-formed runs");
             if page.is_empty() {
                 self.pages.remove(*key);
             } else {
@@ -278,7 +278,7 @@ pub(crate) struct LaneDisk {
 
 impl Disk for LaneDisk {
     fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
-        let Platter { image, witness, .. } = &*self.platter.borrow();
+        let Platter { image, rollback_guard, .. } = &*self.platter.borrow();
         let record = |store: &Store| if store.is_broken { Some(Bytes::new()) } else { store.record.clone() };
         let own = image.logs.iter().filter(|(shard, _)| shard.lane().index(self.lanes) == self.lane);
         let saved = own.map(|(&shard, log)| SavedReplica {
@@ -286,7 +286,7 @@ impl Disk for LaneDisk {
             state: log.state.clone().unwrap_or_default(),
             entries: log.entries.front().zip(log.entries.back()).map(|(first, last)| first.index..=last.index),
             record: image.stores.get(&shard).and_then(record),
-            guarded_mark: witness.get(&shard).copied(),
+            guarded_mark: rollback_guard.get(&shard).copied(),
         });
         Ok(saved.collect())
     }
@@ -343,10 +343,10 @@ impl Disk for LaneDisk {
     }
 
     fn read_metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
-        Ok(self.platter.borrow().image.notes.get(name).cloned())
+        Ok(self.platter.borrow().image.metadata.get(name).cloned())
     }
 
     fn write_metadata(&self, name: &str, value: Vec<u8>) {
-        self.platter.borrow_mut().waiting.push(Job::Note(self.lane, name.to_owned(), value));
+        self.platter.borrow_mut().waiting.push(Job::Metadata(self.lane, name.to_owned(), value));
     }
 }

@@ -38,7 +38,7 @@ impl Cluster {
         }
     }
 
-    /// Like [`Self::kill`], but nobody is told, and the witness is lost.
+    /// Like [`Self::kill`], but nobody is told, and the rollback guard is lost.
     pub fn power_off(&mut self, node: usize) {
         trace!("n{node} loses power");
         self.machines[node].has_power = false;
@@ -169,7 +169,7 @@ impl Cluster {
 
     /// Delivers these packets now.
     pub fn release(&mut self, packets: Vec<Packet>) {
-        packets.into_iter().for_each(|packet| self.agenda.add(self.time(), Happening::Packet(packet)));
+        packets.into_iter().for_each(|packet| self.schedule.add(self.time(), Happening::Packet(packet)));
     }
 
     /// Undoes every fault but the loss of a machine or of data.

@@ -13,9 +13,9 @@ use super::{Cluster, Happening};
 use crate::dice::ms;
 use crate::trace::trace;
 
-/// How long a watchdog takes to suspect a handler, and to convict it.
+/// How long a watchdog takes to suspect a handler, and to find it poisoned.
 const SUSPECTED_AFTER: [Duration; 2] = [ms(250), ms(1250)];
-const CONVICTED_AFTER: Duration = ms(2000);
+const POISONED_AFTER: Duration = ms(2000);
 
 /// One run of a timer's or a follow-up's handler, which need not have committed.
 #[derive(Clone, Debug)]
@@ -123,7 +123,7 @@ impl Cluster {
         self.machines[node].conduct.get().is_old_build = is_old;
     }
 
-    /// Makes the node's next run of `method` hang, so that its watchdog convicts it. The empty name stands for any
+    /// Makes the node's next run of `method` hang, so that its watchdog finds it poisoned. The empty name stands for any
     /// timer or follow-up, and `None` for nothing.
     pub fn hang_once(&mut self, node: usize, method: Option<&'static str>) {
         self.machines[node].conduct.get().will_hang = method;
@@ -141,17 +141,17 @@ impl Cluster {
         // It is as good as dead, but its ports stay open.
         self.machines[node].has_power = false;
         self.kill(node);
-        let (now, life) = (self.time(), self.life(node));
+        let (now, generation) = (self.time(), self.generation(node));
         for wait in SUSPECTED_AFTER {
-            self.agenda.add(now + wait, Happening::Verdict(node, life, fingerprint, Verdict::Suspect));
+            self.schedule.add(now + wait, Happening::Quarantine(node, generation, fingerprint, Verdict::Suspect));
         }
-        self.agenda.add(now + CONVICTED_AFTER, Happening::Verdict(node, life, fingerprint, Verdict::Guilty));
+        self.schedule.add(now + POISONED_AFTER, Happening::Quarantine(node, generation, fingerprint, Verdict::Guilty));
         true
     }
 
     /// Keeps a node whose handler has hung from restarting itself.
     pub(crate) fn silence_watchdog(&mut self, node: usize) {
-        self.machines[node].life += 1;
+        self.machines[node].generation += 1;
     }
 
     pub(super) fn spread_verdict(&mut self, from: usize, fingerprint: u64, verdict: Verdict) {

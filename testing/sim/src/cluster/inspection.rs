@@ -1,4 +1,4 @@
-//! What only a simulator can know: the state of every copy at one instant.
+//! What only a simulator can know: the state of every replica at one instant.
 
 use std::collections::BTreeMap;
 
@@ -7,20 +7,20 @@ use loom_replica::{DiskError, RecoveryStatus, Replica, View};
 use loom_units::{LogIndex, ShardId, Term};
 
 use super::machine::Machine;
-use super::{Arrival, Cluster};
+use super::{Cluster, Notice};
 
 /// The engine's tables of unfinished business across shards.
 const UNFINISHED: [&[u8]; 3] = [b"!intents", b"!decisions", b"!arrivals"];
 
 /// How far a shard's latest leader has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Reign {
+pub(super) struct Leadership {
     node: usize,
     term: Term,
     committed: LogIndex,
 }
 
-/// Each running copy of one shard, with its node.
+/// Each running replica of one shard, with its node.
 type Group<'a> = Vec<(usize, &'a Replica, View)>;
 
 impl Cluster {
@@ -30,8 +30,8 @@ impl Cluster {
     }
 
     /// How often the node has been started.
-    pub(crate) fn life(&self, node: usize) -> u32 {
-        self.machines[node].life
+    pub(crate) fn generation(&self, node: usize) -> u32 {
+        self.machines[node].generation
     }
 
     /// The node that serves the shard, if any does.
@@ -48,11 +48,11 @@ impl Cluster {
         voters
     }
 
-    /// Whether the node has stopped counting as lost: every shard is served, and has a sound copy there or needs none.
+    /// Whether the node has stopped counting as lost: every shard is served, and has a sound replica there or needs none.
     pub fn has_caught_up(&self, node: usize) -> bool {
         let machine = &self.machines[node];
         let groups = self.groups();
-        self.reigns.keys().all(|shard| {
+        self.leaderships.keys().all(|shard| {
             let Some((group, (.., led))) = groups.get(shard).and_then(|group| Some((group, leader(group)?))) else {
                 return false;
             };
@@ -66,24 +66,28 @@ impl Cluster {
     /// Looks at the shards that a lane serves, after its turn. A lost commit shows here at once, while clients would
     /// see it only if the right machines then failed.
     pub(super) fn watch_commits(&mut self, node: usize, lane: usize) {
-        let copies = self.machines[node].process.iter().flat_map(|process| process.lanes[lane].lane.copies());
-        for (replica, term) in copies.filter_map(|replica| Some((replica, replica.serving_term()?))) {
-            let (shard, reign) = (replica.shard(), Reign { node, term, committed: replica.applied() });
-            let last = self.reigns.entry(shard).or_default();
-            if reign == *last || term < last.term {
+        let replicas = self.machines[node].process.iter().flat_map(|process| process.lanes[lane].lane.copies());
+        for (replica, term) in replicas.filter_map(|replica| Some((replica, replica.serving_term()?))) {
+            let (shard, leadership) = (replica.shard(), Leadership { node, term, committed: replica.applied() });
+            let last = self.leaderships.entry(shard).or_default();
+            if leadership == *last || term < last.term {
                 continue;
             }
-            let is_heir = if term == last.term { node == last.node } else { reign.committed > last.committed };
-            if !is_heir {
-                self.arrivals
-                    .push_back(Arrival::Broken("succession", format!("at {shard:?}, {reign:?} follows {last:?}")));
+            let is_successor =
+                if term == last.term { node == last.node } else { leadership.committed > last.committed };
+            if !is_successor {
+                self.notices
+                    .push_back(Notice::Broken("succession", format!("at {shard:?}, {leadership:?} follows {last:?}")));
             }
-            *last = reign;
-            let has_it = |machine: &&Machine| machine.disk.borrow().ever_flushed.get(&shard) >= Some(&reign.committed);
+            *last = leadership;
+            let has_it =
+                |machine: &&Machine| machine.disk.borrow().ever_flushed.get(&shard) >= Some(&leadership.committed);
             let disks = self.machines.iter().filter(has_it).count();
             if disks < replica.members().quorum().min(self.commit_disks) {
-                self.arrivals
-                    .push_back(Arrival::Broken("flushes", format!("at {shard:?}, {reign:?} rests on {disks} disks")));
+                self.notices.push_back(Notice::Broken(
+                    "flushes",
+                    format!("at {shard:?}, {leadership:?} rests on {disks} disks"),
+                ));
             }
         }
     }
@@ -97,15 +101,15 @@ impl Cluster {
                 return is_founded.then(|| format!("{shard:?} has no leader{}", views.concat()));
             };
             let is_running = |id| self.index_of(id).is_some_and(|node| self.is_up(node));
-            if let Some(copy) = led.replicas.iter().find(|copy| !copy.healthy && is_running(copy.node)) {
-                return Some(format!("{shard:?}, led by n{node}, has not repaired {copy:?}"));
+            if let Some(replica) = led.replicas.iter().find(|replica| !replica.healthy && is_running(replica.node)) {
+                return Some(format!("{shard:?}, led by n{node}, has not repaired {replica:?}"));
             }
             let left = UNFINISHED.iter().find(|key| replica.pages().read(key).is_ok_and(|page| !page.is_empty()))?;
             Some(format!("{shard:?}, led by n{node}, still has {}", left.escape_ascii()))
         })
     }
 
-    /// A page on which two copies differ though they have applied the same entries, if there is one.
+    /// A page on which two replicas differ though they have applied the same entries, if there is one.
     pub(crate) fn divergence(&self) -> Option<String> {
         self.groups().iter().find_map(|(shard, group)| {
             let (first, replica, led) = leader(group)?;
@@ -155,7 +159,7 @@ impl Committed for Store<'_> {
     }
 }
 
-/// The copy that serves in the highest term that any member has seen.
+/// The replica that serves in the highest term that any member has seen.
 fn leader<'a, 'b>(group: &'a Group<'b>) -> Option<&'a (usize, &'b Replica, View)> {
     let serving = group.iter().filter(|(_, replica, _)| replica.serving_term().is_some());
     let best = serving.max_by_key(|(.., view)| view.term)?;

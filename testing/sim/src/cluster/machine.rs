@@ -32,7 +32,7 @@ pub(crate) struct Machine {
     pub(crate) has_power: bool,
     pub(crate) conduct: SharedConduct,
     /// Counts its starts, so that what was meant for an earlier process is dropped.
-    pub(crate) life: u32,
+    pub(crate) generation: u32,
     pub(crate) process: Option<Process>,
 }
 
@@ -84,7 +84,7 @@ pub(crate) enum Effect {
 
 impl Machine {
     pub(crate) fn start(&mut self, time: Moment, application: &Arc<dyn Application>, nonce: u64) {
-        self.life += 1;
+        self.generation += 1;
         self.has_power = true;
         self.disk.borrow_mut().recover();
         self.settings.identity.nonce = nonce;

@@ -1,14 +1,14 @@
 //! The simulated machines, and all that lies between them. This is the lanes' driver, and decides nothing for them.
 
-mod agenda;
+mod connections;
 mod disk;
 mod faults;
 mod filters;
-mod front;
 mod handlers;
 mod inspection;
 mod machine;
 mod network;
+mod schedule;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,17 +18,17 @@ use loom_engine::{Application, Verdict};
 use loom_lane::{ConnectionId, Identity, LinkNews, NodeSettings, Tuning};
 use loom_units::{HashMap, Moment, NodeId, Random, ShardId, stable_hash};
 
-use self::agenda::Agenda;
+use self::connections::Connection;
+pub(crate) use self::connections::Notice;
 pub use self::disk::Harm;
 use self::disk::Report;
-pub(crate) use self::front::Arrival;
-use self::front::Connection;
 pub use self::handlers::UnaskedRun;
-use self::inspection::Reign;
+use self::inspection::Leadership;
 pub(crate) use self::machine::EPOCH_MS;
 use self::machine::{Effect, Input, Machine};
 use self::network::Network;
 pub use self::network::{Packet, Weather};
+use self::schedule::Schedule;
 use crate::dice::{Dice, micros, ms};
 
 pub(crate) const MAX_NODES: usize = 12;
@@ -39,15 +39,15 @@ const SEEDS: usize = 3;
 
 /// The machines, their disks and their network. Nodes are known by their index; the node at 0 is named `n0`.
 pub struct Cluster {
-    agenda: Agenda<Happening>,
+    schedule: Schedule<Happening>,
     machines: Vec<Machine>,
     network: Network,
     /// Every shard that was ever served.
-    reigns: HashMap<ShardId, Reign>,
+    leaderships: HashMap<ShardId, Leadership>,
     connections: HashMap<ConnectionId, Connection>,
     /// Numbers connections and operators' requests.
     last_number: u64,
-    arrivals: VecDeque<Arrival>,
+    notices: VecDeque<Notice>,
     application: Arc<dyn Application>,
     tuning: Tuning,
     /// How many of the first nodes every node is told of.
@@ -62,28 +62,28 @@ pub struct Cluster {
     pub(crate) packets: u64,
 }
 
-/// Each names its node, and that node's life if it ends with the process.
+/// Each names its node, and that node's generation if it ends with the process.
 enum Happening {
     Turn(usize, u32, usize),
     Input(usize, u32, usize, Input),
     News(usize, u32, LinkNews),
     Flushed(usize, u32),
     Fold(usize, u32),
-    Verdict(usize, u32, u64, Verdict),
+    Quarantine(usize, u32, u64, Verdict),
     Packet(Packet),
-    Arrival(Arrival),
+    Notice(Notice),
 }
 
 impl Cluster {
     pub(crate) fn new(application: Arc<dyn Application>, tuning: Tuning, latency: Duration, random: Random) -> Self {
         Self {
-            agenda: Agenda::new(),
+            schedule: Schedule::new(),
             machines: Vec::new(),
             network: Network { latency, ..Network::default() },
-            reigns: HashMap::default(),
+            leaderships: HashMap::default(),
             connections: HashMap::default(),
             last_number: 0,
-            arrivals: VecDeque::new(),
+            notices: VecDeque::new(),
             application,
             tuning,
             seeds: SEEDS,
@@ -119,7 +119,7 @@ impl Cluster {
             skew_ms: 0,
             has_power: true,
             conduct: Default::default(),
-            life: 0,
+            generation: 0,
             process: None,
         });
         self.start(node);
@@ -137,34 +137,38 @@ impl Cluster {
 
     /// The true time since the run began.
     pub fn time(&self) -> Moment {
-        self.agenda.now
+        self.schedule.now
     }
 
     /// Runs until something reaches the outside world, or else until `limit`.
-    pub(crate) fn next_arrival(&mut self, limit: Moment) -> Option<Arrival> {
-        while self.arrivals.is_empty() {
-            let happening = self.agenda.next(limit)?;
+    pub(crate) fn next_notice(&mut self, limit: Moment) -> Option<Notice> {
+        while self.notices.is_empty() {
+            let happening = self.schedule.next(limit)?;
             crate::trace::set_time(self.time());
             self.carry_out(happening);
         }
-        self.arrivals.pop_front()
+        self.notices.pop_front()
     }
 
     fn carry_out(&mut self, happening: Happening) {
-        let lives = |node: usize, life| self.machines[node].life == life && self.machines[node].process.is_some();
+        let is_current = |node: usize, generation| {
+            self.machines[node].generation == generation && self.machines[node].process.is_some()
+        };
         match happening {
-            Happening::Turn(node, life, lane) if lives(node, life) => self.turn(node, lane),
-            Happening::Input(node, life, lane, input) if lives(node, life) => self.post(node, lane, input),
-            Happening::News(node, life, news) if lives(node, life) => {
+            Happening::Turn(node, generation, lane) if is_current(node, generation) => self.turn(node, lane),
+            Happening::Input(node, generation, lane, input) if is_current(node, generation) => {
+                self.post(node, lane, input)
+            }
+            Happening::News(node, generation, news) if is_current(node, generation) => {
                 self.tell_lanes(node, || Input::Link(news.clone()))
             }
-            Happening::Flushed(node, life) if lives(node, life) => self.end_flush(node),
-            Happening::Fold(node, life) if lives(node, life) => self.fold(node),
-            Happening::Verdict(node, life, fingerprint, verdict) if self.life(node) == life => {
+            Happening::Flushed(node, generation) if is_current(node, generation) => self.end_flush(node),
+            Happening::Fold(node, generation) if is_current(node, generation) => self.fold(node),
+            Happening::Quarantine(node, generation, fingerprint, verdict) if self.generation(node) == generation => {
                 self.spread_verdict(node, fingerprint, verdict)
             }
             Happening::Packet(packet) => self.deliver(packet),
-            Happening::Arrival(arrival) => self.arrivals.push_back(arrival),
+            Happening::Notice(notice) => self.notices.push_back(notice),
             _ => {}
         }
     }
@@ -187,7 +191,7 @@ impl Cluster {
         let Some(core) = machine.process.as_mut().map(|process| &mut process.lanes[lane]) else { return };
         if at < core.wake_at {
             core.wake_at = at;
-            self.agenda.add(at, Happening::Turn(node, machine.life, lane));
+            self.schedule.add(at, Happening::Turn(node, machine.generation, lane));
         }
     }
 
@@ -207,7 +211,7 @@ impl Cluster {
         let mut effects = Vec::new();
         let sleep = core.turn(now, &mut effects);
         if core.spins > MAX_SPINS {
-            self.arrivals.push_back(Arrival::Broken("idle", format!("lane {lane} of n{node} never sleeps")));
+            self.notices.push_back(Notice::Broken("idle", format!("lane {lane} of n{node} never sleeps")));
         }
         if self.catch_hang(node) {
             return crate::trace::set_lane(None);
@@ -217,10 +221,10 @@ impl Cluster {
                 Effect::Packet(to, lane, bytes) => self.send_packet(node, to, lane, bytes),
                 Effect::Client(connection, message) => self.send_to_client(connection, message),
                 Effect::Close(connection) => self.disconnect(connection),
-                Effect::Operator(id, response) => self.arrivals.push_back(Arrival::Answer(id, response)),
+                Effect::Operator(id, response) => self.notices.push_back(Notice::Answer(id, response)),
                 Effect::LearnAddress(peer) => self.learn_address(node, peer),
                 Effect::Greet(address) => self.greet(node, address),
-                Effect::Halt(reason) => self.arrivals.push_back(Arrival::Broken("halt", format!("n{node}: {reason}"))),
+                Effect::Halt(reason) => self.notices.push_back(Notice::Broken("halt", format!("n{node}: {reason}"))),
             }
         }
         crate::trace::set_lane(None);
@@ -234,7 +238,7 @@ impl Cluster {
         let (Some(process), mut disk) = (&mut machine.process, machine.disk.borrow_mut()) else { return };
         if disk.begin_flush() {
             let takes = self.random.between(machine.flush_time / 2, machine.flush_time * 4);
-            self.agenda.add(now + takes, Happening::Flushed(node, machine.life));
+            self.schedule.add(now + takes, Happening::Flushed(node, machine.generation));
         }
         if disk.has_page_jobs() && !std::mem::replace(&mut process.is_folding, true) {
             let takes = if disk.is_full {
@@ -242,7 +246,7 @@ impl Cluster {
             } else {
                 self.random.between(machine.flush_time, machine.flush_time + ms(30))
             };
-            self.agenda.add(now + takes, Happening::Fold(node, machine.life));
+            self.schedule.add(now + takes, Happening::Fold(node, machine.generation));
         }
     }
 
@@ -250,7 +254,7 @@ impl Cluster {
         let machine = &self.machines[node];
         let reports = machine.disk.borrow_mut().end_flush();
         if machine.disk.borrow().is_full {
-            self.agenda.add(self.time() + DISK_RETRY_INTERVAL, Happening::Flushed(node, machine.life));
+            self.schedule.add(self.time() + DISK_RETRY_INTERVAL, Happening::Flushed(node, machine.generation));
         }
         reports.into_iter().for_each(|report| self.report(node, report));
         self.drive_disk(node);

@@ -7,7 +7,7 @@ use loom_units::{LaneKey, Moment, NodeId};
 
 use super::filters::Filters;
 use super::machine::Input;
-use super::{Arrival, Cluster, Happening, MAX_NODES};
+use super::{Cluster, Happening, MAX_NODES, Notice};
 use crate::dice::{Dice, micros, ms};
 
 /// A node's dials to a closed port are at least this far apart.
@@ -87,12 +87,12 @@ impl Cluster {
         let packet = Packet { from, to, lane, bytes };
         self.note_packet(&packet);
         if self.network.filters.apply(&packet, &mut self.network.recorded) {
-            self.arrivals.extend(self.network.held.is_empty().then_some(Arrival::Held));
+            self.notices.extend(self.network.held.is_empty().then_some(Notice::Held));
             return self.network.held.push(packet);
         }
         let now = self.time();
         if from == to {
-            return self.agenda.add(now, Happening::Packet(packet));
+            return self.schedule.add(now, Happening::Packet(packet));
         }
         if !self.machines[from].process.as_ref().is_some_and(|process| process.can_dial.contains(&self.machines[to].id))
         {
@@ -103,7 +103,7 @@ impl Cluster {
         route.last_arrival = route.last_arrival.max(now + self.random.between(latency, latency * 2));
         let mut arrival = route.last_arrival;
         if self.random.permille(weather.duplication) {
-            self.agenda.add(
+            self.schedule.add(
                 arrival + self.random.between(micros(100), weather.longest_delay),
                 Happening::Packet(packet.clone()),
             );
@@ -112,7 +112,7 @@ impl Cluster {
             arrival = arrival + self.random.between(micros(100), weather.longest_delay);
         }
         if !self.random.permille(weather.loss) {
-            self.agenda.add(arrival, Happening::Packet(packet));
+            self.schedule.add(arrival, Happening::Packet(packet));
         }
     }
 
@@ -172,7 +172,7 @@ impl Cluster {
     }
 
     fn news_later(&mut self, node: usize, wait: Duration, news: LinkNews) {
-        self.agenda.add(self.time() + wait, Happening::News(node, self.machines[node].life, news));
+        self.schedule.add(self.time() + wait, Happening::News(node, self.machines[node].generation, news));
     }
 
     fn can_talk(&self, one: usize, other: usize) -> bool {

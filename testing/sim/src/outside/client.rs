@@ -8,10 +8,10 @@ use loom_lane::ConnectionId;
 use loom_protocol::{Call, ClientMessage, ErrorCode, Outcome, Path, Reply};
 use loom_units::{Moment, Random};
 
-use super::{Exchange, Line, Request};
+use super::{Exchange, Request, Uplink};
 use crate::cluster::{Cluster, EPOCH_MS};
 use crate::dice::{Dice, ms};
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 
 /// "A running node answers every call within 5 s", and the way there and back.
 const ANSWER_LIMIT: Duration = ms(5010);
@@ -20,10 +20,10 @@ const REFUSALS_BEFORE_LEAVING: u32 = 3;
 
 pub(crate) struct Client {
     number: usize,
-    line: Line,
+    uplink: Uplink,
     /// For sending answered calls again, at another node.
-    spare: Line,
-    /// Each open call's place among the exchanges, and when its last copy was sent if that is unanswered.
+    spare: Uplink,
+    /// Each open call's place among the exchanges, and when it was last sent if that is unanswered.
     outbox: Outbox<(usize, Option<Moment>)>,
     /// All its exchanges, by `seq` from 1.
     places: Vec<usize>,
@@ -43,8 +43,8 @@ impl Client {
     pub(crate) fn new(number: usize, pinned: Option<usize>, mut random: Random) -> Self {
         Self {
             number,
-            line: Line { pinned, ..Line::default() },
-            spare: Line::default(),
+            uplink: Uplink { pinned, ..Uplink::default() },
+            spare: Uplink::default(),
             outbox: Outbox::default(),
             places: Vec::new(),
             sends_acks: pinned.is_none() && !random.one_in(3),
@@ -71,7 +71,7 @@ impl Client {
     }
 
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
-        [&self.line, &self.spare].iter().any(|line| line.connection == Some(connection))
+        [&self.uplink, &self.spare].iter().any(|uplink| uplink.connection == Some(connection))
     }
 
     pub(crate) fn submit(&mut self, request: Request, exchanges: &mut Vec<Exchange>) {
@@ -84,8 +84,8 @@ impl Client {
     /// Leaves its node for another, with whatever is in flight.
     pub(crate) fn wander(&mut self, cluster: &mut Cluster) {
         self.refusals = 0;
-        self.line.pinned = None;
-        self.line.hang_up(cluster);
+        self.uplink.pinned = None;
+        self.uplink.hang_up(cluster);
     }
 
     /// Sends an answered call once more, at any node: a recent one, or any.
@@ -107,10 +107,10 @@ impl Client {
             self.is_at_bound = false;
             return Ok(());
         }
-        if self.line.maintain(cluster, &mut self.random) {
+        if self.uplink.maintain(cluster, &mut self.random) {
             self.outbox.handle_new_connection();
         }
-        let (Some(connection), now) = (self.line.connection, cluster.time()) else { return Ok(()) };
+        let (Some(connection), now) = (self.uplink.connection, cluster.time()) else { return Ok(()) };
         while let Some(sending) = self.outbox.poll_send(now) {
             let exchange = &mut exchanges[sending.call.0];
             if sending.is_first {
@@ -154,7 +154,7 @@ impl Client {
                 self.is_at_bound = true;
                 self.times_at_bound += 1;
             }
-            let is_news = self.line.connection == Some(connection)
+            let is_news = self.uplink.connection == Some(connection)
                 && self.outbox.handle_retryable(now, seq, error.after_ms).is_some();
             self.refusals += u32::from(is_news);
             if self.refusals >= REFUSALS_BEFORE_LEAVING {

@@ -1,6 +1,6 @@
 //! Those who use the cluster, each as the protocol tells them to: clients, subscribers and an operator.
 
-mod archivist;
+mod backup_taker;
 mod client;
 mod operator;
 mod subscriber;
@@ -11,7 +11,7 @@ use loom_lane::ConnectionId;
 use loom_protocol::{Outcome, Output, Path, Payload};
 use loom_units::{Moment, Random};
 
-pub(crate) use self::archivist::{Archivist, Backup};
+pub(crate) use self::backup_taker::{Backup, BackupTaker};
 pub(crate) use self::client::Client;
 pub(crate) use self::operator::Operator;
 pub(crate) use self::subscriber::Subscriber;
@@ -67,14 +67,14 @@ pub struct Feed {
 
 /// A connection to some node, that is replaced when it goes silent.
 #[derive(Default)]
-struct Line {
+struct Uplink {
     connection: Option<ConnectionId>,
     silent_since: Option<Moment>,
     /// The node to use, for a script that cares.
     pinned: Option<usize>,
 }
 
-impl Line {
+impl Uplink {
     /// True if there is now a new connection.
     fn maintain(&mut self, cluster: &mut Cluster, random: &mut Random) -> bool {
         if let Some(connection) = self.connection {

@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::trace::trace;
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 
 #[derive(Default)]
 pub(crate) struct Operator {

@@ -6,10 +6,10 @@ use loom_lane::ConnectionId;
 use loom_protocol::{ClientMessage, ErrorCode, NodeMessage, Path};
 use loom_units::{Moment, Random};
 
-use super::{Feed, Line};
+use super::{Feed, Uplink};
 use crate::cluster::Cluster;
 use crate::dice::{Dice, ms};
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 
 /// "Nor does one that resumes within 10 s."
 const RETENTION: Duration = ms(10_000);
@@ -18,7 +18,7 @@ const RETRY_WAIT: Duration = ms(300);
 
 pub(crate) struct Subscriber {
     pub(crate) feed: Feed,
-    line: Line,
+    uplink: Uplink,
     is_congested: bool,
     retry_at: Moment,
     random: Random,
@@ -27,22 +27,22 @@ pub(crate) struct Subscriber {
 impl Subscriber {
     pub(crate) fn new(context: Path, random: Random) -> Self {
         let feed = Feed { context, outputs: Vec::new(), ends: Vec::new(), has_lapsed: false };
-        Self { feed, line: Line::default(), is_congested: false, retry_at: Moment(0), random }
+        Self { feed, uplink: Uplink::default(), is_congested: false, retry_at: Moment(0), random }
     }
 
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
-        self.line.connection == Some(connection)
+        self.uplink.connection == Some(connection)
     }
 
     pub(crate) fn poll(&mut self, cluster: &mut Cluster, is_restless: bool) {
         if is_restless && self.random.one_in(600) {
-            self.line.hang_up(cluster);
+            self.uplink.hang_up(cluster);
         }
         if self.feed.has_lapsed || cluster.time() < self.retry_at {
             return;
         }
-        let is_new = self.line.maintain(cluster, &mut self.random);
-        let Some(connection) = self.line.connection else { return };
+        let is_new = self.uplink.maintain(cluster, &mut self.random);
+        let Some(connection) = self.uplink.connection else { return };
         if is_new {
             self.is_congested = false;
             self.subscribe(cluster);
@@ -63,7 +63,7 @@ impl Subscriber {
             }
             NodeMessage::Gap { .. } => {
                 self.feed.has_lapsed = true;
-                self.line.hang_up(cluster);
+                self.uplink.hang_up(cluster);
                 now - self.feed.outputs.last().map_or(Moment(0), |(at, _)| *at) > RETENTION
             }
             NodeMessage::Ended { error, .. } => {
@@ -73,7 +73,7 @@ impl Subscriber {
             }
             NodeMessage::Error { .. } => {
                 self.retry_at = now + RETRY_WAIT;
-                self.line.hang_up(cluster);
+                self.uplink.hang_up(cluster);
                 true
             }
             NodeMessage::Hello { .. } | NodeMessage::Reply(_) => false,
@@ -82,7 +82,7 @@ impl Subscriber {
     }
 
     fn subscribe(&self, cluster: &mut Cluster) {
-        if let Some(connection) = self.line.connection {
+        if let Some(connection) = self.uplink.connection {
             let (context, from) = (self.feed.context.clone(), Some(self.next()));
             cluster.send(connection, ClientMessage::Subscribe { context, from, incarnation: Some(self.incarnation()) });
         }

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::{Exchange, Feed, Request, Workload};
 use crate::dice::Dice;
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 
 const CAMPS: u64 = 3;
 /// Where the riders start. Two wagons share a name, and so do three riders.
@@ -173,7 +173,7 @@ impl Workload for Caravan {
         for diary in &diaries {
             for id in &diary.received {
                 let to = addresses.get(id);
-                demand("letters", to.is_some_and(|to| diary.visited.contains(to)), || {
+                demand("follow_ups", to.is_some_and(|to| diary.visited.contains(to)), || {
                     format!("letter {id} for {to:?} went to a rider who has only been at {:?}", diary.visited)
                 })?;
             }
@@ -200,7 +200,7 @@ impl Workload for Caravan {
         }
         for letter in kept {
             let id = letter["args"]["letter"]["id"].as_u64();
-            let id = id.ok_or_else(|| Violation::new("letters", format!("{letter} is no letter")))?;
+            let id = id.ok_or_else(|| Violation::new("follow_ups", format!("{letter} is no letter")))?;
             ends.entry(id).or_default().push(End::Kept(letter["code"].as_str().unwrap_or_default()));
         }
 
@@ -209,27 +209,27 @@ impl Workload for Caravan {
             let mut last_places = BTreeMap::new();
             for (from, letter) in &diary.sent {
                 let (id, found) = (letter.id, ends.remove(&letter.id).unwrap_or_default());
-                demand("letters", found.len() == 1, || format!("{letter:?} came to {found:?}"))?;
+                demand("follow_ups", found.len() == 1, || format!("{letter:?} came to {found:?}"))?;
                 match found[0] {
                     // The others may have been retried by the operator, which puts them last.
                     End::Received { rider, place } if letter.fallback == Fallback::TakeBack => {
                         let last = last_places.insert((diary.visited[*from].path(), letter.to.path(), rider), place);
                         let is_right = last < Some(place) || (may_have_forgotten && *from + 1 < diary.visited.len());
-                        demand("letters", is_right, || format!("{letter:?} passed an earlier letter"))?;
+                        demand("follow_ups", is_right, || format!("{letter:?} passed an earlier letter"))?;
                     }
                     End::Received { .. } => {}
                     End::Returned(code) | End::Kept(code) => {
                         let is_right = code == "asleep" || (may_have_forgotten && code == "no_such_context");
-                        demand("letters", is_right, || format!("letter {id} was rejected with {code}"))?;
+                        demand("follow_ups", is_right, || format!("letter {id} was rejected with {code}"))?;
                     }
                 }
                 let is_kept = matches!(found[0], End::Kept(_));
-                demand("letters", !is_kept || letter.fallback != Fallback::TakeBack || may_have_forgotten, || {
+                demand("follow_ups", !is_kept || letter.fallback != Fallback::TakeBack || may_have_forgotten, || {
                     format!("{letter:?} was not returned to its sender")
                 })?;
             }
         }
-        demand("letters", ends.is_empty(), || format!("nobody sent {ends:?}"))
+        demand("follow_ups", ends.is_empty(), || format!("nobody sent {ends:?}"))
     }
 }
 
@@ -245,8 +245,8 @@ fn last_diaries(events: &[CaravanEvent], exchanges: &[Exchange]) -> Result<Vec<D
     let read = events.iter().zip(exchanges).rfind(|(event, _)| matches!(event, CaravanEvent::Diaries));
     match read.and_then(|(_, exchange)| exchange.ending.as_ref()) {
         Some((_, Outcome::Ok(_, result))) => {
-            result.to_value().map_err(|bad| Violation::new("letters", bad.to_string()))
+            result.to_value().map_err(|bad| Violation::new("follow_ups", bad.to_string()))
         }
-        ending => Err(Violation::new("letters", format!("reading the diaries gave {ending:?}"))),
+        ending => Err(Violation::new("follow_ups", format!("reading the diaries gave {ending:?}"))),
     }
 }

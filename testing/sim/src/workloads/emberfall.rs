@@ -9,7 +9,7 @@ use loom_units::Random;
 
 use super::{Exchange, Feed, Request, Workload};
 use crate::dice::Dice;
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 
 const REGIONS: u32 = 2;
 const ROOMS: u32 = 3;
@@ -19,7 +19,7 @@ const ITEM_KINDS: u32 = 2;
 /// Two regions of three rooms. Player `p` starts in room `p % 3` of region `p / 3 % 2`.
 pub struct Emberfall {
     /// Where each player was last known to be.
-    whereabouts: Vec<Room>,
+    locations: Vec<Room>,
     random: Random,
 }
 
@@ -32,12 +32,12 @@ impl Emberfall {
     }
 
     fn any_player(&mut self) -> (Name, Room) {
-        let player = self.random.index(self.whereabouts.len());
-        (Name::number(player as u32), self.whereabouts[player])
+        let player = self.random.index(self.locations.len());
+        (Name::number(player as u32), self.locations[player])
     }
 
     fn any_neighbour(&mut self, player: Name, room: Room) -> Name {
-        let present = (0..PLAYERS).filter(|&other| self.whereabouts[other as usize] == room).map(Name::number);
+        let present = (0..PLAYERS).filter(|&other| self.locations[other as usize] == room).map(Name::number);
         self.random.any(present.filter(|&other| other != player)).unwrap_or(player)
     }
 }
@@ -72,7 +72,7 @@ impl Workload for Emberfall {
 
     fn new(random: Random) -> Self {
         let first_room = |player: u32| Room::new(Name::number(player / ROOMS % REGIONS), Name::number(player % ROOMS));
-        Self { whereabouts: (0..PLAYERS).map(first_room).collect(), random }
+        Self { locations: (0..PLAYERS).map(first_room).collect(), random }
     }
 
     fn application() -> Arc<dyn Application> {
@@ -85,13 +85,13 @@ impl Workload for Emberfall {
 
     fn set_up(&mut self) -> Vec<Event> {
         let regions = (0..REGIONS).map(|region| Event::OpenRegion { region: Name::number(region), treasury: 10_000 });
-        let rooms = self.whereabouts[..(REGIONS * ROOMS) as usize].iter().map(|&room| Event::OpenRoom { room });
-        let players = (0..).zip(&self.whereabouts).map(|(player, &room)| spawn(room, Name::number(player)));
+        let rooms = self.locations[..(REGIONS * ROOMS) as usize].iter().map(|&room| Event::OpenRoom { room });
+        let players = (0..).zip(&self.locations).map(|(player, &room)| spawn(room, Name::number(player)));
         regions.chain(rooms).chain(players).collect()
     }
 
     fn watched(&mut self) -> Vec<Path> {
-        [0, 0, 1, 4].iter().map(|&player| path(&Event::Look { room: self.whereabouts[player] })).collect()
+        [0, 0, 1, 4].iter().map(|&player| path(&Event::Look { room: self.locations[player] })).collect()
     }
 
     fn draw(&mut self) -> Event {
@@ -136,7 +136,7 @@ impl Workload for Emberfall {
 
     fn learn(&mut self, event: &Event) {
         if let Event::Travel { player, to: room, .. } | Event::Spawn { player, room, .. } = *event
-            && let Some(known) = player.as_number().and_then(|player| self.whereabouts.get_mut(player as usize))
+            && let Some(known) = player.as_number().and_then(|player| self.locations.get_mut(player as usize))
         {
             *known = room;
         }

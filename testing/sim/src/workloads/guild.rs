@@ -11,7 +11,7 @@ use loom_units::Random;
 use serde_json::json;
 
 use super::{Exchange, Feed, Request, Workload};
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 
 const HEROES: u64 = 6;
 

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::{Exchange, Feed, Request, Workload};
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 
 const DOCKS: u64 = 4;
 const SHIPS: u64 = 6;
@@ -19,7 +19,7 @@ const SHIPS: u64 = 6;
 /// Four docks and six names for ships. Ships at different docks may share a name.
 pub struct Harbor {
     /// Where a ship of each name was last known to be.
-    whereabouts: [u64; SHIPS as usize],
+    locations: [u64; SHIPS as usize],
     random: Random,
 }
 
@@ -59,7 +59,7 @@ impl Workload for Harbor {
     type Event = HarborEvent;
 
     fn new(random: Random) -> Self {
-        Self { whereabouts: Default::default(), random }
+        Self { locations: Default::default(), random }
     }
 
     fn application() -> Arc<dyn Application> {
@@ -92,7 +92,7 @@ impl Workload for Harbor {
 
     fn draw(&mut self) -> HarborEvent {
         let (ship, elsewhere) = (self.random.below(SHIPS), self.random.below(DOCKS));
-        let at = self.whereabouts[ship as usize];
+        let at = self.locations[ship as usize];
         match self.random.below(100) {
             0 => HarborEvent::Demolish(elsewhere),
             1..8 => HarborEvent::Open(elsewhere),
@@ -107,7 +107,7 @@ impl Workload for Harbor {
         let ship = self.random.below(SHIPS);
         let path = match self.random.below(10) {
             0..5 => dock(self.random.below(DOCKS)),
-            5..7 => berth(ship, self.whereabouts[ship as usize]),
+            5..7 => berth(ship, self.locations[ship as usize]),
             _ => loom_test_apps::harbor::bucket_of(ship),
         };
         path.parse().expect("numbers are names")
@@ -115,7 +115,7 @@ impl Workload for Harbor {
 
     fn learn(&mut self, event: &HarborEvent) {
         if let HarborEvent::Launch(ship, at) | HarborEvent::Sail(ship, _, at) = *event {
-            self.whereabouts[ship as usize] = at;
+            self.locations[ship as usize] = at;
         }
     }
 

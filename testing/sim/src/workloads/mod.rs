@@ -23,14 +23,14 @@ pub use self::harbor::{Harbor, HarborEvent};
 pub use self::programs::{Compared, Method, Op, ProgramEvent, Programs, Target, compare_layouts};
 pub use crate::cluster::UnaskedRun;
 pub use crate::outside::{Exchange, Feed, Request};
-use crate::verdict::Violation;
+use crate::violation::Violation;
 
 /// An application, what to ask of it, and how to judge its answers.
 pub trait Workload {
     /// What a client may ask for.
     type Event: Clone;
 
-    /// Whether its follow-ups may end as dead letters. If so, the operator retries some during a storm.
+    /// Whether its follow-ups may end as dead letters. If so, the operator retries some amid the faults.
     const HAS_DEAD_LETTERS: bool = false;
 
     /// A workload that draws from `random`.

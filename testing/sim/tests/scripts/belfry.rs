@@ -263,8 +263,8 @@ pub(crate) fn town(shape: &Shape, contexts: &[&str]) -> Result<Town, Violation> 
 /// Sends an event through node 0, since an old build's gateway would not know it.
 pub(crate) fn call(town: &mut Town, to: &'static str, event: &'static str, args: Value) -> Result<Outcome, Violation> {
     let client = town.add_client(Some(0));
-    let ticket = town.submit(client, (to, event, args));
-    town.reply(ticket)
+    let handle = town.submit(client, (to, event, args));
+    town.reply(handle)
 }
 
 /// The result of an event that must commit.

@@ -35,8 +35,8 @@ fn stage() -> Result<Stage, Violation> {
 }
 
 fn act(stage: &mut Stage, event: CaravanEvent) -> Verdict {
-    let ticket = stage.send(event);
-    let outcome = stage.reply(ticket)?;
+    let handle = stage.send(event);
+    let outcome = stage.reply(handle)?;
     assert!(committed(&outcome), "{event:?} gave {outcome:?}");
     Ok(())
 }

@@ -10,13 +10,13 @@ use serde_json::json;
 use crate::stage::*;
 
 #[test]
-fn a_trial_that_plants_a_context_where_it_uprooted_it_leaves_its_state_alone() -> Verdict {
+fn a_dry_run_that_plants_a_context_where_it_uprooted_it_leaves_its_state_alone() -> Verdict {
     let mut grove = Simulation::<Grove>::found(&Shape::of(7), 1)?;
     let (owner, moved) = (path("/branch:a"), path("/branch:a/branch:c"));
     grove.place(&owner, FIRST)?;
     grove.place(&moved, SECOND)?;
     grove.call(GroveEvent::Run(moved.clone(), vec![Step::Mix(1)]))?;
-    // The first attempt runs out of time, and a trial follows.
+    // The first attempt runs out of time, and a dry run follows.
     hold_all!(grove, Message::Branch(_));
     let transplant = grove.send(GroveEvent::Transplant { from: owner.clone(), branch: "c".into(), to: owner });
     grove.run_for(ms(150))?;
@@ -138,7 +138,7 @@ fn half_found(stage: &mut Stage) -> Result<(usize, usize), Violation> {
 }
 
 #[test]
-fn a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies() -> Verdict {
+fn a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_replicas() -> Verdict {
     let mut stage = stage()?;
     let (founder, _) = half_found(&mut stage)?;
     stage.destroy(founder);
@@ -147,7 +147,7 @@ fn a_shard_whose_founder_is_lost_in_mid_founding_leaves_no_copies() -> Verdict {
 }
 
 #[test]
-fn a_shard_whose_founder_gives_up_leaves_no_copies() -> Verdict {
+fn a_shard_whose_founder_gives_up_leaves_no_replicas() -> Verdict {
     let mut stage = stage()?;
     let (_, member) = half_found(&mut stage)?;
     stage.destroy(member);
@@ -203,7 +203,7 @@ fn a_machine_that_joins_and_is_destroyed_in_a_blackout_at_once_can_be_declared_l
 }
 
 #[test]
-fn the_only_copy_of_a_shard_serves_again_after_a_failed_read() -> Verdict {
+fn the_only_replica_of_a_shard_serves_again_after_a_failed_read() -> Verdict {
     let mut grove = Simulation::<Grove>::found(&Shape { tolerate: 0, ..Shape::of(5) }, 1)?;
     (0..5).for_each(|node| grove.cluster.fail_reads(node, true));
     let client = grove.add_client(None);
@@ -216,7 +216,7 @@ fn the_only_copy_of_a_shard_serves_again_after_a_failed_read() -> Verdict {
 }
 
 #[test]
-fn rot_on_one_of_the_last_three_copies_is_found_only_once_the_others_are_back() -> Verdict {
+fn rot_on_one_of_the_last_three_replicas_is_found_only_once_the_others_are_back() -> Verdict {
     let mut shape = Shape::of(5);
     (shape.tuning.copies.checkpoint_age, shape.tuning.copies.scrub_rest) = (ms(1000), ms(1000));
     shape.tuning.retry_window = ms(15_000);

@@ -82,7 +82,7 @@ fn a_move_there_and_back_is_not_undone_by_its_old_messages() -> Verdict {
 }
 
 #[test]
-fn a_shard_is_found_after_every_one_of_its_copies_was_replaced() -> Verdict {
+fn a_shard_is_found_after_every_one_of_its_replicas_was_replaced() -> Verdict {
     let mut stage = stage_in(&Shape::of(11))?;
     let shard = stage.shard_of(look(0))?;
     let old = stage.cluster.voters(shard);

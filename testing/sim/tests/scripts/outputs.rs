@@ -53,8 +53,8 @@ fn raise() -> Step {
 }
 
 fn commit(grove: &mut Stage, event: GroveEvent) -> Verdict {
-    let ticket = grove.send(event);
-    assert!(committed(&grove.reply(ticket)?));
+    let handle = grove.send(event);
+    assert!(committed(&grove.reply(handle)?));
     Ok(())
 }
 

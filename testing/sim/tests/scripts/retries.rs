@@ -47,7 +47,7 @@ fn a_pipelined_event_does_not_pass_one_that_waits_and_is_then_moved_away() -> Ve
     let behind = [walk(0, 0), walk(0, 1), look(0)].map(|event| stage.submit(client, event));
     stage.await_held()?;
     stage.place(&room_path(0), SPARE)?;
-    assert!(behind.iter().all(|&ticket| stage.outcome(ticket).is_none()));
+    assert!(behind.iter().all(|&handle| stage.outcome(handle).is_none()));
     stage.release_all();
     assert!(!committed(&stage.reply(behind[0])?));
     assert!(committed(&stage.reply(behind[1])?));
@@ -113,9 +113,9 @@ fn a_call_that_outwaits_the_window_is_expired_and_never_applied_later() -> Verdi
     let client = stage.add_client(Some(GATEWAY));
     let late = stage.submit(client, Event::Despawn { room: room(0), player: name(0) });
     stage.run_for(ms(2500))?;
-    let copies = stage.cluster.stop_holding();
+    let duplicates = stage.cluster.stop_holding();
     assert!(matches!(stage.reply(late)?, Outcome::Error(error) if error.code == ErrorCode::Expired));
-    stage.cluster.release(copies);
+    stage.cluster.release(duplicates);
     stage.run_for(ms(100))?;
     assert!(committed(&stage.call(walk(0, 0))?));
     stage.call(Event::Audit { on: Scope::World })?;

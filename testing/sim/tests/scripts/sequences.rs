@@ -1,7 +1,7 @@
 //! Events that make one call to another shard after another, while other events and faults get in their way.
 
 use loom_sim::workloads::{Method, Op, ProgramEvent, Programs, Target};
-use loom_sim::{Shape, Simulation, Ticket, Violation};
+use loom_sim::{EventHandle, Shape, Simulation, Violation};
 
 use crate::stage::*;
 
@@ -37,7 +37,7 @@ fn sequence(calls: u32) -> Vec<Op> {
 }
 
 /// Changes the contexts' values every 2 ms, until the event has committed. It is a failure if that takes 10 s.
-fn disturb(stage: &mut Simulation<Programs>, contexts: &[&str], event: Ticket) -> Verdict {
+fn disturb(stage: &mut Simulation<Programs>, contexts: &[&str], event: EventHandle) -> Verdict {
     let clients: Vec<_> = contexts.iter().map(|_| stage.add_client(Some(GATEWAY))).collect();
     for _ in 0..5000 {
         for (&client, context) in clients.iter().zip(contexts) {

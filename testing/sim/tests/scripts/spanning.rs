@@ -39,7 +39,7 @@ fn a_decision_and_its_intent_survive_checkpoints_and_a_blackout() -> Verdict {
     hold_all!(stage, Message::Resolve(_));
     let journey = stage.send(travel(0, 0, 1));
     stage.reply(journey)?;
-    // Enough other writes for every copy to checkpoint, and to trim both records from its log.
+    // Enough other writes for every replica to checkpoint, and to trim both records from its log.
     for _ in 0..40 {
         stage.call(walk(6, 0))?;
         stage.call(walk(7, 1))?;
@@ -174,7 +174,7 @@ fn an_event_that_waits_for_a_silent_shard_holds_nobody_else_up() -> Verdict {
         stage.run_for(ms(300))?;
         assert!(stage.outcome(bystander).is_some());
     }
-    assert!(stuck.iter().all(|&ticket| stage.outcome(ticket).is_none()));
+    assert!(stuck.iter().all(|&handle| stage.outcome(handle).is_none()));
     stage.finish()
 }
 

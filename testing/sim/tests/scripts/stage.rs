@@ -6,7 +6,7 @@ use emberfall_check::{Event, Name, Room, Scope};
 pub(crate) use loom_engine::Message;
 use loom_protocol::{Outcome, Path, Stamp};
 use loom_sim::workloads::{Emberfall, Workload};
-use loom_sim::{Packet, Shape, Simulation, Ticket, Violation};
+use loom_sim::{EventHandle, Packet, Shape, Simulation, Violation};
 
 pub(crate) type Stage = Simulation<Emberfall>;
 pub(crate) type Verdict = Result<(), Violation>;
@@ -122,21 +122,21 @@ pub(crate) fn committed(outcome: &Outcome) -> bool {
 
 pub(crate) trait Script<W: Workload> {
     /// Sends an event from a new client, through a node that no script harms.
-    fn send(&mut self, event: W::Event) -> Ticket;
-    fn reply(&mut self, ticket: Ticket) -> Result<Outcome, Violation>;
+    fn send(&mut self, event: W::Event) -> EventHandle;
+    fn reply(&mut self, handle: EventHandle) -> Result<Outcome, Violation>;
     fn await_held(&mut self) -> Verdict;
     fn release_all(&mut self);
 }
 
 impl<W: Workload> Script<W> for Simulation<W> {
-    fn send(&mut self, event: W::Event) -> Ticket {
+    fn send(&mut self, event: W::Event) -> EventHandle {
         let client = self.add_client(Some(GATEWAY));
         self.submit(client, event)
     }
 
-    fn reply(&mut self, ticket: Ticket) -> Result<Outcome, Violation> {
-        self.run_until("a reply", |this| this.outcome(ticket).is_some())?;
-        Ok(self.outcome(ticket).unwrap().clone())
+    fn reply(&mut self, handle: EventHandle) -> Result<Outcome, Violation> {
+        self.run_until("a reply", |this| this.outcome(handle).is_some())?;
+        Ok(self.outcome(handle).unwrap().clone())
     }
 
     fn await_held(&mut self) -> Verdict {

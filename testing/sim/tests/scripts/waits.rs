@@ -31,16 +31,16 @@ fn queued_calls_of_one_client_to_different_homes_are_not_bounced() -> Verdict {
     stage.cluster.hold_if_any(|packet| carries!(packet, Message::Response(_, Response::Bounced)));
     // They all come in one turn when the node wakes, which is more than it runs on arrival.
     stage.cluster.set_paused(FIRST, true);
-    let mut tickets = Vec::new();
+    let mut handles = Vec::new();
     for _ in 0..8 {
         let client = stage.add_client(Some(GATEWAY));
         let events = [walk(0, 0), walk(6, 0), Event::Ledger { room: room(0) }].into_iter().cycle().take(200);
-        tickets.extend(events.map(|event| stage.submit(client, event)));
+        handles.extend(events.map(|event| stage.submit(client, event)));
     }
     stage.run_for(ms(80))?;
     stage.cluster.set_paused(FIRST, false);
     stage.run_for(ms(200))?;
-    assert!(tickets.iter().all(|&ticket| stage.outcome(ticket).is_some_and(committed)));
+    assert!(handles.iter().all(|&handle| stage.outcome(handle).is_some_and(committed)));
     assert!(stage.cluster.stop_holding().is_empty());
     stage.finish()
 }
@@ -153,8 +153,8 @@ fn a_call_that_has_waited_elsewhere_passes_younger_ones_in_a_queue() -> Verdict 
     stage.run_for(ms(5))?;
     stage.cluster.set_paused(FIRST, false);
     stage.run_for(ms(200))?;
-    let stamp_of = |ticket| stamp(stage.outcome(ticket).unwrap());
-    let passed = younger.iter().filter(|&&ticket| stamp_of(ticket) > stamp_of(delayed)).count();
+    let stamp_of = |handle| stamp(stage.outcome(handle).unwrap());
+    let passed = younger.iter().filter(|&&handle| stamp_of(handle) > stamp_of(delayed)).count();
     assert!(passed > 1000, "{passed}");
     stage.finish()
 }
@@ -192,7 +192,7 @@ fn stale_routes_through_a_machine_that_dies_cost_its_bystanders_little() -> Verd
             }
         }
         stage.run_for(ms(350))?;
-        bystanders.retain(|(_, ticket, _)| stage.outcome(*ticket).is_none());
+        bystanders.retain(|(_, handle, _)| stage.outcome(*handle).is_none());
         assert!(bystanders.is_empty(), "seed {seed}: n{victim} died, with the rooms at {hosts:?}: {bystanders:?}");
         stage.cluster.start(victim);
         stage.finish()?;

@@ -1,4 +1,4 @@
-//! Runs one of the trial applications. `LOOM_TEST_APP` says which, so that a restart can stand for a new build.
+//! Runs one of the test applications. `LOOM_TEST_APP` says which, so that a restart can stand for a new build.
 
 use std::process::ExitCode;
 

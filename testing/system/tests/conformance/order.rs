@@ -48,7 +48,7 @@ fn pipelined_events_keep_their_order_through_moves() {
 fn calls_sent_again_on_a_new_connection_keep_their_order() {
     let mut region = Region::spread(shared());
     let (calls, results) = journey(&mut region, 10);
-    // The first connection stays open, so its copies race with the second's.
+    // The first connection stays open, so its calls race with the second's.
     region.socket.send(&json!(calls));
     assert_results(&Socket::open(&shared().address(4)).settle_all(&calls), &results);
 }

@@ -1,4 +1,4 @@
-//! "Retry": an event takes effect once, and every copy of its call gets the same outcome.
+//! "Retry": an event takes effect once, and every duplicate of its call gets the same outcome.
 
 use loom_local::{LocalCluster, Options};
 use serde_json::{Value, json};
@@ -57,7 +57,7 @@ fn a_retry_gets_the_original_outcome_whatever_crashed() {
 }
 
 #[test]
-fn copies_that_race_at_every_node_take_effect_once() {
+fn duplicates_that_race_at_every_node_take_effect_once() {
     let mut region = Region::spread(shared());
     let mut sockets: Vec<_> = shared().addresses().iter().map(|address| Socket::open(address)).collect();
     for round in 1..=20 {

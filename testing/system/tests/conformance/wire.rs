@@ -77,7 +77,7 @@ pub(crate) fn is_retryable(reply: &Value) -> bool {
     reply["error"]["retry"] == true
 }
 
-/// A reply without the fields that may differ between its copies.
+/// A reply without the fields that may differ between duplicates of its call.
 pub(crate) fn outcome(reply: &Value) -> Value {
     assert!(reply["stamp"].is_string(), "{reply}");
     json!([reply["stamp"], reply["ok"], reply["rejected"]])

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use loom_protocol::Role;
 use serde_json::{Value, json};
 
-use crate::support::{Socket, Trial, code, connect, eventually, exchange};
+use crate::support::{Fixture, Socket, code, connect, eventually, exchange};
 
 const PLAYER_RATE: f64 = 50.0;
 const ADDRESS_RATE: f64 = 100.0;
@@ -19,11 +19,11 @@ const ANSWER_BYTES: f64 = 512.0;
 const HANDSHAKE: f64 = 10.0;
 const MEMORY: &str = "process_resident_memory_bytes";
 
-fn launch(trial: &Trial, attack: &str, source: &str, token: Option<&str>) -> Child {
+fn launch(fixture: &Fixture, attack: &str, source: &str, token: Option<&str>) -> Child {
     let mut command = Command::new(env!("CARGO_BIN_EXE_hostile"));
-    command.args(["--nodes", &trial.cluster.address(0), "--source", source, "--attacks", attack]);
+    command.args(["--nodes", &fixture.cluster.address(0), "--source", source, "--attacks", attack]);
     command.args(["--event", "whoami", "--sockets", "8", "--seconds", "2"]);
-    command.arg("--ca").arg(loom_keys::authority_certificate(trial.keys().folder.path()));
+    command.arg("--ca").arg(loom_keys::authority_certificate(fixture.keys().folder.path()));
     command.args(token.iter().flat_map(|token| ["--token", token]));
     command.stdout(Stdio::piped()).spawn().unwrap()
 }
@@ -31,14 +31,16 @@ fn launch(trial: &Trial, attack: &str, source: &str, token: Option<&str>) -> Chi
 /// The attackers get no more than their rates and take little memory, and a server that shares the stranger's address
 /// is never refused.
 fn withstands(attack: &str) {
-    let trial = Trial::secure(1, &[&format!("--player-rate={PLAYER_RATE}"), &format!("--address-rate={ADDRESS_RATE}")]);
-    let mut bystander = trial.socket(0, "bystander");
+    let fixture =
+        Fixture::secure(1, &[&format!("--player-rate={PLAYER_RATE}"), &format!("--address-rate={ADDRESS_RATE}")]);
+    let mut bystander = fixture.socket(0, "bystander");
     for _ in 0..20 {
         bystander.call("shout", json!({"bytes": 10}));
     }
-    let (memory, start) = (trial.metric(MEMORY), Instant::now());
-    let token = trial.keys().token("mallory", Role::Player);
-    let mut attackers = [launch(&trial, attack, "127.0.0.2", Some(&token)), launch(&trial, attack, "127.0.0.1", None)];
+    let (memory, start) = (fixture.metric(MEMORY), Instant::now());
+    let token = fixture.keys().token("mallory", Role::Player);
+    let mut attackers =
+        [launch(&fixture, attack, "127.0.0.2", Some(&token)), launch(&fixture, attack, "127.0.0.1", None)];
     for total in 1.. {
         let call = bystander.prepare("/", "count", json!({}));
         bystander.send(&call);
@@ -60,8 +62,9 @@ fn withstands(attack: &str) {
         let buffered = figure("opened") * f64::from(8 << 20);
         assert!(figure("bytes_sent") < rate * seconds * 4096.0 + buffered, "{tally}");
     }
-    assert!(trial.metric(MEMORY) - memory < 150e6);
-    let was_stopped = trial.metric("loom_clients_throttled_total") + trial.metric("loom_clients_evicted_total") > 0.0;
+    assert!(fixture.metric(MEMORY) - memory < 150e6);
+    let was_stopped =
+        fixture.metric("loom_clients_throttled_total") + fixture.metric("loom_clients_evicted_total") > 0.0;
     assert!(was_stopped || ["http-calls", "handshakes"].contains(&attack), "the attack reached no limit");
 }
 
@@ -102,9 +105,9 @@ fn read_to_end(socket: &mut Socket) -> (usize, Value) {
 
 #[test]
 fn a_player_that_stays_over_its_rate_is_told_so_and_gains_nothing_by_connecting_again() {
-    let trial = Trial::secure_with_cores(1, 2, &["--player-rate=20"]);
+    let fixture = Fixture::secure_with_cores(1, 2, &["--player-rate=20"]);
     let start = Instant::now();
-    let mut sockets = [trial.player("greedy"), trial.player("greedy")];
+    let mut sockets = [fixture.player("greedy"), fixture.player("greedy")];
     for socket in &mut sockets {
         socket.send(&pings(2000));
     }
@@ -119,9 +122,9 @@ fn a_player_that_stays_over_its_rate_is_told_so_and_gains_nothing_by_connecting_
     assert!((answered as f64) < 20.0 * (11.0 + start.elapsed().as_secs_f64()), "both lanes share one rate");
 
     drop(sockets);
-    let (token, mut again) = (trial.keys().token("greedy", Role::Player), None);
+    let (token, mut again) = (fixture.keys().token("greedy", Role::Player), None);
     eventually("a new connection", || {
-        again = trial.try_socket(0, Some(&token)).ok();
+        again = fixture.try_socket(0, Some(&token)).ok();
         again.is_some()
     });
     let mut again = again.unwrap();
@@ -137,11 +140,11 @@ fn a_player_that_stays_over_its_rate_is_told_so_and_gains_nothing_by_connecting_
 
 #[test]
 fn honest_players_behind_one_address_and_servers_never_wait_for_a_rate() {
-    let trial = Trial::secure(1, &["--address-rate=20"]);
+    let fixture = Fixture::secure(1, &["--address-rate=20"]);
     // Together they open far more connections than their address could, and each has a failover's burst.
     for name in 0..60 {
-        let token = trial.keys().token(&format!("player{name}"), Role::Player);
-        let mut player = trial.try_socket(0, (name % 2 == 0).then_some(&token)).unwrap();
+        let token = fixture.keys().token(&format!("player{name}"), Role::Player);
+        let mut player = fixture.try_socket(0, (name % 2 == 0).then_some(&token)).unwrap();
         player.send(&json!({"op": "auth", "token": token}));
         player.call("whoami", json!({}));
         let calls: Vec<_> = (0..200).map(|_| player.prepare("/", "whoami", json!({}))).collect();
@@ -150,24 +153,24 @@ fn honest_players_behind_one_address_and_servers_never_wait_for_a_rate() {
             assert_eq!(code(&player.next().unwrap()), "no error");
         }
     }
-    let mut server = trial.socket(0, "server");
+    let mut server = fixture.socket(0, "server");
     server.send(&pings(20_000));
     for _ in 0..20_000 {
         assert_eq!(server.next().unwrap()["op"], "hello");
     }
-    eventually("new figures", || trial.metric("loom_websockets") == 1.0);
-    assert_eq!(trial.metric("loom_clients_throttled_total"), 0.0);
+    eventually("new metrics", || fixture.metric("loom_websockets") == 1.0);
+    assert_eq!(fixture.metric("loom_clients_throttled_total"), 0.0);
 }
 
 #[test]
 fn a_token_is_read_at_once_though_a_stranger_has_used_up_the_rate_of_its_address() {
-    let trial = Trial::secure(1, &["--address-rate=5"]);
-    let (mut honest, mut stranger) = (trial.try_socket(0, None).unwrap(), trial.try_socket(0, None).unwrap());
+    let fixture = Fixture::secure(1, &["--address-rate=5"]);
+    let (mut honest, mut stranger) = (fixture.try_socket(0, None).unwrap(), fixture.try_socket(0, None).unwrap());
     stranger.send(&pings(3000));
     for _ in 0..20 {
         stranger.next();
     }
-    honest.send(&json!({"op": "auth", "token": trial.keys().token("honest", Role::Player)}));
+    honest.send(&json!({"op": "auth", "token": fixture.keys().token("honest", Role::Player)}));
     honest.send(&pings(1000));
     for _ in 0..1000 {
         assert_eq!(honest.next().unwrap()["op"], "hello");
@@ -177,8 +180,8 @@ fn a_token_is_read_at_once_though_a_stranger_has_used_up_the_rate_of_its_address
 #[test]
 fn a_large_frame_is_served_over_many_turns_and_each_repeat_in_it_is_answered() {
     const REPEATS: usize = 30_000;
-    let trial = Trial::insecure(1);
-    let mut socket = trial.socket(0, "c");
+    let fixture = Fixture::insecure(1);
+    let mut socket = fixture.socket(0, "c");
     socket.count();
     let call = socket.prepare("/", "count", json!({}));
     socket.send(&vec![call; REPEATS].into());
@@ -196,22 +199,22 @@ fn a_large_frame_is_served_over_many_turns_and_each_repeat_in_it_is_answered() {
 
 #[test]
 fn repeats_of_a_call_with_a_large_result_take_no_more_than_their_callers_memory() {
-    let trial = Trial::secure(1, &["--player-mib=8", "--server-mib=8"]);
-    let memory = trial.metric(MEMORY);
-    for mut socket in [trial.player("greedy"), trial.socket(0, "greedy")] {
+    let fixture = Fixture::secure(1, &["--player-mib=8", "--server-mib=8"]);
+    let memory = fixture.metric(MEMORY);
+    for mut socket in [fixture.player("greedy"), fixture.socket(0, "greedy")] {
         let call = socket.prepare("/", "answer", json!({"bytes": 1_000_000}));
         socket.send(&vec![call; 500].into());
         let (count, _) = read_to_end(&mut socket);
         assert!(count < 300, "{count}");
     }
-    assert!(trial.metric(MEMORY) - memory < 150e6);
-    assert_eq!(trial.player("bystander").count(), 1);
+    assert!(fixture.metric(MEMORY) - memory < 150e6);
+    assert_eq!(fixture.player("bystander").count(), 1);
 }
 
 #[test]
 fn what_the_gateway_keeps_for_client_names_counts_against_their_subject() {
-    let trial = Trial::secure(1, &["--player-mib=1", "--player-calls=1", "--player-rate=0"]);
-    let mut socket = trial.player("many");
+    let fixture = Fixture::secure(1, &["--player-mib=1", "--player-calls=1", "--player-rate=0"]);
+    let mut socket = fixture.player("many");
     let call = socket.prepare("/", "whoami", json!({}));
     let named = |name: usize| {
         let mut call = call.clone();
@@ -225,14 +228,14 @@ fn what_the_gateway_keeps_for_client_names_counts_against_their_subject() {
 
 #[test]
 fn unfinished_messages_count_against_their_address_over_all_lanes() {
-    let trial = Trial::secure_with_cores(1, 2, &["--address-mib=1"]);
-    let mut modest = trial.try_socket(0, None).unwrap();
-    let mut strangers: Vec<_> = (0..24).map(|_| trial.try_socket(0, None).unwrap()).collect();
+    let fixture = Fixture::secure_with_cores(1, 2, &["--address-mib=1"]);
+    let mut modest = fixture.try_socket(0, None).unwrap();
+    let mut strangers: Vec<_> = (0..24).map(|_| fixture.try_socket(0, None).unwrap()).collect();
     for stranger in &mut strangers {
         let start_of_frame = [&[0x81, 0xfe, 0xff, 0xff, 0, 0, 0, 0][..], &[b' '; 60_000]].concat();
         stranger.raw.get_mut().write_all(&start_of_frame).unwrap();
     }
-    modest.send(&json!({"op": "auth", "token": trial.keys().token("modest", Role::Player)}));
+    modest.send(&json!({"op": "auth", "token": fixture.keys().token("modest", Role::Player)}));
     assert_eq!(modest.count(), 1);
     // The others are closed later, for want of a token.
     assert!(strangers.iter_mut().rev().any(|stranger| code(&stranger.next().unwrap()) == "overloaded"));
@@ -240,18 +243,18 @@ fn unfinished_messages_count_against_their_address_over_all_lanes() {
 
 #[test]
 fn old_outputs_count_against_the_rate_and_live_ones_do_not() {
-    let trial = Trial::secure(1, &["--player-rate=10"]);
-    let (mut live, mut shouter) = (trial.player("live"), trial.socket(0, "shouter"));
+    let fixture = Fixture::secure(1, &["--player-rate=10"]);
+    let (mut live, mut shouter) = (fixture.player("live"), fixture.socket(0, "shouter"));
     live.subscribe("/");
     for n in 1..=60 {
         shouter.call("shout", json!({"bytes": 16_000}));
         assert_eq!(live.next().unwrap()["n"], n);
     }
     let call = json!({"to": "/", "event": "whoami"}).to_string();
-    let status = |name| trial.http("POST /v1/call", Some(&trial.keys().token(name, Role::Player)), &call).status;
+    let status = |name| fixture.http("POST /v1/call", Some(&fixture.keys().token(name, Role::Player)), &call).status;
     assert_eq!(status("live"), 200);
 
-    let mut late = trial.player("late");
+    let mut late = fixture.player("late");
     late.send(&json!({"op": "subscribe", "context": "/", "from": 1}));
     assert_eq!(std::iter::from_fn(|| late.next()).nth(60).unwrap()["n"], 60);
     assert_eq!(status("late"), 429);
@@ -260,11 +263,11 @@ fn old_outputs_count_against_the_rate_and_live_ones_do_not() {
 #[test]
 fn strangers_get_no_more_handshakes_at_the_peer_port_than_their_rate() {
     const HANDSHAKES: u32 = 120;
-    let trial = Trial::secure(1, &["--address-rate=100"]);
+    let fixture = Fixture::secure(1, &["--address-rate=100"]);
     let start = Instant::now();
     for _ in 0..HANDSHAKES {
-        exchange(connect(&trial.cluster.peer_address(0), None), b"this is not TLS");
+        exchange(connect(&fixture.cluster.peer_address(0), None), b"this is not TLS");
     }
     assert!(f64::from(HANDSHAKES) * HANDSHAKE < 100.0 * (11.0 + start.elapsed().as_secs_f64()));
-    assert_eq!(trial.player("bystander").count(), 1);
+    assert_eq!(fixture.player("bystander").count(), 1);
 }

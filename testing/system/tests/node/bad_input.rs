@@ -5,12 +5,12 @@ use std::io::Write;
 use serde_json::json;
 use tungstenite::Message;
 
-use crate::support::{Trial, code, connect, exchange, garbage};
+use crate::support::{Fixture, code, connect, exchange, garbage};
 
 #[test]
 fn bad_calls_are_answered_by_their_ids_and_spoil_no_neighbour() {
-    let trial = Trial::insecure(1);
-    let mut socket = trial.socket(0, "c");
+    let fixture = Fixture::insecure(1);
+    let mut socket = fixture.socket(0, "c");
     socket.count();
     let calls = [
         (socket.prepare("/", "dance", json!({})), "unknown_event"),
@@ -30,11 +30,11 @@ fn bad_calls_are_answered_by_their_ids_and_spoil_no_neighbour() {
 
 #[test]
 fn bad_frames_get_an_error_and_end_no_other_connection() {
-    let trial = Trial::insecure(1);
-    let mut bystander = trial.socket(0, "bystander");
+    let fixture = Fixture::insecure(1);
+    let mut bystander = fixture.socket(0, "bystander");
     let deep = "[".repeat(100_000);
     for text in ["", "{", "7", "[[]]", r#"{"op":"dance"}"#, r#"{"op":"call","seq":1}"#, &deep] {
-        let mut socket = trial.socket(0, "c");
+        let mut socket = fixture.socket(0, "c");
         socket.raw.send(Message::text(text)).unwrap();
         let answer = socket.next().unwrap();
         assert_eq!((&answer["op"], code(&answer)), (&json!("error"), "bad_request"), "{text:.40}");
@@ -50,13 +50,13 @@ fn bad_frames_get_an_error_and_end_no_other_connection() {
         (stray_continuation, "bad_request"),
         (endless, "too_large"),
     ] {
-        let mut socket = trial.socket(0, "c");
+        let mut socket = fixture.socket(0, "c");
         socket.raw.get_mut().write_all(&bytes).unwrap();
         assert_eq!(code(&socket.next().unwrap()), expected);
         assert_eq!(socket.next(), None);
     }
 
-    let mut flood = trial.socket(0, "c");
+    let mut flood = fixture.socket(0, "c");
     flood.send(&json!(vec![json!({}); 100_000]));
     assert!(std::iter::from_fn(|| flood.next()).count() < 1000, "errors are not a way to make a node write");
     assert_eq!(bystander.count(), 1);
@@ -64,26 +64,26 @@ fn bad_frames_get_an_error_and_end_no_other_connection() {
 
 #[test]
 fn garbage_on_both_ports_is_shrugged_off() {
-    for mut trial in [Trial::insecure(1), Trial::secure(1, &[])] {
-        let mut bystander = trial.socket(0, "bystander");
+    for mut fixture in [Fixture::insecure(1), Fixture::secure(1, &[])] {
+        let mut bystander = fixture.socket(0, "bystander");
         for seed in 0..20 {
             let noise = garbage(seed, 100_000);
-            exchange(connect(&trial.cluster.address(0), None), &noise);
-            exchange(trial.connect(0), &noise);
-            exchange(connect(&trial.cluster.peer_address(0), None), &noise);
-            exchange(connect(&trial.cluster.peer_address(0), None), &[b"LOOM\x01\x00", &noise[..]].concat());
-            let _closed_early = trial.socket(0, "c").raw.get_mut().write_all(&noise);
+            exchange(connect(&fixture.cluster.address(0), None), &noise);
+            exchange(fixture.connect(0), &noise);
+            exchange(connect(&fixture.cluster.peer_address(0), None), &noise);
+            exchange(connect(&fixture.cluster.peer_address(0), None), &[b"LOOM\x01\x00", &noise[..]].concat());
+            let _closed_early = fixture.socket(0, "c").raw.get_mut().write_all(&noise);
             assert_eq!(bystander.count(), seed as i64 + 1);
         }
-        assert_eq!(trial.cluster.take_exits(), []);
-        assert!(trial.log(0).matches("refused a connection").count() < 20, "the log is not flooded");
+        assert_eq!(fixture.cluster.take_exits(), []);
+        assert!(fixture.log(0).matches("refused a connection").count() < 20, "the log is not flooded");
     }
 }
 
 #[test]
 fn a_node_two_versions_away_is_told_why_it_is_refused() {
-    let trial = Trial::insecure(1);
-    let answer = exchange(connect(&trial.cluster.peer_address(0), None), b"LOOM\x63\x00");
+    let fixture = Fixture::insecure(1);
+    let answer = exchange(connect(&fixture.cluster.peer_address(0), None), b"LOOM\x63\x00");
     assert!(answer.starts_with(b"LOOM"));
-    crate::support::eventually("the explanation", || trial.log(0).contains("version 99 of the peer protocol"));
+    crate::support::eventually("the explanation", || fixture.log(0).contains("version 99 of the peer protocol"));
 }

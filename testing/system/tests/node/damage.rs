@@ -9,24 +9,24 @@ use loom_local::{LocalCluster, Options};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{PROGRAM, Trial, eventually};
+use crate::support::{Fixture, PROGRAM, eventually};
 
-/// A cluster that has counted to three, with that in its page stores, and the folder of its witnesses.
-fn counted(nodes: usize) -> (Trial, TempDir) {
-    let witnesses = tempfile::tempdir().unwrap();
-    let environment = vec![("LOOM_WITNESS_DIR".into(), witnesses.path().to_str().unwrap().into())];
+/// A cluster that has counted to three, with that in its page stores, and the directory of its rollback guards.
+fn counted(nodes: usize) -> (Fixture, TempDir) {
+    let guards = tempfile::tempdir().unwrap();
+    let environment = vec![("LOOM_WITNESS_DIR".into(), guards.path().to_str().unwrap().into())];
     let flags = vec!["--pending-mib=1".into()];
     let cluster = LocalCluster::start(Options { nodes, environment, flags, ..Options::new(PROGRAM) }).unwrap();
-    let trial = Trial { cluster, keys: None };
-    let mut socket = trial.socket(0, "before");
+    let fixture = Fixture { cluster, keys: None };
+    let mut socket = fixture.socket(0, "before");
     for expected in 1..=3 {
         assert_eq!(socket.count(), expected);
     }
     eventually("checkpoints", || {
         socket.call("shout", json!({ "bytes": 50_000 }));
-        trial.cluster.all().all(|node| !stores(&trial, node).is_empty())
+        fixture.cluster.all().all(|node| !stores(&fixture, node).is_empty())
     });
-    (trial, witnesses)
+    (fixture, guards)
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {
@@ -35,14 +35,14 @@ fn files(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
-fn stores(trial: &Trial, node: usize) -> Vec<PathBuf> {
-    let mut files = files(&trial.cluster.data_folder(node).join("pages"));
+fn stores(fixture: &Fixture, node: usize) -> Vec<PathBuf> {
+    let mut files = files(&fixture.cluster.data_directory(node).join("pages"));
     files.retain(|file| file.extension().is_some_and(|extension| extension == "redb"));
     files
 }
 
-fn set_aside(trial: &Trial, node: usize) -> Vec<PathBuf> {
-    files(&trial.cluster.data_folder(node).join("set-aside"))
+fn set_aside(fixture: &Fixture, node: usize) -> Vec<PathBuf> {
+    files(&fixture.cluster.data_directory(node).join("set-aside"))
 }
 
 /// Flips a bit, or flips it back.
@@ -58,12 +58,12 @@ const IN_HEADER: usize = 33;
 const IN_FIRST_BATCH: usize = 48;
 
 /// Starts the first node under a shell's `ulimit`, and kills it if it gets going. Returns what it said if it did not.
-fn failure_under(trial: &Trial, witnesses: &Path, limit: &str) -> Option<String> {
+fn failure_under(fixture: &Fixture, guards: &Path, limit: &str) -> Option<String> {
     let mut command = Command::new("sh");
     command.arg("-c").arg(format!("ulimit {limit} && exec \"$@\"")).args(["sh", PROGRAM]);
     command.args(["node", "--name=n0", "--machine=n0", "--cores=1", "--insecure"]);
-    command.args(["--listen", &trial.cluster.address(0), "--peer-listen", &trial.cluster.peer_address(0)]);
-    command.arg("--data").arg(trial.cluster.data_folder(0)).env("LOOM_WITNESS_DIR", witnesses);
+    command.args(["--listen", &fixture.cluster.address(0), "--peer-listen", &fixture.cluster.peer_address(0)]);
+    command.arg("--data").arg(fixture.cluster.data_directory(0)).env("LOOM_WITNESS_DIR", guards);
     // Root is exempt from the limit on threads. With stacks this large, a limit on address space has the same effect.
     command.env("RUST_MIN_STACK", (512 << 20).to_string()).env("MALLOC_ARENA_MAX", "1");
     let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
@@ -77,17 +77,17 @@ fn failure_under(trial: &Trial, witnesses: &Path, limit: &str) -> Option<String>
 
 /// Raises a limit step by step until the node starts. Each step lets the start get a little further before it fails.
 fn nothing_is_lost_under(limits: impl Iterator<Item = String>, expected_failure: &str) {
-    let (mut trial, witnesses) = counted(1);
-    trial.cluster.terminate(0).unwrap();
-    let stored = stores(&trial, 0);
-    let failures: Vec<_> = limits.map_while(|limit| failure_under(&trial, witnesses.path(), &limit)).collect();
+    let (mut fixture, guards) = counted(1);
+    fixture.cluster.terminate(0).unwrap();
+    let stored = stores(&fixture, 0);
+    let failures: Vec<_> = limits.map_while(|limit| failure_under(&fixture, guards.path(), &limit)).collect();
     let is_expected = |said: &String| said.contains(expected_failure) && said.contains("No data was removed");
     assert!(failures.iter().any(is_expected), "{failures:#?}");
-    assert_eq!((stores(&trial, 0), set_aside(&trial, 0)), (stored, Vec::new()));
+    assert_eq!((stores(&fixture, 0), set_aside(&fixture, 0)), (stored, Vec::new()));
 
-    trial.cluster.restart(0).unwrap();
-    assert_eq!(trial.http("POST /v1/init", None, r#"{"tolerate":0}"#).status, 409);
-    assert_eq!(trial.socket(0, "after").count(), 4);
+    fixture.cluster.restart(0).unwrap();
+    assert_eq!(fixture.http("POST /v1/init", None, r#"{"tolerate":0}"#).status, 409);
+    assert_eq!(fixture.socket(0, "after").count(), 4);
 }
 
 #[test]
@@ -104,65 +104,65 @@ fn a_start_without_file_descriptors_loses_nothing() {
 #[test]
 fn when_every_log_is_damaged_the_files_are_kept_and_init_is_refused() {
     for (nodes, at) in [(1, IN_HEADER), (3, IN_FIRST_BATCH)] {
-        let (mut trial, _witnesses) = counted(nodes);
-        let all: Vec<_> = trial.cluster.all().collect();
-        trial.cluster.kill_all(&all);
-        let stored: Vec<_> = all.iter().map(|&node| stores(&trial, node).len()).collect();
+        let (mut fixture, _guards) = counted(nodes);
+        let all: Vec<_> = fixture.cluster.all().collect();
+        fixture.cluster.kill_all(&all);
+        let stored: Vec<_> = all.iter().map(|&node| stores(&fixture, node).len()).collect();
         for &node in &all {
-            flip(&trial.cluster.data_folder(node).join(ONLY_LOG_FILE), at);
+            flip(&fixture.cluster.data_directory(node).join(ONLY_LOG_FILE), at);
         }
         for _ in 0..2 {
-            trial.cluster.restart_all(&all).unwrap();
+            fixture.cluster.restart_all(&all).unwrap();
             for &node in &all {
-                let (address, body) = (trial.cluster.address(node), json!({ "tolerate": 0 }));
-                let (status, text) = trial.cluster.operator().request(&address, "/v1/init", Some(&body)).unwrap();
+                let (address, body) = (fixture.cluster.address(node), json!({ "tolerate": 0 }));
+                let (status, text) = fixture.cluster.operator().request(&address, "/v1/init", Some(&body)).unwrap();
                 assert!(status == 409 && text.contains("loom restore"), "{status}: {text}");
-                assert_eq!(set_aside(&trial, node).len(), 1 + stored[node]);
-                assert!(trial.log(node).contains("damaged data was set aside"));
+                assert_eq!(set_aside(&fixture, node).len(), 1 + stored[node]);
+                assert!(fixture.log(node).contains("damaged data was set aside"));
             }
-            assert_eq!(trial.http("GET /v1/status", None, "").json()["founded"], Value::Bool(true));
-            assert_eq!(trial.http("GET /healthz", None, "").status, 503);
+            assert_eq!(fixture.http("GET /v1/status", None, "").json()["founded"], Value::Bool(true));
+            assert_eq!(fixture.http("GET /healthz", None, "").status, 503);
         }
 
         // Nothing was changed: mended and put back, the files serve as before.
-        trial.cluster.kill_all(&all);
+        fixture.cluster.kill_all(&all);
         for &node in &all {
-            let data = trial.cluster.data_folder(node);
+            let data = fixture.cluster.data_directory(node);
             fs::remove_dir_all(data.join("log")).unwrap();
-            for path in set_aside(&trial, node) {
+            for path in set_aside(&fixture, node) {
                 let (_, name) = path.file_name().unwrap().to_str().unwrap().split_once('-').unwrap();
                 fs::rename(&path, if name == "log" { data.join(name) } else { data.join("pages").join(name) }).unwrap();
             }
             flip(&data.join(ONLY_LOG_FILE), at);
         }
-        trial.cluster.restart_all(&all).unwrap();
-        assert_eq!(trial.socket(0, "after").count(), 4);
+        fixture.cluster.restart_all(&all).unwrap();
+        assert_eq!(fixture.socket(0, "after").count(), 4);
     }
 }
 
 #[test]
 fn damaged_files_are_kept_until_their_replicas_are_rebuilt() {
-    let (mut trial, _witnesses) = counted(3);
-    trial.cluster.kill_all(&[0, 1, 2]);
-    flip(&trial.cluster.data_folder(0).join(ONLY_LOG_FILE), IN_HEADER);
-    let kept = 1 + stores(&trial, 0).len();
+    let (mut fixture, _guards) = counted(3);
+    fixture.cluster.kill_all(&[0, 1, 2]);
+    flip(&fixture.cluster.data_directory(0).join(ONLY_LOG_FILE), IN_HEADER);
+    let kept = 1 + stores(&fixture, 0).len();
 
     // It learns of the cluster from one other node, but no shard can have a leader.
-    trial.cluster.restart_all(&[0, 1]).unwrap();
-    eventually("the node to rejoin", || trial.http("GET /v1/status", None, "").json()["cluster"].is_string());
+    fixture.cluster.restart_all(&[0, 1]).unwrap();
+    eventually("the node to rejoin", || fixture.http("GET /v1/status", None, "").json()["cluster"].is_string());
     std::thread::sleep(std::time::Duration::from_secs(2));
-    assert_eq!(set_aside(&trial, 0).len(), kept);
+    assert_eq!(set_aside(&fixture, 0).len(), kept);
 
-    trial.cluster.restart(2).unwrap();
-    eventually("the files to be removed", || set_aside(&trial, 0).is_empty());
-    trial.cluster.await_health().unwrap();
+    fixture.cluster.restart(2).unwrap();
+    eventually("the files to be removed", || set_aside(&fixture, 0).is_empty());
+    fixture.cluster.await_health().unwrap();
 
-    trial.cluster.kill(1);
-    flip(&stores(&trial, 1)[0], 0);
-    trial.cluster.restart(1).unwrap();
-    eventually("the store to be set aside and removed", || trial.log(1).contains("damaged data was removed"));
-    assert!(set_aside(&trial, 1).is_empty());
-    trial.cluster.await_health().unwrap();
-    trial.cluster.kill(2);
-    assert_eq!(trial.socket(0, "after").count(), 4);
+    fixture.cluster.kill(1);
+    flip(&stores(&fixture, 1)[0], 0);
+    fixture.cluster.restart(1).unwrap();
+    eventually("the store to be set aside and removed", || fixture.log(1).contains("damaged data was removed"));
+    assert!(set_aside(&fixture, 1).is_empty());
+    fixture.cluster.await_health().unwrap();
+    fixture.cluster.kill(2);
+    assert_eq!(fixture.socket(0, "after").count(), 4);
 }

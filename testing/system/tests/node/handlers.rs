@@ -2,12 +2,12 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{Trial, code, eventually};
+use crate::support::{Fixture, code, eventually};
 
 #[test]
 fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
-    let trial = Trial::insecure(1);
-    let mut socket = trial.socket(0, "c");
+    let fixture = Fixture::insecure(1);
+    let mut socket = fixture.socket(0, "c");
     assert_eq!(code(&socket.call("refuse", json!({}))), "no");
     let panics: Vec<_> = (0..500).map(|_| socket.prepare("/", "explode", json!({}))).collect();
     socket.send(&panics.clone().into());
@@ -15,25 +15,26 @@ fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
         assert_eq!(code(&socket.next().unwrap()), "handler_failed");
     }
     assert_eq!(socket.count(), 1);
-    let log = trial.log(0);
+    let log = fixture.log(0);
     assert!(log.contains("explode at /") && log.contains("boom"), "{log}");
     assert!(log.lines().count() < 100, "{log}");
 }
 
 #[test]
 fn an_access_rule_that_panics_forbids() {
-    let trial = Trial::secure(1, &[]);
-    let mut player = trial.player("alice");
+    let fixture = Fixture::secure(1, &[]);
+    let mut player = fixture.player("alice");
     assert_eq!(code(&player.call("pick", json!({"number": 7}))), "forbidden");
     assert_eq!(player.call("pick", json!({"number": 0}))["ok"], 0);
 }
 
 /// Retries a call at one node after another, as a client does, until it has an outcome.
-fn retry_everywhere(trial: &Trial, call: &Value) -> Value {
+fn retry_everywhere(fixture: &Fixture, call: &Value) -> Value {
     let (mut node, mut reply) = (0, Value::Null);
     eventually("an outcome", || {
-        node = (node + 1) % trial.cluster.all().len();
-        let Ok((status, body)) = trial.cluster.operator().request(&trial.cluster.address(node), "/v1/call", Some(call))
+        node = (node + 1) % fixture.cluster.all().len();
+        let Ok((status, body)) =
+            fixture.cluster.operator().request(&fixture.cluster.address(node), "/v1/call", Some(call))
         else {
             return false;
         };
@@ -43,33 +44,34 @@ fn retry_everywhere(trial: &Trial, call: &Value) -> Value {
     reply
 }
 
-fn check_a_hang(mut trial: Trial) {
-    let hang = trial.socket(0, "hanger").prepare("/", "hang", json!({}));
-    assert_eq!(code(&retry_everywhere(&trial, &hang)), "handler_failed");
+fn check_a_hang(mut fixture: Fixture) {
+    let hang = fixture.socket(0, "hanger").prepare("/", "hang", json!({}));
+    assert_eq!(code(&retry_everywhere(&fixture, &hang)), "handler_failed");
     let count = json!({"client": "counter", "seq": 1, "at": hang["at"], "to": "/", "event": "count"});
-    assert_eq!(retry_everywhere(&trial, &count)["ok"], 1, "it changed nothing");
+    assert_eq!(retry_everywhere(&fixture, &count)["ok"], 1, "it changed nothing");
 
-    let stuck =
-        |trial: &Trial| trial.cluster.all().filter(|&node| trial.log(node).contains("hang at /")).collect::<Vec<_>>();
-    let [node] = stuck(&trial)[..] else { panic!("the handler ran at {:?}", stuck(&trial)) };
-    eventually("the node to restart itself", || trial.log(node).matches(" started ").count() == 2);
-    trial.cluster.await_health().unwrap();
-    assert_eq!(stuck(&trial), [node]);
+    let stuck = |fixture: &Fixture| {
+        fixture.cluster.all().filter(|&node| fixture.log(node).contains("hang at /")).collect::<Vec<_>>()
+    };
+    let [node] = stuck(&fixture)[..] else { panic!("the handler ran at {:?}", stuck(&fixture)) };
+    eventually("the node to restart itself", || fixture.log(node).matches(" started ").count() == 2);
+    fixture.cluster.await_health().unwrap();
+    assert_eq!(stuck(&fixture), [node]);
 }
 
 #[test]
 fn a_handler_that_never_returns_is_named_and_stops_only_one_node() {
-    check_a_hang(Trial::secure(5, &[]));
+    check_a_hang(Fixture::secure(5, &[]));
 }
 
 #[test]
 fn a_lone_node_remembers_a_handler_that_never_returned() {
-    check_a_hang(Trial::insecure(1));
+    check_a_hang(Fixture::insecure(1));
 }
 
 #[test]
 fn a_handler_that_computes_for_ever_is_convicted_like_one_that_sleeps() {
-    let trial = Trial::insecure(1);
-    let spin = trial.socket(0, "spinner").prepare("/", "spin", json!({}));
-    assert_eq!(code(&retry_everywhere(&trial, &spin)), "handler_failed");
+    let fixture = Fixture::insecure(1);
+    let spin = fixture.socket(0, "spinner").prepare("/", "spin", json!({}));
+    assert_eq!(code(&retry_everywhere(&fixture, &spin)), "handler_failed");
 }

@@ -6,33 +6,34 @@ use std::time::Duration;
 use loom_protocol::Role;
 use serde_json::json;
 
-use crate::support::{Trial, code, eventually};
+use crate::support::{Fixture, code, eventually};
 
 #[test]
 fn clients_that_never_read_are_dropped_and_a_reading_subscriber_misses_nothing() {
     const OUTPUTS: u64 = 1000;
-    let trial = Trial::secure(1, &[]);
-    let (mut deaf_subscriber, mut deaf_caller, mut reader) = (trial.player("a"), trial.player("b"), trial.player("c"));
+    let fixture = Fixture::secure(1, &[]);
+    let (mut deaf_subscriber, mut deaf_caller, mut reader) =
+        (fixture.player("a"), fixture.player("b"), fixture.player("c"));
     for socket in [&mut deaf_subscriber, &mut reader] {
         assert_eq!(socket.subscribe("/")["op"], "subscribed");
     }
     let calls = (0..200).map(|_| deaf_caller.prepare("/", "answer", json!({"bytes": 100_000}))).collect();
     deaf_caller.send(&calls);
 
-    let mut shouter = trial.socket(0, "shouter");
+    let mut shouter = fixture.socket(0, "shouter");
     for n in 1..=OUTPUTS {
         assert_eq!(code(&shouter.call("shout", json!({"bytes": 16_000}))), "no error");
         assert_eq!(reader.next().unwrap()["n"], n);
     }
-    eventually("both to be dropped", || shouter.count() > 0 && trial.metric("loom_clients_evicted_total") == 2.0);
+    eventually("both to be dropped", || shouter.count() > 0 && fixture.metric("loom_clients_evicted_total") == 2.0);
     assert!(reader.count() > 0);
 }
 
 #[test]
 fn a_subscriber_that_reads_late_catches_up_without_a_gap() {
     const OUTPUTS: usize = 400;
-    let trial = Trial::insecure(1);
-    let (mut late, mut shouter) = (trial.socket(0, "late"), trial.socket(0, "shouter"));
+    let fixture = Fixture::insecure(1);
+    let (mut late, mut shouter) = (fixture.socket(0, "late"), fixture.socket(0, "shouter"));
     late.subscribe("/");
     let calls = (0..OUTPUTS).map(|_| shouter.prepare("/", "shout", json!({"bytes": 16_000}))).collect();
     shouter.send(&calls);
@@ -42,12 +43,12 @@ fn a_subscriber_that_reads_late_catches_up_without_a_gap() {
 
 #[test]
 fn slow_clients_are_served_at_their_own_pace_and_silent_ones_are_dropped() {
-    let trial = Trial::secure(1, &[]);
-    let mut half_requests: Vec<_> = (0..50).map(|_| trial.connect(0)).collect();
+    let fixture = Fixture::secure(1, &[]);
+    let mut half_requests: Vec<_> = (0..50).map(|_| fixture.connect(0)).collect();
     half_requests.iter_mut().for_each(|stream| stream.write_all(b"POST /v1/call HTTP/1.1\r\nHost:").unwrap());
-    let mut without_token = trial.try_socket(0, None).unwrap();
+    let mut without_token = fixture.try_socket(0, None).unwrap();
 
-    let (mut slow, mut quick) = (trial.player("slow"), trial.player("quick"));
+    let (mut slow, mut quick) = (fixture.player("slow"), fixture.player("quick"));
     let call = slow.prepare("/", "whoami", json!({})).to_string();
     let frame = [&[0x81, 0x80 | u8::try_from(call.len()).unwrap(), 0, 0, 0, 0], call.as_bytes()].concat();
     for (byte, total) in frame.into_iter().zip(1..) {
@@ -62,16 +63,16 @@ fn slow_clients_are_served_at_their_own_pace_and_silent_ones_are_dropped() {
 #[test]
 fn each_caller_has_limits_of_its_own() {
     let flags = ["--player-connections=2", "--player-calls=4", "--player-subscriptions=1", "--address-connections=8"];
-    let trial = Trial::secure(1, &flags);
-    let token = trial.keys().token_for("greedy", Role::Player, Duration::from_secs(3600));
-    let (mut first, second) = (trial.player("greedy"), trial.player("greedy"));
-    assert_eq!(trial.try_socket(0, Some(&token)).err(), Some(429));
-    assert_eq!(trial.http("POST /v1/call", Some(&token), "").status, 429);
-    let mut third = trial.try_socket(0, None).unwrap();
+    let fixture = Fixture::secure(1, &flags);
+    let token = fixture.keys().token_for("greedy", Role::Player, Duration::from_secs(3600));
+    let (mut first, second) = (fixture.player("greedy"), fixture.player("greedy"));
+    assert_eq!(fixture.try_socket(0, Some(&token)).err(), Some(429));
+    assert_eq!(fixture.http("POST /v1/call", Some(&token), "").status, 429);
+    let mut third = fixture.try_socket(0, None).unwrap();
     third.send(&json!({"op": "auth", "token": token}));
     assert_eq!(code(&third.next().unwrap()), "overloaded");
     drop((second, third));
-    eventually("a seat to be given back", || trial.try_socket(0, Some(&token)).is_ok());
+    eventually("a permit to be given back", || fixture.try_socket(0, Some(&token)).is_ok());
 
     // One frame is read in one turn, so none of these is answered before the last is seen.
     let calls: Vec<_> = (0..6).map(|_| first.prepare("/", "count", json!({}))).collect();
@@ -84,12 +85,12 @@ fn each_caller_has_limits_of_its_own() {
     assert_eq!(first.subscribe("/")["op"], "subscribed");
     assert!(first.subscribe("/vault:a")["error"]["message"].as_str().unwrap().contains("1 subscriptions"));
 
-    let mut modest = trial.player("modest");
+    let mut modest = fixture.player("modest");
     modest.send(&json!({"padding": "a".repeat(5 << 20)}));
     assert_eq!(code(&modest.next().unwrap()), "too_large");
 
-    let mut bystander = trial.player("bystander");
-    let strangers: Vec<_> = (0..12).filter_map(|_| trial.try_socket(0, None).ok()).collect();
+    let mut bystander = fixture.player("bystander");
+    let strangers: Vec<_> = (0..12).filter_map(|_| fixture.try_socket(0, None).ok()).collect();
     assert!((1..=8).contains(&strangers.len()));
     assert_eq!(bystander.count(), 7);
 }

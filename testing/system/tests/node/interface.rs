@@ -4,18 +4,18 @@ use loom_local::{LocalCluster, Options};
 use serde_json::json;
 use tungstenite::Message;
 
-use crate::support::{PROGRAM, Trial, code, eventually};
+use crate::support::{Fixture, PROGRAM, code, eventually};
 
 #[test]
 fn http_calls_get_the_statuses_of_the_protocol() {
-    let trial = Trial::insecure(1);
-    let post = |body: &str| trial.http("POST /v1/call", None, body);
+    let fixture = Fixture::insecure(1);
+    let post = |body: &str| fixture.http("POST /v1/call", None, body);
     for expected in 1..=3 {
         let response = post(r#"{"to":"/","event":"count","args":{}}"#);
         assert_eq!((response.status, &response.json()["ok"]), (200, &json!(expected)));
     }
 
-    let head = trial.http("GET /healthz", None, "").head;
+    let head = fixture.http("GET /healthz", None, "").head;
     let date = httpdate::parse_http_date(head.lines().find_map(|line| line.strip_prefix("date: ")).unwrap()).unwrap();
     let at = date.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64;
     let call = json!({"client": "h", "seq": 1, "at": at, "to": "/", "event": "count", "args": {}}).to_string();
@@ -37,70 +37,70 @@ fn http_calls_get_the_statuses_of_the_protocol() {
         let response = post(body);
         assert_eq!((response.status, code(&response.json())), (status, expected), "{body:.80}");
     }
-    assert_eq!(trial.socket(0, "c").count(), 5, "none of those counted");
+    assert_eq!(fixture.socket(0, "c").count(), 5, "none of those counted");
 }
 
 #[test]
-fn a_node_shows_its_schema_figures_and_dashboard() {
-    let trial = Trial::insecure(1);
-    trial.socket(0, "c").count();
-    assert!(trial.http("GET /v1/schema", None, "").body.contains("whoami"));
-    eventually("the call to be counted", || trial.metric("loom_call_duration_seconds_count") >= 1.0);
-    assert_eq!(trial.metric(r#"loom_replies_total{outcome="ok"}"#), 1.0);
-    eventually("a history", || trial.http("GET /v1/history", None, "").json()["history"][0]["p99_ms"].is_number());
-    assert!(trial.http("GET /", None, "").head.contains("text/html"));
+fn a_node_shows_its_schema_metrics_and_dashboard() {
+    let fixture = Fixture::insecure(1);
+    fixture.socket(0, "c").count();
+    assert!(fixture.http("GET /v1/schema", None, "").body.contains("whoami"));
+    eventually("the call to be counted", || fixture.metric("loom_call_duration_seconds_count") >= 1.0);
+    assert_eq!(fixture.metric(r#"loom_replies_total{outcome="ok"}"#), 1.0);
+    eventually("a history", || fixture.http("GET /v1/history", None, "").json()["history"][0]["p99_ms"].is_number());
+    assert!(fixture.http("GET /", None, "").head.contains("text/html"));
     for (request, status) in
         [("GET /v1/nothing", 404), ("GET /../Cargo.toml", 404), ("GET /v1/call", 405), ("GET /v1/ws", 400)]
     {
-        assert_eq!(trial.http(request, None, "").status, status, "{request}");
+        assert_eq!(fixture.http(request, None, "").status, status, "{request}");
     }
 }
 
 #[test]
 fn a_node_answers_pings_and_calls_before_its_cluster_is_founded() {
     let cluster = LocalCluster::start_unfounded(Options { nodes: 1, ..Options::new(PROGRAM) }).unwrap();
-    let trial = Trial { cluster, keys: None };
-    assert_eq!(trial.http("GET /healthz", None, "").status, 503);
-    let mut socket = trial.socket(0, "c");
+    let fixture = Fixture { cluster, keys: None };
+    assert_eq!(fixture.http("GET /healthz", None, "").status, 503);
+    let mut socket = fixture.socket(0, "c");
     assert_eq!((&socket.hello["op"], &socket.hello["node"]), (&json!("hello"), &json!("n0")));
     socket.raw.send(Message::Ping("still there?".into())).unwrap();
     assert_eq!(socket.raw.read().unwrap(), Message::Pong("still there?".into()));
-    assert_eq!(trial.http("POST /v1/call", None, r#"{"to":"/","event":"count"}"#).status, 503);
+    assert_eq!(fixture.http("POST /v1/call", None, r#"{"to":"/","event":"count"}"#).status, 503);
 }
 
 #[test]
 fn nodes_of_several_lanes_serve_through_cuts_and_restarts() {
     let cluster = LocalCluster::start(Options { nodes: 3, cores: 3, ..Options::new(PROGRAM) }).unwrap();
-    let mut trial = Trial { cluster, keys: None };
+    let mut fixture = Fixture { cluster, keys: None };
     let mut total = 0;
-    let mut count_at = |trial: &Trial, node: usize| {
+    let mut count_at = |fixture: &Fixture, node: usize| {
         // One socket for each lane.
         for _ in 0..3 {
             total += 1;
-            assert_eq!(trial.socket(node, &format!("c{total}")).count(), total);
+            assert_eq!(fixture.socket(node, &format!("c{total}")).count(), total);
         }
     };
-    trial.cluster.all().for_each(|node| count_at(&trial, node));
+    fixture.cluster.all().for_each(|node| count_at(&fixture, node));
 
-    let host = trial.cluster.host_of("/").unwrap();
-    trial.cluster.cut(&[host]).unwrap();
-    count_at(&trial, (host + 1) % 3);
-    trial.cluster.reconnect(&[host]).unwrap();
-    count_at(&trial, host);
+    let host = fixture.cluster.host_of("/").unwrap();
+    fixture.cluster.cut(&[host]).unwrap();
+    count_at(&fixture, (host + 1) % 3);
+    fixture.cluster.reconnect(&[host]).unwrap();
+    count_at(&fixture, host);
 
-    for node in trial.cluster.all() {
-        trial.cluster.await_health().unwrap();
-        assert!(trial.cluster.terminate(node).unwrap().success());
-        count_at(&trial, (node + 1) % 3);
-        trial.cluster.restart(node).unwrap();
+    for node in fixture.cluster.all() {
+        fixture.cluster.await_health().unwrap();
+        assert!(fixture.cluster.terminate(node).unwrap().success());
+        count_at(&fixture, (node + 1) % 3);
+        fixture.cluster.restart(node).unwrap();
     }
 }
 
 #[test]
 fn every_metric_has_help_under_its_own_name_and_histograms_end_at_infinity() {
-    let trial = Trial::insecure(1);
-    trial.socket(0, "c").count();
-    let page = trial.http("GET /metrics", None, "").body;
+    let fixture = Fixture::insecure(1);
+    fixture.socket(0, "c").count();
+    let page = fixture.http("GET /metrics", None, "").body;
     for sample in page.lines().filter(|line| !line.starts_with('#')) {
         let (name, rest) = sample.split_at(sample.find([' ', '{']).unwrap());
         let histogram = ["_bucket", "_sum", "_count"].iter().find_map(|part| name.strip_suffix(part));
@@ -113,7 +113,7 @@ fn every_metric_has_help_under_its_own_name_and_histograms_end_at_infinity() {
 
 #[test]
 fn the_board_and_the_alerts_use_only_metrics_that_exist() {
-    let page = Trial::insecure(1).http("GET /metrics", None, "").body;
+    let page = Fixture::insecure(1).http("GET /metrics", None, "").body;
     let users =
         [include_str!("../../../../deploy/alerts.yml"), include_str!("../../../../deploy/grafana.json")].concat();
     let words = users.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');

@@ -11,7 +11,7 @@ use loom_local::{LocalCluster, Options};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{PROGRAM, Trial, eventually};
+use crate::support::{Fixture, PROGRAM, eventually};
 
 /// Together they are far larger than the page store's cache.
 const VAULTS: u32 = 250;
@@ -27,7 +27,7 @@ enum Order {
 }
 
 struct Mishaps {
-    trial: Trial,
+    fixture: Fixture,
     folder: TempDir,
 }
 
@@ -42,11 +42,11 @@ impl Mishaps {
         // Checkpoints come early, so that pages are on the disk.
         let flags = vec!["--pending-mib".into(), "1".into()];
         let cluster = LocalCluster::start(Options { nodes, environment, flags, ..Options::new(PROGRAM) }).unwrap();
-        Self { trial: Trial { cluster, keys: None }, folder }
+        Self { fixture: Fixture { cluster, keys: None }, folder }
     }
 
     fn orders(&self, node: usize) -> File {
-        let path = self.folder.path().join(self.trial.cluster.pid(node).unwrap().to_string());
+        let path = self.folder.path().join(self.fixture.cluster.pid(node).unwrap().to_string());
         File::options().read(true).write(true).open(path).unwrap()
     }
 
@@ -63,14 +63,14 @@ impl Mishaps {
     /// A lone node, with vaults that are on its disk and not in its memory.
     fn with_cold_vaults() -> Self {
         let mut this = Self::start(1);
-        let mut socket = this.trial.socket(0, "builder");
+        let mut socket = this.fixture.socket(0, "builder");
         for vault in 0..VAULTS {
             assert_ok(&socket.call("fill", json!({"name": vault.to_string(), "bytes": 64 << 10})));
         }
-        eventually("a checkpoint", || this.trial.metric("loom_pages_written_total") >= 200.0);
-        this.trial.cluster.terminate(0).unwrap();
-        this.trial.cluster.restart(0).unwrap();
-        this.trial.cluster.await_health().unwrap();
+        eventually("a checkpoint", || this.fixture.metric("loom_pages_written_total") >= 200.0);
+        this.fixture.cluster.terminate(0).unwrap();
+        this.fixture.cluster.restart(0).unwrap();
+        this.fixture.cluster.await_health().unwrap();
         this
     }
 }
@@ -87,7 +87,7 @@ fn unix_ms() -> i64 {
 #[test]
 fn a_slow_read_neither_rejects_a_call_nor_spends_a_timer() {
     let mishaps = Mishaps::with_cold_vaults();
-    let mut socket = mishaps.trial.socket(0, "visitor");
+    let mut socket = mishaps.fixture.socket(0, "visitor");
     assert_eq!(socket.count(), 1);
 
     // Some vaults may be in that cache, so visits go on until one has met the slow read.
@@ -101,17 +101,17 @@ fn a_slow_read_neither_rejects_a_call_nor_spends_a_timer() {
             eventually("the visit", || socket.call("visits", json!({}))["ok"] == visits);
         }
     }
-    assert_eq!(mishaps.trial.metric("loom_hung_calls"), 0.0);
+    assert_eq!(mishaps.fixture.metric("loom_hung_calls"), 0.0);
 }
 
 /// Has the clock of the root's leader go a day ahead and then a day behind, with a timer set before and one meanwhile.
 fn check_a_wrong_clock(mishaps: &Mishaps, leader: usize) {
-    let mut socket = mishaps.trial.socket(leader, "honest");
+    let mut socket = mishaps.fixture.socket(leader, "honest");
     assert_ok(&socket.call("visit_later", json!({"name": "in-an-hour", "ms": 1000 * HOUR_S})));
 
     mishaps.order(leader, Order::ClockAhead, 24 * HOUR_S);
     sleep(Duration::from_secs(1));
-    let mut liar = mishaps.trial.socket(leader, "liar");
+    let mut liar = mishaps.fixture.socket(leader, "liar");
     let mut call = liar.prepare("/", "whoami", json!({}));
     call["at"] = json!(unix_ms() + 23_000 * HOUR_S);
     liar.send(&call);
@@ -137,11 +137,11 @@ fn check_a_wrong_clock(mishaps: &Mishaps, leader: usize) {
 #[test]
 fn one_wrong_clock_of_two_fires_no_timer_early_and_expires_no_call() {
     let mut mishaps = Mishaps::start(3);
-    let leader = mishaps.trial.cluster.host_of("/").unwrap();
-    mishaps.trial.cluster.kill((leader + 1) % 3);
+    let leader = mishaps.fixture.cluster.host_of("/").unwrap();
+    mishaps.fixture.cluster.kill((leader + 1) % 3);
     // Until the others have forgotten its clock.
     sleep(Duration::from_secs(12));
-    check_a_wrong_clock(&mishaps, mishaps.trial.cluster.host_of("/").unwrap());
+    check_a_wrong_clock(&mishaps, mishaps.fixture.cluster.host_of("/").unwrap());
 }
 
 #[test]

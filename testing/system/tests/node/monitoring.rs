@@ -13,7 +13,7 @@ use loom_protocol::Role;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{Trial, eventually, exchange};
+use crate::support::{Fixture, eventually, exchange};
 
 const NODES: usize = 3;
 
@@ -62,9 +62,9 @@ const CAUSES: &[(&str, &[Course])] = &[
 
 #[test]
 fn the_board_shows_data_and_every_alert_can_fire() {
-    let trial = Trial::secure(NODES, &[]);
-    let prometheus = Prometheus::start(&trial);
-    under_load(&trial, || {
+    let fixture = Fixture::secure(NODES, &[]);
+    let prometheus = Prometheus::start(&fixture);
+    under_load(&fixture, || {
         eventually("a rate of calls at every node", || {
             prometheus.query("rate(loom_call_duration_seconds_count[1m]) > 0").len() == NODES
         });
@@ -72,7 +72,7 @@ fn the_board_shows_data_and_every_alert_can_fire() {
             prometheus.query("rate(loom_log_flushes_total[1m]) > 0").len() == NODES
         });
     });
-    check_page(&trial);
+    check_page(&fixture);
     check_board(&prometheus);
 
     let alerts = prometheus.get("rules", "")["groups"][0]["rules"].take();
@@ -80,7 +80,7 @@ fn the_board_shows_data_and_every_alert_can_fire() {
     check_metrics_exist(&prometheus, alerts);
     check_alerts_fire(&prometheus, alerts);
 
-    let mut socket = trial.socket(0, "slow");
+    let mut socket = fixture.socket(0, "slow");
     eventually("`LoomSlowCalls` to notice real slow calls", || {
         socket.call("dawdle", json!({"ms": 70}));
         !prometheus.query(r#"ALERTS{alertname="LoomSlowCalls"}"#).is_empty()
@@ -88,7 +88,7 @@ fn the_board_shows_data_and_every_alert_can_fire() {
 }
 
 /// Keeps a client calling at each node while `meanwhile` runs.
-fn under_load(trial: &Trial, meanwhile: impl FnOnce()) {
+fn under_load(fixture: &Fixture, meanwhile: impl FnOnce()) {
     struct Stop<'a>(&'a AtomicBool);
 
     impl Drop for Stop<'_> {
@@ -101,7 +101,7 @@ fn under_load(trial: &Trial, meanwhile: impl FnOnce()) {
     std::thread::scope(|threads| {
         let _stop = Stop(stopped);
         for node in 0..NODES {
-            let mut socket = trial.socket(node, &format!("load{node}"));
+            let mut socket = fixture.socket(node, &format!("load{node}"));
             threads.spawn(move || {
                 while !stopped.load(Relaxed) {
                     socket.count();
@@ -113,8 +113,8 @@ fn under_load(trial: &Trial, meanwhile: impl FnOnce()) {
     });
 }
 
-fn check_page(trial: &Trial) {
-    let page = trial.http("GET /metrics", Some(&trial.keys().token("scraper", Role::Operator)), "").body;
+fn check_page(fixture: &Fixture) {
+    let page = fixture.http("GET /metrics", Some(&fixture.keys().token("scraper", Role::Operator)), "").body;
     promtool(&["check", "metrics"], &page);
 }
 
@@ -205,17 +205,17 @@ struct Prometheus {
 
 impl Prometheus {
     /// Uses the shipped configuration, but with this cluster's addresses and keys, and a shorter interval.
-    fn start(trial: &Trial) -> Self {
+    fn start(fixture: &Fixture) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let file = |name: &str| folder.path().join(name);
         fs::copy(shipped("alerts.yml"), file("alerts.yml")).unwrap();
-        fs::copy(loom_keys::authority_certificate(trial.keys().folder.path()), file("loom-ca.pem")).unwrap();
-        fs::write(file("loom-token"), trial.keys().token("prometheus", Role::Operator)).unwrap();
+        fs::copy(loom_keys::authority_certificate(fixture.keys().folder.path()), file("loom-ca.pem")).unwrap();
+        fs::write(file("loom-token"), fixture.keys().token("prometheus", Role::Operator)).unwrap();
 
         let config = fs::read_to_string(shipped("prometheus.yml")).unwrap();
         let config = config.replace("/etc/prometheus/", "").replace("scrape_interval: 10s", "scrape_interval: 1s");
         let (config, _) = config.split_once("targets:").unwrap();
-        let targets = json!(Vec::from_iter((0..NODES).map(|node| trial.cluster.address(node))));
+        let targets = json!(Vec::from_iter((0..NODES).map(|node| fixture.cluster.address(node))));
         let config = format!("global:\n  evaluation_interval: 1s\n{config}targets: {targets}\n");
         fs::write(file("prometheus.yml"), config).unwrap();
 

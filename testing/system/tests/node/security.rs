@@ -8,22 +8,22 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde_json::json;
 
-use crate::support::{Keys, Trial, code, connect, eventually, exchange, trusting};
+use crate::support::{Fixture, Keys, code, connect, eventually, exchange, trusting};
 
 const COUNT: &str = r#"{"to":"/","event":"count"}"#;
 
 #[test]
 fn missing_forged_and_expired_tokens_get_nothing_and_no_secret_is_logged() {
-    let trial = Trial::secure(1, &["--log=trace"]);
+    let fixture = Fixture::secure(1, &["--log=trace"]);
     let forged = Keys::new().token("mallory", Role::Operator);
-    let expired = trial.keys().token_for("mallory", Role::Operator, Duration::ZERO);
+    let expired = fixture.keys().token_for("mallory", Role::Operator, Duration::ZERO);
     for token in [None, Some("nonsense"), Some(&forged), Some(&expired)] {
         for request in ["POST /v1/call", "GET /v1/status", "GET /v1/schema", "GET /metrics"] {
-            assert_eq!(trial.http(request, token, COUNT).status, 401, "{request}");
+            assert_eq!(fixture.http(request, token, COUNT).status, 401, "{request}");
         }
-        let mut socket = trial.try_socket(0, None).unwrap();
+        let mut socket = fixture.try_socket(0, None).unwrap();
         if let Some(token) = token {
-            assert_eq!(trial.try_socket(0, Some(token)).err(), Some(401));
+            assert_eq!(fixture.try_socket(0, Some(token)).err(), Some(401));
             let call = socket.prepare("/", "count", json!({}));
             socket.send(&json!([{"op": "auth", "token": token}, call]));
             assert_eq!(code(&socket.next().unwrap()), "unauthorized");
@@ -33,17 +33,17 @@ fn missing_forged_and_expired_tokens_get_nothing_and_no_secret_is_logged() {
             assert_eq!(code(&socket.subscribe("/")), "unauthorized");
         }
     }
-    let plain = exchange(connect(&trial.cluster.address(0), None), b"GET /v1/status HTTP/1.1\r\nHost: node\r\n\r\n");
+    let plain = exchange(connect(&fixture.cluster.address(0), None), b"GET /v1/status HTTP/1.1\r\nHost: node\r\n\r\n");
     assert!(!plain.starts_with(b"HTTP"));
-    assert_eq!(trial.http("GET /healthz", None, "").status, 200);
+    assert_eq!(fixture.http("GET /healthz", None, "").status, 200);
 
-    let (good, mut socket) = (trial.keys().token("alice", Role::Player), trial.try_socket(0, None).unwrap());
+    let (good, mut socket) = (fixture.keys().token("alice", Role::Player), fixture.try_socket(0, None).unwrap());
     socket.send(&json!({"op": "auth", "token": good}));
     assert_eq!(socket.count(), 1);
-    assert_eq!(trial.http("POST /v1/call", Some(&good), COUNT).json()["ok"], 2);
+    assert_eq!(fixture.http("POST /v1/call", Some(&good), COUNT).json()["ok"], 2);
 
-    let file = |name| std::fs::read_to_string(trial.keys().folder.path().join(name)).unwrap();
-    let (log, key) = (trial.log(0), file("node.key"));
+    let file = |name| std::fs::read_to_string(fixture.keys().folder.path().join(name)).unwrap();
+    let (log, key) = (fixture.log(0), file("node.key"));
     for secret in [&good, &forged, &expired, &file("token.secret"), key.lines().nth(2).unwrap()] {
         assert!(!log.contains(&secret[secret.len() - 20..]));
     }
@@ -51,31 +51,31 @@ fn missing_forged_and_expired_tokens_get_nothing_and_no_secret_is_logged() {
 
 #[test]
 fn a_player_can_do_only_what_the_author_allowed() {
-    let trial = Trial::secure(1, &[]);
-    trial.socket(0, "server").call("build", json!({"name": "a"}));
-    let mut player = trial.player("alice");
+    let fixture = Fixture::secure(1, &[]);
+    fixture.socket(0, "server").call("build", json!({"name": "a"}));
+    let mut player = fixture.player("alice");
     assert_eq!(code(&player.call("shout", json!({"bytes": 1}))), "forbidden");
     assert_eq!(code(&player.subscribe("/vault:a")), "forbidden");
     assert_eq!(code(&player.call("add_one", json!({}))), "unknown_event");
-    assert_eq!(code(&trial.socket(0, "internal").call("add_one", json!({}))), "unknown_event");
+    assert_eq!(code(&fixture.socket(0, "internal").call("add_one", json!({}))), "unknown_event");
 
     for role in [Role::Player, Role::Server] {
-        let token = trial.keys().token("mallory", role);
+        let token = fixture.keys().token("mallory", role);
         let gets = ["status", "inspect?context=/", "history", "tree", "./status"].map(|path| format!("GET /v1/{path}"));
         let posts = ["init", "move", "drain", "lost", "faults"].map(|path| format!("POST /v1/{path}"));
         for request in gets.iter().chain(&posts).map(String::as_str).chain(["GET /metrics"]) {
-            assert_eq!(trial.http(request, Some(&token), "{}").status, 403, "{request}");
+            assert_eq!(fixture.http(request, Some(&token), "{}").status, 403, "{request}");
         }
     }
-    let operator = trial.keys().token("admin", Role::Operator);
-    assert_eq!(trial.http("POST /v1/faults", Some(&operator), "{}").status, 404);
+    let operator = fixture.keys().token("admin", Role::Operator);
+    assert_eq!(fixture.http("POST /v1/faults", Some(&operator), "{}").status, 404);
     assert_eq!(player.count(), 1);
 }
 
 #[test]
 fn no_client_reads_or_spoils_another_subjects_results() {
-    let trial = Trial::secure(1, &[]);
-    let (mut alice, mut mallory) = (trial.player("alice"), trial.player("mallory"));
+    let fixture = Fixture::secure(1, &[]);
+    let (mut alice, mut mallory) = (fixture.player("alice"), fixture.player("mallory"));
     let call = alice.prepare("/", "whoami", json!({}));
     let first = alice.settle(&call).unwrap();
     assert_eq!(first["ok"], "alice");
@@ -86,19 +86,19 @@ fn no_client_reads_or_spoils_another_subjects_results() {
     assert_eq!(mallory.settle(&acknowledgement).unwrap()["ok"], "mallory");
     assert_eq!(alice.settle(&call).unwrap(), first);
 
-    alice.send(&json!({"op": "auth", "token": trial.keys().token("mallory", Role::Player)}));
+    alice.send(&json!({"op": "auth", "token": fixture.keys().token("mallory", Role::Player)}));
     assert_eq!(code(&alice.next().unwrap()), "unauthorized");
     assert_eq!(alice.next(), None);
 }
 
 #[test]
 fn a_token_expires_on_an_open_socket_unless_it_is_renewed() {
-    let trial = Trial::secure(1, &[]);
+    let fixture = Fixture::secure(1, &[]);
     let open = |name| {
         loop {
             // On a very busy machine, the token may expire before it is used.
-            let token = trial.keys().token_for(name, Role::Player, Duration::from_secs(4));
-            if let Ok(mut socket) = trial.try_socket(0, Some(&token))
+            let token = fixture.keys().token_for(name, Role::Player, Duration::from_secs(4));
+            if let Ok(mut socket) = fixture.try_socket(0, Some(&token))
                 && socket.subscribe("/")["op"] == "subscribed"
             {
                 return socket;
@@ -106,12 +106,12 @@ fn a_token_expires_on_an_open_socket_unless_it_is_renewed() {
         }
     };
     let mut renewed = open("renewed");
-    renewed.send(&json!({"op": "auth", "token": trial.keys().token("renewed", Role::Player)}));
+    renewed.send(&json!({"op": "auth", "token": fixture.keys().token("renewed", Role::Player)}));
     let mut lapsed = open("lapsed");
 
     let notice = lapsed.next().unwrap();
     assert_eq!((&notice["context"], code(&notice)), (&json!("/"), "unauthorized"));
-    trial.socket(0, "server").call("shout", json!({"bytes": 1}));
+    fixture.socket(0, "server").call("shout", json!({"bytes": 1}));
     assert_eq!(renewed.next().unwrap()["op"], "output");
     assert_eq!(code(&lapsed.call("count", json!({}))), "unauthorized");
     assert_eq!(renewed.count(), 1);
@@ -119,8 +119,8 @@ fn a_token_expires_on_an_open_socket_unless_it_is_renewed() {
 
 #[test]
 fn nothing_without_the_clusters_certificate_passes_for_a_node() {
-    let mut trial = Trial::secure(3, &[]);
-    let (own, foreign) = (trial.keys().folder.path().to_owned(), Keys::new());
+    let mut fixture = Fixture::secure(3, &[]);
+    let (own, foreign) = (fixture.keys().folder.path().to_owned(), Keys::new());
     let showing = |folder: &std::path::Path| {
         let chain = vec![CertificateDer::from_pem_file(folder.join("node.pem")).unwrap()];
         let key = PrivateKeyDer::from_pem_file(folder.join("node.key")).unwrap();
@@ -128,30 +128,30 @@ fn nothing_without_the_clusters_certificate_passes_for_a_node() {
     };
     // A node answers an impossible version with its own hello, so this shows who gets as far as the handshake.
     let is_answered =
-        |tls| exchange(connect(&trial.cluster.peer_address(0), tls), b"LOOM\x63\x00").starts_with(b"LOOM");
+        |tls| exchange(connect(&fixture.cluster.peer_address(0), tls), b"LOOM\x63\x00").starts_with(b"LOOM");
     let (as_node, as_foreigner) = (showing(&own), showing(foreign.folder.path()));
     assert!(is_answered(Some(&as_node)));
     assert!(!is_answered(Some(&as_foreigner)));
-    assert!(!is_answered(Some(&trial.keys().client)));
+    assert!(!is_answered(Some(&fixture.keys().client)));
     assert!(!is_answered(None));
 
     // A whole node that shows clients the right certificate, but nodes a foreign one.
     for (from, to) in [("node.pem", "public.pem"), ("node.key", "public.key"), ("token.secret", "token.secret")] {
         std::fs::copy(own.join(from), foreign.folder.path().join(to)).unwrap();
     }
-    trial.cluster.options_mut().flags = vec!["--keys".into(), foreign.folder.path().display().to_string()];
-    let impostor = trial.cluster.join().unwrap();
-    eventually("the impostor to complain", || trial.log(impostor).contains("certificate"));
-    assert_eq!(trial.cluster.operator().status(&trial.cluster.address(0)).unwrap().nodes.len(), 3);
-    assert_eq!(trial.socket(2, "c").count(), 1);
+    fixture.cluster.options_mut().flags = vec!["--keys".into(), foreign.folder.path().display().to_string()];
+    let impostor = fixture.cluster.join().unwrap();
+    eventually("the impostor to complain", || fixture.log(impostor).contains("certificate"));
+    assert_eq!(fixture.cluster.operator().status(&fixture.cluster.address(0)).unwrap().nodes.len(), 3);
+    assert_eq!(fixture.socket(2, "c").count(), 1);
 }
 
 #[test]
 fn a_renewed_certificate_works_beside_the_old_one() {
-    let mut trial = Trial::secure(3, &[]);
-    let keys = trial.keys().folder.path().into();
+    let mut fixture = Fixture::secure(3, &[]);
+    let keys = fixture.keys().folder.path().into();
     loom_keys::KeysArgs { keys, hosts: vec!["game.example.com".into()], renew: true }.make().unwrap();
-    trial.cluster.restart(1).unwrap();
-    trial.cluster.await_health().unwrap();
-    assert_eq!(trial.socket(1, "c").count(), 1);
+    fixture.cluster.restart(1).unwrap();
+    fixture.cluster.await_health().unwrap();
+    assert_eq!(fixture.socket(1, "c").count(), 1);
 }

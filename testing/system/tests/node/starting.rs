@@ -4,12 +4,12 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::support::{PROGRAM, Trial};
+use crate::support::{Fixture, PROGRAM};
 
 fn node(data: &Path, flags: &[&str]) -> Command {
     let mut command = Command::new(PROGRAM);
     command.args(["node", "--cores=1", "--peer-listen=127.0.0.1:0", "--data"]).arg(data).args(flags);
-    command.env("LOOM_WITNESS_DIR", data.join("witness")).stderr(Stdio::piped());
+    command.env("LOOM_WITNESS_DIR", data.join("guard")).stderr(Stdio::piped());
     command
 }
 
@@ -26,9 +26,9 @@ fn first_words(command: &mut Command) -> String {
 
 #[test]
 fn a_node_that_cannot_start_says_what_to_do() {
-    let trial = Trial::insecure(1);
-    let (empty, used) = (trial.cluster.folder().join("empty"), trial.cluster.data_folder(0));
-    let (free, taken) = ("--listen=127.0.0.1:0", format!("--listen={}", trial.cluster.address(0)));
+    let fixture = Fixture::insecure(1);
+    let (empty, used) = (fixture.cluster.folder().join("empty"), fixture.cluster.data_directory(0));
+    let (free, taken) = ("--listen=127.0.0.1:0", format!("--listen={}", fixture.cluster.address(0)));
     for (data, flags, advice) in [
         (&empty, vec!["--name=a", free], "pass --keys DIR, or pass --insecure"),
         (&empty, vec!["--name=a", free, "--keys=nowhere"], "the `keys` command makes it"),

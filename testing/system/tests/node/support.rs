@@ -24,7 +24,7 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
 pub(crate) trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
-pub(crate) struct Trial {
+pub(crate) struct Fixture {
     pub(crate) cluster: LocalCluster,
     pub(crate) keys: Option<Keys>,
 }
@@ -59,7 +59,7 @@ pub(crate) fn trusting(folder: &Path) -> rustls::ConfigBuilder<ClientConfig, rus
     builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots)
 }
 
-impl Trial {
+impl Fixture {
     pub(crate) fn insecure(nodes: usize) -> Self {
         Self { cluster: LocalCluster::start(Options { nodes, ..Options::new(PROGRAM) }).unwrap(), keys: None }
     }

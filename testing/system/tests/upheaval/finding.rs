@@ -4,7 +4,7 @@ use anyhow::ensure;
 use loom_test_apps::harbor::bucket_of;
 use serde_json::{Value, json};
 
-use crate::trial::{DOCKS, dock, during, eventually, harbor, path, upheaval};
+use crate::support::{DOCKS, dock, during, eventually, harbor, path, upheaval};
 
 const SHIPS: u64 = 12;
 

@@ -7,7 +7,7 @@ use loom::Name;
 use loom_test_apps::harbor::{Mail, UNLUCKY};
 use serde_json::json;
 
-use crate::trial::{DOCKS, dock, during, eventually, harbor, upheaval};
+use crate::support::{DOCKS, dock, during, eventually, harbor, upheaval};
 
 #[test]
 fn each_is_applied_or_reported_once_and_in_order() {

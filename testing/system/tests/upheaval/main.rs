@@ -3,6 +3,6 @@
 mod finding;
 mod follow_ups;
 mod placement;
+mod support;
 mod timers;
-mod trial;
 mod upgrades;

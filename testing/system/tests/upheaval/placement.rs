@@ -4,7 +4,7 @@ use loom_client::Error;
 use loom_local::LocalCluster;
 use serde_json::json;
 
-use crate::trial::{Caller, eventually, start};
+use crate::support::{Caller, eventually, start};
 
 const STALL: &str = "/stall:0";
 const SHELF: &str = "/stall:0/shelf:0";

@@ -4,7 +4,7 @@ use anyhow::ensure;
 use loom_test_apps::harbor::Logbook;
 use serde_json::json;
 
-use crate::trial::{DOCKS, dock, during, eventually, harbor, upheaval};
+use crate::support::{DOCKS, dock, during, eventually, harbor, upheaval};
 
 const SHIPS: u64 = 8;
 const TICKS: i64 = 100;

@@ -3,7 +3,7 @@
 use loom_local::LocalCluster;
 use serde_json::{Value, json};
 
-use crate::trial::{Caller, build, during, restart_every_node, start, upheaval};
+use crate::support::{Caller, build, during, restart_every_node, start, upheaval};
 
 const HEROES: u64 = 6;
 

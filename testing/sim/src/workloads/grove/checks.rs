@@ -6,7 +6,7 @@ use loom_protocol::{Outcome, Path, Stamp};
 
 use super::model::{Branch, Deed};
 use super::{GroveEvent, Letter};
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 use crate::workloads::{Exchange, Feed};
 
 /// An event that has its place in the order.
@@ -164,12 +164,12 @@ fn letters(decided: &[Decided<'_>], complete: bool) -> Result<(), Violation> {
     for (key, count) in arrived {
         let (least, most) = due.get(&key).copied().unwrap_or_default();
         let is_right = count <= most && (count >= least || !complete);
-        demand("letters", is_right, || format!("postbox {} got {:?} {count} times, not {most}", key.0, key.1))?;
+        demand("follow_ups", is_right, || format!("postbox {} got {:?} {count} times, not {most}", key.0, key.1))?;
     }
     for ((postbox, from), sent) in streams.iter().filter(|_| complete) {
         let mut letters = boxes.get(postbox).into_iter().flatten();
         let overtaken = sent.iter().find(|&sent| !letters.any(|letter| letter == sent));
-        demand("letters", overtaken.is_none(), || format!("{overtaken:?} from {from} passed an earlier letter"))?;
+        demand("follow_ups", overtaken.is_none(), || format!("{overtaken:?} from {from} passed an earlier letter"))?;
     }
     Ok(())
 }

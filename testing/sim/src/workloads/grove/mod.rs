@@ -16,7 +16,7 @@ use serde_json::json;
 use self::model::{Branch, child_path};
 use super::{Exchange, Feed, Request, UnaskedRun, Workload};
 use crate::dice::Dice;
-use crate::verdict::Violation;
+use crate::violation::Violation;
 
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 const POSTBOXES: u64 = 2;

@@ -13,11 +13,11 @@ pub(super) fn copy(source: &mut Standalone, destination: &mut Standalone) {
     let Opened { snapshot, stamp, .. } = send(source, &Path::root(), backup::OPEN, &());
     let mut parts: Vec<Part> = Vec::new();
     let mut reads = vec![(Path::root(), None)];
-    while let Some((piece, from)) = reads.pop() {
-        let chunk: Chunk = send(source, &piece, backup::READ, &Read { snapshot: snapshot.clone(), from });
+    while let Some((subtree, from)) = reads.pop() {
+        let chunk: Chunk = send(source, &subtree, backup::READ, &Read { snapshot: snapshot.clone(), from });
         parts.extend(chunk.parts);
         reads.extend(chunk.beyond.into_iter().map(|beyond| (beyond, None)));
-        reads.extend(chunk.next.map(|next| (piece, Some(next))));
+        reads.extend(chunk.next.map(|next| (subtree, Some(next))));
     }
     send::<IgnoredAny>(source, &Path::root(), backup::CLOSE, &snapshot);
 

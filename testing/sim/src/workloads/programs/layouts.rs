@@ -13,7 +13,7 @@ use super::author::Author;
 use super::{NAMES, ProgramEvent, backups, interpreter};
 use crate::cluster::EPOCH_MS;
 use crate::dice::Dice;
-use crate::verdict::Violation;
+use crate::violation::Violation;
 
 const EVENTS: usize = 30;
 /// One seed in so many has events that come near the limits, which take long.

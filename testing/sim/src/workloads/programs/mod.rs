@@ -25,7 +25,7 @@ pub use self::language::{Method, Op, Target};
 pub use self::layouts::{Compared, compare_layouts};
 use super::{Exchange, Feed, Request, Workload};
 use crate::dice::Dice;
-use crate::verdict::Violation;
+use crate::violation::Violation;
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 

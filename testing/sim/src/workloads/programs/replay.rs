@@ -12,7 +12,7 @@ use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Rejecti
 use loom_units::Moment;
 
 use super::interpreter;
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 use crate::workloads::{Exchange, Feed};
 
 /// A call's target, method and arguments.

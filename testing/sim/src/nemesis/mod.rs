@@ -1,11 +1,11 @@
 //! The random part of a run: traffic, moves and faults, within what the promises tolerate.
 //!
 //! The promises allow any number of machines to stop, but only two to be *lost*: gone for good, or back with an old,
-//! empty or damaged disk and not yet caught up. In a gentle storm every fault counts towards those two, and then no
+//! empty or damaged disk and not yet caught up. In a gentle run every fault counts towards those two, and then no
 //! event may wait 10 s.
 
-mod ambush;
 mod faults;
+mod targeted;
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::cluster::node_name;
 use crate::dice::{Dice, micros, ms};
 use crate::plan::Plan;
 use crate::simulation::{Simulation, TICK};
-use crate::verdict::{Violation, demand};
+use crate::violation::{Violation, demand};
 use crate::workloads::Workload;
 
 /// Longer than a node remembers the clock of another.
@@ -27,7 +27,7 @@ const LONGEST_WAIT: Duration = ms(10_000);
 /// What a client's floor at one address counts for.
 const FLOOR_BYTES: u64 = 256;
 
-pub(crate) struct Storm<'a, W: Workload> {
+pub(crate) struct Nemesis<'a, W: Workload> {
     simulation: &'a mut Simulation<W>,
     plan: &'a Plan,
     sequels: Vec<(Moment, Sequel)>,
@@ -37,14 +37,14 @@ pub(crate) struct Storm<'a, W: Workload> {
     random: Random,
 }
 
-impl<'a, W: Workload> Storm<'a, W> {
+impl<'a, W: Workload> Nemesis<'a, W> {
     pub(crate) fn new(simulation: &'a mut Simulation<W>, plan: &'a Plan) -> Self {
         let random = simulation.random.fork();
         Self { simulation, plan, sequels: Vec::new(), lost: Vec::new(), wrong_clocks: Vec::new(), random }
     }
 
     pub(crate) fn blow(mut self) -> Result<(), Violation> {
-        self.simulation.is_stormy = true;
+        self.simulation.has_faults = true;
         if let Some(node) = self.plan.absent {
             self.simulation.cluster.kill(node);
             self.lost.push((node, Moment::NEVER));
@@ -71,7 +71,7 @@ impl<'a, W: Workload> Storm<'a, W> {
             let now = self.now();
             let due: Vec<_> = self.sequels.extract_if(.., |(at, _)| *at <= now).collect();
             let strikes = !self.plan.faults.is_empty() && self.every(self.plan.fault_interval);
-            if strikes || due.iter().any(|(_, sequel)| matches!(sequel, Sequel::Ambush(..))) {
+            if strikes || due.iter().any(|(_, sequel)| matches!(sequel, Sequel::TargetedRound(..))) {
                 self.stir_up(&clients)?;
             }
             if strikes {
@@ -85,7 +85,7 @@ impl<'a, W: Workload> Storm<'a, W> {
                 self.check_waits()?;
             }
         }
-        // A process that was asked to stop does so, storm or not.
+        // A process that was asked to stop does so, healed or not.
         let stopping =
             std::mem::take(&mut self.sequels).into_iter().filter(|(_, sequel)| matches!(sequel, Sequel::Kill(_)));
         stopping.for_each(|(_, sequel)| self.follow(sequel));

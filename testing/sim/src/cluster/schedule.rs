@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use loom_units::Moment;
 use slab::Slab;
 
-pub(crate) struct Agenda<T> {
+pub(crate) struct Schedule<T> {
     pub(crate) now: Moment,
     /// The items stay out of the heap, which moves its elements about a lot.
     order: BinaryHeap<Reverse<(Moment, u64, usize)>>,
@@ -14,7 +14,7 @@ pub(crate) struct Agenda<T> {
     added: u64,
 }
 
-impl<T> Agenda<T> {
+impl<T> Schedule<T> {
     pub(crate) fn new() -> Self {
         Self { now: Moment(0), order: BinaryHeap::new(), items: Slab::new(), added: 0 }
     }

@@ -1,4 +1,4 @@
-//! A cluster of a trial application, a client of it, and the upheaval that every test goes through.
+//! A cluster of a test application, a client of it, and the upheaval that every test goes through.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;

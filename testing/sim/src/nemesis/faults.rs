@@ -6,7 +6,7 @@ use loom_lane::RequestId;
 use loom_units::Moment;
 use serde_json::json;
 
-use super::Storm;
+use super::Nemesis;
 use crate::cluster::{Harm, MAX_NODES, Weather, node_name};
 use crate::dice::{Dice, ms};
 use crate::plan::Fault;
@@ -31,13 +31,13 @@ pub(super) enum Sequel {
     Upgrade(usize),
     Cool(usize),
     DeclareLost(usize),
-    /// The next round of an ambush on these copies, and how many more follow.
-    Ambush(Vec<usize>, u64),
-    /// If the drain of this node, in this life, has succeeded.
+    /// The next round of targeted faults at these replicas, and how many more follow.
+    TargetedRound(Vec<usize>, u64),
+    /// If the drain of this node, in this generation, has succeeded.
     StopDrained(usize, u32, RequestId),
 }
 
-impl<W: Workload> Storm<'_, W> {
+impl<W: Workload> Nemesis<'_, W> {
     pub(super) fn strike(&mut self, fault: Fault, node: usize, lasts: Duration) {
         let bad_clock = self.simulation.cluster.wrong_clocks.first().filter(|_| self.plan.has_one_bad_clock);
         let node = bad_clock.filter(|_| fault == Fault::ClockJump).map_or(node, |&(bad, _)| bad);
@@ -59,7 +59,7 @@ impl<W: Workload> Storm<'_, W> {
                 Sequel::Start(node)
             }
             Fault::Blackout => return self.black_out(),
-            Fault::Ambush => return self.lay_ambush(),
+            Fault::Targeted => return self.begin_targeted_faults(),
             Fault::Restart => {
                 cluster.ask_to_stop(node);
                 return self.later(lasts.min(ms(500)), Sequel::Kill(node));
@@ -124,8 +124,12 @@ impl<W: Workload> Storm<'_, W> {
                 return;
             }
             Fault::Drain => {
-                let (life, asked) = (cluster.life(node), self.any_node());
-                Sequel::StopDrained(node, life, self.simulation.ask(asked, "drain", json!({"node": node_name(node)})))
+                let (generation, asked) = (cluster.generation(node), self.any_node());
+                Sequel::StopDrained(
+                    node,
+                    generation,
+                    self.simulation.ask(asked, "drain", json!({"node": node_name(node)})),
+                )
             }
         };
         self.later(lasts, sequel);
@@ -146,7 +150,7 @@ impl<W: Workload> Storm<'_, W> {
                 cluster.kill(node);
                 self.later(wait, Sequel::Start(node));
             }
-            Sequel::Ambush(voters, rounds) => self.spring_ambush(voters, rounds),
+            Sequel::TargetedRound(voters, rounds) => self.strike_targeted_round(voters, rounds),
             Sequel::Wake(node) => cluster.set_paused(node, false),
             Sequel::Reconnect(routes) => {
                 trace!("mended: {routes:?}");
@@ -171,10 +175,12 @@ impl<W: Workload> Storm<'_, W> {
                 trace!("{request:?} is true: the machine is gone");
                 self.later(wait * 2, Sequel::DeclareLost(node));
             }
-            Sequel::StopDrained(node, life, request) => match self.simulation.operator.answer(request) {
-                Some(answer) if answer.status == 200 && cluster.life(node) == life => self.follow(Sequel::Kill(node)),
+            Sequel::StopDrained(node, generation, request) => match self.simulation.operator.answer(request) {
+                Some(answer) if answer.status == 200 && cluster.generation(node) == generation => {
+                    self.follow(Sequel::Kill(node))
+                }
                 Some(_) => {}
-                None => self.later(ms(100), Sequel::StopDrained(node, life, request)),
+                None => self.later(ms(100), Sequel::StopDrained(node, generation, request)),
             },
         }
     }
@@ -229,7 +235,7 @@ impl<W: Workload> Storm<'_, W> {
         self.lost.retain(|&(node, until)| now < until || !is_back(node) || !cluster.has_caught_up(node));
         let until = self.lost.extract_if(.., |(other, _)| *other == node).map(|(_, until)| until).next();
         let may = self.lost.len() < self.plan.shape.tolerate.into();
-        // The margin lets a restarted copy find out what its disk lacks.
+        // The margin lets a restarted replica find out what its disk lacks.
         self.lost.extend(may.then(|| (node, (now + lasts + ms(500)).max(until.unwrap_or(now)))));
         may
     }

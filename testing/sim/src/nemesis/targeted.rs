@@ -1,9 +1,9 @@
-//! Rounds of faults aimed at the copies of one busy shard.
+//! Rounds of faults aimed at the replicas of one busy shard.
 //!
-//! Losing data takes a chain: some copies miss an entry, then those that have it go away while one of them forgets.
-//! Independent faults almost never form one. Here each round hits some copies just as the last round's come back.
+//! Losing data takes a chain: some replicas miss an entry, then those that have it go away while one of them forgets.
+//! Independent faults almost never form one. Here each round hits some replicas just as the last round's come back.
 
-use super::{Sequel, Storm};
+use super::{Nemesis, Sequel};
 use crate::dice::{Dice, ms};
 use crate::plan::Fault;
 use crate::workloads::Workload;
@@ -11,15 +11,15 @@ use crate::workloads::Workload;
 const OUTAGES: [Fault; 6] =
     [Fault::Kill, Fault::PowerLoss, Fault::Pause, Fault::Isolate, Fault::Partition, Fault::SlowDisk];
 
-impl<W: Workload> Storm<'_, W> {
-    pub(super) fn lay_ambush(&mut self) {
+impl<W: Workload> Nemesis<'_, W> {
+    pub(super) fn begin_targeted_faults(&mut self) {
         let voters = self.busy_shard().map(|shard| self.simulation.cluster.voters(shard)).unwrap_or_default();
         let rounds = 1 + self.random.below(3);
-        self.spring_ambush(voters, rounds);
+        self.strike_targeted_round(voters, rounds);
     }
 
     /// The last round's victims are at the end of `voters`, and this round's are taken from the start.
-    pub(super) fn spring_ambush(&mut self, mut voters: Vec<usize>, rounds: u64) {
+    pub(super) fn strike_targeted_round(&mut self, mut voters: Vec<usize>, rounds: u64) {
         if voters.is_empty() {
             return;
         }
@@ -42,7 +42,7 @@ impl<W: Workload> Storm<'_, W> {
         }
         if let Some(rounds) = rounds.checked_sub(1) {
             voters.rotate_left(victims);
-            self.later(lasts, Sequel::Ambush(voters, rounds));
+            self.later(lasts, Sequel::TargetedRound(voters, rounds));
         }
     }
 }

@@ -9,7 +9,7 @@ use super::{Cluster, Happening};
 use crate::dice::{Dice, micros, ms};
 
 /// Something that reaches the outside world.
-pub(crate) enum Arrival {
+pub(crate) enum Notice {
     Message(ConnectionId, NodeMessage),
     Answer(RequestId, OperatorResponse),
     /// A script's filter has kept back its first packet, and the script may want to act at this very moment.
@@ -20,7 +20,7 @@ pub(crate) enum Arrival {
 
 pub(super) struct Connection {
     node: usize,
-    life: u32,
+    generation: u32,
     lane: usize,
     last_sent: Moment,
     last_received: Moment,
@@ -30,17 +30,19 @@ impl Cluster {
     /// Opens a connection, if the node runs.
     pub(crate) fn connect(&mut self, node: usize) -> Option<ConnectionId> {
         let machine = Some(&self.machines[node]).filter(|machine| machine.is_running())?;
-        let (life, lane) = (machine.life, self.random.index(machine.settings.identity.lanes));
+        let (generation, lane) = (machine.generation, self.random.index(machine.settings.identity.lanes));
         self.last_number += 1;
         let id = ConnectionId(self.last_number);
-        self.connections.insert(id, Connection { node, life, lane, last_sent: Moment(0), last_received: Moment(0) });
+        self.connections
+            .insert(id, Connection { node, generation, lane, last_sent: Moment(0), last_received: Moment(0) });
         Some(id)
     }
 
     /// Since when the process at the other end has run without a pause. `None` if it would not answer a ping.
     pub(crate) fn responsive_since(&self, id: ConnectionId) -> Option<Moment> {
         let connection = self.connections.get(&id)?;
-        let machine = Some(&self.machines[connection.node]).filter(|machine| machine.life == connection.life)?;
+        let machine =
+            Some(&self.machines[connection.node]).filter(|machine| machine.generation == connection.generation)?;
         machine.process.as_ref().filter(|process| !process.is_paused).map(|process| process.running_since)
     }
 
@@ -78,15 +80,15 @@ impl Cluster {
         let arrival = self.time() + self.random.between(micros(50), ms(1));
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.last_received = connection.last_received.max(arrival);
-            self.agenda.add(connection.last_received, Happening::Arrival(Arrival::Message(id, message)));
+            self.schedule.add(connection.last_received, Happening::Notice(Notice::Message(id, message)));
         }
     }
 
     fn send_input(&mut self, id: ConnectionId, input: Input) {
         let arrival = self.time() + self.random.between(micros(50), ms(1));
-        if let Some(Connection { node, life, lane, last_sent, .. }) = self.connections.get_mut(&id) {
+        if let Some(Connection { node, generation, lane, last_sent, .. }) = self.connections.get_mut(&id) {
             *last_sent = arrival.max(*last_sent);
-            self.agenda.add(*last_sent, Happening::Input(*node, *life, *lane, input));
+            self.schedule.add(*last_sent, Happening::Input(*node, *generation, *lane, input));
         }
     }
 }

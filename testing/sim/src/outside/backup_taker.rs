@@ -8,7 +8,7 @@ use loom_protocol::{Call, ClientMessage, Encoding, Outcome, Path, Payload, Reply
 use loom_units::{Moment, Random};
 use serde::Serialize;
 
-use super::Line;
+use super::Uplink;
 use crate::cluster::{Cluster, EPOCH_MS};
 use crate::dice::{Dice, ms};
 
@@ -19,27 +19,27 @@ pub(crate) struct Backup {
     pub(crate) chunks: Vec<Vec<Part>>,
 }
 
-pub(crate) struct Archivist {
+pub(crate) struct BackupTaker {
     pub(crate) finished: Vec<Backup>,
     /// It begins no further backup.
     pub(crate) is_retired: bool,
-    /// The backup under way, and its pieces that are not read to their end. The last is being read.
+    /// The backup under way, and its subtrees that are not read to their end. The last is being read.
     current: Option<(Backup, Vec<Path>)>,
-    line: Line,
+    uplink: Uplink,
     /// Counts requests, each of which comes from a client of its own. Only the latest one's answer matters.
     requests: u64,
     start_over_at: Moment,
     random: Random,
 }
 
-impl Archivist {
+impl BackupTaker {
     pub(crate) fn new(random: Random) -> Self {
-        let line = Line::default();
+        let uplink = Uplink::default();
         Self {
             finished: Vec::new(),
             is_retired: false,
             current: None,
-            line,
+            uplink,
             requests: 0,
             start_over_at: Moment(0),
             random,
@@ -47,12 +47,12 @@ impl Archivist {
     }
 
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
-        self.line.connection == Some(connection)
+        self.uplink.connection == Some(connection)
     }
 
     pub(crate) fn poll(&mut self, cluster: &mut Cluster) {
         if cluster.time() >= self.start_over_at && !self.is_retired {
-            self.line.maintain(cluster, &mut self.random);
+            self.uplink.maintain(cluster, &mut self.random);
             self.close(cluster);
             self.ask(cluster, Path::root(), backup::OPEN, &());
         }
@@ -64,19 +64,19 @@ impl Archivist {
         }
         let Outcome::Ok(_, result) = outcome else { return self.rest(cluster) };
         let (mut from, expect) = (None, "a node's answer can be read");
-        if let Some((backup, pieces)) = &mut self.current {
+        if let Some((backup, subtrees)) = &mut self.current {
             let Chunk { parts, next, beyond } = result.to_value().expect(expect);
             backup.chunks.push(parts);
-            pieces.pop_if(|_| next.is_none());
-            pieces.extend(beyond);
+            subtrees.pop_if(|_| next.is_none());
+            subtrees.extend(beyond);
             from = next;
         }
         let begin = || (Backup { opened: result.to_value().expect(expect), chunks: Vec::new() }, vec![Path::root()]);
-        let (backup, pieces) = self.current.get_or_insert_with(begin);
-        match pieces.last().cloned() {
-            Some(piece) => {
+        let (backup, subtrees) = self.current.get_or_insert_with(begin);
+        match subtrees.last().cloned() {
+            Some(subtree) => {
                 let read = Read { snapshot: backup.opened.snapshot.clone(), from };
-                self.ask(cluster, piece, backup::READ, &read);
+                self.ask(cluster, subtree, backup::READ, &read);
             }
             None => self.rest(cluster),
         }
@@ -89,9 +89,9 @@ impl Archivist {
     }
 
     fn close(&mut self, cluster: &mut Cluster) {
-        if let Some((backup, pieces)) = self.current.take() {
+        if let Some((backup, subtrees)) = self.current.take() {
             self.ask(cluster, Path::root(), backup::CLOSE, &backup.opened.snapshot);
-            self.finished.extend(pieces.is_empty().then_some(backup));
+            self.finished.extend(subtrees.is_empty().then_some(backup));
         }
         self.requests += 1;
     }
@@ -102,7 +102,7 @@ impl Archivist {
         let (seq, at) = (self.requests, EPOCH_MS + cluster.time().0 / 1_000_000);
         let args = Payload::from_value(Encoding::Binary, args).expect("the types of backups always encode");
         let call = Call { client: format!("archivist{seq}").into(), seq, at, ack: 0, to, event: event.into(), args };
-        if let Some(connection) = self.line.connection {
+        if let Some(connection) = self.uplink.connection {
             cluster.send(connection, ClientMessage::Call(call));
         }
     }
