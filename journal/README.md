@@ -13,6 +13,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [A convoy that fed itself](convoys.md): four causes of a collapse in a room that travellers pass through.
 - [Moving a room of 50 MB](moving-a-large-room.md): where the pause went, and what is left of it.
 - [Slow and lossy links](slow-and-lossy-links.md): timeouts that were too short and too long, TCP's own, and stale routes through a dead node.
+- [Bounding retry records](bounding-retry-records.md): a pile that froze every leader, small pages, and accounts that survive moves.
 - [Backups](backups.md): a wide read that stays open.
 
 ## Replication and disks

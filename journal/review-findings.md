@@ -32,11 +32,10 @@ way in, and all pass through `clear_to_run`; so a full batch is one more thing t
 | With `tolerate` 0, one failed read stopped the shard until a restart, since a term gets only one engine | The only voter resigns, and wins a new term within 800 ms. | see `the_only_copy_of_a_shard_serves_again_after_a_failed_read` |
 | A context with over 64 MiB of state could not be cleared or deleted | What is kept only to undo a run no longer counts against `EVENT_BYTES`. | clearing 65 MiB was rejected |
 | A leader forgot nothing until it had led for a whole window, and began each pass from the first page | The sweep's clock is now the time for which the shard has been led. A busy shard logs that, its readings and its place once a second. Readings kept by the lane would have been simpler, but would not survive restarts or carry the place. | with terms of 5 s and a window of 40 s, all 40,000 pages were left after 400 s |
+| Retry records were bounded by time alone, and a client that never acknowledged made its home's page as large as ten minutes of them | [They are kept in small pages, and bounded for each subject](bounding-retry-records.md). | on real nodes, 100,000 records froze one leader after another |
 
 ## Not fixed
 
-- Retry records are bounded by time alone. A client that never acknowledges large results makes its home's page as large
-  as ten minutes of them, and a page is loaded and checkpointed whole.
 - The time before which ids are `expired` is one for each shard, and a move raises the destination's to the source's.
   [One wrong clock no longer sets it](wrong-clocks.md). It can still refuse calls after most clocks, or a lone node's, were ahead for a
   whole window, and never applies one twice.

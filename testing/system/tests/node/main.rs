@@ -9,6 +9,7 @@ mod interface;
 mod mishaps;
 #[cfg(feature = "prometheus")]
 mod monitoring;
+mod records;
 mod security;
 mod starting;
 mod support;
