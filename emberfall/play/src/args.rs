@@ -26,7 +26,7 @@ pub struct PlayArgs {
     /// Record no history, and check nothing.
     #[arg(long)]
     pub(crate) no_check: bool,
-    /// Check up to this many million events exactly. Each million takes about 250 MB.
+    /// Check up to this many million events exactly. Each million takes 250 to 400 MB.
     #[arg(long, value_name = "N", default_value_t = 25, conflicts_with = "no_check")]
     pub(crate) check_millions: u32,
     /// Write the history to this file, for `emberfall merge` or `emberfall-check`.
