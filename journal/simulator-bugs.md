@@ -7,7 +7,7 @@ is named.
 event is run as a *trial*, whose calls don't see each other. One that uprooted a context and planted it at the same path
 therefore planted over cells that were still there, and undoing the plant cleared them, in the leader's memory only.
 The grove's replay caught it. A plant now clears first, undoably.
-Test: `a_trial_that_plants_a_context_where_it_uprooted_it_leaves_its_state_alone`.
+Test: `a_dry_run_that_plants_a_context_where_it_uprooted_it_leaves_its_state_alone`.
 
 **2. A move's old messages made a second owner** (wrong answers; found by a script, after reading the code). After a
 move there and back, a repeat of the first move's offer, chunks and decision was taken for a new move. TCP would not
