@@ -103,7 +103,7 @@ pub struct NodeArgs {
     pub pending_mib: Option<NonZeroUsize>,
     /// How long an event's id is remembered, in seconds [default: 600]
     #[arg(long, env = "LOOM_RETRY_WINDOW", value_name = "SECONDS")]
-    pub retry_window: Option<u64>,
+    pub retry_window: Option<u32>,
     /// How much one player's unacknowledged results may take on one shard, in MiB [default: 64]
     #[arg(long, env = "LOOM_PLAYER_RECORDS_MIB", value_name = "MIB")]
     pub player_records_mib: Option<NonZeroU64>,

@@ -3,6 +3,7 @@
 mod attacks;
 mod bad_input;
 mod damage;
+mod extremes;
 mod handlers;
 mod hogs;
 mod interface;
