@@ -10,6 +10,7 @@ mod look;
 mod new;
 mod screen;
 mod status;
+mod why;
 
 use std::process::ExitCode;
 
@@ -70,6 +71,8 @@ enum Command {
         #[arg(long, default_value_t = 20)]
         limit: u32,
     },
+    /// Show what the slowest calls spent their time on, or explain one call
+    Why(why::WhyArgs),
     /// List, retry or discard the follow-ups that were rejected and not handled
     DeadLetters(dead_letters::DeadLettersArgs),
     /// Show recent moves, automatic ones too
@@ -135,6 +138,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Tree(args) => look::tree(args, cluster, screen).await,
         Command::Where { context } => look::locate(&context, cluster, screen).await,
         Command::Waits { limit } => look::waits(limit, cluster, screen).await,
+        Command::Why(args) => why::why(args, cluster, screen).await,
         Command::DeadLetters(args) => dead_letters::run(args, cluster, screen).await,
         Command::Moves => look::moves(cluster, screen).await,
         Command::Failovers => look::failovers(cluster, screen).await,

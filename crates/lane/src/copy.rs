@@ -9,6 +9,7 @@ use loom_units::{HashMap, LogIndex, Moment, NodeId, Now, Term};
 
 use crate::packet::{Letter, Peer, Whereabouts};
 use crate::post::Post;
+use crate::timing::{Activity, LogTimes, ShardTimes, Timing};
 
 /// A batch of this size is proposed without waiting for the window to end.
 const BATCH_BYTES: usize = 256 << 10;
@@ -24,6 +25,8 @@ pub(crate) struct Copy {
     spent_term: Term,
     early: Vec<(Address, Message)>,
     interested: HashMap<Peer, Moment>,
+    pub(crate) log_times: LogTimes,
+    pub(crate) shard_times: ShardTimes,
 }
 
 pub(crate) struct Leading {
@@ -58,7 +61,15 @@ impl Committed for Store {
 
 impl Copy {
     pub(crate) fn new(replica: Replica) -> Self {
-        Self { replica, leading: None, spent_term: Term::NONE, early: Vec::new(), interested: HashMap::default() }
+        Self {
+            replica,
+            leading: None,
+            spent_term: Term::NONE,
+            early: Vec::new(),
+            interested: HashMap::default(),
+            log_times: LogTimes::default(),
+            shard_times: ShardTimes::default(),
+        }
     }
 
     pub(crate) fn engine(&mut self) -> Option<&mut Engine> {
@@ -95,16 +106,19 @@ impl Copy {
     }
 
     /// Tells the engine what has committed, or drops it if its term is over. Returns whether either happened.
-    pub(crate) fn follow_log(&mut self, now: Moment, post: &mut Post) -> bool {
+    pub(crate) fn follow_log(&mut self, now: Moment, post: &mut Post, timing: &Timing) -> bool {
         let Some(leading) = &mut self.leading else { return false };
         let open = leading.proposed.len();
         if self.replica.serving_term() == Some(leading.term) && !leading.engine.is_damaged() {
             while leading.proposed.pop_front_if(|index| *index <= self.replica.applied()).is_some() {
+                let first = leading.engine.outbox().len();
                 leading.engine.handle_commit();
+                self.shard_times.note_commit(timing, self.replica.members(), first..leading.engine.outbox().len());
             }
             return leading.proposed.len() < open;
         }
         self.leading = None;
+        self.shard_times = ShardTimes::default();
         self.announce(now, post);
         true
     }
@@ -140,17 +154,20 @@ impl Copy {
     }
 
     /// Lets the engine work, and proposes its batch if the window has passed. Returns when to call again.
-    pub(crate) fn work(&mut self, now: Now, window: Duration) -> Moment {
+    pub(crate) fn work(&mut self, now: Now, window: Duration, timing: &mut Timing) -> Moment {
         let Some(leading) = &mut self.leading else { return Moment::NEVER };
         let may_propose = !self.replica.is_transferring();
+        timing.ledger.switch_to(Activity::Events);
         let deadline = leading.engine.work(now, may_propose && self.replica.has_room());
         let Some(bytes) = leading.engine.unsealed().filter(|_| may_propose) else { return deadline };
         let due = leading.last_proposal + window;
         if now.moment < due && bytes < BATCH_BYTES {
             return deadline.min(due);
         }
+        timing.ledger.switch_to(Activity::Replication);
         let index = self.replica.propose(&leading.engine.seal()).expect("a serving leader takes every proposal");
         leading.proposed.push_back(index);
+        self.shard_times.note_seal(timing, index);
         leading.last_proposal = now.moment;
         // Events may have been waiting for a fresh batch.
         if bytes < BATCH_BYTES { deadline } else { now.moment }

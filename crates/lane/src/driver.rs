@@ -106,6 +106,10 @@ pub struct Tuning {
     pub longest_window: Duration,
     /// Lets engines end their turns in time, however slow the handlers.
     pub stopwatch: loom_engine::Stopwatch,
+    /// Lets the ledger tell the lane's own work from the time that was taken from it.
+    pub thread_meter: crate::ThreadMeter,
+    /// No call that is quicker than this is explained.
+    pub slow_call: Duration,
     /// Those of replication and checkpoints.
     pub copies: loom_replica::Settings,
 }
@@ -118,6 +122,8 @@ impl Default for Tuning {
             resident_bytes: 1 << 30,
             longest_window: Duration::from_millis(5),
             stopwatch: None,
+            thread_meter: None,
+            slow_call: Duration::from_millis(5),
             copies: Default::default(),
         }
     }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use loom_engine::{Address, Message, Purpose, Request, Verdict, limits};
 use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path};
-use loom_replica::{Completion, Outcome, Replica};
-use loom_units::{NodeId, Now, ShardId, Term};
+use loom_replica::{Append, Completion, Outcome, Replica};
+use loom_units::{Moment, NodeId, Now, ShardId, Term};
 
 use crate::copy::Copy;
 use crate::packet::{self, Letter, Peer, Whereabouts};
+use crate::timing::{Activity, Answer, Flush, MachineTimes, PacketDelay, Receipt, Usage};
 use crate::{ConnectionId, Lane, LinkNews, OperatorRequest, RequestId, Start};
 
 /// How long a suspicion holds, unless it is renewed. It need only outlast a failover.
@@ -39,6 +40,11 @@ impl Lane {
             }
             Err(error) => calls.refuse(&mut desk, (connection, call.client), call.seq, error),
         }
+    }
+
+    /// The calls that the driver reads from now on came no earlier than this.
+    pub fn handle_unread_since(&mut self, since: Moment) {
+        self.call_times.set_unread_since(since);
     }
 
     /// A call that the driver could tie to an event but refuses itself. The lane answers it, and keeps the client's
@@ -102,19 +108,30 @@ impl Lane {
     }
 
     /// A packet from a lane of another node, or of this one. `now` must have been read after it came.
-    pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: &[u8]) {
+    pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: &[u8], delay: PacketDelay) {
+        self.timing.ledger.advance(now.moment);
         let Some((header, letters)) = packet::open(packet) else { return };
         let is_ours = header.cluster != 0 && header.cluster == self.cluster_id();
         if is_ours && from != self.host.node {
             self.clocks.hear(now, from, header.unix_ms);
         }
-        self.take_letters(self.clocks.agreed(now), Peer(from, header.lane), is_ours, letters);
+        let packet = Some((delay, header.turn));
+        self.take_letters(self.clocks.agreed(now), Peer(from, header.lane), is_ours, packet, letters);
+        self.timing.ledger.switch_to(Activity::Peers);
+    }
+
+    /// A flush of the node's log. The completions of this lane's jobs in it follow.
+    pub fn handle_flush(&mut self, flush: Flush) {
+        self.timing.flush = flush;
+        self.slow_calls.note_flush(flush);
     }
 
     /// The end of a write to this lane's disk.
     pub fn handle_disk(&mut self, now: Now, completion: Completion) {
         if let Some(copy) = completion.shard().and_then(|shard| self.copies.get_mut(&shard)) {
             copy.replica.handle_disk(now.moment, completion);
+            copy.log_times.note_flush(copy.replica.flushed(), self.timing.flush);
+            copy.shard_times.note_flush(&self.timing, copy.replica.flushed());
         } else if let Completion::Metadata(name, Outcome::Done) = &completion {
             self.control.handle_note_saved(name, &*self.host.disk);
         }
@@ -157,16 +174,32 @@ impl Lane {
         self.cpu_use = share.clamp(0.0, 1.0);
     }
 
+    /// What the host and other processes have taken of the node's cores.
+    pub fn handle_machine_times(&mut self, times: MachineTimes) {
+        self.slow_calls.note_machine(times);
+    }
+
     /// The process was asked to stop: hand leadership over. Every lane is told.
     pub fn handle_shutdown(&mut self, _now: Now) {
         self.control.wake().stopping = true;
     }
 
-    /// `is_ours` says that the sender belongs to the same cluster as this node.
-    pub(crate) fn take_letters(&mut self, now: Now, from: Peer, is_ours: bool, letters: impl Iterator<Item = Letter>) {
+    /// `is_ours` says that the sender belongs to the same cluster as this node. Letters that came in a `packet` have
+    /// its delay, and what their sender did in the turn that made it.
+    pub(crate) fn take_letters(
+        &mut self,
+        now: Now,
+        from: Peer,
+        is_ours: bool,
+        packet: Option<(PacketDelay, Usage)>,
+        letters: impl Iterator<Item = Letter>,
+    ) {
+        let receipt = self.timing.receipt(from.0, packet.map(|(delay, _)| delay).unwrap_or_default());
+        let their_turn = packet.map(|(_, turn)| turn);
         // The shard whose engine the previous letter was for, or from. Most letters are like the one before them.
         let (mut last_to, mut last_from) = (None, None);
         for letter in letters {
+            self.timing.ledger.switch_to(letter.activity());
             let (shard, sender, message) = match letter {
                 Letter::Control(message) => {
                     self.take_control(now, from, is_ours, *message);
@@ -180,7 +213,17 @@ impl Lane {
                 }
                 _ if !is_ours => continue,
                 Letter::Raft(shard, message) => {
-                    self.take_raft(now, from.0, shard, message);
+                    self.take_raft(now, from.0, shard, message, receipt);
+                    continue;
+                }
+                Letter::Flushed { shard, index, stages } => {
+                    if let (Some(copy), Some(their_turn)) = (self.copies.get_mut(&shard), their_turn) {
+                        copy.shard_times.note_acknowledged(index, Answer { stages, their_turn, receipt });
+                    }
+                    continue;
+                }
+                Letter::Served(served) => {
+                    self.call_times.begin_responses(served, receipt, their_turn);
                     continue;
                 }
                 Letter::Lookup { shard, with_map } => {
@@ -214,21 +257,29 @@ impl Lane {
                 {
                     return true;
                 }
+                if let (Message::Request(request), Address::Gateway(..)) = (&message, sender) {
+                    copy.shard_times.note_request(sender, request.ticket, receipt);
+                }
                 copy.deliver(now, self.host.node, sender, message)
             });
             if !delivered && is_first {
                 self.tell_whereabouts(now, from, shard, false);
             }
         }
+        self.call_times.end_responses();
     }
 
-    fn take_raft(&mut self, now: Now, from: NodeId, shard: ShardId, message: loom_replica::Message) {
+    fn take_raft(&mut self, now: Now, from: NodeId, shard: ShardId, message: loom_replica::Message, receipt: Receipt) {
         if message.creates_replica() && !self.copies.contains_key(&shard) {
             self.copies
                 .insert(shard, Copy::new(Replica::empty(now.moment, self.host.clone(), shard, self.random.next_u64())));
         }
         if let Some(copy) = self.copies.get_mut(&shard) {
+            let last_index = message.append().and_then(Append::last_index);
             copy.replica.handle_message(now.moment, from, message);
+            if let Some(index) = last_index.filter(|&index| index > copy.replica.flushed()) {
+                copy.log_times.note_append(index, receipt);
+            }
         }
     }
 

@@ -10,15 +10,17 @@ mod inputs;
 mod packet;
 mod post;
 mod router;
+mod timing;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Address, Application, Beacon, Engine, Verdict};
+use loom_engine::{Address, Application, Beacon, Engine, Message, Verdict};
 use loom_protocol::NodeMessage;
-use loom_replica::{Disk, DiskError, Host, Replica};
+use loom_protocol::timing::Cause;
+use loom_replica::{Append, Disk, DiskError, Host, Replica};
 use loom_units::{HashSet, LaneKey, Moment, NodeId, Now, Random, ShardId};
 
 use crate::clocks::Clocks;
@@ -31,6 +33,8 @@ use crate::packet::{Letter, Peer};
 pub use crate::packet::{PeerMessage, read_packet};
 use crate::post::Post;
 use crate::router::{Change, Router};
+pub use crate::timing::{Activity, Flush, Ledger, MachineTimes, PacketDelay, ThreadMeter, ThreadTimes, Usage};
+use crate::timing::{CallTimes, SlowCalls, Timing};
 
 /// One core's share of a node. Not `Send`: it is made on the thread that runs it.
 ///
@@ -56,6 +60,9 @@ pub struct Lane {
     cpu_use: f32,
     counted: Gauges,
     raft_outbox: Vec<(NodeId, loom_replica::Message)>,
+    timing: Timing,
+    call_times: CallTimes,
+    slow_calls: SlowCalls,
 }
 
 impl Lane {
@@ -88,6 +95,9 @@ impl Lane {
             cpu_use: 0.0,
             counted: Gauges::default(),
             raft_outbox: Vec::new(),
+            timing: Timing::new(now.moment, host.node, node.tuning.stopwatch, node.tuning.thread_meter),
+            call_times: CallTimes::new(node.tuning.slow_call),
+            slow_calls: SlowCalls::new(now.moment),
             node,
             application,
             beacon,
@@ -98,6 +108,7 @@ impl Lane {
 
     /// Does a bounded amount of work, and returns when to call again at the latest, which may be now.
     pub fn turn(&mut self, own_time: Now, driver: &mut impl Driver) -> Moment {
+        self.timing.begin_turn(own_time.moment);
         self.revise_clocks(own_time);
         let now = self.clocks.agreed(own_time);
         self.router.routes.borrow_mut().root = self.control.directory().root_shard();
@@ -109,14 +120,22 @@ impl Lane {
         self.move_letters(now);
         let mut deadline = self.poll_gateway(now);
         let window = self.node.tuning.longest_window.mul_f32(self.cpu_use);
-        deadline = self.copies.values_mut().map(|copy| copy.work(now, window)).fold(deadline, Moment::min);
+        deadline =
+            self.copies.values_mut().map(|copy| copy.work(now, window, &mut self.timing)).fold(deadline, Moment::min);
+        self.timing.ledger.switch_to(Activity::Control);
+        self.slow_calls.poll(&self.timing.ledger);
         deadline = deadline.min(self.poll_control(now, driver));
         deadline = deadline.min(self.poll_copies(now));
         self.collect_engines_mail(now);
         deadline = deadline.min(self.router.poll(now.moment, self.control.directory()));
 
         let cluster = self.cluster_id();
-        self.router.post.flush(cluster, own_time.unix_ms, driver);
+        self.router.post.flush(cluster, own_time.unix_ms, self.timing.end_turn(), driver);
+        if !self.to_clients.is_empty() {
+            self.timing.ledger.switch_to(Activity::Clients);
+            let (record, directory) = (&mut self.slow_calls, self.control.directory());
+            self.call_times.explain_replies(&self.timing, record, now.unix_ms, directory, &mut self.to_clients);
+        }
         for (connection, outputs) in self.subscriptions.replays.drain(..) {
             driver.note_replay(connection, outputs);
         }
@@ -151,6 +170,17 @@ impl Lane {
     /// How long a commit has lately taken, in the slowest of the shards that this lane leads.
     pub fn commit_time(&self) -> Duration {
         self.copies().filter_map(Replica::commit_time).max().unwrap_or_default()
+    }
+
+    /// The account of this lane's time. A driver with a clock enters its own work and its waits there.
+    pub fn ledger(&mut self) -> &mut Ledger {
+        &mut self.timing.ledger
+    }
+
+    /// The seconds that the slowest 1% of its clients' calls have taken since the start, by cause and node.
+    pub fn slowest_seconds(&self) -> Vec<(Cause, String, f64)> {
+        let name = |node| Some(self.control.directory().node(node)?.name.clone());
+        self.slow_calls.slowest_seconds().filter_map(|(cause, node, time)| Some((cause, name(node)?, time))).collect()
     }
 
     /// The copies that this lane holds, for the simulator's checks.
@@ -199,15 +229,24 @@ impl Lane {
 
     /// Lets each copy take its turn, and has the engines follow: start, stop, or learn of commits.
     fn poll_copies(&mut self, now: Now) -> Moment {
+        self.timing.ledger.switch_to(Activity::Replication);
         let mut deadline = Moment::NEVER;
         // Only a shard with a single copy can be led by a node that has heard nobody.
         let knows_time = !self.clocks.awaits_first_reading(now.moment) || self.control.directory().nodes().len() == 1;
         for (&shard, copy) in &mut self.copies {
             deadline = deadline.min(copy.replica.poll(now.moment, &mut self.raft_outbox));
             for (node, message) in self.raft_outbox.drain(..) {
-                self.router.post.send_away(Peer(node, shard.lane()), &Letter::Raft(shard, message));
+                let to = Peer(node, shard.lane());
+                if let Some(index) = message.append().and_then(Append::last_index) {
+                    copy.shard_times.note_sent(&self.timing, node, index);
+                } else if message.is_ack()
+                    && let Some(stages) = copy.log_times.take_stages(&self.timing)
+                {
+                    self.router.post.send_away(to, &Letter::Flushed { shard, index: copy.replica.flushed(), stages });
+                }
+                self.router.post.send_away(to, &Letter::Raft(shard, message));
             }
-            if copy.follow_log(now.moment, &mut self.router.post) {
+            if copy.follow_log(now.moment, &mut self.router.post, &self.timing) {
                 deadline = now.moment;
             }
             let routes = &self.router.routes;
@@ -226,6 +265,8 @@ impl Lane {
             // An engine must know whether it is the root's, which a node that lost its notes learns by gossip.
             let may_start = routes.borrow().root.is_some() && knows_time;
             if may_start && copy.start_engine(now, self.clocks.uncertainty(), &mut self.router.post, settings) {
+                self.timing.ledger.advance_to_present();
+                copy.shard_times.note_engine_start(&self.timing);
                 (self.counted.elections, deadline) = (self.counted.elections + 1, now.moment);
                 self.verdicts.retain(|&(.., until)| now.moment < until);
                 for &(fingerprint, verdict, until) in &self.verdicts {
@@ -238,6 +279,7 @@ impl Lane {
     }
 
     fn poll_gateway(&mut self, now: Now) -> Moment {
+        self.timing.ledger.switch_to(Activity::Clients);
         let mut changed = std::mem::take(&mut self.router.changed);
         changed.dedup();
         for &(shard, change) in &changed {
@@ -259,7 +301,7 @@ impl Lane {
         self.collect_engines_mail(now);
         let me = self.router.post.me;
         let mut letters = std::mem::take(&mut self.router.post.local);
-        self.take_letters(now, me, true, letters.drain(..));
+        self.take_letters(now, me, true, None, letters.drain(..));
         if self.router.post.local.is_empty() {
             self.router.post.local = letters;
         }
@@ -271,10 +313,17 @@ impl Lane {
             let counts = engine.take_counts();
             *events += counts.events;
             self.counted.add(counts);
-            for (to, message) in engine.outbox().drain(..) {
+            for (place, (to, message)) in engine.outbox().drain(..).enumerate() {
+                self.timing.ledger.switch_to(Activity::Peers);
                 match to {
                     Address::Gateway(node, lane) => {
-                        self.router.post.send(Peer(node, lane), Letter::ToGateway(from, message))
+                        let gateway = Peer(node, lane);
+                        if let Message::Response(ticket, _) = message
+                            && let Some(served) = copy.shard_times.note_response(&self.timing, place, (to, ticket))
+                        {
+                            self.router.post.send(gateway, Letter::Served(served));
+                        }
+                        self.router.post.send(gateway, Letter::ToGateway(from, message))
                     }
                     Address::Shard(to) => {
                         if let Some(peer) =
@@ -285,6 +334,7 @@ impl Lane {
                     }
                 }
             }
+            copy.shard_times.note_empty_outbox();
         }
     }
 
@@ -295,6 +345,8 @@ impl Lane {
             router: &mut self.router,
             directory: self.control.directory(),
             to_clients: &mut self.to_clients,
+            timing: &self.timing,
+            call_times: &mut self.call_times,
         };
         (&mut self.calls, &mut self.subscriptions, desk)
     }

@@ -1,8 +1,10 @@
 //! What lanes send each other. A packet is a header and then any number of letters, all in postcard.
 
 use loom_engine::{Address, Route};
-use loom_units::{LaneKey, NodeId, ShardId, Term};
+use loom_units::{LaneKey, LogIndex, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
+
+use crate::timing::{Activity, Served, Stages, Usage};
 
 /// A lane takes packets of its own version and the one before, and drops newer ones. So a build that raises this must
 /// go on *sending* the one before until every node runs that build; see "Changing a format" in `docs/architecture.md`.
@@ -17,6 +19,8 @@ pub(crate) struct Header {
     pub(crate) lane: LaneKey,
     /// The sender's wall clock.
     pub(crate) unix_ms: u64,
+    /// What the sending lane did in the turn that made the packet.
+    pub(crate) turn: Usage,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,6 +41,23 @@ pub(crate) enum Letter {
     Control(Box<crate::control::Message>),
     /// Peers' wall clocks in Unix ms, from a node's first lane to its others.
     Clocks(Vec<(NodeId, u64)>),
+    /// Goes with a follower's acknowledgement: it has flushed the entries up to `index`, and that took these stages.
+    Flushed { shard: ShardId, index: LogIndex, stages: Stages },
+    /// Where the time went for the responses that follow.
+    Served(Served),
+}
+
+impl Letter {
+    /// What a lane that takes it is doing.
+    #[inline]
+    pub(crate) fn activity(&self) -> Activity {
+        match self {
+            Self::FromGateway(..) | Self::Between { .. } => Activity::Events,
+            Self::ToGateway(..) | Self::Served(_) => Activity::Clients,
+            Self::Raft(..) | Self::Flushed { .. } => Activity::Replication,
+            Self::Lookup { .. } | Self::Whereabouts(_) | Self::Control(_) | Self::Clocks(_) => Activity::Control,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -118,11 +139,14 @@ mod tests {
     use std::time::Duration;
 
     use loom_engine::{AttemptId, Backlog, Message, Predecessor, Purpose, Request, Response};
+    use loom_protocol::timing::{Cause, Span, Stage};
     use loom_protocol::{Call, Caller, Encoding, Path, Payload, Role};
 
     use super::*;
 
-    const HEADER: Header = Header { version: VERSION, cluster: 2, lane: LaneKey(3), unix_ms: 4 };
+    fn header() -> Header {
+        Header { version: VERSION, cluster: 2, lane: LaneKey(3), unix_ms: 4, turn: Usage::default() }
+    }
 
     fn request() -> Message {
         let args = Payload::empty_object(Encoding::Binary);
@@ -140,7 +164,7 @@ mod tests {
     /// `postcard` has no names, so a reordered field or variant would misread older nodes without any error.
     #[test]
     fn the_format_is_pinned() {
-        assert_eq!(postcard::to_stdvec(&HEADER).unwrap(), [1, 2, 3, 4]);
+        assert_eq!(postcard::to_stdvec(&header()).unwrap(), [1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
 
         let (shard, to) = (ShardId(5), ShardId(6));
         let between = |message| Letter::Between { from: shard, to, message };
@@ -148,6 +172,8 @@ mod tests {
         let whereabouts = Whereabouts { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
         let [long_for, full_for, line, per_call, longest_pause] = [6, 7, 8, 9, 10].map(Duration::from_secs);
         let backlog = Box::new(Backlog { home: None, long_for, full_for, line, per_call, longest_pause });
+        let mut stages = Stages::default();
+        stages.push(Span::new(Stage::Replicating, Cause::Flush, NodeId(7), 8));
         let cases: [(Letter, &[u8]); _] = [
             (
                 Letter::FromGateway(shard, request()),
@@ -162,6 +188,8 @@ mod tests {
             (Letter::Whereabouts(Box::new(whereabouts)), &[5, 5, 6, 1, 1, 7, 0]),
             (Letter::Control(Box::new(crate::control::Message::Salvage(shard))), &[6, 4, 5]),
             (Letter::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
+            (Letter::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),
+            (Letter::Served(Served::default()), &[9, 0]),
         ];
         for (letter, bytes) in cases {
             assert_eq!(postcard::to_stdvec(&letter).unwrap(), bytes, "{letter:?}");
@@ -170,7 +198,7 @@ mod tests {
 
     #[test]
     fn only_this_version_and_the_one_before_are_taken() {
-        let is_taken = |version| open(&postcard::to_stdvec(&Header { version, ..HEADER }).unwrap()).is_some();
+        let is_taken = |version| open(&postcard::to_stdvec(&Header { version, ..header() }).unwrap()).is_some();
         assert_eq!([VERSION - 1, VERSION, VERSION + 1].map(is_taken), [true, true, false]);
     }
 }

@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use loom_units::{LaneKey, NodeId};
 
 use crate::packet::{Header, Letter, Peer, VERSION};
-use crate::{Driver, PacketClass};
+use crate::{Driver, PacketClass, Usage};
 
 /// A packet is closed at about this size, so that a link can put vital ones in between.
 const PACKET_BYTES: usize = 256 << 10;
 /// Room for any header, which is written last.
-const HEADER_ROOM: usize = 24;
+const HEADER_ROOM: usize = 128;
 
 pub(crate) struct Post {
     pub(crate) me: Peer,
@@ -38,7 +38,9 @@ impl Post {
     /// Sends to another lane.
     pub(crate) fn send_away(&mut self, to: Peer, letter: &Letter) {
         let class = match letter {
-            Letter::FromGateway(..) | Letter::ToGateway(..) | Letter::Between { .. } => PacketClass::Ordinary,
+            Letter::FromGateway(..) | Letter::ToGateway(..) | Letter::Between { .. } | Letter::Served(_) => {
+                PacketClass::Ordinary
+            }
             Letter::Control(message) if message.may_be_large() => PacketClass::Ordinary,
             _ => PacketClass::Vital,
         };
@@ -52,9 +54,9 @@ impl Post {
         *bytes = postcard::to_extend(letter, std::mem::take(bytes)).expect("a letter always encodes");
     }
 
-    pub(crate) fn flush(&mut self, cluster: u64, unix_ms: u64, driver: &mut impl Driver) {
+    pub(crate) fn flush(&mut self, cluster: u64, unix_ms: u64, turn: Usage, driver: &mut impl Driver) {
         let mut room = [0; HEADER_ROOM];
-        let header = Header { version: VERSION, cluster, lane: self.me.1, unix_ms };
+        let header = Header { version: VERSION, cluster, lane: self.me.1, unix_ms, turn };
         let header = postcard::to_slice(&header, &mut room).expect("a header fits its room");
         for (Peer(node, lane), class, mut bytes) in self.open.drain(..) {
             bytes.splice(..HEADER_ROOM, header.iter().copied());

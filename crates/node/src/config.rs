@@ -130,7 +130,11 @@ fn keys(args: &NodeArgs) -> anyhow::Result<Option<Keys>> {
 }
 
 fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
-    let mut tuning = Tuning { stopwatch: Some(crate::clock::moment), ..Tuning::default() };
+    let mut tuning = Tuning {
+        stopwatch: Some(crate::clock::moment),
+        thread_meter: Some(crate::kernel::thread_times),
+        ..Tuning::default()
+    };
     tuning.retry_window = args.retry_window.map_or(tuning.retry_window, |seconds| Duration::from_secs(seconds.into()));
     if let Some(mib) = args.player_records_mib {
         tuning.records.player_bytes = mib.get().saturating_mul(1 << 20);

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use loom_lane::Gauges;
+use loom_lane::{Gauges, Usage};
+use loom_protocol::timing::Cause;
 use loom_protocol::{Outcome, Reply};
 use loom_units::Moment;
 use serde::Serialize;
@@ -21,6 +22,8 @@ pub(crate) struct LaneFigures {
     pub(crate) clients: ClientFigures,
     pub(crate) peers: Traffic,
     pub(crate) turns: u64,
+    pub(crate) usage: Usage,
+    pub(crate) slowest_seconds: Vec<(Cause, String, f64)>,
     /// The CPU time of the lane's own thread.
     pub(crate) cpu: Duration,
 }

@@ -18,6 +18,7 @@ mod figures;
 #[doc(hidden)]
 pub mod fuzzing;
 mod http;
+mod kernel;
 mod logging;
 mod mailbox;
 mod node;

@@ -1,7 +1,7 @@
 //! How other threads reach a lane. Posting costs a system call only if the lane is asleep.
 
 use loom_engine::Verdict;
-use loom_lane::{LinkNews, OperatorRequest, ResponseWriter};
+use loom_lane::{Flush, LinkNews, OperatorRequest, ResponseWriter};
 use loom_protocol::{Call, Caller, Reply};
 use loom_replica::Completion;
 use loom_units::NodeId;
@@ -25,6 +25,8 @@ pub(crate) enum Mail {
     DialFailed(NodeId, DialFailure),
     News(LinkNews),
     FaultsChanged,
+    /// The flush of the log that the next completions come from.
+    Flush(Flush),
     Disk(Completion),
     WebSocket(Box<Arrival>),
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),

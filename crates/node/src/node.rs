@@ -14,6 +14,7 @@ use crate::clients::Census;
 use crate::clock;
 use crate::config::Config;
 use crate::figures::{History, LaneFigures};
+use crate::kernel::MachineMeter;
 use crate::mailbox::{Mail, Mailbox};
 use crate::peers::Faults;
 use crate::watchdog::ThreadProbe;
@@ -32,6 +33,7 @@ pub(crate) struct Node {
     pub(crate) linked: Mutex<HashSet<NodeId>>,
     pub(crate) faults: RwLock<Faults>,
     pub(crate) history: Mutex<History>,
+    pub(crate) machine: Mutex<MachineMeter>,
     is_stopping: AtomicBool,
     addresses: RwLock<HashMap<NodeId, String>>,
     /// The cluster's clock less this machine's, in ms.
@@ -101,6 +103,7 @@ impl Node {
             linked: Mutex::default(),
             faults: RwLock::default(),
             history: Mutex::default(),
+            machine: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             addresses: RwLock::default(),
             clock_offset: AtomicI64::new(0),

@@ -7,12 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use loom_engine::{Application, Verdict};
+use loom_replica::{Completion, Outcome};
 use loom_storage::Storage;
 use mio::{Poll, Waker};
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{Config, Ports};
+use crate::kernel::FlushTimer;
 use crate::mailbox::{Mail, Mailbox};
 use crate::node::{Node, Notice};
 use crate::worker::{Source, Worker};
@@ -94,10 +97,16 @@ fn log_start(config: &Config) {
 fn open_storage(config: &Config, mailboxes: Vec<Arc<Mailbox>>) -> anyhow::Result<Arc<Storage>> {
     let options =
         loom_storage::Options::new(&config.data, &config.settings.identity.name, config.settings.identity.lanes);
+    let timer = Arc::new(Mutex::new(FlushTimer::default()));
+    let flushes = timer.clone();
     let report = move |lane: usize, done: Vec<_>| {
-        mailboxes[lane].post_all(done.into_iter().map(Mail::Disk));
+        let was_flushed = done.iter().any(|completion| matches!(completion, Completion::Log(_, Outcome::Done)));
+        let flush = was_flushed.then(|| Mail::Flush(flushes.lock().latest()));
+        mailboxes[lane].post_all(flush.into_iter().chain(done.into_iter().map(Mail::Disk)));
     };
-    Ok(Arc::new(Storage::open(options, report)?))
+    let storage = Storage::open(options, report)?;
+    storage.observe_flushes(move |took| timer.lock().note(took));
+    Ok(Arc::new(storage))
 }
 
 /// Starts a thread that the node can't do without. A panic there means that Loom broke one of its own invariants.

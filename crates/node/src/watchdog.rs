@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use loom_engine::{Culprit, Verdict};
 
+use crate::kernel::MachineSample;
 use crate::node::{LaneHandle, Node, Notice};
 use crate::{clock, convictions, peers};
 
@@ -117,6 +118,8 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
             next_sample = (next_sample + SAMPLE_INTERVAL).max(now + SAMPLE_INTERVAL / 2);
             let figures = node.figures();
             node.history.lock().sample(node.cluster_time(), figures);
+            let sample = MachineSample::take();
+            node.machine.lock().add(sample);
         }
         std::thread::sleep(if cases.iter().any(Option::is_some) { STARE } else { GLANCE });
         for (lane, case) in node.lanes.iter().zip(&mut cases) {

@@ -16,6 +16,7 @@ mod payload;
 mod reading;
 mod refusal;
 mod stamp;
+pub mod timing;
 mod transcode;
 
 pub use cursor::FrameCursor;

@@ -9,6 +9,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 use crate::Path;
+use crate::timing::Stages;
 
 /// The largest call that a node accepts.
 pub const MAX_CALL_BYTES: usize = 1 << 20;
@@ -111,6 +112,8 @@ pub struct Reply {
     pub outcome: Outcome,
     /// The `host:port` of a node that serves this context without a further hop.
     pub via: Option<CompactString>,
+    /// Where the time went, if the call was slow and its caller is no player.
+    pub stages: Option<Box<Stages>>,
 }
 
 /// What became of a call.

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use loom_protocol::timing::{Cause, Span, Stage, Stages};
 use loom_protocol::*;
 use serde_json::json;
 
 const STAMP: Stamp = Stamp { clock: 0xa41f2, shard: 3 };
 
 fn reply(outcome: Outcome, via: Option<&str>) -> NodeMessage {
-    NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: via.map(Into::into) })
+    NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: via.map(Into::into), stages: None })
 }
 
 fn alone(encoding: Encoding, message: &NodeMessage) -> Vec<u8> {
@@ -74,6 +75,19 @@ fn binary_frames_are_as_documented() {
 
     out[4] ^= 1;
     assert!(matches!(decode(Encoding::Binary, out)[..], [Err(Refusal { event: None, .. })]));
+}
+
+#[test]
+fn a_slow_replys_stages_are_as_documented() {
+    let mut stages = Box::<Stages>::default();
+    stages.push(Span::new(Stage::Behind, Cause::EarlierCall, "n1".into(), 300).on("call 16"));
+    stages.push(Span::new(Stage::Replicating, Cause::Flush, "n3".into(), 7));
+    let outcome = Outcome::Ok(STAMP, Payload::empty_object(Encoding::Binary));
+    let slow = NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: None, stages: Some(stages) });
+    let spans = r#"[["behind","earlier_call","n1",300,"call 16"],["replicating","flush","n3",7]]"#;
+    assert!(String::from_utf8(alone(Encoding::Json, &slow)).unwrap().ends_with(&format!(r#","stages":{spans}}}"#)));
+    let binary = alone(Encoding::Binary, &slow);
+    assert!(binary[..binary.len() - 4].ends_with(b"\x01\x80\x02\x03\x11\x02n1\xac\x02\x07call 16\x09\x16\x02n3\x07\0"));
 }
 
 #[test]

@@ -2,11 +2,24 @@
 
 use std::sync::Arc;
 
+use loom_protocol::timing::{Cause, Span, Stage, Stages};
 use loom_protocol::*;
 use proptest::collection::{btree_map, vec};
 use proptest::option;
 use proptest::prelude::*;
+use proptest::sample::select;
 use serde_json::Value;
+
+fn stages() -> impl Strategy<Value = Box<Stages>> {
+    let span = (select(Stage::ALL), select(Cause::ALL), ".*", any::<u32>(), option::of(".+"));
+    vec(span, 0..4).prop_map(|spans| {
+        let mut stages = Box::<Stages>::default();
+        for (stage, cause, node, micros, on) in spans {
+            stages.push(Span { stage, cause, node: node.into(), micros, on: on.map(Into::into) });
+        }
+        stages
+    })
+}
 
 fn value() -> impl Strategy<Value = Value> {
     let leaf = prop_oneof![
@@ -84,12 +97,15 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         (stamp(), rejection).prop_map(|(stamp, rejection)| Outcome::Rejected(stamp, rejection)),
         error().prop_map(Outcome::from),
     ];
-    let reply = (".*", any::<u64>(), outcome, option::of(".+")).prop_map(|(client, seq, outcome, via)| Reply {
-        client: client.into(),
-        seq,
-        outcome,
-        via: via.map(Into::into),
-    });
+    let reply = (".*", any::<u64>(), outcome, option::of(".+"), option::of(stages())).prop_map(
+        |(client, seq, outcome, via, stages)| Reply {
+            client: client.into(),
+            seq,
+            outcome,
+            via: via.map(Into::into),
+            stages,
+        },
+    );
     let output = (path(), any::<u64>(), stamp(), payload(encoding))
         .prop_map(|(context, n, stamp, data)| Arc::new(Output { context, n, stamp, data }));
     prop_oneof![

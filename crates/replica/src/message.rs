@@ -138,6 +138,13 @@ pub struct Append {
     pub rejoin_grant: Option<LogIndex>,
 }
 
+impl Append {
+    /// The index of its last entry, unless it is a heartbeat.
+    pub fn last_index(&self) -> Option<LogIndex> {
+        (!self.entries.is_empty()).then(|| LogIndex(self.previous.index.0.saturating_add(self.entries.len() as u64)))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Ack {
     /// The logs agree up to here.

@@ -28,7 +28,7 @@ mod verify;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -157,6 +157,7 @@ struct Shared {
     set_aside: SetAsideDirectory,
     lanes: usize,
     report: Box<dyn Fn(usize, Vec<Completion>) + Send + Sync>,
+    flush_observer: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,
     counters: Counters,
     stopping: AtomicBool,
     /// Last, so that the lock outlives the open files.
@@ -213,6 +214,7 @@ impl Storage {
             set_aside,
             lanes: options.lanes,
             report: Box::new(report),
+            flush_observer: OnceLock::new(),
             counters: Counters::default(),
             stopping: AtomicBool::new(false),
             directory,
@@ -235,6 +237,12 @@ impl Storage {
         let saved = self.saved.iter().filter(|replica| self.shared.lane_of(replica.shard) == lane).cloned().collect();
         let to_pages = self.to_pages[lane / LANES_PER_CHECKPOINTER].clone();
         LaneDisk::new(self.shared.clone(), lane, saved, self.to_log.clone(), to_pages)
+    }
+
+    /// Has `observer` told how long each flush of the log took. It is called on the log's thread, just before the flush's
+    /// jobs are reported done, and must not block. Only the first observer counts.
+    pub fn observe_flushes(&self, observer: impl Fn(Duration) + Send + Sync + 'static) {
+        self.shared.flush_observer.get_or_init(|| Box::new(observer));
     }
 
     /// Figures for the node's metrics.

@@ -48,9 +48,13 @@ impl LogWriter {
     /// False if the storage was dropped first.
     fn write_until_done(&mut self, jobs: &[Job]) -> bool {
         let mut warned = false;
+        let began = Instant::now();
         while !self.shared.is_stopping() {
             let Err(error) = self.write(jobs) else {
                 self.serial += 1;
+                if let Some(observer) = self.shared.flush_observer.get() {
+                    observer(began.elapsed());
+                }
                 self.report(jobs, &Outcome::Done);
                 return true;
             };

@@ -64,7 +64,13 @@ fn echo(stream: TcpStream) -> Result<()> {
         encoding.decode_client_frame(&socket.read()?.into_data(), |message| match message {
             Ok(ClientMessage::Call(call)) => {
                 let outcome = Outcome::Ok(Stamp::default(), result.clone());
-                answers.push(NodeMessage::Reply(Reply { client: call.client, seq: call.seq, outcome, via: None }));
+                answers.push(NodeMessage::Reply(Reply {
+                    client: call.client,
+                    seq: call.seq,
+                    outcome,
+                    via: None,
+                    stages: None,
+                }));
             }
             Ok(ClientMessage::Subscribe { context, .. }) => {
                 answers.push(NodeMessage::Subscribed { context, next: 1, incarnation: 0 })

@@ -117,6 +117,16 @@ impl Yard {
         std::thread::sleep(std::time::Duration::from_millis(ms));
     }
 
+    /// Computes for ten million dependent divisions, which no processor does in under 10 ms.
+    #[event(allow = true)]
+    fn ponder(&self) -> u64 {
+        let mut number = 1;
+        for _ in 0..10_000_000 {
+            number = u64::MAX / std::hint::black_box(number | 1);
+        }
+        number
+    }
+
     /// Counts, and then never returns.
     #[event]
     fn hang(&self) {

@@ -163,6 +163,10 @@ impl Lane {
         let (mut findings, limit): (Vec<_>, _) = match question {
             Question::Moves => return moves.iter().cloned().collect(),
             Question::Failovers => return failovers.iter().cloned().collect(),
+            Question::Why(question) => {
+                let lane = self.router.post.me.1.0.into();
+                return vec![Finding::Why(Box::new(self.slow_calls.report(&self.timing.ledger, lane, question)))];
+            }
             Question::DeadLetters { subtree, after, limit } => {
                 let engines = self.copies.iter_mut().filter_map(|(&shard, copy)| Some((shard, copy.engine()?)));
                 let listings =

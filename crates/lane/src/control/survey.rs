@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{Effect, Message, rounded};
+use crate::timing::{LaneReport, WhyQuestion, why};
 
 /// Bounds a tree, and each lane's part of it. The busiest entries are kept.
 pub(super) const LARGEST_TREE: usize = 100_000;
@@ -25,6 +26,7 @@ pub(crate) enum Question {
     Moves,
     Failovers,
     DeadLetters { subtree: Path, after: Option<DeadLetterId>, limit: usize },
+    Why(WhyQuestion),
 }
 
 /// One line of a lane's answer.
@@ -66,6 +68,7 @@ pub(crate) enum Finding {
         shard: ShardId,
         listing: DeadLetterListing,
     },
+    Why(Box<LaneReport>),
 }
 
 #[derive(Debug)]
@@ -124,6 +127,13 @@ impl Survey {
             Question::Moves => json!({ "moves": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::DeadLetters { limit, .. } => self.dead_letters(*limit),
+            Question::Why(question) => {
+                let lanes = self.findings.iter().filter_map(|(node, finding)| match finding {
+                    Finding::Why(report) => Some((*node, &**report)),
+                    _ => None,
+                });
+                why(question, &lanes.collect::<Vec<_>>(), names)
+            }
         };
         let missing: BTreeSet<_> = self.awaited.iter().map(|&(node, _)| names.get(&node)).collect();
         report["missing"] = json!(missing);
@@ -194,7 +204,7 @@ impl Finding {
             Self::Here { events_per_s, .. } | Self::Beneath { events_per_s, .. } => events_per_s.into(),
             Self::Wait { waited_ms, .. } => waited_ms.into(),
             Self::Move { at, .. } | Self::Failover { at, .. } => at as f64,
-            Self::DeadLetters { .. } => 0.0,
+            Self::DeadLetters { .. } | Self::Why(_) => 0.0,
         }
     }
 
@@ -220,6 +230,7 @@ impl Finding {
                 "why": if *was_handed_over { "handover" } else { "failure" },
             }),
             Self::DeadLetters { listing, .. } => listing.letters.iter().map(DeadLetter::to_json).collect(),
+            Self::Why(_) => Value::Null,
         }
     }
 }

@@ -27,6 +27,7 @@ use super::Desk;
 use super::doors::Doors;
 use super::refusals::{Appointment, Refusals};
 use crate::ConnectionId;
+use crate::timing::CallClock;
 
 /// Stands for the node itself, as the maker of errands.
 pub(crate) const ERRANDS: ConnectionId = ConnectionId(u64::MAX);
@@ -85,6 +86,7 @@ struct Open {
     hops: u8,
     /// How often the client has sent it while it was open.
     copies: u32,
+    clock: CallClock,
 }
 
 impl Open {
@@ -180,8 +182,9 @@ impl Calls {
             self.bytes += call.args.bytes.len();
             self.serial = self.serial.wrapping_add(1);
             request.ticket = ticket::new(self.serial, entry.key());
+            let clock = desk.call_times.start(desk.timing, &request);
             let (request, arrived) = (Some(Box::new(request)), desk.now);
-            entry.insert(Open { connection, request, arrived, sent: None, bounced: false, hops: 0, copies: 1 });
+            entry.insert(Open { connection, request, arrived, sent: None, bounced: false, hops: 0, copies: 1, clock });
             self.scan_at = self.scan_at.min(desk.now + SCAN_EVERY);
             return dispatch(&mut self.open, desk, line, at);
         };
@@ -210,6 +213,7 @@ impl Calls {
             _ if latest != ticket || open.sent.is_none() => {}
             Response::Done(error) => self.finish(desk, place, error, via(desk, from)),
             Response::Elsewhere(hint) => {
+                desk.call_times.note_turned_back(desk.timing, &mut open.clock);
                 desk.router.routes.borrow_mut().correct(from, open.request().home(), hint.map(|hint| *hint));
                 desk.router.want_map(desk.now, from);
                 (open.sent, open.hops) = (None, open.hops.saturating_add(1));
@@ -218,6 +222,7 @@ impl Calls {
                 }
             }
             Response::Bounced | Response::Postponed(_) => {
+                desk.call_times.note_turned_back(desk.timing, &mut open.clock);
                 open.bounced = true;
                 self.send_again(desk, place);
             }
@@ -268,8 +273,10 @@ fn answer(
     outcome: Outcome,
     via: Option<CompactString>,
 ) {
-    let Some(Request { call, .. }) = open.request.map(|request| *request) else { return };
-    let reply = NodeMessage::Reply(Reply { client: call.client, seq: call.seq, outcome, via });
+    let Some(request) = open.request else { return };
+    let reply = Reply { client: request.call.client.clone(), seq: request.call.seq, outcome, via, stages: None };
+    let reply = NodeMessage::Reply(reply);
+    desk.call_times.note_reply(desk.timing, desk.to_clients.len(), request, open.clock);
     if open.copies > 1 && open.connection != ERRANDS {
         repeated_replies.push((open.connection, reply.clone(), open.copies - 1));
     }

@@ -16,6 +16,7 @@ pub(crate) use subscriptions::Subscriptions;
 
 use crate::ConnectionId;
 use crate::router::Router;
+use crate::timing::{CallTimes, Timing};
 
 /// What the gateway's two halves work with.
 pub(crate) struct Desk<'a> {
@@ -23,4 +24,6 @@ pub(crate) struct Desk<'a> {
     pub(crate) router: &'a mut Router,
     pub(crate) directory: &'a Directory,
     pub(crate) to_clients: &'a mut Vec<(ConnectionId, NodeMessage)>,
+    pub(crate) timing: &'a Timing,
+    pub(crate) call_times: &'a mut CallTimes,
 }

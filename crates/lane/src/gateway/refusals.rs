@@ -79,7 +79,7 @@ impl Refusal {
     fn send(self, desk: &mut Desk<'_>) {
         let after_ms = Some((self.come_back_at - desk.now).as_millis() as u32);
         let error = CallError { after_ms, ..CallError::new(ErrorCode::Overloaded, "too many calls are waiting") };
-        let reply = Reply { client: self.client, seq: self.seq, outcome: error.into(), via: None };
+        let reply = Reply { client: self.client, seq: self.seq, outcome: error.into(), via: None, stages: None };
         desk.to_clients.push((self.connection, NodeMessage::Reply(reply)));
     }
 }

@@ -139,6 +139,11 @@ impl Clients {
         (!self.to_read.is_empty() && !self.is_draining) || !self.to_flush.is_empty()
     }
 
+    /// Whether they left something to read.
+    pub(crate) fn has_unread(&self) -> bool {
+        !self.to_read.is_empty()
+    }
+
     pub(crate) fn read(&mut self, desk: &mut Desk, scratch: &mut Scratch) {
         let mut budget = BYTES_PER_TURN;
         for _ in 0..self.to_read.len() {

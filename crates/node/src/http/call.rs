@@ -72,7 +72,7 @@ pub(super) async fn answer(
         Ok(call) => call,
         Err(Refusal { event: None, error }) => return Err(error),
         Err(Refusal { event: Some((client, seq)), error }) => {
-            return Ok(encode(&Reply { client, seq, outcome: error.into(), via: None }));
+            return Ok(encode(&Reply { client, seq, outcome: error.into(), via: None, stages: None }));
         }
     };
     if is_minted {
@@ -84,7 +84,7 @@ pub(super) async fn answer(
     node.next_mailbox().post(Mail::HttpCall(Box::new((caller.clone(), call)), answer));
     let reply = timeout(ANSWER_LIMIT, answered).await.ok().and_then(Result::ok).unwrap_or_else(|| {
         let error = CallError::new(ErrorCode::Unavailable, "this node has no answer yet: try again, here or elsewhere");
-        Reply { client, seq, outcome: error.into(), via: None }
+        Reply { client, seq, outcome: error.into(), via: None, stages: None }
     });
     if is_minted {
         names.give_back(caller, &reply);
@@ -109,7 +109,10 @@ mod tests {
         let names = Names::default();
         let caller = Caller { subject: "shop".into(), role: Role::Server };
         let finish = |id: &EventId, outcome| {
-            names.give_back(caller.clone(), &Reply { client: id.client.clone(), seq: id.seq, outcome, via: None });
+            names.give_back(
+                caller.clone(),
+                &Reply { client: id.client.clone(), seq: id.seq, outcome, via: None, stages: None },
+            );
         };
         let first = names.take(&caller, 0);
         finish(&first, Outcome::Rejected(Stamp::default(), Box::new(Rejection::new("no", ""))));
@@ -125,7 +128,10 @@ mod tests {
         let caller = |subject: &str, role| Caller { subject: subject.into(), role };
         let EventId { client, seq, .. } = names.take(&caller("shop", Role::Server), 0);
         let outcome = Outcome::Rejected(Stamp::default(), Box::new(Rejection::new("no", "")));
-        names.give_back(caller("shop", Role::Server), &Reply { client: client.clone(), seq, outcome, via: None });
+        names.give_back(
+            caller("shop", Role::Server),
+            &Reply { client: client.clone(), seq, outcome, via: None, stages: None },
+        );
         assert_ne!(names.take(&caller("shop", Role::Player), 0).client, client);
         assert_ne!(names.take(&caller("bank", Role::Server), 0).client, client);
         assert_eq!(names.take(&caller("shop", Role::Server), 0).client, client);

@@ -1,8 +1,11 @@
 //! `GET /metrics`. Everything is read at the time of the request, from what the lanes last published.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use loom_lane::Usage;
+use loom_protocol::timing::Cause;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
@@ -77,6 +80,9 @@ struct Snapshot {
     counters: Vec<Figure<f64>>,
     replies: Vec<(&'static str, u64)>,
     latency: Latencies,
+    /// For each lane.
+    usage: Vec<Usage>,
+    slowest_seconds: BTreeMap<(Cause, String), f64>,
 }
 
 impl Snapshot {
@@ -99,6 +105,12 @@ impl Snapshot {
             ("process_cpu_seconds", "The CPU time of the process.", clock::process_cpu().as_secs_f64()),
             ("loom_handler_panics", "Handlers that panicked.", logging::HANDLER_PANICS.load(Relaxed) as f64),
         ];
+        let machine = node.machine.lock().totals();
+        counters.extend([
+            ("loom_cores_seconds", "The time of the cores that the node may run on.", machine.all.as_secs_f64()),
+            ("loom_cores_stolen_seconds", "What the host took of that.", machine.stolen.as_secs_f64()),
+            ("loom_cores_others_seconds", "What other processes used of it.", machine.others.as_secs_f64()),
+        ]);
         if let Some(storage) = node.storage.upgrade() {
             let (disk, read) = (storage.counters(), |count: &AtomicU64| count.load(Relaxed) as f64);
             counters.extend([
@@ -121,7 +133,12 @@ impl Snapshot {
             latency.add_between(&Latencies::default(), &lane.clients.latency);
         }
         let replies = REPLIES.iter().map(|(outcome, part)| (*outcome, sum(part))).collect();
-        Self { gauges, counters, replies, latency }
+        let mut slowest_seconds = BTreeMap::new();
+        for (cause, name, seconds) in lanes.iter().flat_map(|lane| &lane.slowest_seconds) {
+            *slowest_seconds.entry((*cause, name.clone())).or_default() += seconds;
+        }
+        let usage = lanes.iter().map(|lane| lane.usage).collect();
+        Self { gauges, counters, replies, latency, usage, slowest_seconds }
     }
 }
 
@@ -137,6 +154,21 @@ impl Collector for Snapshot {
         let mut replies = out.encode_descriptor("loom_replies", "Replies to clients.", None, MetricType::Counter)?;
         for (outcome, count) in &self.replies {
             replies.encode_family(&[("outcome", *outcome)])?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+        }
+        let help = "All of each lane's time, by what it went to.";
+        let mut lanes = out.encode_descriptor("loom_lane_seconds", help, None, MetricType::Counter)?;
+        for (lane, usage) in self.usage.iter().enumerate() {
+            for (activity, micros) in usage.parts() {
+                let labels = [("lane", &*lane.to_string()), ("activity", activity.as_str())];
+                lanes.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&(micros as f64 / 1e6), None)?;
+            }
+        }
+        let help =
+            "The time of each lane's slowest 1% of calls in each 10 s, by its cause and the node at which that lay.";
+        let mut slowest = out.encode_descriptor("loom_slowest_calls_seconds", help, None, MetricType::Counter)?;
+        for ((cause, node), seconds) in &self.slowest_seconds {
+            let labels = [("cause", cause.as_str()), ("at", node)];
+            slowest.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(seconds, None)?;
         }
 
         // Two buckets to each doubling are enough here. The last one also holds everything above it.

@@ -6,12 +6,14 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use loom_lane::PacketClass;
 use loom_units::{LaneKey, NodeId};
 
 use super::frame::{Frame, MAX_PACKET_BYTES};
 use super::{Established, Packet};
+use crate::clock;
 use crate::figures::Traffic;
 use crate::wire::{Carry, READ_BYTES, Scratch, Wire};
 
@@ -71,7 +73,7 @@ impl Link {
         &mut self,
         scratch: &mut Scratch,
         traffic: &mut Traffic,
-        mut deliver: impl FnMut(LaneKey, PacketClass, &[u8]),
+        mut deliver: impl FnMut(LaneKey, PacketClass, Duration, &[u8]),
     ) -> io::Result<()> {
         for _ in 0..READS_PER_TURN {
             if !self.wire.is_readable() {
@@ -88,9 +90,9 @@ impl Link {
                 while let Some((frame, length)) = Frame::decode(&bytes[used..]).map_err(io::Error::other)? {
                     used += length;
                     match frame {
-                        Frame::Packet(lane, class, packet) => {
+                        Frame::Packet(lane, class, unsent, packet) => {
                             traffic.messages_in += 1;
-                            deliver(lane, class, packet);
+                            deliver(lane, class, unsent, packet);
                         }
                         Frame::Goodbye => self.heard_goodbye = true,
                         Frame::Pulse | Frame::Hello(_) => {}
@@ -108,17 +110,24 @@ impl Link {
 
     /// Sends what was framed before, and as much of `queue` as the socket takes.
     pub(super) fn write(&mut self, mut queue: Option<&mut Queue>, traffic: &mut Traffic) -> io::Result<()> {
+        // Packets that have had to wait for the link were held up by the network, and not by a lane.
+        let now =
+            queue.as_ref().filter(|queue| !queue.is_empty() && !queue.has_waited_for_link).map(|_| clock::moment());
         loop {
             while self.wire.backlog() < FRAMED_BYTES
                 && let Some(packet) = queue.as_mut().and_then(|queue| queue.pop())
             {
-                Frame::Packet(packet.lane, packet.class, &packet.bytes).encode(self.wire.buffer());
+                let unsent = now.map_or(Duration::ZERO, |now| now - packet.since);
+                Frame::Packet(packet.lane, packet.class, unsent, &packet.bytes).encode(self.wire.buffer());
                 traffic.messages_out += 1;
                 (self.idle, self.owing) = (0, None);
                 self.unanswered.get_or_insert(0);
             }
             traffic.bytes_out += self.wire.flush()? as u64;
             if self.wire.is_blocked() || queue.as_ref().is_none_or(|queue| queue.is_empty()) {
+                if let Some(queue) = queue {
+                    queue.has_waited_for_link = !queue.is_empty();
+                }
                 return Ok(());
             }
         }
@@ -161,6 +170,8 @@ impl Link {
 #[derive(Default)]
 pub(super) struct Queue {
     classes: [(VecDeque<Packet>, usize); 2],
+    /// Whether the oldest found no link, or no room in its socket.
+    pub(super) has_waited_for_link: bool,
 }
 
 impl Queue {
@@ -207,7 +218,7 @@ mod tests {
 
     fn send_one(link: &mut Link) {
         let mut queue = Queue::default();
-        queue.push(Packet { peer: NodeId(1), lane: LaneKey::FIRST, class: PacketClass::Vital, bytes: vec![7] });
+        queue.push(Packet::new(NodeId(1), LaneKey::FIRST, PacketClass::Vital, vec![7], clock::moment()));
         link.write(Some(&mut queue), &mut Traffic::default()).unwrap();
     }
 
@@ -226,17 +237,17 @@ mod tests {
     fn a_pulse_keeps_a_one_way_link_alive_until_it_is_idle() {
         let ([mut sender, mut receiver], mut scratch, mut traffic) = (pair(), Scratch::new(), Traffic::default());
         send_one(&mut sender);
-        receiver.read(&mut scratch, &mut traffic, |_, _, packet| assert_eq!(packet, [7])).unwrap();
+        receiver.read(&mut scratch, &mut traffic, |_, _, _, packet| assert_eq!(packet, [7])).unwrap();
         (0..PULSE_AFTER_TICKS).for_each(|_| assert_eq!(receiver.tick(), Health::Well));
         receiver.write(None, &mut traffic).unwrap();
-        sender.read(&mut scratch, &mut traffic, |_, _, _| unreachable!()).unwrap();
+        sender.read(&mut scratch, &mut traffic, |_, _, _, _| unreachable!()).unwrap();
         assert_eq!(ticks_until_unwell(&mut sender), (IDLE_AFTER_TICKS, Health::Idle));
         assert!(sender.wire.is_flushed(), "a pulse is not answered");
     }
 
     #[test]
     fn a_flood_of_ordinary_packets_neither_delays_nor_drops_a_vital_one() {
-        let packet = |class| Packet { peer: NodeId(1), lane: LaneKey::FIRST, class, bytes: vec![0; 1 << 20] };
+        let packet = |class| Packet::new(NodeId(1), LaneKey::FIRST, class, vec![0; 1 << 20], clock::moment());
         let mut queue = Queue::default();
         while queue.push(packet(PacketClass::Ordinary)) {}
         assert_eq!(queue.len(), MAX_QUEUED_BYTES >> 20);

@@ -75,7 +75,8 @@ impl Links {
     pub(crate) fn send(&mut self, packet: Packet) {
         match self.faults.delay(packet.peer) {
             Some(delay) if self.delayed.len() < MAX_DELAYED_PACKETS => {
-                self.delayed.push_back((clock::moment() + delay, packet));
+                // The delay stands for the network's.
+                self.delayed.push_back((clock::moment() + delay, Packet { since: packet.since + delay, ..packet }));
             }
             None if !self.faults.cuts(packet.peer) => self.enqueue(packet),
             _ => self.traffic.dropped += 1,
@@ -163,13 +164,17 @@ impl Links {
         !self.readable.is_empty()
     }
 
-    pub(crate) fn read(&mut self, scratch: &mut Scratch, mut deliver: impl FnMut(NodeId, LaneKey, PacketClass, &[u8])) {
+    pub(crate) fn read(
+        &mut self,
+        scratch: &mut Scratch,
+        mut deliver: impl FnMut(NodeId, LaneKey, PacketClass, Duration, &[u8]),
+    ) {
         for key in std::mem::take(&mut self.readable) {
             let Some(link) = self.links.get_mut(key) else { continue };
             let (from, is_cut) = (link.peer, self.faults.cuts(link.peer));
-            let read = link.read(scratch, &mut self.traffic, |lane, class, packet| {
+            let read = link.read(scratch, &mut self.traffic, |lane, class, unsent, packet| {
                 if !is_cut {
-                    deliver(from, lane, class, packet);
+                    deliver(from, lane, class, unsent, packet);
                 }
             });
             if let Err(error) = read {
@@ -193,6 +198,7 @@ impl Links {
         while let Some(id) = self.pending.pop() {
             let Some(peer) = self.peers.get_mut(&id) else { continue };
             peer.is_pending = false;
+            peer.queue.has_waited_for_link |= peer.current.is_none() && !peer.queue.is_empty();
             if let Some(key) = peer.current {
                 self.write(key);
             } else if !peer.is_dialling && (peer.probes > 0 || !peer.queue.is_empty()) {

@@ -16,8 +16,10 @@ pub(crate) use dialling::{DialFailure, Established, greet, serve, spread_verdict
 pub(crate) use faults::Faults;
 pub(crate) use links::Links;
 
+use std::time::Duration;
+
 use loom_lane::PacketClass;
-use loom_units::{LaneKey, NodeId};
+use loom_units::{LaneKey, Moment, NodeId};
 
 /// A packet inside this node, on its way to or from `peer`.
 pub(crate) struct Packet {
@@ -25,9 +27,17 @@ pub(crate) struct Packet {
     pub(crate) lane: LaneKey,
     pub(crate) class: PacketClass,
     pub(crate) bytes: Vec<u8>,
+    /// When its sender's turn ended or, if it came over a link, the earliest that it can have come.
+    pub(crate) since: Moment,
+    /// How long it waited at another node to be written to the link.
+    pub(crate) unsent: Duration,
 }
 
 impl Packet {
+    pub(crate) fn new(peer: NodeId, lane: LaneKey, class: PacketClass, bytes: Vec<u8>, since: Moment) -> Self {
+        Self { peer, lane, class, bytes, since, unsent: Duration::ZERO }
+    }
+
     /// What it counts for in a bounded queue.
     pub(crate) fn weight(&self) -> usize {
         size_of::<Self>() + self.bytes.len()

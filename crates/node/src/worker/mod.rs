@@ -2,13 +2,14 @@
 
 mod outlet;
 mod pacing;
+mod unread;
 
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_lane::Lane;
+use loom_lane::{Activity, Lane};
 use loom_storage::LaneDisk;
 use loom_units::{Moment, Now};
 use mio::{Events, Poll, Token};
@@ -16,6 +17,7 @@ use rustix::event::{PollFd, PollFlags};
 
 use self::outlet::Outlet;
 use self::pacing::Pacing;
+use self::unread::Unread;
 use crate::clients::Desk;
 use crate::clock;
 use crate::figures::LaneFigures;
@@ -76,6 +78,7 @@ pub(crate) struct Worker {
     letters: Vec<Mail>,
     scratch: Scratch,
     pacing: Pacing,
+    unread: Unread,
     next_tick: Moment,
     turns: u64,
     phase: Phase,
@@ -104,6 +107,7 @@ impl Worker {
             disk,
             outlet: Outlet::new(node.clone(), index),
             pacing: Pacing::new(node.config.longest_gathering, now.moment),
+            unread: Unread::new(now.moment),
             node,
             index,
             poll,
@@ -121,6 +125,8 @@ impl Worker {
         let mut deadline = Moment(0);
         loop {
             self.wait(deadline)?;
+            self.lane.ledger().switch_to(Activity::Peers);
+            self.unread.note_look(self.lane.ledger());
             let now = clock::now();
             self.pacing.begin_turn(now.moment);
             self.read(now);
@@ -140,12 +146,18 @@ impl Worker {
 
     fn wait(&mut self, deadline: Moment) -> io::Result<()> {
         let has_backlog = self.outlet.clients.has_backlog() || self.outlet.links.has_backlog();
+        self.unread.note_backlog(self.outlet.links.has_backlog(), self.outlet.clients.has_unread());
         if !has_backlog {
-            self.pacing.gather(deadline);
+            self.pacing.gather(deadline, self.lane.ledger());
         }
         let mut timeout = if has_backlog { Duration::ZERO } else { deadline - clock::moment() };
         if !timeout.is_zero() && !self.node.lanes[self.index].mailbox.fall_asleep() {
             timeout = Duration::ZERO;
+        }
+        if timeout.is_zero() {
+            self.lane.ledger().switch_to(Activity::Peers);
+        } else {
+            self.lane.ledger().sleep(Activity::Idle, deadline);
         }
         if !timeout.is_zero() && timeout < EXACT_WAIT {
             let exact = std::mem::take(&mut timeout).try_into().ok();
@@ -179,29 +191,42 @@ impl Worker {
         self.letters = letters;
 
         let Outlet { links, post, .. } = &mut self.outlet;
-        links.read(&mut self.scratch, |peer, lane, class, bytes| match lane.index(self.node.lanes.len()) {
-            index if index == self.index => self.lane.handle_packet(clock::now(), peer, bytes),
-            index => post[index].push(Mail::Inbound(Packet { peer, lane, class, bytes: bytes.to_vec() })),
+        let since = self.unread.links();
+        links.read(&mut self.scratch, |peer, lane, class, unsent, bytes| match lane.index(self.node.lanes.len()) {
+            index if index == self.index => {
+                let now = clock::now();
+                self.lane.handle_packet(now, peer, bytes, Unread::of_link(now.moment, since, unsent));
+            }
+            index => {
+                post[index].push(Mail::Inbound(Packet { peer, lane, class, bytes: bytes.to_vec(), since, unsent }))
+            }
         });
         // Other lanes' packets need not wait for this one's turn.
         self.outlet.send_post();
         self.outlet.links.flush(now.moment);
+        self.lane.ledger().switch_to(Activity::Clients);
+        self.lane.handle_unread_since(self.unread.clients());
         self.outlet.clients.read(&mut desk(&self.node, &mut self.lane, now), &mut self.scratch);
     }
 
     fn open(&mut self, now: Now, mail: Mail) {
-        let Self { node, lane, outlet, poll, .. } = self;
+        let Self { node, lane, outlet, poll, unread, .. } = self;
         match mail {
-            Mail::Inbound(packet) => lane.handle_packet(clock::now(), packet.peer, &packet.bytes),
+            Mail::Inbound(packet) => {
+                let now = clock::now();
+                lane.handle_packet(now, packet.peer, &packet.bytes, unread.of_mail(now.moment, &packet));
+            }
             Mail::Outbound(packet) => outlet.links.send(packet),
             Mail::Linked(link) => outlet.links.adopt(*link, poll.registry()),
             Mail::DialFailed(peer, failure) => outlet.links.dial_failed(peer, failure),
             Mail::News(news) => lane.handle_link(now, news),
             Mail::FaultsChanged => outlet.links.faults = node.faults.read().clone(),
+            Mail::Flush(flush) => lane.handle_flush(flush),
             Mail::Disk(completion) => lane.handle_disk(now, completion),
             Mail::WebSocket(arrival) => outlet.clients.adopt(*arrival, &desk(node, lane, now), poll.registry()),
             Mail::HttpCall(call, answer) => {
                 let (caller, call) = *call;
+                lane.handle_unread_since(unread.mailbox());
                 outlet.clients.call_over_http(&mut desk(node, lane, now), &caller, call, answer);
             }
             Mail::Operator(request, answer) => lane.handle_operator(now, outlet.expect_answer(answer), *request),
@@ -216,16 +241,21 @@ impl Worker {
     fn turn(&mut self, now: Now) -> Moment {
         self.turns += 1;
         self.outlet.now = now.moment;
+        self.outlet.turn_ended = None;
         let deadline = self.lane.turn(now, &mut self.outlet);
+        self.lane.ledger().switch_to(Activity::Peers);
         self.disk.dispatch();
         let next_delayed = self.outlet.links.flush(now.moment);
         self.outlet.send_post();
+        self.lane.ledger().switch_to(Activity::Clients);
         let relieved = self.outlet.clients.flush(&mut self.lane);
         if relieved { now.moment } else { deadline.min(next_delayed) }
     }
 
     fn tick(&mut self, now: Now) {
+        self.lane.ledger().switch_to(Activity::Control);
         self.next_tick = now.moment + TICK;
+        self.lane.handle_machine_times(self.node.machine.lock().totals());
         self.outlet.tick(&mut desk(&self.node, &mut self.lane, now));
         let cpu = clock::thread_cpu();
         let beside = self.node.history.lock().cpu_beside_lanes / self.node.lanes.len() as f64;
@@ -239,6 +269,8 @@ impl Worker {
             clients: self.outlet.clients.figures.clone(),
             peers: self.outlet.links.traffic.clone(),
             turns: self.turns,
+            usage: self.lane.ledger().totals(),
+            slowest_seconds: self.lane.slowest_seconds(),
             cpu,
         };
     }

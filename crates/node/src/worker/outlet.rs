@@ -9,6 +9,7 @@ use loom_units::{LaneKey, Moment, NodeId};
 use tokio::sync::oneshot;
 
 use crate::clients::{Clients, Desk};
+use crate::clock;
 use crate::mailbox::Mail;
 use crate::node::{Node, Notice};
 use crate::peers::{self, Links, Packet};
@@ -17,6 +18,8 @@ pub(super) struct Outlet {
     node: Arc<Node>,
     index: usize,
     pub(super) now: Moment,
+    /// When this turn handed over its first packet. A lane hands them all over together.
+    pub(super) turn_ended: Option<Moment>,
     pub(super) clients: Clients,
     pub(super) links: Links,
     /// Mail for each lane, gathered so that it takes one lock and one wakeup.
@@ -30,6 +33,7 @@ impl Outlet {
         Self {
             index,
             now: Moment(0),
+            turn_ended: None,
             clients: Clients::default(),
             links: Links::new(node.clone()),
             post: node.lanes.iter().map(|_| Vec::new()).collect(),
@@ -60,7 +64,7 @@ impl Outlet {
 
 impl Driver for Outlet {
     fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, bytes: Vec<u8>) {
-        let packet = Packet { peer: to, lane, class, bytes };
+        let packet = Packet::new(to, lane, class, bytes, *self.turn_ended.get_or_insert_with(clock::moment));
         if to == self.node.id {
             return self.post[lane.index(self.node.lanes.len())].push(Mail::Inbound(packet));
         }

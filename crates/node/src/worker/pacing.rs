@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use loom_lane::{Activity, Ledger};
 use loom_units::Moment;
 
 use crate::clock;
@@ -46,9 +47,11 @@ impl Pacing {
     }
 
     /// Lets input pile up until the gap is over or the lane's deadline comes.
-    pub(super) fn gather(&self, deadline: Moment) {
-        let rest = (self.turn_began + self.gap).min(deadline) - clock::moment();
+    pub(super) fn gather(&self, deadline: Moment, ledger: &mut Ledger) {
+        let until = (self.turn_began + self.gap).min(deadline);
+        let rest = until - clock::moment();
         if rest >= SHORTEST_SLEEP {
+            ledger.sleep(Activity::Pacing, until);
             std::thread::sleep(rest);
         }
     }

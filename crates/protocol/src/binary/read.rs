@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{VERSION, tag};
 use crate::refusal::{checked_call, malformed};
+use crate::timing::{Cause, Span, Stage, Stages};
 use crate::{
     BadFrame, Call, CallError, ClientMessage, Encoding, ErrorCode, FrameStep, NodeMessage, Outcome, Output, Path,
     Payload, Refusal, Rejection, Reply, Stamp,
@@ -153,7 +154,26 @@ impl<'a> Reader<'a> {
             }
             _ => self.error()?.into(),
         };
-        Ok(Reply { client, seq, outcome, via: (!via.is_empty()).then(|| via.into()) })
+        Ok(Reply {
+            client,
+            seq,
+            outcome,
+            via: (!via.is_empty()).then(|| via.into()),
+            stages: self.added(Self::stages)?,
+        })
+    }
+
+    fn stages(&mut self) -> Result<Option<Box<Stages>>, Fault> {
+        let mut stages = Stages::default();
+        for _ in 0..self.number()? {
+            let (stage, cause) = (Stage::from_number(self.byte()?), Cause::from_number(self.byte()?));
+            let span = Span::new(stage, cause, self.string()?.into(), self.number()?);
+            stages.push(match self.string()? {
+                "" => span,
+                what => span.on(what),
+            });
+        }
+        Ok(Some(Box::new(stages)))
     }
 
     fn error_message(&mut self) -> Result<NodeMessage, Fault> {

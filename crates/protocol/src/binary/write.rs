@@ -1,6 +1,7 @@
 //! Writes binary messages, straight into the caller's buffer.
 
 use super::tag;
+use crate::timing::Stages;
 use crate::{Call, CallError, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload, Reply, Stamp};
 
 const MESSAGEPACK_NIL: u8 = 0xc0;
@@ -91,7 +92,20 @@ impl Writer<'_> {
                 }
                 Outcome::Error(error) => body.error(error),
             }
+            if let Some(stages) = &reply.stages {
+                body.stages(stages);
+            }
         });
+    }
+
+    fn stages(&mut self, stages: &Stages) {
+        self.number(stages.spans().len() as u64);
+        for span in stages.spans() {
+            self.0.extend_from_slice(&[span.stage as u8, span.cause as u8]);
+            self.string(&span.node);
+            self.number(span.micros.into());
+            self.string(span.on.as_deref().unwrap_or(""));
+        }
     }
 
     fn error_message(&mut self, context: Option<&Path>, error: &CallError, ended: bool) {

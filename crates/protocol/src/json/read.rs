@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use compact_str::CompactString;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use super::fields::Fields;
 use crate::refusal::{checked_call, malformed};
+use crate::timing::{Cause, Span, Stage, Stages};
 use crate::{
     BadFrame, BadPath, Call, CallError, ClientMessage, Encoding, ErrorCode, EventId, NodeMessage, Outcome, Output,
     Path, Payload, Refusal, Rejection, Reply, Stamp,
@@ -96,7 +98,8 @@ impl Fields<'_> {
             (None, None) => self.error()?.into(),
         };
         let via = optional("via", self.via, string)?.map(CompactString::from);
-        Ok(Reply { client: string("client", self.client)?.into(), seq: number("seq", self.seq)?, outcome, via })
+        let (client, seq) = (string("client", self.client)?.into(), number("seq", self.seq)?);
+        Ok(Reply { client, seq, outcome, via, stages: optional("stages", self.stages, stages)? })
     }
 
     fn stamp(&self) -> Result<Stamp, Fault> {
@@ -129,6 +132,23 @@ struct Reason {
 
 fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {
     serde_json::from_str(raw.unwrap_or("null")).map_err(|error| format!("`{name}`: {error}"))
+}
+
+/// Each span is an array, to which later versions may add.
+fn stages(name: &str, raw: Option<&str>) -> Result<Box<Stages>, Fault> {
+    let spans: Vec<Vec<&RawValue>> =
+        serde_json::from_str(raw.unwrap_or("null")).map_err(|error| format!("`{name}`: {error}"))?;
+    let mut stages = Stages::default();
+    for items in spans {
+        let item = |at: usize| items.get(at).map(|item| item.get());
+        let (stage, cause) = (Stage::from_name(&string(name, item(0))?), Cause::from_name(&string(name, item(1))?));
+        let span = Span::new(stage, cause, string(name, item(2))?.into(), number(name, item(3))?);
+        stages.push(match optional(name, item(4), string)? {
+            Some(what) => span.on(what),
+            None => span,
+        });
+    }
+    Ok(Box::new(stages))
 }
 
 /// Many JSON libraries write an absent field as `null`.

@@ -1,5 +1,6 @@
 //! Writes messages as JSON text, straight into the caller's buffer.
 
+use crate::timing::Stages;
 use crate::{Call, CallError, ClientMessage, Encoding, NodeMessage, Outcome, Path, Payload, Reply, Stamp};
 
 pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
@@ -100,6 +101,9 @@ pub(crate) fn write_reply(reply: &Reply, out: &mut Vec<u8>) {
     if let Some(via) = &reply.via {
         text.string(r#","via":"#, via);
     }
+    if let Some(stages) = &reply.stages {
+        text.stages(stages);
+    }
     text.literal("}");
 }
 
@@ -163,6 +167,21 @@ impl Text<'_> {
         if payload.bytes.is_empty() || payload.write_as(Encoding::Json, self.0).is_err() {
             self.literal("null");
         }
+    }
+
+    fn stages(&mut self, stages: &Stages) {
+        self.literal(r#","stages":["#);
+        for (at, span) in stages.spans().iter().enumerate() {
+            self.string(if at == 0 { "[" } else { ",[" }, span.stage.as_str());
+            self.string(",", span.cause.as_str());
+            self.string(",", &span.node);
+            self.number(",", span.micros.into());
+            if let Some(what) = &span.on {
+                self.string(",", what);
+            }
+            self.literal("]");
+        }
+        self.literal("]");
     }
 
     fn error(&mut self, error: &CallError) {

@@ -115,6 +115,11 @@ impl Writer {
 }
 
 impl Replica {
+    /// The last entry that is durable on this node's disk.
+    pub fn flushed(&self) -> LogIndex {
+        self.writer.flushed
+    }
+
     /// A completion whose [`Completion::shard`] is this replica's.
     pub fn handle_disk(&mut self, now: Moment, completion: Completion) {
         match completion {

@@ -15,6 +15,7 @@ use slab::Slab;
 
 use super::network::{LinkId, Network, NodeIndex};
 use super::routes::{Routes, home_of};
+use super::timing::CallClock;
 use crate::clock;
 use crate::scenario::Kind;
 
@@ -51,6 +52,7 @@ pub(super) struct Open {
     pub sent: Time,
     /// The node that it was first sent to.
     pub node: Option<NodeIndex>,
+    pub clock: CallClock,
     at: u64,
     next: u32,
 }
@@ -173,15 +175,16 @@ impl Calls {
         }
 
         let (seq, at, node) = (client.next_seq, network.cluster_ms(now), network.node_of(client.link));
-        let key =
-            self.open.insert(Open { client: number, seq, event, purpose, sent: now, node, at, next: NONE }) as u32;
+        let clock = CallClock::new(now, node.filter(|_| !client.waiting));
+        let key = self.open.insert(Open { client: number, seq, event, purpose, sent: now, node, clock, at, next: NONE })
+            as u32;
         match client.open {
             0 => client.first = key,
             _ => self.open[client.last as usize].next = key,
         }
         (client.last, client.open, client.next_seq) = (key, client.open + 1, seq + 1);
         if must_resend {
-            self.resend(number, now, network);
+            self.resend(number, now, false, network);
         } else if !client.waiting {
             client.acknowledge_before(self.open[client.first as usize].seq);
             transmit(&self.prefix, &self.open[key as usize], client.acked, client.link, network);
@@ -192,8 +195,10 @@ impl Calls {
     pub(super) fn duplicate(&mut self, call: &Open, now: Time, network: &mut Network) {
         if let Some(link) = network.any_node(call.node).and_then(|node| network.link_to(node)) {
             transmit(&self.prefix, call, 0, link, network);
-            self.duplicates
-                .insert((link, call.client, call.seq), Open { event: call.event.clone(), sent: now, ..*call });
+            self.duplicates.insert(
+                (link, call.client, call.seq),
+                Open { event: call.event.clone(), sent: now, clock: CallClock::new(now, None), ..*call },
+            );
         }
     }
 
@@ -213,6 +218,9 @@ impl Calls {
         };
         let home = home_of(&self.open[key as usize].event);
         if let Some(error) = retryable {
+            if self.clients.get(&number).is_some_and(|client| client.link == link) {
+                self.open[key as usize].clock.note_retryable_error(now, reply, network);
+            }
             self.back_off(key, link, error, now, network);
         }
         if let Some(via) = &reply.via {
@@ -242,7 +250,7 @@ impl Calls {
             client.first == key as u32 && !client.waiting && broken.binary_search(&client.link).is_ok()
         });
         let stranded: Vec<u32> = stranded.map(|(_, call)| call.client).collect();
-        stranded.into_iter().for_each(|number| self.resend(number, now, network));
+        stranded.into_iter().for_each(|number| self.resend(number, now, true, network));
     }
 
     pub(super) fn retry_due(&mut self, now: Time, network: &mut Network) {
@@ -251,7 +259,7 @@ impl Calls {
         {
             self.retries.pop();
             if self.clients.get(&number).is_some_and(|client| client.waiting) {
-                self.resend(number, now, network);
+                self.resend(number, now, false, network);
             }
         }
     }
@@ -297,13 +305,21 @@ impl Calls {
         }
     }
 
-    /// Sends all of a client's open calls, lowest first, to the best node for the lowest.
-    fn resend(&mut self, number: u32, now: Time, network: &mut Network) {
+    /// Sends all of a client's open calls, lowest first, to the best node for the lowest. They `were_lost` if their link
+    /// has broken.
+    fn resend(&mut self, number: u32, now: Time, were_lost: bool, network: &mut Network) {
         let Some(client) = self.clients.get_mut(&number) else { return };
         (client.waiting, client.detours) = (false, 0);
         let Some(first) = self.open.get(client.first as usize) else { return };
+        let first_seq = first.seq;
         let best = self.routes.node_for(home_of(&first.event), network);
-        let Some((node, link)) = best.and_then(|node| Some((node, network.link_to(node)?))) else {
+        let best = best.and_then(|node| Some((node, network.link_to(node)?)));
+        let mut key = client.first;
+        while let Some(call) = self.open.get_mut(key as usize) {
+            call.clock.note_resend(now, best.map(|(node, _)| node), were_lost, network);
+            key = call.next;
+        }
+        let Some((node, link)) = best else {
             client.waiting = true;
             self.retries.push(Reverse((clock::after(now, USUAL_WAIT), number)));
             return;
@@ -313,7 +329,7 @@ impl Calls {
         } else if network.node_of(client.link) != Some(node) {
             network.redirect_own(client.link, node);
         }
-        client.acknowledge_before(first.seq);
+        client.acknowledge_before(first_seq);
         chain(&self.open, client.first)
             .for_each(|call| transmit(&self.prefix, call, client.acked, client.link, network));
     }

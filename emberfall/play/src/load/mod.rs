@@ -11,6 +11,7 @@ mod recorder;
 mod routes;
 mod servers;
 mod socket;
+mod timing;
 mod watch;
 mod worker;
 

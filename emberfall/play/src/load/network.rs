@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use emberfall_check::{Name, Time};
+use loom_protocol::timing::Cause;
 use loom_protocol::{Encoding, FrameStart, NodeMessage};
 use loom_units::HashMap;
 use mio::{Events, Poll, Token};
@@ -15,6 +16,7 @@ use rand::RngExt;
 use rustix::event::{PollFd, PollFlags};
 
 use super::socket::{Dialer, Socket};
+use super::timing::OwnDelays;
 use crate::clock::{self, MILLISECOND};
 use crate::plan::Rng;
 
@@ -51,6 +53,7 @@ pub(super) struct Network {
     /// The nodes' median clock less ours, in ms.
     clock_offset: i64,
     random: Rng,
+    pub(super) own_delays: OwnDelays,
     pub(super) connections_lost: u64,
     pub(super) last_failure: Option<String>,
 }
@@ -64,6 +67,8 @@ struct Node {
     /// Whether the shared link has had its `hello`.
     ready: bool,
     redial_at: Time,
+    /// Why a link to it was last lost.
+    cause_of_loss: Cause,
 }
 
 struct Link {
@@ -95,6 +100,7 @@ impl Network {
             next_sweep: Time(0),
             clock_offset: 0,
             random,
+            own_delays: OwnDelays::default(),
             connections_lost: 0,
             last_failure: None,
         };
@@ -124,6 +130,7 @@ impl Network {
                 link: None,
                 ready: false,
                 redial_at: Time(0),
+                cause_of_loss: Cause::Disconnected,
             });
             (self.nodes.len() - 1) as NodeIndex
         })
@@ -135,6 +142,10 @@ impl Network {
 
     pub(super) fn node_of(&self, link: LinkId) -> Option<NodeIndex> {
         self.links.get(&link).map(|link| link.node)
+    }
+
+    pub(super) fn cause_of_loss(&self, node: NodeIndex) -> Cause {
+        self.nodes[usize::from(node)].cause_of_loss
     }
 
     /// How many nodes can be reached, of how many.
@@ -202,6 +213,7 @@ impl Network {
             });
             sent.unwrap_or_else(|error| self.fail(id, &error));
         }
+        self.own_delays.note_flush(clock::now());
         if now >= self.next_sweep {
             self.next_sweep = clock::after(now, SWEEP_EVERY);
             self.sweep(now);
@@ -211,7 +223,8 @@ impl Network {
     /// Waits for messages until `deadline` at most, and adds each to `inbox` with its link and time of arrival.
     pub(super) fn receive(&mut self, deadline: Time, inbox: &mut Vec<(LinkId, Time, NodeMessage)>) -> Result<()> {
         // The poller's own timeout is in whole milliseconds, which is too coarse for a tick.
-        let wait = deadline.since(clock::now());
+        let began = clock::now();
+        let wait = deadline.since(began);
         if !wait.is_zero() {
             let _ =
                 rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&wait.try_into()?));
@@ -220,14 +233,17 @@ impl Network {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(()),
             result => result?,
         }
+        self.own_delays.note_look(began, deadline, clock::now());
         let ready: Vec<LinkId> = self.events.iter().map(|event| LinkId(event.token().0 as u32)).collect();
         for id in ready {
             self.read(id, inbox).unwrap_or_else(|error| self.fail(id, &error));
         }
         for id in std::mem::take(&mut self.overdue) {
             self.read(id, inbox).unwrap_or_else(|error| self.fail(id, &error));
-            if self.links.get(&id).is_some_and(|link| link.pinged.is_some() && !link.is_broken) {
+            if let Some(link) = self.links.get(&id).filter(|link| link.pinged.is_some() && !link.is_broken) {
+                let node = usize::from(link.node);
                 self.fail(id, &anyhow!("silent for a second"));
+                self.nodes[node].cause_of_loss = Cause::SilentNode;
             }
         }
         Ok(())
@@ -333,6 +349,7 @@ impl Network {
     fn fail(&mut self, id: LinkId, why: &anyhow::Error) {
         let Some(link) = self.links.get(&id) else { return };
         let node = &mut self.nodes[usize::from(link.node)];
+        node.cause_of_loss = Cause::Disconnected;
         self.connections_lost += u64::from(link.greeted);
         self.last_failure = Some(format!("{}: {why:#}", node.address));
         if link.is_shared {

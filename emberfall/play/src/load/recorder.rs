@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use emberfall_check::{Client, Ending, Event, Focus, History, Name, Record, Repeat, Scope, Sighting, Time};
-use loom_protocol::Outcome;
+use loom_protocol::{Outcome, Reply};
 use loom_units::{HashMap, HashSet};
 
 use super::calls::{Calls, Open, Purpose};
 use super::network::Network;
 use super::routes::{home_of, place_of};
+use super::timing::SLOW;
 use crate::measure::{Histogram, Outcomes, SLICES_PER_SECOND, Tally, WINDOW_SECONDS, slot};
 use crate::plan::{Plan, number_of};
 use crate::scenario::{Action, Kind, Place};
@@ -94,8 +95,9 @@ impl Recorder {
         self.outcomes(stream, kind, due).unsent += 1;
     }
 
-    /// `outcome` is the final reply, if one came.
-    pub(super) fn ended(&mut self, call: Open, outcome: Option<&Outcome>, now: Time, calls: &Calls, network: &Network) {
+    /// `reply` is the final one, if it came.
+    pub(super) fn ended(&mut self, call: Open, reply: Option<&Reply>, now: Time, calls: &Calls, network: &Network) {
+        let outcome = reply.map(|reply| &reply.outcome);
         let node = call.node.and_then(|node| network.name_of(node));
         match outcome {
             Some(Outcome::Ok(..)) => {}
@@ -110,6 +112,12 @@ impl Recorder {
         if let Purpose::Play { stream, kind, due } = call.purpose {
             self.time(&call, stream, kind, due, outcome, now);
             self.classify(&call, node, due, now, calls);
+            let window = self.second(due) / WINDOW_SECONDS;
+            let profile = slot(&mut self.tally.profiles, window);
+            profile.count(1);
+            if now.since(due) >= SLOW {
+                profile.record(call.clock.explain(due, call.sent, now, reply, network).spans());
+            }
         }
         let (client, Open { seq, event, sent, .. }) = (self.client(call.client), call);
         if let Some(history) = self.piece() {

@@ -5,6 +5,7 @@ mod histogram;
 use std::collections::BTreeMap;
 
 pub(crate) use histogram::Histogram;
+use loom_protocol::timing::Profile;
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::Kind;
@@ -35,6 +36,9 @@ pub(crate) struct Tally {
     pub longest_waits_us: BTreeMap<String, Vec<u32>>,
     /// How often each rejection, error or mishap occurred.
     pub incidents: BTreeMap<String, u64>,
+    /// By window: the slow events' time, by cause and node.
+    #[serde(default)]
+    pub profiles: Vec<Profile>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +73,12 @@ impl Absorb for u64 {
 impl Absorb for Histogram {
     fn absorb(&mut self, other: &Self) {
         Histogram::absorb(self, other);
+    }
+}
+
+impl Absorb for Profile {
+    fn absorb(&mut self, other: &Self) {
+        Profile::absorb(self, other);
     }
 }
 
@@ -110,6 +120,7 @@ impl Absorb for Tally {
         self.own_lag.absorb(&other.own_lag);
         self.output_lag.absorb(&other.output_lag);
         self.incidents.absorb(&other.incidents);
+        self.profiles.absorb(&other.profiles);
         for (place, waits) in &other.longest_waits_us {
             let own = self.longest_waits_us.entry(place.clone()).or_default();
             own.resize(own.len().max(waits.len()), 0);

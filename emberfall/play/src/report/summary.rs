@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use loom_protocol::timing::{Profile, Slowest};
 use serde::Serialize;
 
 use super::Measurements;
@@ -39,6 +40,8 @@ pub(super) struct Summary {
     pub moves: Vec<MoveFigures>,
     pub output_lag: Latency,
     pub runner: Runner,
+    /// The time of the run's slowest 1% of events, by cause and node.
+    pub slowest: Slowest,
     /// How many things did not go as the scenario said, such as a happening that was skipped.
     pub notices: usize,
 }
@@ -81,6 +84,7 @@ pub(super) struct Window {
     /// By when the replies came.
     pub answered_per_s: f64,
     pub cpu_us_per_event: f64,
+    pub slowest: Slowest,
 }
 
 #[derive(Serialize)]
@@ -161,10 +165,15 @@ impl Summary {
                 figures: Figures::of(window, range.len()),
                 answered_per_s: answered(&range) / range.len() as f64,
                 cpu_us_per_event: ratio(cpu(&range) * 1e6, answered(&range)),
+                slowest: tally.profiles.get(from_second / WINDOW_SECONDS).unwrap_or(&Profile::default()).slowest(),
             }
         });
         let steady = if seconds >= 2 * WINDOW_SECONDS { WINDOW_SECONDS..seconds } else { 0..seconds };
         let total = Figures::of(&by_window, seconds);
+        let mut profile = Profile::default();
+        for window in &tally.profiles {
+            profile.absorb(window);
+        }
         let (passed, verdict) = judge(raw);
         let moves = raw.observations.moves.iter().filter(|seen| seen.ended >= 0.0);
         Self {
@@ -182,6 +191,7 @@ impl Summary {
             moves: moves.map(|seen| MoveFigures::of(seen, raw)).collect(),
             output_lag: (&tally.output_lag).into(),
             runner: Runner::of(raw, total.latency.count),
+            slowest: profile.slowest(),
             notices: raw.observations.notices.len(),
             total,
         }

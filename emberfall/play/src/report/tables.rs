@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use comfy_table::CellAlignment;
+use loom_protocol::timing::Share;
 
 use super::summary::{Figures, MoveFigures, Summary};
 use super::{Measurements, grouped};
 
 const MAX_NOTICES: usize = 12;
+/// Of the slowest events' causes, this many are shown for the whole run, and this many for each window.
+const MAX_CAUSES: usize = 12;
+const CAUSES_IN_A_WINDOW: usize = 3;
 const MEGABYTE: f64 = 1e6;
 
 pub(super) struct Table {
@@ -51,7 +55,15 @@ pub(super) fn headline(summary: &Summary) -> String {
 pub(super) fn all(summary: &Summary, raw: &Measurements) -> Vec<Table> {
     let incidents = raw.tally.incidents.iter().map(|(what, &count)| vec![what.clone(), grouped(count as f64)]);
     let incidents = Table::new("Incidents", &["", "times"], incidents);
-    let tables = [streams(summary), windows(summary), faults(summary), moves(summary), incidents];
+    let tables = [
+        streams(summary),
+        windows(summary),
+        causes(summary),
+        causes_by_window(summary),
+        faults(summary),
+        moves(summary),
+        incidents,
+    ];
     tables.into_iter().filter(|table| !table.rows.is_empty()).collect()
 }
 
@@ -73,6 +85,12 @@ pub(super) fn remarks(summary: &Summary, raw: &Measurements) -> Vec<String> {
             "Outputs: {} came after their reply by p50 {p50}, p99 {p99}, max {max} ms",
             grouped(outputs.count as f64)
         ));
+    }
+    if summary.slowest.calls > 0 {
+        let slowest = &summary.slowest;
+        let (events, mean, share) = (grouped(slowest.calls as f64), ms(slowest.mean_ms), percent(slowest.unattributed));
+        remarks
+            .push(format!("Slowest 1%: {events} events took {mean} ms on average, of which {share} is unattributed"));
     }
     let (p99, max) = (ms(runner.lag.p99_ms), ms(runner.lag.max_ms));
     remarks.push(format!(
@@ -129,6 +147,28 @@ fn windows(summary: &Summary) -> Table {
     let mut table = Table::new("By 10 s window (ms)", &[&FIGURES[..], &["replies/s", "µs CPU"]].concat(), rows);
     table.header.extend(apart.iter().map(|stream| format!("p99 {}", stream.name)));
     table
+}
+
+fn causes(summary: &Summary) -> Table {
+    let row = |part: &Share| vec![format!("{} at {}", part.cause, part.node), percent(part.share), ms(part.mean_ms)];
+    let rows = summary.slowest.causes.iter().take(MAX_CAUSES).map(row);
+    Table::new("The slowest 1%, by cause and node (ms)", &["", "share", "mean"], rows)
+}
+
+fn causes_by_window(summary: &Summary) -> Table {
+    let rows = summary.windows.iter().filter(|window| window.slowest.calls > 0).map(|window| {
+        let slowest = &window.slowest;
+        let mut row = vec![format!("{} s", window.from_second), ms(slowest.mean_ms), percent(slowest.unattributed)];
+        let largest = slowest.causes.iter().take(CAUSES_IN_A_WINDOW);
+        row.extend(largest.map(|part| format!("{} at {} {:.0}%", part.cause, part.node, part.share * 100.0)));
+        row
+    });
+    let header = ["", "mean", "unattributed", "largest cause", "second", "third"];
+    Table::new("Each window's slowest 1% (ms)", &header, rows)
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.1}%", share * 100.0)
 }
 
 fn faults(summary: &Summary) -> Table {

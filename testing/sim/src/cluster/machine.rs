@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use loom_engine::{Application, Beacon, Verdict};
 use loom_lane::{
-    ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorResponse, PacketClass, RequestId,
-    Start,
+    ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorResponse, PacketClass, PacketDelay,
+    RequestId, Start,
 };
 use loom_protocol::{Caller, ClientMessage, NodeMessage, Role};
 use loom_replica::Completion;
@@ -16,6 +16,7 @@ use loom_units::{HashSet, LaneKey, Moment, NodeId, Now};
 
 use super::disk::{LaneDisk, Platter};
 use super::handlers::SharedConduct;
+use super::stages::StageCheck;
 
 /// The wall clock at the start of every run.
 pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
@@ -56,6 +57,7 @@ pub(crate) struct Core {
     pub(crate) wake_at: Moment,
     /// Turns in a row that had no input and asked for another at once.
     pub(crate) spins: u32,
+    stages: StageCheck,
 }
 
 pub(crate) enum Input {
@@ -80,6 +82,8 @@ pub(crate) enum Effect {
     LearnAddress(NodeId),
     Greet(String),
     Halt(String),
+    /// It has sent a reply whose stages do not add up.
+    WrongStages(String),
 }
 
 impl Machine {
@@ -88,6 +92,7 @@ impl Machine {
         self.has_power = true;
         self.disk.borrow_mut().recover();
         self.settings.identity.nonce = nonce;
+        self.settings.tuning.slow_call = Duration::ZERO;
         let settings = Arc::new(self.settings.clone());
         // No two processes agree on what a `Moment` means.
         let clock_origin = nonce >> 20;
@@ -98,7 +103,7 @@ impl Machine {
             let application = self.conduct.govern(application.clone(), beacon.clone());
             let lane = Lane::new(now, settings.clone(), lane, application, beacon, disk);
             let lane = lane.expect("a simulated disk can always be listed");
-            Core { lane, inbox: Vec::new(), wake_at: Moment::NEVER, spins: 0 }
+            Core { lane, inbox: Vec::new(), wake_at: Moment::NEVER, spins: 0, stages: StageCheck::default() }
         });
         let (lanes, can_dial) = (lanes.collect(), HashSet::default());
         self.process =
@@ -124,14 +129,16 @@ impl Core {
     /// Hands the lane its inputs and gives it a turn. Returns how long it may sleep.
     pub(crate) fn turn(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
         let was_idle = self.inbox.is_empty();
+        self.lane.ledger().advance(now.moment);
         let (lane, caller) = (&mut self.lane, Caller { subject: "".into(), role: Role::Operator });
         for input in self.inbox.drain(..) {
             match input {
-                Input::Packet(from, packet) => lane.handle_packet(now, from, &packet),
+                Input::Packet(from, packet) => lane.handle_packet(now, from, &packet, PacketDelay::default()),
                 Input::Link(news) => lane.handle_link(now, news),
                 Input::Disk(completion) => lane.handle_disk(now, completion),
                 Input::Client(connection, message) => match *message {
                     ClientMessage::Call(call) => {
+                        self.stages.note_call(now.moment, connection, &caller, &call);
                         // Each client is a subject of its own, so that it can meet its bound alone.
                         let caller = Caller { subject: call.client.clone(), ..caller };
                         lane.handle_call(now, connection, &caller, call)
@@ -151,6 +158,13 @@ impl Core {
             }
         }
         let sleep = lane.turn(now, &mut Recorder(effects)) - now.moment;
+        for at in 0..effects.len() {
+            if let Effect::Client(connection, NodeMessage::Reply(reply)) = &effects[at]
+                && let Err(how) = self.stages.check_reply(now.moment, *connection, reply)
+            {
+                effects.push(Effect::WrongStages(how));
+            }
+        }
         self.spins = if was_idle && sleep.is_zero() { self.spins + 1 } else { 0 };
         sleep
     }

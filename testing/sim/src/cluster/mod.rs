@@ -9,6 +9,7 @@ mod inspection;
 mod machine;
 mod network;
 mod schedule;
+mod stages;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -224,6 +225,7 @@ impl Cluster {
                 Effect::Operator(id, response) => self.notices.push_back(Notice::Answer(id, response)),
                 Effect::LearnAddress(peer) => self.learn_address(node, peer),
                 Effect::Greet(address) => self.greet(node, address),
+                Effect::WrongStages(how) => self.notices.push_back(Notice::Broken("stages", how)),
                 Effect::Halt(reason) => self.notices.push_back(Notice::Broken("halt", format!("n{node}: {reason}"))),
             }
         }

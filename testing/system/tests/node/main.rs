@@ -14,3 +14,4 @@ mod records;
 mod security;
 mod starting;
 mod support;
+mod why;

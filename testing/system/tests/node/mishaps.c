@@ -1,7 +1,8 @@
-// Loaded into a node with LD_PRELOAD, this gives it a wrong wall clock or a slow read when a test says so.
+// Loaded into a node with LD_PRELOAD, this gives it a wrong wall clock, a slow disk or lossy links when a test says so.
 // The test writes its orders to the file $MISHAPS/PID.
 #define _GNU_SOURCE
 #include <fcntl.h>
+#include <linux/filter.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -9,6 +10,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -17,6 +19,10 @@ struct orders {
     _Atomic int64_t clock_ahead_s;
     // The next read by a lane takes this long, and sets it to zero.
     _Atomic int64_t stall_s;
+    // Every flush takes this much longer.
+    _Atomic int64_t flush_ms;
+    // The kernel drops this share of the packets that come for the sockets that lanes read.
+    _Atomic int64_t loss_percent;
 };
 
 static struct orders none, *orders = &none;
@@ -44,4 +50,27 @@ ssize_t pread64(int file, void *bytes, size_t length, off64_t from) {
         sleep(atomic_exchange(&orders->stall_s, 0));
     }
     return syscall(SYS_pread64, file, bytes, length, from);
+}
+
+int fdatasync(int file) {
+    if (orders->flush_ms != 0) usleep(orders->flush_ms * 1000);
+    return syscall(SYS_fdatasync, file);
+}
+
+// The loss is real, and so is TCP's recovery from it. A socket's filter needs no privilege.
+ssize_t recv(int socket, void *bytes, size_t length, int flags) {
+    char name[16] = "";
+    if (orders->loss_percent != 0 && prctl(PR_GET_NAME, name) == 0 && strstr(name, "lane-") == name) {
+        struct sock_filter steps[] = {
+            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, SKF_AD_OFF + SKF_AD_RANDOM),
+            BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, UINT32_MAX / 100 * orders->loss_percent, 0, 1),
+            BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+            BPF_STMT(BPF_RET | BPF_K, 0),
+        };
+        struct sock_fprog filter = {sizeof steps / sizeof *steps, steps};
+        socklen_t attached = 0;
+        getsockopt(socket, SOL_SOCKET, SO_GET_FILTER, NULL, &attached);
+        if (attached == 0) setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
+    }
+    return syscall(SYS_recvfrom, socket, bytes, length, flags, NULL, NULL);
 }

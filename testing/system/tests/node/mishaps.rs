@@ -21,18 +21,20 @@ const STALL_S: i64 = 3;
 
 /// Where each of the library's orders is in its file.
 #[derive(Clone, Copy)]
-enum Order {
+pub(crate) enum Order {
     ClockAhead = 0,
     Stall = 8,
+    SlowFlush = 16,
+    LosePackets = 24,
 }
 
-struct Mishaps {
-    fixture: Fixture,
+pub(crate) struct Mishaps {
+    pub(crate) fixture: Fixture,
     folder: TempDir,
 }
 
 impl Mishaps {
-    fn start(nodes: usize) -> Self {
+    pub(crate) fn start(nodes: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let library = folder.path().join("mishaps.so");
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/mishaps.c");
@@ -50,8 +52,8 @@ impl Mishaps {
         File::options().read(true).write(true).open(path).unwrap()
     }
 
-    fn order(&self, node: usize, order: Order, seconds: i64) {
-        self.orders(node).write_all_at(&seconds.to_ne_bytes(), order as u64).unwrap();
+    pub(crate) fn order(&self, node: usize, order: Order, amount: i64) {
+        self.orders(node).write_all_at(&amount.to_ne_bytes(), order as u64).unwrap();
     }
 
     fn has_stalled(&self, node: usize) -> bool {

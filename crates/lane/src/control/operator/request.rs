@@ -1,5 +1,7 @@
 //! Reads an operator's request, and checks all that can be checked without knowing the cluster.
 
+use std::time::Duration;
+
 use loom_cluster::Place;
 use loom_engine::limits::PATH_BYTES;
 use loom_engine::{DeadLetterId, Remedy};
@@ -9,11 +11,15 @@ use serde_json::Value;
 use super::refusal::Refusal;
 use crate::OperatorRequest;
 use crate::control::survey::{LARGEST_TREE, Question};
+use crate::timing::WhyQuestion;
 
 const DEFAULT_TOLERATE: u64 = 2;
 const DEFAULT_LIST: u64 = 20;
 const LONGEST_LIST: u64 = 1000;
 const DEEPEST_TREE: u64 = 64;
+/// In seconds.
+const DEFAULT_LOOK_BACK: u64 = 60;
+const LONGEST_LOOK_BACK: u64 = 300;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Request {
@@ -68,6 +74,15 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "failovers") => survey(Question::Failovers),
             (false, "top") => survey(Question::Top { limit: list_length()? }),
             (false, "waits") => survey(Question::Waits { limit: list_length()? }),
+            (false, "why") => survey(Question::Why(WhyQuestion {
+                period: Duration::from_secs(arguments.number("seconds", DEFAULT_LOOK_BACK, LONGEST_LOOK_BACK)?),
+                limit: list_length()?,
+                call: match arguments.text("client") {
+                    Ok(client) => Some((client.into(), arguments.number("seq", 1, u64::MAX)?)),
+                    Err(_) => None,
+                },
+                attempt: arguments.text("attempt").ok().map(Into::into),
+            })),
             (false, "tree") => survey(Question::Tree {
                 context: arguments.optional_path("context")?.unwrap_or_else(Path::root),
                 depth: arguments.number("depth", 1, DEEPEST_TREE)? as usize,

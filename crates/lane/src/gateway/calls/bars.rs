@@ -44,7 +44,7 @@ impl Calls {
     /// Answers a call that was never opened.
     pub(crate) fn refuse(&mut self, desk: &mut Desk<'_>, key: LineKey, seq: u64, error: CallError) {
         let retryable = error.code.is_retryable();
-        let reply = Reply { client: key.1.clone(), seq, outcome: error.into(), via: None };
+        let reply = Reply { client: key.1.clone(), seq, outcome: error.into(), via: None, stages: None };
         desk.to_clients.push((key.0, NodeMessage::Reply(reply)));
         let barred_clients = self.connections.entry(key.0).or_default();
         if retryable {
@@ -70,7 +70,8 @@ impl Calls {
         let later = line.calls.partition_point(|&(other, _)| other <= seq);
         for (seq, place) in line.calls.drain(later..) {
             line.barred.insert(seq);
-            let open = self.open.remove(place);
+            let mut open = self.open.remove(place);
+            open.clock.note_behind(desk.timing);
             self.bytes -= open.request().call.args.bytes.len();
             answer(desk, &mut self.repeated_replies, open, out_of_turn().into(), None);
         }

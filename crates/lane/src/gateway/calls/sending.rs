@@ -1,6 +1,7 @@
 //! Sends open calls to their shards as their lines allow, and again when a route or a leader changes.
 
 use loom_engine::{Message, Predecessor, Request};
+use loom_protocol::timing::Cause;
 use loom_units::ShardId;
 use slab::Slab;
 
@@ -16,7 +17,7 @@ impl Calls {
             open.sent.is_some_and(|(sent_to, _)| sent_to == shard) && (change == Change::Leader || has_other_owner())
         });
         let places = misdirected.map(|(place, _)| place).collect();
-        self.send_all_again(desk, places);
+        self.send_all_again(desk, places, Cause::Election);
     }
 
     pub(super) fn send_again(&mut self, desk: &mut Desk<'_>, place: usize) {
@@ -28,16 +29,29 @@ impl Calls {
         }
     }
 
-    /// Sends the calls in these places again, each line's in order.
-    pub(super) fn send_all_again(&mut self, desk: &mut Desk<'_>, places: Vec<usize>) {
+    /// Sends the calls in these places again, each line's in order. They have had no response because of `cause`.
+    pub(super) fn send_all_again(&mut self, desk: &mut Desk<'_>, places: Vec<usize>, cause: Cause) {
         let opens = places.into_iter().map(|place| (place, &self.open[place]));
         let mut places: Vec<_> = opens.map(|(place, open)| (open.arrived, open.request().call.seq, place)).collect();
         places.sort_unstable();
-        places.iter().for_each(|&(.., place)| self.open[place].sent = None);
+        for &(.., place) in &places {
+            self.open[place].give_up_sending(desk, cause);
+        }
         for (.., place) in places {
             if self.open[place].sent.is_none() {
                 self.send_again(desk, place);
             }
+        }
+    }
+}
+
+impl Open {
+    /// Whatever `cause` the caller sees, a shard that has been silent for most of the wait has no leader in reach.
+    pub(super) fn give_up_sending(&mut self, desk: &Desk<'_>, cause: Cause) {
+        if let Some((shard, sent)) = self.sent.take() {
+            let cause =
+                if desk.router.silent_for(desk.now, shard) >= (desk.now - sent) / 2 { Cause::Election } else { cause };
+            self.clock.note_unanswered(desk.timing, cause, shard, desk.router.leader(shard));
         }
     }
 }
@@ -60,6 +74,7 @@ pub(super) fn dispatch(table: &mut Slab<Open>, desk: &mut Desk<'_>, line: &Line,
         let Some(mut request) = open.request.take() else { return };
         request.ticket = ticket::next_sending(request.ticket);
         request.after = after;
+        open.clock.note_sent(desk.timing);
         (open.request, open.sent) = (Some(send(desk, shard, request)), Some((shard, desk.now)));
     }
 }

@@ -8,6 +8,7 @@ use loom_units::NodeId;
 use super::*;
 use crate::post::Post;
 use crate::router::Router;
+use crate::timing::{CallTimes, Timing};
 
 const SHARD: ShardId = ShardId(0x100);
 const CONNECTION: ConnectionId = ConnectionId(1);
@@ -17,7 +18,12 @@ fn with_gateway(test: impl FnOnce(&mut Calls, &mut Desk<'_>)) {
     directory.merge(Moment(0), Record::Charter(Charter { cluster: 1, root_shard: SHARD, tolerate: 2 }));
     router.routes.borrow_mut().root = Some(SHARD);
     let to_clients = &mut Vec::new();
-    test(&mut Calls::new(0), &mut Desk { now: Moment(0), router: &mut router, directory: &directory, to_clients });
+    let timing = &Timing::new(Moment(0), NodeId(1), None, None);
+    let call_times = &mut CallTimes::new(Duration::ZERO);
+    test(
+        &mut Calls::new(0),
+        &mut Desk { now: Moment(0), router: &mut router, directory: &directory, to_clients, timing, call_times },
+    );
 }
 
 /// Of a client that never acknowledges.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_engine::Purpose;
+use loom_protocol::timing::Cause;
 use loom_protocol::{CallError, ErrorCode};
 use loom_units::{Moment, ShardId};
 
@@ -47,13 +48,14 @@ impl Calls {
                     }
                     _ => CallError::new(ErrorCode::Unavailable, why),
                 };
+                self.open[place].give_up_sending(desk, Cause::Unknown);
                 self.finish(desk, place, error.into(), via);
             } else if open.sent.map_or(open.hops > MAX_HOPS, |(_, at)| now - at > patience) {
                 lost.push(place);
             }
         }
         lost.retain(|&place| self.open.contains(place));
-        self.send_all_again(desk, lost);
+        self.send_all_again(desk, lost, Cause::Unknown);
 
         if places.end < self.open.capacity() {
             (self.scanned, self.scan_at) = (places.end, now + SCAN_PARTS_EVERY);

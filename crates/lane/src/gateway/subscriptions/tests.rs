@@ -7,6 +7,7 @@ use loom_units::NodeId;
 use super::*;
 use crate::post::Post;
 use crate::router::Router;
+use crate::timing::{CallTimes, Timing};
 
 const SHARD: ShardId = ShardId(0x100);
 const NODE: NodeId = NodeId(1);
@@ -46,7 +47,9 @@ impl Bench {
     /// Answers the gateway's next question, and returns how many messages that made it send.
     fn round_trip(&mut self) -> usize {
         let (directory, to_clients) = (&Directory::default(), &mut Vec::new());
-        let desk = &mut Desk { now: Moment(0), router: &mut self.router, directory, to_clients };
+        let timing = &Timing::new(Moment(0), NodeId(1), None, None);
+        let call_times = &mut CallTimes::new(Duration::ZERO);
+        let desk = &mut Desk { now: Moment(0), router: &mut self.router, directory, to_clients, timing, call_times };
         self.subscriptions.poll(desk);
         if let Some(Letter::FromGateway(_, Message::Watch(watch))) = desk.router.post.local.pop_front() {
             let (Watch { context, token, from, .. }, output) = (*watch, (Stamp::default(), Default::default()));

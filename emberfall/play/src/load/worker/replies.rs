@@ -28,7 +28,7 @@ impl Worker {
 
     fn handle_reply(&mut self, link: LinkId, reply: &Reply, now: Time) {
         match self.calls.handle_reply(link, reply, now, &mut self.network) {
-            Answer::Final(call) => self.handle_final(call, &reply.outcome, now),
+            Answer::Final(call) => self.handle_final(call, reply, now),
             Answer::Repeat(call, may_expire) => self.recorder.repeated(&call, &reply.outcome, may_expire),
             Answer::Nothing => {
                 if let Outcome::Error(error) = &reply.outcome
@@ -40,7 +40,8 @@ impl Worker {
         }
     }
 
-    fn handle_final(&mut self, call: Open, outcome: &Outcome, now: Time) {
+    fn handle_final(&mut self, call: Open, reply: &Reply, now: Time) {
+        let outcome = &reply.outcome;
         self.last_reply = now;
         let is_chore = matches!(call.purpose, Purpose::Chore);
         match (&call.event, outcome) {
@@ -70,7 +71,7 @@ impl Worker {
             self.calls.duplicate(&call, now, &mut self.network);
         }
         let client = call.client;
-        self.recorder.ended(call, Some(outcome), now, &self.calls, &self.network);
+        self.recorder.ended(call, Some(reply), now, &self.calls, &self.network);
         if self.calls.count_open(client) > 0 {
             return;
         }

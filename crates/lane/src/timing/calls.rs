@@ -1,0 +1,239 @@
+//! A gateway's part in a call: from reading it until its reply is written. Only here is it known which calls were slow.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use compact_str::{CompactString, format_compact};
+use loom_cluster::Directory;
+use loom_engine::{Purpose, Request};
+use loom_protocol::timing::{Cause, Span, Stage};
+use loom_protocol::{NodeMessage, Role};
+use loom_units::{Moment, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Receipt, SlowCalls, Stages, Timing, Usage, micros_between};
+
+/// Explaining a call costs about as much as running one. So a lane means to explain no more than one reply in this many,
+/// and so many more each second.
+const EXPLAINED_ONE_IN: f64 = 32.0;
+const EXPLAINED_PER_SECOND: f64 = 1000.0;
+/// What counts as slow doubles with every so many calls that it has explained beyond that. It is enough for all the calls
+/// of a stall to be explained, while a lane whose calls are all slow soon picks the slowest.
+const EXCESS_PER_DOUBLING: f64 = 65_536.0;
+
+/// A shard's part in the calls whose responses follow this in a packet.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Served {
+    /// None if it has forgotten when the requests came.
+    pub(super) stages: Option<Stages>,
+    /// What the stages cover. Only a gateway on the shard's own lane, which shares its clock, learns this.
+    #[serde(skip)]
+    pub(super) during: Range<Moment>,
+}
+
+/// What an open call keeps.
+pub(crate) struct CallClock {
+    read: Moment,
+    /// When it was last sent, or that sending came to nothing.
+    since: Moment,
+    is_sent: bool,
+    /// For how many microseconds at most it lay unread.
+    unread: u32,
+    /// For how many it has waited for its client's earlier calls.
+    behind: u32,
+    /// The sendings that came to nothing.
+    detours: Option<Box<Stages>>,
+}
+
+/// A response's explanation.
+enum Explanation {
+    FromAfar(Answer),
+    FromThisLane(Stages, Range<Moment>),
+}
+
+struct Ended {
+    /// The reply's place among the turn's messages for clients.
+    place: usize,
+    request: Box<Request>,
+    clock: CallClock,
+    explanation: Option<Rc<Explanation>>,
+}
+
+/// What a gateway keeps for all its calls.
+pub(crate) struct CallTimes {
+    /// No call that is read now came before this.
+    unread_since: Moment,
+    /// Of the responses that are being read.
+    explanation: Option<Rc<Explanation>>,
+    /// The calls that this turn answers.
+    ended: Vec<Ended>,
+    least_slow: Duration,
+    /// How many more calls have been explained than was meant, and when that was last worked out.
+    excess: (f64, Moment),
+}
+
+impl CallClock {
+    /// The call is on its way to a shard.
+    #[inline]
+    pub(crate) fn note_sent(&mut self, timing: &Timing) {
+        self.note_behind(timing);
+        self.is_sent = true;
+    }
+
+    /// The call has been waiting for its client's earlier one, or shares that one's failure.
+    #[inline]
+    pub(crate) fn note_behind(&mut self, timing: &Timing) {
+        self.behind = self.behind.saturating_add(micros_between(self.since, timing.now()) as u32);
+        self.since = timing.now();
+        self.is_sent = false;
+    }
+
+    /// The last sending, to `shard`, has had no response and is given up for this `cause`. The shard's `leader` is the new
+    /// one, if it has one by now.
+    pub(crate) fn note_unanswered(&mut self, timing: &Timing, cause: Cause, shard: ShardId, leader: Option<NodeId>) {
+        let (node, micros) = (leader.unwrap_or(timing.me), micros_between(self.since, timing.now()));
+        let span = Span::new(Stage::Transit, cause, node, micros).on(format!("shard {:016x}", shard.0));
+        self.add_detour(timing.now(), |detours| detours.push(span));
+    }
+
+    fn add_detour(&mut self, until: Moment, add: impl FnOnce(&mut Stages)) {
+        let detours = self.detours.get_or_insert_default();
+        add(detours);
+        detours.condense();
+        self.since = until;
+        self.is_sent = false;
+    }
+
+    /// Explains the time from the last sending until now.
+    fn explain_sending(&self, timing: &Timing, explanation: Option<&Explanation>) -> Stages {
+        let mut stages = match explanation {
+            Some(Explanation::FromAfar(answer)) => {
+                let mut stages = timing.explain_round_trip(self.since, answer);
+                timing.explain(&mut stages, Stage::Writing, answer.receipt.at.max(self.since), timing.now());
+                stages
+            }
+            Some(Explanation::FromThisLane(at_shard, during)) => {
+                let mut stages = Stages::with_room();
+                timing.explain(&mut stages, Stage::Queued, self.since, during.start);
+                stages.append(at_shard);
+                timing.explain(&mut stages, Stage::Writing, during.end, timing.now());
+                stages
+            }
+            None => Stages::default(),
+        };
+        let unknown = stages.fit(micros_between(self.since, timing.now()));
+        stages.push(Span::new(Stage::Transit, Cause::Unknown, timing.me, unknown));
+        stages
+    }
+}
+
+impl CallTimes {
+    pub(crate) fn new(least_slow: Duration) -> Self {
+        Self { unread_since: Moment::NEVER, explanation: None, ended: Vec::new(), least_slow, excess: (0.0, Moment(0)) }
+    }
+
+    pub(crate) fn set_unread_since(&mut self, since: Moment) {
+        self.unread_since = since;
+    }
+
+    /// A call can't have lain unread for longer than it has existed. Its `at` is cut off to whole milliseconds.
+    #[inline]
+    pub(crate) fn start(&self, timing: &Timing, request: &Request) -> CallClock {
+        let age = request.arrived_ms.saturating_add(1).saturating_sub(request.call.at).saturating_mul(1000);
+        let unread = micros_between(self.unread_since, timing.now()).min(age) as u32;
+        CallClock { read: timing.now(), since: timing.now(), is_sent: false, unread, behind: 0, detours: None }
+    }
+
+    /// Takes the stages of the responses that follow. `their_turn` is from the packet's header, if they came in one.
+    pub(crate) fn begin_responses(&mut self, served: Served, receipt: Receipt, their_turn: Option<Usage>) {
+        let explain = |stages| match their_turn {
+            Some(their_turn) => Explanation::FromAfar(Answer { stages, their_turn, receipt }),
+            None => Explanation::FromThisLane(stages, served.during),
+        };
+        self.explanation = served.stages.map(explain).map(Rc::new);
+    }
+
+    pub(crate) fn end_responses(&mut self) {
+        self.explanation = None;
+    }
+
+    /// The response that is being read has the call sent again.
+    pub(crate) fn note_turned_back(&self, timing: &Timing, clock: &mut CallClock) {
+        let sending = clock.explain_sending(timing, self.explanation.as_deref());
+        clock.add_detour(timing.now(), |detours| detours.append(&sending));
+    }
+
+    /// The call has its reply, at `place` among the turn's messages.
+    #[inline]
+    pub(crate) fn note_reply(&mut self, timing: &Timing, place: usize, request: Box<Request>, mut clock: CallClock) {
+        if request.purpose != Purpose::Event {
+            return;
+        }
+        if !clock.is_sent {
+            clock.note_behind(timing);
+        }
+        let explanation = self.explanation.clone().filter(|_| clock.is_sent);
+        self.ended.push(Ended { place, request, clock, explanation });
+    }
+
+    /// Explains the slow ones among the calls that this turn answers, in the record and in their replies.
+    pub(crate) fn explain_replies<Connection>(
+        &mut self,
+        timing: &Timing,
+        record: &mut SlowCalls,
+        unix_ms: u64,
+        directory: &Directory,
+        to_clients: &mut [(Connection, NodeMessage)],
+    ) {
+        if self.ended.is_empty() {
+            return;
+        }
+        let (excess, then) = self.excess;
+        let slow = (self.least_slow.as_micros() as f64 * (excess / EXCESS_PER_DOUBLING).exp2()) as u64;
+        let mut excess = (excess - (timing.now() - then).as_secs_f64() * EXPLAINED_PER_SECOND).max(0.0);
+        excess -= self.ended.len() as f64 / EXPLAINED_ONE_IN;
+        record.count(self.ended.len() as u64);
+        for ended in self.ended.drain(..) {
+            if micros_between(ended.clock.read, timing.now()) + u64::from(ended.clock.unread) < slow {
+                continue;
+            }
+            excess += 1.0;
+            let stages = ended.explain(timing);
+            // Stages tell of nodes and of other callers' events, which are no business of a player's.
+            if ended.request.caller.role >= Role::Server
+                && let Some((_, NodeMessage::Reply(reply))) = to_clients.get_mut(ended.place)
+            {
+                reply.stages = Some(Box::new(stages.rename(|&node| name_of(directory, node))));
+            }
+            record.add(unix_ms, &ended.request, stages);
+        }
+        self.excess = (excess.max(0.0), timing.now());
+    }
+}
+
+impl Ended {
+    fn explain(&self, timing: &Timing) -> Stages {
+        let clock = &self.clock;
+        let mut stages = Stages::with_room();
+        timing.explain_unread(&mut stages, clock.unread, clock.read);
+        if clock.behind > 0 {
+            let behind = Span::new(Stage::Behind, Cause::EarlierCall, timing.me, clock.behind.into());
+            stages.push(behind.on(format!("call {}", self.request.call.seq.saturating_sub(1))));
+        }
+        if let Some(detours) = &clock.detours {
+            stages.append(detours);
+        }
+        if clock.is_sent {
+            stages.append(&clock.explain_sending(timing, self.explanation.as_deref()));
+        } else {
+            timing.explain(&mut stages, Stage::Writing, clock.since, timing.now());
+        }
+        stages.condense();
+        stages
+    }
+}
+
+fn name_of(directory: &Directory, node: NodeId) -> CompactString {
+    directory.node(node).map_or_else(|| format_compact!("{node:?}"), |record| record.name.as_str().into())
+}

@@ -1,0 +1,142 @@
+//! A shard's part in a call: from reading a gateway's request until the response leaves.
+//!
+//! Requests that came in one packet and commit in one batch have the same stages. So those are worked out and sent once,
+//! ahead of the responses that they explain. The engine knows nothing of this, and carries nothing for it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use loom_engine::Address;
+use loom_protocol::timing::{Cause, Span, Stage};
+use loom_replica::Members;
+use loom_units::{HashMap, LogIndex, Moment, NodeId};
+
+use super::batches::{Batches, CommittedBatch};
+use super::{Answer, Receipt, Served, Stages, Timing};
+
+/// Some requests are never answered. Their gateways have given up well before this.
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+
+/// A gateway, and its number for one sending of a call.
+type RequestKey = (Address, u64);
+
+/// What a shard's leader keeps for one term.
+#[derive(Default)]
+pub(crate) struct ShardTimes {
+    /// The open requests, oldest first. Most are answered in that order, and so are never looked up.
+    in_order: VecDeque<(RequestKey, Receipt)>,
+    /// The open requests that later ones have passed.
+    overtaken: HashMap<RequestKey, Receipt>,
+    next_sweep: Moment,
+    engine_started: Moment,
+    batches: Batches,
+    /// The batches whose responses are in the engine's outbox, with their places there.
+    released: VecDeque<(Range<usize>, CommittedBatch)>,
+    /// What the last stages were about: the gateway, when the requests came, and where their batch's responses end.
+    last_explained: Option<(Address, Moment, Option<usize>)>,
+}
+
+impl ShardTimes {
+    #[inline]
+    pub(crate) fn note_request(&mut self, gateway: Address, ticket: u64, receipt: Receipt) {
+        self.in_order.push_back(((gateway, ticket), receipt));
+        if receipt.at >= self.next_sweep {
+            self.next_sweep = receipt.at + FORGET_AFTER / 4;
+            while self.in_order.pop_front_if(|(_, old)| receipt.at - old.at > FORGET_AFTER).is_some() {}
+            self.overtaken.retain(|_, old| receipt.at - old.at <= FORGET_AFTER);
+        }
+    }
+
+    pub(crate) fn note_engine_start(&mut self, timing: &Timing) {
+        self.engine_started = timing.now();
+    }
+
+    pub(crate) fn note_seal(&mut self, timing: &Timing, index: LogIndex) {
+        self.batches.note_seal(timing.now(), index);
+    }
+
+    /// The follower has been sent the entries up to `index`.
+    pub(crate) fn note_sent(&mut self, timing: &Timing, follower: NodeId, index: LogIndex) {
+        self.batches.note_sent(timing.now(), follower, index);
+    }
+
+    /// This node's disk has the entries up to `index`.
+    pub(crate) fn note_flush(&mut self, timing: &Timing, index: LogIndex) {
+        self.batches.note_own_flush(timing.me, index, timing.flush);
+    }
+
+    /// A follower's disk has the entries up to `index`.
+    pub(crate) fn note_acknowledged(&mut self, index: LogIndex, answer: Answer) {
+        self.batches.note_acknowledged(index, answer);
+    }
+
+    /// The oldest batch has committed, which has put its messages at these `places` of the engine's outbox.
+    pub(crate) fn note_commit(&mut self, timing: &Timing, members: &Members, places: Range<usize>) {
+        self.released.push_back((places, self.batches.commit(timing, members)));
+    }
+
+    /// Takes the response at `place` in the outbox. Returns its stages, unless they are those of the response before it.
+    #[inline]
+    pub(crate) fn note_response(&mut self, timing: &Timing, place: usize, key: RequestKey) -> Option<Served> {
+        while self.released.pop_front_if(|(places, _)| places.end <= place).is_some() {}
+        let Some(receipt) = self.take_receipt(key) else {
+            self.last_explained = None;
+            return Some(Served::default());
+        };
+        let batch = self.released.front().filter(|(places, _)| places.contains(&place));
+        let group = Some((key.0, receipt.at, batch.map(|(places, _)| places.end)));
+        if std::mem::replace(&mut self.last_explained, group) == group {
+            return None;
+        }
+        Some(self.explain(timing, &receipt, batch.map(|(_, batch)| batch)))
+    }
+
+    pub(crate) fn note_empty_outbox(&mut self) {
+        self.released.clear();
+        self.last_explained = None;
+    }
+
+    #[inline]
+    fn take_receipt(&mut self, key: RequestKey) -> Option<Receipt> {
+        if let Some((_, receipt)) = self.in_order.pop_front_if(|(first, _)| *first == key) {
+            return Some(receipt);
+        }
+        if let Some(receipt) = self.overtaken.remove(&key) {
+            return Some(receipt);
+        }
+        loop {
+            let (first, receipt) = self.in_order.pop_front()?;
+            if first == key {
+                return Some(receipt);
+            }
+            self.overtaken.insert(first, receipt);
+        }
+    }
+
+    /// A response without a batch was given at once, such as a redirect.
+    fn explain(&self, timing: &Timing, receipt: &Receipt, batch: Option<&CommittedBatch>) -> Served {
+        let until = timing.turn_began.max(receipt.at);
+        let sealed = batch.map_or(until, |batch| batch.sealed).max(receipt.at);
+        let started = self.engine_started.clamp(receipt.at, sealed);
+        let opened = batch.map_or(sealed, |batch| batch.opened).clamp(started, sealed);
+
+        let mut stages = Stages::with_room();
+        timing.explain_receipt(&mut stages, receipt);
+        let without_engine = super::micros_between(receipt.at, started);
+        stages.push(Span::new(Stage::Queued, Cause::Election, timing.me, without_engine));
+        for (activity, micros) in timing.ledger.between(started, opened).parts() {
+            stages.push(Span::new(Stage::Queued, activity.cause().unwrap_or(Cause::Unknown), timing.me, micros));
+        }
+        for (activity, micros) in timing.ledger.between(opened, sealed).parts() {
+            let cause = activity.cause().unwrap_or(Cause::BatchWindow);
+            let stage = if cause == Cause::Events { Stage::Running } else { Stage::Sealing };
+            stages.push(Span::new(stage, cause, timing.me, micros));
+        }
+        stages.condense();
+        if let Some(batch) = batch {
+            stages.append(&batch.stages);
+        }
+        Served { stages: Some(stages), during: receipt.at..until }
+    }
+}

@@ -1,0 +1,152 @@
+//! Explains a slow event from when it was due until its reply was read (`docs/latency.md`).
+//!
+//! The runner measures its own part: being late, waiting to retry, and losing connections. A slow reply brings the node's
+//! part. What neither covers stays unknown, and so does the network between them, which the runner can't measure apart.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use compact_str::{CompactString, ToCompactString};
+use emberfall_check::Time;
+use loom_protocol::timing::{Cause, Span, Stage, Stages};
+use loom_protocol::{ErrorCode, Outcome, Reply};
+
+use super::network::{Network, NodeIndex};
+
+/// No node explains a quicker call, so the runner does not try to.
+pub(super) const SLOW: Duration = Duration::from_millis(5);
+/// Stands where a node's name would, for the runner's own time.
+const RUNNER: CompactString = CompactString::const_new("runner");
+const MAX_FLUSHES: usize = 4096;
+/// A wait that ends sooner than this may have found input that was there before.
+const REAL_SLEEP: Duration = Duration::from_micros(100);
+
+/// How long a thread's messages wait for the thread itself.
+#[derive(Default)]
+pub(super) struct OwnDelays {
+    /// When the latest flushes had written their frames.
+    flushes: VecDeque<Time>,
+    last_look: Time,
+    /// What is being read came no earlier than this.
+    unread_since: Time,
+}
+
+impl OwnDelays {
+    pub(super) fn note_flush(&mut self, now: Time) {
+        if self.flushes.len() == MAX_FLUSHES {
+            self.flushes.pop_front();
+        }
+        self.flushes.push_back(now);
+    }
+
+    /// The thread has waited for input `from` then, until `deadline` at most, and is `now` to read what came.
+    pub(super) fn note_look(&mut self, from: Time, deadline: Time, now: Time) {
+        let woke = now.min(deadline);
+        self.unread_since = if woke.since(from) >= REAL_SLEEP { woke } else { self.last_look };
+        self.last_look = now;
+    }
+
+    /// When a message left that was made at `time`. If that is forgotten, it counts as at once.
+    fn written_after(&self, time: Time) -> Time {
+        match self.flushes.partition_point(|&flush| flush < time) {
+            0 if self.flushes.len() == MAX_FLUSHES => time,
+            at => self.flushes.get(at).copied().unwrap_or(time),
+        }
+    }
+}
+
+/// What an open call keeps.
+pub(super) struct CallClock {
+    place: Place,
+    since: Time,
+    /// The time before that, if it has been sent more than once.
+    detours: Option<Box<Stages>>,
+}
+
+#[derive(Clone, Copy)]
+enum Place {
+    /// At the runner, for this cause.
+    Kept(Cause),
+    Sent(NodeIndex),
+}
+
+fn micros_between(from: Time, to: Time) -> u64 {
+    (to.0 / 1000).saturating_sub(from.0 / 1000)
+}
+
+impl CallClock {
+    /// A new call is sent at once, unless its client is waiting to send an earlier one again.
+    pub(super) fn new(now: Time, sent_to: Option<NodeIndex>) -> Self {
+        Self { place: sent_to.map_or(Place::Kept(Cause::Backoff), Place::Sent), since: now, detours: None }
+    }
+
+    /// The call is sent again, or kept because no node can be reached. If it was on its way, it `was_lost` with its
+    /// connection, or else the runner has stopped waiting for it.
+    pub(super) fn note_resend(&mut self, now: Time, to: Option<NodeIndex>, was_lost: bool, network: &Network) {
+        let micros = micros_between(self.since, now);
+        let span = match self.place {
+            Place::Kept(cause) => Span::new(Stage::Client, cause, RUNNER, micros),
+            Place::Sent(node) => {
+                let cause = if was_lost { network.cause_of_loss(node) } else { Cause::Unknown };
+                Span::new(Stage::Transit, cause, name_of(node, network), micros)
+            }
+        };
+        if span.micros > 0 {
+            let detours = self.detours.get_or_insert_default();
+            detours.push(span);
+            detours.condense();
+        }
+        self.place = to.map_or(Place::Kept(Cause::Disconnected), Place::Sent);
+        self.since = now;
+    }
+
+    pub(super) fn note_retryable_error(&mut self, now: Time, reply: &Reply, network: &Network) {
+        if let Place::Sent(_) = self.place {
+            let sending = self.explain_rest(now, Some(reply), network);
+            self.detours.get_or_insert_default().append(&sending);
+            self.place = Place::Kept(Cause::Backoff);
+            self.since = now;
+        }
+    }
+
+    /// The stages of a call that was `due`, first `sent`, and has `now` got its `reply` or been given up.
+    pub(super) fn explain(&self, due: Time, sent: Time, now: Time, reply: Option<&Reply>, network: &Network) -> Stages {
+        let mut stages = self.explain_rest(now, reply, network);
+        if let Some(detours) = &self.detours {
+            stages.append(detours);
+        }
+        stages.push(Span::new(Stage::Client, Cause::Client, RUNNER, micros_between(due, sent)));
+        stages
+    }
+
+    fn explain_rest(&self, now: Time, reply: Option<&Reply>, network: &Network) -> Stages {
+        let mut stages = Stages::default();
+        let node = match self.place {
+            Place::Sent(node) => node,
+            Place::Kept(cause) => {
+                stages.push(Span::new(Stage::Client, cause, RUNNER, micros_between(self.since, now)));
+                return stages;
+            }
+        };
+        let mut rest = Cause::Unknown;
+        if let Some(reply) = reply {
+            let own = &network.own_delays;
+            let unsent = micros_between(self.since, own.written_after(self.since));
+            stages.push(Span::new(Stage::Client, Cause::Client, RUNNER, unsent));
+            match (&reply.stages, &reply.outcome) {
+                (Some(at_node), _) => stages.append(at_node),
+                // A node keeps such an error back for as long as it wants its client to stay away.
+                (None, Outcome::Error(error)) if error.code == ErrorCode::Overloaded => rest = Cause::Overloaded,
+                (None, _) => {}
+            }
+            stages.push(Span::new(Stage::Unread, Cause::Client, RUNNER, micros_between(own.unread_since, now)));
+        }
+        let left = stages.fit(micros_between(self.since, now));
+        stages.push(Span::new(Stage::Transit, rest, name_of(node, network), left));
+        stages
+    }
+}
+
+fn name_of(node: NodeIndex, network: &Network) -> CompactString {
+    network.name_of(node).map(|name| name.to_compact_string()).unwrap_or_default()
+}
