@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use loom_replica::{Completion, DiskError, Outcome, PageJob, SetAside};
 use loom_units::ShardId;
 
-use crate::{RETRY_INTERVAL, Shared};
+use crate::shared::{RETRY_INTERVAL, Shared};
 
 /// A flush of the log may have to wait for the disk to write about this much.
 const TRANSACTION_BYTES: usize = 1 << 20;

@@ -6,15 +6,58 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use loom_replica::{CLUSTER_ID_METADATA, DiskError};
+use loom_units::ShardId;
 
-use crate::OpenError;
 use crate::damage::{classify, seal, unseal};
 
 /// The version of everything in the directory.
-pub(crate) const FORMAT: &str = "2";
+const FORMAT: &str = "2";
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Why a node can't use its data directory. Proven damage is not among the reasons: damaged replicas are fetched again.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another process holds the lock.
+    #[error("{} is in use by process {holder}; stop that node, or give this one its own --data directory", .directory.display())]
+    InUse {
+        /// The data directory.
+        directory: PathBuf,
+        /// The other process's id, as it wrote it.
+        holder: String,
+    },
+    /// The directory was written under another name.
+    #[error("{} holds the data of node {owner}; start with --name {owner}, or use an empty directory", .directory.display())]
+    OtherNode {
+        /// The data directory.
+        directory: PathBuf,
+        /// The name that it was written under.
+        owner: String,
+    },
+    /// The directory was written by another version.
+    #[error(
+        "{} is in format {found}, and this program reads format {}; run the version that wrote it, or start with an \
+         empty directory and let the node fetch its replicas again", .directory.display(), FORMAT
+    )]
+    OtherFormat {
+        /// The data directory.
+        directory: PathBuf,
+        /// Its format.
+        found: String,
+    },
+    /// The operating system refused, or something else went wrong that is no proof of damage.
+    #[error(
+        "can't use {}: {reason}. No data was removed. Check the directory's permissions and free space, and the node's \
+         limits on threads, open files and memory", .directory.display()
+    )]
+    Refused {
+        /// The data directory.
+        directory: PathBuf,
+        /// What went wrong.
+        reason: String,
+    },
+}
 
 /// A locked data directory.
 pub(crate) struct DataDirectory {
@@ -60,6 +103,12 @@ impl DataDirectory {
         fs::rename(draft, path)?;
         flush_listing(&self.path)
     }
+}
+
+/// The shard whose file has this name.
+pub(crate) fn shard_of(name: &str, extension: &str) -> Option<ShardId> {
+    let id = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
+    (name == format!("{id:016x}.{extension}")).then_some(ShardId(id))
 }
 
 /// Tells a file that is not there from one that can't be used now.

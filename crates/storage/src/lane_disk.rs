@@ -10,9 +10,9 @@ use loom_replica::{
 };
 use loom_units::{LogIndex, ShardId};
 
-use crate::Shared;
 use crate::checkpointer::Request;
 use crate::log::Job;
+use crate::shared::Shared;
 
 /// A lane's [`Disk`]. Its driver calls [`Self::dispatch`] after every turn of the lane.
 ///

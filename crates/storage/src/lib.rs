@@ -22,20 +22,23 @@ mod log_files;
 mod log_writer;
 mod rollback_guard;
 mod set_aside;
+mod shared;
 mod shelf;
 mod store;
 mod verify;
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use loom_replica::{Completion, DiskError, SavedReplica};
-use loom_units::{NodeId, ShardId};
+use loom_units::NodeId;
 
+pub use data_directory::OpenError;
 pub use lane_disk::LaneDisk;
+pub use shared::Counters;
 
 use crate::checkpointer::Checkpointer;
 use crate::data_directory::DataDirectory;
@@ -43,10 +46,9 @@ use crate::log::Log;
 use crate::log_writer::LogWriter;
 use crate::rollback_guard::RollbackGuard;
 use crate::set_aside::SetAsideDirectory;
+use crate::shared::Shared;
 use crate::store::Stores;
 
-/// How long a failed write waits before it is tried again.
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Checkpoints take about a tenth of what a busy lane does, and on a full machine their threads get a quarter of a core each.
 const LANES_PER_CHECKPOINTER: usize = 2;
 
@@ -83,64 +85,6 @@ impl Options {
     }
 }
 
-/// Why a node can't use its data directory. Proven damage is not among the reasons: damaged replicas are fetched again.
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    /// Another process holds the lock.
-    #[error("{} is in use by process {holder}; stop that node, or give this one its own --data directory", .directory.display())]
-    InUse {
-        /// The data directory.
-        directory: PathBuf,
-        /// The other process's id, as it wrote it.
-        holder: String,
-    },
-    /// The directory was written under another name.
-    #[error("{} holds the data of node {owner}; start with --name {owner}, or use an empty directory", .directory.display())]
-    OtherNode {
-        /// The data directory.
-        directory: PathBuf,
-        /// The name that it was written under.
-        owner: String,
-    },
-    /// The directory was written by another version.
-    #[error(
-        "{} is in format {found}, and this program reads format {}; run the version that wrote it, or start with an \
-         empty directory and let the node fetch its replicas again", .directory.display(), data_directory::FORMAT
-    )]
-    OtherFormat {
-        /// The data directory.
-        directory: PathBuf,
-        /// Its format.
-        found: String,
-    },
-    /// The operating system refused, or something else went wrong that is no proof of damage.
-    #[error(
-        "can't use {}: {reason}. No data was removed. Check the directory's permissions and free space, and the node's \
-         limits on threads, open files and memory", .directory.display()
-    )]
-    Refused {
-        /// The data directory.
-        directory: PathBuf,
-        /// What went wrong.
-        reason: String,
-    },
-}
-
-/// Counts since the start.
-#[derive(Debug, Default)]
-pub struct Counters {
-    /// Flushes of the log.
-    pub log_flushes: AtomicU64,
-    /// The time that they took, in microseconds.
-    pub log_flush_micros: AtomicU64,
-    /// Bytes written to the log.
-    pub log_bytes: AtomicU64,
-    /// Pages written to the page stores.
-    pub pages_folded: AtomicU64,
-    /// Writes that failed and had to be tried again.
-    pub failed_writes: AtomicU64,
-}
-
 /// An open data directory. Dropping it stops its threads, and abandons the jobs that they have not begun.
 pub struct Storage {
     shared: Arc<Shared>,
@@ -148,30 +92,6 @@ pub struct Storage {
     to_log: mpsc::Sender<Vec<log::Job>>,
     to_pages: Vec<mpsc::Sender<checkpointer::Request>>,
     threads: Vec<JoinHandle<()>>,
-}
-
-/// What the lanes and both threads use.
-struct Shared {
-    log: Log,
-    stores: Stores,
-    set_aside: SetAsideDirectory,
-    lanes: usize,
-    report: Box<dyn Fn(usize, Vec<Completion>) + Send + Sync>,
-    flush_observer: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,
-    counters: Counters,
-    stopping: AtomicBool,
-    /// Last, so that the lock outlives the open files.
-    directory: DataDirectory,
-}
-
-impl Shared {
-    fn lane_of(&self, shard: ShardId) -> usize {
-        shard.lane().index(self.lanes)
-    }
-
-    fn is_stopping(&self) -> bool {
-        self.stopping.load(Ordering::Relaxed)
-    }
 }
 
 impl Storage {

@@ -10,7 +10,7 @@ use loom_replica::{CLUSTER_ID_METADATA, Completion, DiskError, LogJob, Outcome};
 use crate::checkpointer::Request;
 use crate::log::Job;
 use crate::rollback_guard::RollbackGuard;
-use crate::{RETRY_INTERVAL, Shared};
+use crate::shared::{RETRY_INTERVAL, Shared};
 
 /// A batch takes no more jobs once its entries are this large. The rest wait for the next.
 const BATCH_BYTES: usize = 8 << 20;

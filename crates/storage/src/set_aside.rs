@@ -12,8 +12,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use loom_replica::SetAside;
 use loom_units::ShardId;
 
-use crate::data_directory::{flush_listing, unless_missing};
-use crate::store::shard_of;
+use crate::data_directory::{flush_listing, shard_of, unless_missing};
 
 pub(crate) struct SetAsideDirectory {
     path: PathBuf,

@@ -9,8 +9,7 @@
 use loom_replica::{DiskError, PageVisitor};
 use redb::{AccessGuard, ReadOnlyTable, ReadTransaction, ReadableTable, Table, TableDefinition};
 
-use crate::damage::{seal, unseal};
-use crate::store::convert;
+use crate::damage::{convert, seal, unseal};
 
 pub(crate) type Key = &'static [u8];
 

@@ -18,16 +18,16 @@ use loom_replica::{DiskError, PageVisitor};
 use loom_units::ShardId;
 use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition};
 
-use crate::damage::{classify, contain, seal, unseal};
-use crate::data_directory::{flush_listing, unless_missing};
+use crate::damage::{classify, contain, convert, seal, unseal};
+use crate::data_directory::{flush_listing, shard_of, unless_missing};
 use crate::set_aside::SetAsideDirectory;
 use crate::shelf::{Key, PAGES, PARTS, Shelf};
-use crate::verify::verify;
+use crate::verify::open_checked;
 
 const RECORDS: TableDefinition<Key, Key> = TableDefinition::new("records");
 const RECORD: &[u8] = b"record";
 /// For each file. Leaders keep their busy pages decoded, and the kernel caches the rest.
-pub(crate) const CACHE_BYTES: usize = 4 << 20;
+const CACHE_BYTES: usize = 4 << 20;
 
 pub(crate) struct Stores {
     directory: PathBuf,
@@ -38,7 +38,7 @@ pub(crate) struct Stores {
 }
 
 /// An open file. The option is empty only while it is dropped.
-pub(crate) struct Store(Option<Database>);
+struct Store(Option<Database>);
 
 impl Stores {
     /// Opens the files of these shards, and sets the others aside. A replica clears its store before it leaves the log,
@@ -200,10 +200,9 @@ impl Stores {
     }
 }
 
-/// The shard whose file has this name.
-pub(crate) fn shard_of(name: &str, extension: &str) -> Option<ShardId> {
-    let id = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
-    (name == format!("{id:016x}.{extension}")).then_some(ShardId(id))
+fn verify(path: &Path) -> Result<(), DiskError> {
+    drop(Store::new(open_checked(path, CACHE_BYTES)?));
+    Ok(())
 }
 
 /// Runs a read or write of an open store. `redb` starts no threads and returns the system's refusals as errors, but it
@@ -219,7 +218,7 @@ fn read_record(transaction: &ReadTransaction) -> Result<Option<Bytes>, DiskError
 }
 
 impl Store {
-    pub(crate) fn new(database: Database) -> Self {
+    fn new(database: Database) -> Self {
         Self(Some(database))
     }
 
@@ -288,19 +287,5 @@ impl Drop for Store {
             let _dropped_while_unwinding = database;
             resume_unwind(Box::new(()))
         });
-    }
-}
-
-pub(crate) fn convert(error: impl Into<redb::Error>) -> DiskError {
-    use redb::Error;
-    match error.into() {
-        Error::Io(error) => classify(&error),
-        error @ (Error::Corrupted(_)
-        | Error::UpgradeRequired(_)
-        | Error::TableDoesNotExist(_)
-        | Error::TableIsMultimap(_)
-        | Error::TableTypeMismatch(_)
-        | Error::TypeDefinitionChanged(_)) => DiskError::Damaged(error.to_string()),
-        error => DiskError::Unavailable(error.to_string()),
     }
 }

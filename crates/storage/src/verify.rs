@@ -10,17 +10,15 @@ use std::path::Path;
 use loom_replica::DiskError;
 use redb::{BackendError, Database, StorageBackend};
 
-use crate::damage::{classify, contain};
-use crate::store::{CACHE_BYTES, Store, convert};
+use crate::damage::{classify, contain, convert};
 
-/// Reads all of the file, which may be open but must not be written meanwhile.
-pub(crate) fn verify(path: &Path) -> Result<(), DiskError> {
+/// Reads all of the file, which may be open but must not be written meanwhile. The result is only for dropping.
+pub(crate) fn open_checked(path: &Path, cache_bytes: usize) -> Result<Database, DiskError> {
     let file = IgnoresWrites(File::open(path).map_err(|error| classify(&error))?);
     let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    builder.set_cache_size(cache_bytes).set_check_integrity_on_open(true);
     let opened = contain(|| builder.create_with_backend(file)).map_err(DiskError::Unavailable)?;
-    drop(Store::new(opened.map_err(convert)?));
-    Ok(())
+    opened.map_err(convert)
 }
 
 /// `redb` checks a file that was not closed only as part of a repair, which writes the header.

@@ -1,0 +1,55 @@
+//! What the lanes and the storage's threads have in common.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use loom_replica::Completion;
+use loom_units::ShardId;
+
+use crate::data_directory::DataDirectory;
+use crate::log::Log;
+use crate::set_aside::SetAsideDirectory;
+use crate::store::Stores;
+
+/// How long a failed write waits before it is tried again.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Counts since the start.
+#[derive(Debug, Default)]
+pub struct Counters {
+    /// Flushes of the log.
+    pub log_flushes: AtomicU64,
+    /// The time that they took, in microseconds.
+    pub log_flush_micros: AtomicU64,
+    /// Bytes written to the log.
+    pub log_bytes: AtomicU64,
+    /// Pages written to the page stores.
+    pub pages_folded: AtomicU64,
+    /// Writes that failed and had to be tried again.
+    pub failed_writes: AtomicU64,
+}
+
+/// What the lanes and both threads use.
+pub(crate) struct Shared {
+    pub(crate) log: Log,
+    pub(crate) stores: Stores,
+    pub(crate) set_aside: SetAsideDirectory,
+    pub(crate) lanes: usize,
+    pub(crate) report: Box<dyn Fn(usize, Vec<Completion>) + Send + Sync>,
+    pub(crate) flush_observer: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,
+    pub(crate) counters: Counters,
+    pub(crate) stopping: AtomicBool,
+    /// Last, so that the lock outlives the open files.
+    pub(crate) directory: DataDirectory,
+}
+
+impl Shared {
+    pub(crate) fn lane_of(&self, shard: ShardId) -> usize {
+        shard.lane().index(self.lanes)
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+}
