@@ -308,6 +308,7 @@ impl Consensus {
 
     /// Brings `raft`'s voters from `old` to `new`, adding before it removes so that some are always left. The caller
     /// passes only committed memberships, and so each differs from the last by one voter at most, unless `old` is empty.
+    /// A leader may commit more here, by the progress that [`Self::commit_by_quorum`] was given earlier in the same poll.
     pub(crate) fn change_voters(&mut self, old: &[NodeId], new: &[NodeId]) {
         for node in new.iter().filter(|node| !old.contains(node)) {
             self.change_voter(ConfChangeType::AddNode, *node);

@@ -119,6 +119,8 @@ impl Log {
 
     /// Entries from `first` to at most `last`, and at least one, closing at `max_bytes`.
     pub(crate) fn read(&self, first: LogIndex, last: LogIndex, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let is_within = self.compaction_index() < first && first <= last && last <= self.last_index;
+        assert!(is_within, "entries {first} to {last} are not all in the log");
         if first < self.first_cached() {
             return self.read_stored(first, last.min(self.first_cached().previous()), max_bytes);
         }

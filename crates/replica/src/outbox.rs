@@ -100,6 +100,7 @@ impl Outbox {
     }
 
     pub(crate) fn send(&mut self, to: NodeId, term: Term, body: Body) {
+        assert!(!body.needs_flush(), "{body:?} would leave before the vote is flushed");
         self.ready.push(Envelope { to, to_generation: self.generation_of(to), term, body });
     }
 

@@ -13,6 +13,7 @@ use loom_units::{LogIndex, ShardId};
 use crate::checkpointer::Request;
 use crate::log::Job;
 use crate::shared::Shared;
+use crate::submitted::SubmittedLogs;
 
 /// A lane's [`Disk`]. Its driver calls [`Self::dispatch`] after every turn of the lane.
 ///
@@ -21,6 +22,7 @@ pub struct LaneDisk {
     shared: Arc<Shared>,
     lane: usize,
     saved: Vec<SavedReplica>,
+    submitted: RefCell<SubmittedLogs>,
     gathered: RefCell<Vec<Job>>,
     to_log: Sender<Vec<Job>>,
     to_pages: Sender<Request>,
@@ -34,7 +36,8 @@ impl LaneDisk {
         to_log: Sender<Vec<Job>>,
         to_pages: Sender<Request>,
     ) -> Self {
-        Self { shared, lane, saved, gathered: RefCell::default(), to_log, to_pages }
+        let submitted = RefCell::new(SubmittedLogs::new(&saved));
+        Self { shared, lane, saved, submitted, gathered: RefCell::default(), to_log, to_pages }
     }
 
     /// Hands the log jobs and notes submitted so far to the log's thread. Were each handed over at once, the first
@@ -53,6 +56,7 @@ impl Disk for LaneDisk {
     }
 
     fn submit_log(&self, shard: ShardId, job: LogJob) {
+        self.submitted.borrow_mut().add(shard, &job);
         self.gathered.borrow_mut().push(Job::Shard(shard, job));
     }
 

@@ -25,6 +25,7 @@ mod set_aside;
 mod shared;
 mod shelf;
 mod store;
+mod submitted;
 mod verify;
 
 use std::path::PathBuf;

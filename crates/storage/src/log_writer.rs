@@ -51,7 +51,7 @@ impl LogWriter {
         let began = Instant::now();
         while !self.shared.is_stopping() {
             let Err(error) = self.write(jobs) else {
-                self.serial += 1;
+                self.serial = self.serial.saturating_add(1);
                 if let Some(observer) = self.shared.flush_observer.get() {
                     observer(began.elapsed());
                 }
@@ -77,7 +77,7 @@ impl LogWriter {
         // An earlier try may have reached the disk for all that it failed, and jobs can't be done twice.
         if found == self.serial {
             let started = Instant::now();
-            let bytes = self.shared.log.write(jobs, self.serial + 1)?;
+            let bytes = self.shared.log.write(jobs, self.serial.saturating_add(1))?;
             self.count(bytes as u64, started);
         }
         for job in jobs {

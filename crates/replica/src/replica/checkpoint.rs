@@ -116,7 +116,8 @@ impl Replica {
 
     pub(super) fn is_page_store_behind(&self) -> bool {
         self.checkpoints.running.is_some()
-            && self.pages.pending_bytes() > self.host.settings.checkpoint_pending_bytes * PENDING_OVERDRAFT
+            && self.pages.pending_bytes()
+                > self.host.settings.checkpoint_pending_bytes.saturating_mul(PENDING_OVERDRAFT)
     }
 
     /// What a checkpoint or snapshot begun now would cover.
@@ -169,8 +170,11 @@ impl Replica {
 
     pub(super) fn finish_checkpoint(&mut self) {
         let state = &mut self.checkpoints;
-        let Some(running) = state.running.take() else { return };
-        state.covered = running.checkpoint.position.index;
+        let running = state.running.take().expect("a checkpoint's job is forgotten together with the checkpoint");
+        let index = running.checkpoint.position.index;
+        assert!(index >= state.covered, "the checkpoint at {index} follows one at {}", state.covered);
+        assert!(index <= self.writer.flushed, "the checkpoint at {index} is ahead of the flushed log");
+        state.covered = index;
         state.untrimmed.push_back((state.covered, state.frozen_bytes));
         self.pages.thaw();
         self.counters.checkpoints += 1;
@@ -186,7 +190,10 @@ impl Replica {
             let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
                 let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base_index());
                 holds < index
-                    && retained <= peer.snapshot_bytes.map_or(allowed, |sent| (allowed + sent) * SNAPSHOT_RETENTION)
+                    && retained
+                        <= peer
+                            .snapshot_bytes
+                            .map_or(allowed, |sent| allowed.saturating_add(sent).saturating_mul(SNAPSHOT_RETENTION))
             });
             if is_wanted {
                 break;

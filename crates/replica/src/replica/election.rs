@@ -98,7 +98,7 @@ impl Replica {
         let timeout = self.host.settings.election_timeout;
         let pause = (timeout / 32 * (1 << self.campaign.tries.min(5))).min(timeout / 2);
         self.campaign.at = now + pause + self.jitter(pause);
-        self.campaign.tries += 1;
+        self.campaign.tries = self.campaign.tries.saturating_add(1);
         if !self.try_recovery_election(now) && self.may_vote_for(self.log().last()) {
             self.step(now, ElectionInput::Campaign);
         }
@@ -184,6 +184,11 @@ impl Replica {
     }
 
     fn send_election_message(&mut self, now: Moment, ElectionOutput { to, term, body }: ElectionOutput) {
+        let is_denial = matches!(body, Body::Vote { granted: false, .. });
+        assert!(
+            is_denial || self.recovery_status == RecoveryStatus::Trusted,
+            "a recovering replica would send {body:?}"
+        );
         match body {
             Body::Vote { pre: true, granted: true } => self.make_way_for(now, to),
             Body::Vote { pre: false, granted: true } => self.postpone_election(now),

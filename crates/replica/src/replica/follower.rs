@@ -75,6 +75,7 @@ impl Replica {
     }
 
     fn take_entries(&mut self, now: Moment, from: NodeId, append: Append) {
+        assert!(self.may_acknowledge(), "a fenced replica would take entries");
         let Append { mut previous, mut entries, committed, .. } = append;
         let is_heartbeat = entries.is_empty();
         if previous.index < self.committed() {
@@ -88,6 +89,7 @@ impl Replica {
             return self.send(from, Body::Mismatch { previous: previous.index, hint });
         };
         if let Some(first_new) = first_new {
+            assert!(first_new > self.applied(), "entry {first_new} was replaced after it had been applied");
             self.writer.cut_after(first_new.previous());
         }
         let following = &mut self.following;
@@ -116,6 +118,7 @@ impl Replica {
         #[cfg(feature = "planted")]
         let flushed = if crate::planted::is_planted(crate::planted::Bug::SkippedFlush) { agreed } else { flushed };
         if self.following.owes_ack || flushed > self.following.acknowledged {
+            assert!(self.may_acknowledge(), "a recovering replica would acknowledge without a rejoin grant");
             self.following.owes_ack = false;
             self.following.acknowledged = flushed;
             self.following.acknowledged_at = now;

@@ -50,6 +50,9 @@ impl Lead {
 impl Replica {
     /// This replica has just been elected, and has appended an empty entry; by a recovery election if any replicas are `named`.
     pub(super) fn take_lead(&mut self, now: Moment, named: Vec<NodeId>) {
+        let is_trusted = self.recovery_status == RecoveryStatus::Trusted;
+        assert!(is_trusted || !named.is_empty(), "a recovering replica has won an ordinary election");
+        assert_eq!(self.log().last().term, self.term(), "a term starts with an entry of its own");
         let first_index = self.log().last().index;
         tracing::info!(shard = ?self.shard, term = self.term().0, by_recovery_election = !named.is_empty(), "leading");
         self.counters.elections += 1;
@@ -114,6 +117,7 @@ impl Replica {
     pub(super) fn handle_ack(&mut self, now: Moment, from: NodeId, ack: Ack) {
         self.fence_if_recovering(from);
         let last_index = self.log().last().index;
+        // It may come after this replica has resigned, or after the sender was removed or has restarted.
         let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
         if let Some(peer) = peer.filter(|peer| !peer.is_fenced() && ack.agreed <= last_index) {
             peer.note_ack(now, ack);
@@ -128,6 +132,7 @@ impl Replica {
         let Some(peer) = peer.filter(|peer| !peer.is_fenced()) else { return };
         peer.answered = now;
         let is_current = if peer.is_probing { previous == peer.next.previous() } else { previous < peer.next };
+        // It answers an earlier probe, or has been overtaken by an acknowledgement or a snapshot.
         if !is_current || previous <= peer.matched || peer.snapshot.is_some() {
             return;
         }
@@ -147,6 +152,12 @@ impl Replica {
         }
         let before = self.consensus.committed();
         self.consensus.commit_by_quorum(held_by);
+        let counted = self.consensus.committed();
+        if counted > before {
+            assert!(counted >= lead.first_index, "entry {counted} of an earlier term was committed by counting");
+            let disks = self.members.voters.iter().filter(|node| held_by(**node) >= counted).count();
+            assert!(disks >= self.members.quorum(), "entry {counted} was committed on {disks} disks");
+        }
         #[cfg(feature = "planted")]
         if crate::planted::is_planted(crate::planted::Bug::CommitOnTwo) {
             let furthest = lead.peers.iter().map(|peer| peer.matched).max().unwrap_or_default();
@@ -189,11 +200,13 @@ impl Replica {
 
     fn tick(&mut self, now: Moment) {
         self.review_snapshots(now);
-        let (tick_at, committed, timeout) =
-            (self.next_tick(now), self.committed(), self.host.settings.election_timeout);
+        let tick_at = self.next_tick(now);
+        let committed = self.committed();
+        let timeout = self.host.settings.election_timeout;
         let healthy = self.members.all().filter(|node| self.is_healthy(now, *node)).count();
-        let Some(lead) = &mut self.lead else { return };
-        (lead.tick_at, lead.healthy) = (tick_at, healthy);
+        let lead = self.lead.as_mut().expect("only a leader ticks");
+        lead.tick_at = tick_at;
+        lead.healthy = healthy;
         lead.recent_commits = [lead.recent_commits[1], committed];
         for peer in &mut lead.peers {
             peer.owes_heartbeat |= !std::mem::take(&mut peer.was_fed);
@@ -256,6 +269,8 @@ impl Replica {
     }
 
     fn send_append(&mut self, peer: &mut Peer, entries: Vec<LogEntry>) {
+        assert!(peer.matched < peer.next, "{:?} has flushed entry {}, which it was not sent", peer.node, peer.matched);
+        assert!(entries.is_empty() || !peer.is_fenced(), "{:?} would be sent entries while it is fenced", peer.node);
         peer.owes_heartbeat = false;
         let append = Append {
             previous: self.log().position(peer.next.previous()),

@@ -65,10 +65,13 @@ impl Replica {
     }
 
     fn propose_members(&mut self, members: &Members) {
-        let index = self.consensus.append_own(payload::encode_members(members));
-        if let Some(lead) = &mut self.lead {
-            lead.change_index = index;
-        }
+        assert!(!self.has_unapplied_change(), "two changes of membership would overlap");
+        let (old, new) = (&self.members.voters, &members.voters);
+        let added = new.iter().filter(|node| !old.contains(node)).count();
+        let removed = old.iter().filter(|node| !new.contains(node)).count();
+        assert!(added + removed <= 1 && !new.is_empty(), "the voters would go from {old:?} to {new:?} in one step");
+        let lead = self.lead.as_mut().expect("only a leader changes the membership");
+        lead.change_index = self.consensus.append_own(payload::encode_members(members));
     }
 
     /// Whether the other voters have a healthy majority among them.
@@ -87,7 +90,9 @@ impl Replica {
                 .all(|peer| peer.matched >= self.members.version || Some(peer.node) == self.members.learner)
         {
             self.settled_version = self.members.version;
-            std::mem::take(&mut lead.dismissed).into_iter().for_each(|node| self.tell_if_removed(node));
+            for node in std::mem::take(&mut lead.dismissed) {
+                self.tell_if_removed(node);
+            }
         }
         if !self.is_changing() || self.check_may_change().is_err() {
             return;
@@ -124,7 +129,9 @@ impl Replica {
         lead.peers.retain(|peer| self.members.contains(peer.node));
         let joined = self.members.all().filter(|node| !old.contains(*node));
         lead.peers.extend(joined.map(|node| Peer::new(now, node, next)));
-        lead.peers.iter_mut().for_each(|peer| peer.owes_heartbeat = true);
+        for peer in &mut lead.peers {
+            peer.owes_heartbeat = true;
+        }
     }
 
     /// Not before every voter holds the change. Until then some may still count on the removed replica, and its erasure

@@ -113,6 +113,7 @@ impl Replica {
             Body::Append(_) | Body::Chunk(_) if term < self.term() => self.send_status(from, false),
             Body::Append(append) => self.handle_append(now, from, term, append),
             Body::Chunk(chunk) => self.handle_chunk(now, from, term, *chunk),
+            // The rest answer, or follow from, what was said in one term, and mean nothing in another.
             _ if term != self.term() => {}
             Body::Ack(ack) => self.handle_ack(now, from, ack),
             Body::Mismatch { previous, hint } => self.handle_mismatch(now, from, previous, hint),
@@ -141,6 +142,7 @@ impl Replica {
         if self.lifecycle != Lifecycle::Running {
             return Moment::NEVER;
         }
+        assert_eq!(self.lead.is_some(), self.consensus.role() == Role::Leader, "the role has changed unnoticed");
         let mut deadline = self.poll_transfer(now);
         self.advance_commit(now);
         deadline = deadline.min(self.apply_committed(now, self.leader().is_none_or(|leader| leader == self.host.node)));
@@ -152,7 +154,7 @@ impl Replica {
         self.write(now);
         deadline = deadline.min(self.poll_checkpoints(now));
         self.poll_scrub(now);
-        self.consensus.check_invariants();
+        self.check_invariants();
         self.outbox.deliver(self.recovery_status, out);
         if self.is_drained() { now } else { deadline }
     }
@@ -202,6 +204,19 @@ impl Replica {
     /// A handle that stays good for this replica's generation. Only a serving leader's pages are sure to be whole and current.
     pub fn pages(&self) -> Pages {
         self.pages.clone()
+    }
+
+    /// What must hold between the replica's parts before it writes, and before its messages leave. None of it depends on
+    /// what other replicas say or on what the disk returns.
+    fn check_invariants(&self) {
+        self.consensus.check_invariants();
+        let last_index = self.log().last().index;
+        self.writer.check_invariants(last_index);
+        let indexes = [self.log().compaction_index(), self.checkpoints.covered, self.applied()];
+        assert!(indexes.is_sorted(), "the compaction, checkpointed and applied indexes are {indexes:?}");
+        assert_eq!(self.following.term, self.term(), "a rejoin grant could outlive its term");
+        assert!(self.contents == Contents::Whole || last_index == LogIndex::NONE, "entries belong to no whole log");
+        assert!(self.incoming.is_none() || self.contents == Contents::Partial, "a snapshot would mix with old pages");
     }
 
     fn log(&self) -> &Log {

@@ -120,6 +120,7 @@ impl Peer {
     }
 
     pub(super) fn note_ack(&mut self, now: Moment, ack: Ack) {
+        assert!(!self.is_fenced(), "{:?} would count towards a commit while it is fenced", self.node);
         self.answered = now;
         self.matched = self.matched.max(ack.flushed.min(ack.agreed));
         self.members_version = self.members_version.max(ack.members_version);

@@ -101,6 +101,7 @@ impl Replica {
             return;
         }
         match &self.incoming {
+            // A late chunk of an earlier snapshot, or one that was sent again while the disk is busy.
             Some(incoming) if incoming.id > id => {}
             Some(incoming) if incoming.id == id && (incoming.waiting.is_some() || incoming.storing.is_some()) => {}
             Some(incoming) if incoming.id == id && incoming.stored == chunk.number => self.store_chunk(now, &chunk),
@@ -118,19 +119,20 @@ impl Replica {
     }
 
     fn store_chunk(&mut self, now: Moment, chunk: &Chunk) {
-        let (Ok(changes), Some(incoming)) = (unpack(chunk, &mut self.scratch), &mut self.incoming) else {
-            return self.clear(now);
-        };
+        let Ok(changes) = unpack(chunk, &mut self.scratch) else { return self.clear(now) };
+        let incoming = self.incoming.as_mut().expect("a chunk belongs to a snapshot");
+        assert!(incoming.storing.is_none(), "chunks are stored one at a time");
         incoming.storing = Some(chunk.is_last);
         let record = chunk.is_last.then(|| saved::encode(&incoming.base));
         self.submit_pages(PageJob::Fold { changes: Arc::new(changes), record, paced: false }, OpenPageJob::Chunk);
     }
 
     pub(super) fn finish_chunk(&mut self, now: Moment) {
-        let Some(mut incoming) = self.incoming.take() else { return };
+        let mut incoming = self.incoming.take().expect("a chunk's job is forgotten together with its snapshot");
+        let was_last = incoming.storing.take().expect("a chunk was being stored");
         let (term, snapshot) = incoming.id;
         let leader = self.leader().filter(|_| term == self.term());
-        if incoming.storing.take() != Some(true) {
+        if !was_last {
             incoming.stored += 1;
             if let Some(leader) = leader {
                 self.send(leader, Body::WantChunk { snapshot, number: incoming.stored });

@@ -248,6 +248,7 @@ impl Replica {
     }
 
     pub(super) fn handle_recovery_vote(&mut self, now: Moment, from: NodeId) {
+        // A vote may come twice, or after the election was given up.
         if let Some(recovery_election) = &mut self.campaign.recovery_election {
             recovery_election.awaited.retain(|node| *node != from);
         }

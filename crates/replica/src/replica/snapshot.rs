@@ -21,10 +21,10 @@ const LONGEST_CHUNK: usize = 64;
 impl Replica {
     pub(super) fn begin_snapshot(&mut self, now: Moment, to: NodeId) {
         let base = self.applied_checkpoint();
-        let Some(lead) = &mut self.lead else { return };
+        let lead = self.lead.as_mut().expect("only a leader sends snapshots");
         lead.snapshots_begun += 1;
         let id = lead.snapshots_begun;
-        let Some(peer) = lead.peer_mut(to) else { return };
+        let peer = lead.peer_mut(to).expect("snapshots are sent to members");
         tracing::info!(shard = ?self.shard, ?to, index = base.position.index.0, "sending a snapshot");
         // Heartbeats now ask for the base, so an ordinary acknowledgement tells when the snapshot is installed.
         peer.probe(base.position.index);
@@ -45,7 +45,8 @@ impl Replica {
 
     /// Finds the snapshots that commits wait for: a recovery election's, and voters' while too few others take entries.
     pub(super) fn review_snapshots(&mut self, now: Moment) {
-        let (Some(lead), voters) = (&mut self.lead, &self.members.voters) else { return };
+        let lead = self.lead.as_mut().expect("only a leader sends snapshots");
+        let voters = &self.members.voters;
         let timeout = self.host.settings.election_timeout;
         let follows = |peer: &Peer| peer.snapshot.is_none() && !peer.is_fenced() && now - peer.answered < timeout;
         let following = voters.iter().filter(|&&node| lead.peer(node).is_none_or(follows)).count();
@@ -58,6 +59,7 @@ impl Replica {
     }
 
     pub(super) fn handle_want_chunk(&mut self, now: Moment, from: NodeId, id: u64, number: u64) {
+        // It may come after this replica has resigned, or after that snapshot has ended.
         let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(from)) else { return };
         let Some(snapshot) = peer.snapshot.as_mut().filter(|snapshot| snapshot.id == id) else { return };
         peer.answered = now;

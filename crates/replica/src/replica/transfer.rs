@@ -30,9 +30,8 @@ impl Replica {
         let fit = lead.peers.iter().filter(|peer| may_lead(peer.node) && self.is_healthy(now, peer.node));
         let chosen = fit.filter(|peer| to.is_none_or(|node| node == peer.node)).max_by_key(|peer| peer.matched);
         let to = chosen.ok_or(CommandError::Unhealthy)?.node;
-        if let Some(lead) = &mut self.lead {
-            lead.transfer = Some(Transfer { to, give_up_at: now + self.host.settings.election_timeout });
-        }
+        let lead = self.lead.as_mut().expect("it was just found to serve");
+        lead.transfer = Some(Transfer { to, give_up_at: now + self.host.settings.election_timeout });
         Ok(())
     }
 

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use loom_units::{LogIndex, Moment};
+use loom_units::{LogIndex, Moment, Term};
 
 use super::{Lifecycle, Replica};
-use crate::saved::{self, HardState, State};
+use crate::saved::{self, Contents, HardState, State};
 use crate::{Completion, FlushMark, LogJob, Outcome, PageJob};
 
 pub(super) struct Writer {
@@ -13,6 +13,8 @@ pub(super) struct Writer {
     mark: FlushMark,
     /// As last submitted, or `None` to write them even if they have not changed.
     written: Option<HardState>,
+    /// The term in the last append submitted.
+    written_term: Term,
     /// The last entry that has been submitted.
     submitted: LogIndex,
     /// The last entry that is durable.
@@ -53,6 +55,7 @@ impl Writer {
         Self {
             mark,
             written: Some(HardState::NONE),
+            written_term: Term::NONE,
             submitted: LogIndex::NONE,
             flushed: LogIndex::NONE,
             flushed_members_version: LogIndex::NONE,
@@ -63,6 +66,11 @@ impl Writer {
             log_trouble: None,
             page_trouble: None,
         }
+    }
+
+    pub(super) fn check_invariants(&self, last_index: LogIndex) {
+        let indexes = [self.flushed, self.submitted, last_index];
+        assert!(indexes.is_sorted(), "the flushed, submitted and last indexes are {indexes:?}");
     }
 
     /// Makes the next round write the state.
@@ -99,7 +107,9 @@ impl Writer {
                 *open_job = OpenLogJob::Other;
             }
         }
-        self.page_jobs.iter_mut().for_each(|open_job| *open_job = OpenPageJob::Forgotten);
+        for open_job in &mut self.page_jobs {
+            *open_job = OpenPageJob::Forgotten;
+        }
     }
 
     /// The entries after `index` are being replaced, so no earlier write vouches for those indexes.
@@ -147,16 +157,21 @@ impl Replica {
 
     fn finish_log_job(&mut self, now: Moment) {
         self.writer.log_trouble = None;
-        match self.writer.log_jobs.pop_front().map(|(_, open_job)| open_job) {
-            Some(OpenLogJob::Append { serial, last_index, members_version }) => {
+        let (_, finished) = self.writer.log_jobs.pop_front().expect("the disk finishes only jobs that are open");
+        match finished {
+            OpenLogJob::Append { serial, last_index, members_version } => {
+                assert!(
+                    serial >= self.writer.flushed_serial && last_index >= self.writer.flushed,
+                    "a flush went backwards"
+                );
                 self.writer.flushed_serial = serial;
                 self.writer.flushed = last_index;
                 self.writer.flushed_members_version = members_version;
                 self.consensus.note_flushed(last_index);
             }
-            Some(OpenLogJob::Clear) => self.submit_pages(PageJob::Clear, OpenPageJob::Clear),
-            Some(OpenLogJob::Remove) => self.lifecycle = Lifecycle::Destroyed,
-            Some(OpenLogJob::Other) | None => {}
+            OpenLogJob::Clear => self.submit_pages(PageJob::Clear, OpenPageJob::Clear),
+            OpenLogJob::Remove => self.lifecycle = Lifecycle::Destroyed,
+            OpenLogJob::Other => {}
         }
         if self.outbox.release(None, self.writer.flushed_serial) {
             self.allow_time_for_votes(now);
@@ -165,18 +180,20 @@ impl Replica {
 
     fn finish_page_job(&mut self, now: Moment, damage: Option<String>) {
         self.writer.page_trouble = None;
-        match (self.writer.page_jobs.pop_front(), damage) {
-            (Some(OpenPageJob::Forgotten) | None, _) => {}
-            (Some(OpenPageJob::Clear), _) => self.finish_clearing(now),
-            (Some(OpenPageJob::Checkpoint), None) => self.finish_checkpoint(),
-            (Some(OpenPageJob::Checkpoint), Some(reason)) => self.note_damage(now, &reason),
-            (Some(OpenPageJob::Chunk), None) => self.finish_chunk(now),
-            (Some(OpenPageJob::Chunk), Some(_)) => self.clear(now),
+        let finished = self.writer.page_jobs.pop_front().expect("the disk finishes only jobs that are open");
+        match (finished, damage) {
+            (OpenPageJob::Forgotten, _) => {}
+            (OpenPageJob::Clear, _) => self.finish_clearing(now),
+            (OpenPageJob::Checkpoint, None) => self.finish_checkpoint(),
+            (OpenPageJob::Checkpoint, Some(reason)) => self.note_damage(now, &reason),
+            (OpenPageJob::Chunk, None) => self.finish_chunk(now),
+            (OpenPageJob::Chunk, Some(_)) => self.clear(now),
         }
     }
 
     /// Submits, as one job, whatever has changed since the last round.
     pub(super) fn write(&mut self, now: Moment) {
+        self.check_invariants();
         let hard_state = HardState {
             term: self.term(),
             vote: self.consensus.vote().map_or(0, |node| node.0),
@@ -189,9 +206,15 @@ impl Replica {
         let last_index = self.log().last().index;
         let has_entries = self.writer.submitted < last_index;
         if has_entries || self.writer.written != Some(hard_state) {
-            let entries = has_entries.then(|| self.log().read(self.writer.submitted.next(), last_index, usize::MAX));
-            let entries = entries.transpose().expect("entries stay in memory until flushed").unwrap_or_default();
-            self.writer.mark.serial += 1;
+            assert!(hard_state.term >= self.writer.written_term, "term {} would replace a later one", hard_state.term);
+            let mut entries = Vec::new();
+            if has_entries {
+                let first = self.writer.submitted.next();
+                assert!(first >= self.log().first_cached(), "entries stay in memory until they are flushed");
+                entries = self.log().read(first, last_index, usize::MAX).expect("reading from memory can't fail");
+            }
+            self.writer.mark.serial = self.writer.mark.serial.saturating_add(1);
+            self.writer.written_term = hard_state.term;
             self.writer.written = Some(hard_state);
             self.writer.submitted = last_index;
             let mark = self.writer.mark;
@@ -210,11 +233,22 @@ impl Replica {
     }
 
     pub(super) fn submit_log(&mut self, now: Moment, job: LogJob, open_job: OpenLogJob) {
+        match job {
+            LogJob::Trim(index) => {
+                assert!(index <= self.checkpoints.covered, "no flushed checkpoint covers entry {index}")
+            }
+            LogJob::Clear => assert_eq!(self.log().last().index, self.log().compaction_index(), "the log is in use"),
+            LogJob::Remove => assert_eq!(self.lifecycle, Lifecycle::Destroying, "the replica is in use"),
+            LogJob::Append { .. } => {}
+        }
         self.writer.log_jobs.push_back((now, open_job));
         self.host.disk.submit_log(self.shard, job);
     }
 
     pub(super) fn submit_pages(&mut self, job: PageJob, open_job: OpenPageJob) {
+        // A crash amid any other job leaves pages that mean nothing, which the saved state must tell the next start.
+        let expected = if matches!(open_job, OpenPageJob::Checkpoint) { Contents::Whole } else { Contents::Partial };
+        assert_eq!(self.contents, expected, "the job does not suit the page store's contents");
         self.writer.page_jobs.push_back(open_job);
         self.host.disk.submit_pages(self.shard, job);
     }
