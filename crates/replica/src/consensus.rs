@@ -19,7 +19,8 @@ const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
 
 /// A replica's term, vote, role and log.
 ///
-/// Between any two calls, `raft` has no entries of its own: all that it has appended are in the [`Log`], with their data.
+/// Between any two calls, `raft` has no entries of its own: all that it has appended are in the [`Log`], with their
+/// data.
 pub(crate) struct Consensus {
     raft: Raft<Log>,
 }
@@ -68,7 +69,8 @@ pub(crate) struct Appended {
 }
 
 impl Consensus {
-    /// A follower in no term, which knows no voters. The log counts as committed and applied up to its compaction index.
+    /// A follower in no term, which knows no voters. The log counts as committed and applied up to its compaction
+    /// index.
     pub(crate) fn new(node: NodeId, log: Log) -> Self {
         let config = raft::Config {
             pre_vote: true,
@@ -307,8 +309,9 @@ impl Consensus {
     }
 
     /// Brings `raft`'s voters from `old` to `new`, adding before it removes so that some are always left. The caller
-    /// passes only committed memberships, and so each differs from the last by one voter at most, unless `old` is empty.
-    /// A leader may commit more here, by the progress that [`Self::commit_by_quorum`] was given earlier in the same poll.
+    /// passes only committed memberships, and so each differs from the last by one voter at most, unless `old` is
+    /// empty. A leader may commit more here, by the progress that [`Self::commit_by_quorum`] was given earlier in the
+    /// same poll.
     pub(crate) fn change_voters(&mut self, old: &[NodeId], new: &[NodeId]) {
         for node in new.iter().filter(|node| !old.contains(node)) {
             self.change_voter(ConfChangeType::AddNode, *node);

@@ -36,9 +36,9 @@ pub trait Disk {
     fn read_page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError>;
     /// Shows `visit` each stored page whose key is at least `from`, in order, until it returns false.
     fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError>;
-    /// A small named value that belongs to the node as a whole.
+    /// An item of node metadata: a small named value that belongs to the node as a whole.
     fn read_metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError>;
-    /// Replaces a note, atomically and durably, in order with other notes. [`Completion::Metadata`] follows.
+    /// Replaces one of those, atomically and durably, in order with the others. [`Completion::Metadata`] follows.
     fn write_metadata(&self, name: &str, value: Vec<u8>);
     /// The damaged files that the node keeps, for all its lanes. A disk without files keeps none.
     fn set_aside(&self) -> Vec<SetAside> {
@@ -48,8 +48,8 @@ pub trait Disk {
     fn discard(&self, _item: SetAside) {}
 }
 
-/// The one note that outlives damage to the log, which takes the others with it. Writing it is slow. If it is lost
-/// too, reading it gives [`DiskError::Damaged`].
+/// The one item of node metadata that outlives damage to the log, which takes the others with it. Writing it is slow.
+/// If it is lost too, reading it gives [`DiskError::Damaged`].
 pub const CLUSTER_ID_METADATA: &str = "cluster-id";
 
 /// A damaged log or page store that is no longer used, and is kept until its replicas have been rebuilt.
@@ -68,7 +68,7 @@ pub type PageVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
 #[derive(Clone, Debug)]
 pub enum LogJob {
     /// Replaces the state and appends entries, in one atomic write. After the flush and *before* the completion, the
-    /// driver notes `mark` outside the data directory, in a place that a reboot clears: see [`SavedReplica::guarded_mark`].
+    /// driver records `mark` in the rollback guard: see [`SavedReplica::guarded_mark`].
     Append {
         /// Consecutive, and perhaps none. They replace every stored entry at or after the first one's index. They
         /// leave no gap, but an empty log may start at any index.
@@ -82,7 +82,7 @@ pub enum LogJob {
     Trim(LogIndex),
     /// Drops every entry, and keeps the state.
     Clear,
-    /// Drops every entry, the state and the rollback guard. The replica is no longer among the saved ones.
+    /// Drops every entry, the state and the guarded mark. The replica is no longer among the saved ones.
     Remove,
 }
 
@@ -111,12 +111,12 @@ pub enum Completion {
     Log(ShardId, Outcome),
     /// Of this shard's oldest open [`PageJob`].
     Pages(ShardId, Outcome),
-    /// Of the oldest open write of the note with this name.
+    /// Of the oldest open write of the metadata with this name.
     Metadata(String, Outcome),
 }
 
 impl Completion {
-    /// The shard whose replica must be told, unless this is about a note.
+    /// The shard whose replica must be told, unless this is about node metadata.
     pub fn shard(&self) -> Option<ShardId> {
         match self {
             Self::Log(shard, _) | Self::Pages(shard, _) => Some(*shard),
@@ -179,7 +179,7 @@ pub struct SavedReplica {
     pub entries: Option<RangeInclusive<LogIndex>>,
     /// From the last [`PageJob::Fold`] that had one. `Some` of nothing if it is damaged.
     pub record: Option<Bytes>,
-    /// The last mark noted outside the data directory, or `None` after a reboot. The replica compares it with its state to
-    /// learn whether its disk is intact, unverified or known to be stale.
+    /// The last mark recorded in the rollback guard, which is outside the data directory, or `None` after a reboot. The
+    /// replica compares it with its state to learn whether its disk is intact, unverified or stale.
     pub guarded_mark: Option<FlushMark>,
 }

@@ -89,7 +89,8 @@ impl Log {
         Position { term: self.terms[later - 1].term, index }
     }
 
-    /// The last entry, at or before `hint`, at which a log that holds `hint` could agree with this one; or the compaction index.
+    /// The last entry, at or before `hint`, at which a log that holds `hint` could agree with this one; or the
+    /// compaction index.
     pub(crate) fn last_possible_match(&self, hint: Position) -> LogIndex {
         let newer = self.terms.iter().find(|start| start.term > hint.term);
         let end = newer.map_or(self.last_index, |start| start.index.previous());

@@ -24,7 +24,8 @@ pub struct Message {
 }
 
 impl Message {
-    /// Whether a node with no replica of the shard should make one with [`crate::Replica::empty`]. If not, it drops this.
+    /// Whether a node with no replica of the shard should make one with [`crate::Replica::empty`]. If not, it drops
+    /// this.
     pub fn creates_replica(&self) -> bool {
         match &self.body {
             Body::Append(_) => true,
@@ -94,7 +95,7 @@ pub(crate) enum Body {
         /// An operator has accepted that committed entries may be lost.
         accepts_loss: bool,
     },
-    /// Grants a recovery election.
+    /// A vote in a recovery election.
     RecoveryVote,
     /// The leader has stepped down in the receiver's favour. The generation ids save it a round trip.
     TimeoutNow {
@@ -134,7 +135,8 @@ pub struct Append {
     pub committed: LogIndex,
     /// The last membership that all of its voters are known to hold.
     pub(crate) settled_version: LogIndex,
-    /// Admits a recovering replica for this term. It may vote once it holds the entry with this index, committed.
+    /// Lets a recovering replica acknowledge in this term. It may vote once it holds the entry with this index,
+    /// committed.
     pub rejoin_grant: Option<LogIndex>,
 }
 

@@ -1,7 +1,7 @@
 //! Who the other replicas are in their present generations, and the messages on their way to them.
 //!
-//! Each start of a replica draws a generation id. A message is addressed to the generation id last heard from its receiver, so nothing
-//! that was meant for a replica before it restarted can reach it afterwards.
+//! Each start of a replica draws a generation id. A message is addressed to the id last heard from its receiver, so
+//! nothing that was meant for a replica before it restarted can reach it afterwards.
 
 use std::collections::VecDeque;
 
@@ -74,8 +74,8 @@ impl Outbox {
         self.contact(node)?.recovery_status
     }
 
-    /// Notes a replica's generation id, and says whether it is new. Generation ids have no order, so a late message may bring back an
-    /// old one; the next from the living replica puts that right.
+    /// Notes a replica's generation id, and says whether it is new. Ids have no order, so a late message may bring back
+    /// an old one; the next from the living replica puts that right.
     pub(crate) fn learn_generation(&mut self, node: NodeId, generation: GenerationId, members: &Members) -> bool {
         if self.contact(node).is_some_and(|contact| contact.generation == generation) {
             return false;
@@ -112,7 +112,7 @@ impl Outbox {
         self.awaiting_flush.push_back((None, Envelope { to, to_generation: self.generation_of(to), term, body }));
     }
 
-    /// Told after each flush, and after each round of writes with the last serial submitted. Says whether any held
+    /// Told after each flush, and after each round of writes with the last serial submitted. Says whether any waiting
     /// message was let go.
     pub(crate) fn release(&mut self, submitted_serial: Option<u64>, flushed_serial: u64) -> bool {
         let before = self.ready.len();

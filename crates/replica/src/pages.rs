@@ -18,7 +18,8 @@ use crate::{Changes, Disk, DiskError};
 const KEYS_SORTED_AT_ONCE: usize = 1024;
 const FREED_AT_ONCE: usize = 1024;
 
-/// A cheap handle on a replica's committed pages. Damage that a read finds makes the replica rebuild itself from the others.
+/// A cheap handle on a replica's committed pages. Damage that a read finds makes the replica rebuild itself from the
+/// others.
 #[derive(Clone)]
 pub struct Pages(Rc<RefCell<Layers>>);
 
@@ -64,7 +65,8 @@ impl Pages {
 
     /// The same, but with pages that were lately emptied. Skipping those can take long, as after a subtree has left.
     ///
-    /// Listing a stored page reads it, so this also stops once it has read `max_bytes`. It tells whether it stopped early.
+    /// Listing a stored page reads it, so this also stops once it has read `max_bytes`. It tells whether it stopped
+    /// early.
     pub fn possible_keys(
         &self,
         prefix: &[u8],

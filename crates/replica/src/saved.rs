@@ -27,7 +27,7 @@ pub(crate) struct HardState {
     pub(crate) vote: u64,
     pub(crate) recovery_status: RecoveryStatus,
     pub(crate) contents: Contents,
-    /// The entry for which this replica was last admitted. Older memberships say nothing about it.
+    /// The entry that this replica's last rejoin grant named. Older memberships say nothing about it.
     pub(crate) rejoined_at: LogIndex,
     pub(crate) members_version: LogIndex,
     /// The base of the last snapshot that this replica gave up its log for. It votes for nobody whose log is worse, as

@@ -86,7 +86,8 @@ pub struct ReplicaView {
     pub receiving_snapshot: bool,
 }
 
-/// How far a replica's disk can be trusted, best first. All but a voter are *silent* until a leader admits them.
+/// How far a replica's disk can be trusted, best first. Until it is trusted, the replica is *recovering*: it does not
+/// vote in ordinary elections, and acknowledges only with a rejoin grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RecoveryStatus {
     /// It holds all that it ever acknowledged.
@@ -102,7 +103,7 @@ pub enum RecoveryStatus {
 pub struct RecoveryElectionView {
     /// The voters that don't answer, and have not been declared lost.
     pub awaited: Vec<NodeId>,
-    /// The voters that answer, and are known to be stale.
+    /// The voters that answer, and are stale.
     pub stale: Vec<NodeId>,
     /// Whom an operator could declare lost so that it goes ahead. Empty if that would not help.
     pub could_declare_lost: Vec<NodeId>,
@@ -113,7 +114,7 @@ pub struct RecoveryElectionView {
 /// Counts since a replica was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
-    /// Elections and recovery elections won.
+    /// Elections won, of either kind.
     pub elections: u64,
     /// Checkpoints finished.
     pub checkpoints: u64,
@@ -123,7 +124,7 @@ pub struct Counters {
     pub repair_bytes_sent: u64,
     /// Snapshots installed here.
     pub snapshots_installed: u64,
-    /// Times that a late commit released the entries held back from thrifty followers.
+    /// Times that a late commit made the leader broadcast.
     pub broadcasts: u64,
 }
 

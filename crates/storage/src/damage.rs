@@ -1,4 +1,5 @@
-//! Tells damage from passing trouble: turns the libraries' panics into errors, sorts their errors, and seals small values with a checksum.
+//! Tells damage from passing trouble: turns the libraries' panics into errors, sorts their errors, and seals small
+//! values with a checksum.
 //!
 //! Both `raft-engine` and `redb` may panic on a damaged file. The former also does on a failed flush, and when it gets
 //! no thread. So a panic is no proof of damage, and each caller says what it means.

@@ -88,7 +88,7 @@ impl DataDirectory {
         &self.path
     }
 
-    /// The note that outlives the log.
+    /// The metadata that outlives the log.
     pub(crate) fn read_cluster_id(&self) -> Result<Option<Vec<u8>>, DiskError> {
         let sealed = unless_missing(fs::read(self.path.join(CLUSTER_ID_METADATA))).map_err(|error| classify(&error))?;
         sealed.map(|sealed| unseal(CLUSTER_ID_METADATA.as_bytes(), &sealed).map(Vec::from)).transpose()

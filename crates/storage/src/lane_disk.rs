@@ -40,7 +40,7 @@ impl LaneDisk {
         Self { shared, lane, saved, submitted, gathered: RefCell::default(), to_log, to_pages }
     }
 
-    /// Hands the log jobs and notes submitted so far to the log's thread. Were each handed over at once, the first
+    /// Hands the log jobs and metadata submitted so far to the log's thread. Were each handed over at once, the first
     /// of a turn would start a flush, and the others would have to wait for a second.
     pub fn dispatch(&self) {
         let jobs = self.gathered.take();

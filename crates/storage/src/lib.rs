@@ -4,7 +4,7 @@
 //! DATA/lock           held while a node runs
 //! DATA/identity       the format's version and the node's name
 //! DATA/cluster-id     the cluster that the node belongs to
-//! DATA/log/           one raft-engine log for all shards, and the notes
+//! DATA/log/           one raft-engine log for all shards, and the node metadata
 //! DATA/pages/ID.redb  one page store for each replica
 //! DATA/set-aside/     damaged logs and page stores, until their replicas have been rebuilt
 //! ```
@@ -50,7 +50,8 @@ use crate::set_aside::SetAsideDirectory;
 use crate::shared::Shared;
 use crate::store::Stores;
 
-/// Checkpoints take about a tenth of what a busy lane does, and on a full machine their threads get a quarter of a core each.
+/// Checkpoints take about a tenth of what a busy lane does, and on a full machine their threads get a quarter of a core
+/// each.
 const LANES_PER_CHECKPOINTER: usize = 2;
 
 /// Where and how a node keeps its data.
@@ -62,12 +63,13 @@ pub struct Options {
     pub node: String,
     /// How many lanes the node runs. It may differ from one start to the next.
     pub lanes: usize,
-    /// Where the log's position is noted. It must not be saved or restored along with the data directory.
+    /// Where the rollback guard is kept. It must not be saved or restored along with the data directory.
     pub rollback_guard_directory: PathBuf,
     /// The size of one file of the log.
     pub log_file_bytes: u64,
-    /// The least time between two purges of the log. Entries that outlive ten purges are copied, on the thread that writes
-    /// checkpoints. So ten times this must be well over a checkpoint's age, or a busy log starves what would trim it.
+    /// The least time between two purges of the log. Entries that outlive ten purges are copied, on the thread that
+    /// writes checkpoints. So ten times this must be well over a checkpoint's age, or a busy log starves what would
+    /// trim it.
     pub purge_spacing: Duration,
 }
 

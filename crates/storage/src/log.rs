@@ -1,4 +1,4 @@
-//! The node's write-ahead log: every shard's entries and state, and the node's notes, in one `raft-engine`.
+//! The node's write-ahead log: every shard's entries and state, and the node metadata, in one `raft-engine`.
 
 use std::collections::HashMap;
 use std::fs::{self, File};

@@ -1,4 +1,4 @@
-//! The log's files as `raft-engine` sees them, with a guard on what its recovery cuts off.
+//! The log's files as `raft-engine` sees them, with a check on what its recovery cuts off.
 //!
 //! Recovery truncates a file at the first batch that it can't read, on the guess that the batch is a torn write. It
 //! guesses so for a flipped bit too, and for a read that merely failed, and all later batches go with it.
@@ -31,9 +31,9 @@ struct Position {
 }
 
 /// The file system of one engine, from its recovery until it is closed.
-pub(crate) struct LogFiles(Arc<Guard>);
+pub(crate) struct LogFiles(Arc<Flushes>);
 
-struct Guard {
+struct Flushes {
     records: File,
     flushed: Mutex<[Position; QUEUES.len()]>,
     /// After a failed read, the engine's belief that a batch is broken means nothing.
@@ -65,22 +65,22 @@ impl LogFiles {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
             }
         }
-        let guard = Guard {
+        let flushes = Flushes {
             records,
             flushed: Mutex::new(flushed),
             has_failed_read: AtomicBool::new(false),
             has_failed_flush: AtomicBool::new(false),
         };
-        Ok(Self(Arc::new(guard)))
+        Ok(Self(Arc::new(flushes)))
     }
 
-    fn guarded(&self, path: &Path, inner: <DefaultFileSystem as FileSystem>::Handle) -> LogFile {
+    fn wrap(&self, path: &Path, inner: <DefaultFileSystem as FileSystem>::Handle) -> LogFile {
         LogFile {
             inner: Arc::new(inner),
             path: path.to_owned(),
             name: parse_name(path),
             written: AtomicU64::new(0),
-            guard: self.0.clone(),
+            flushes: self.0.clone(),
         }
     }
 }
@@ -91,11 +91,11 @@ impl FileSystem for LogFiles {
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        Ok(self.guarded(path.as_ref(), DefaultFileSystem.create(&path)?))
+        Ok(self.wrap(path.as_ref(), DefaultFileSystem.create(&path)?))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        Ok(self.guarded(path.as_ref(), DefaultFileSystem.open(&path, permission)?))
+        Ok(self.wrap(path.as_ref(), DefaultFileSystem.open(&path, permission)?))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -123,13 +123,13 @@ pub(crate) struct LogFile {
     name: Option<(usize, u64)>,
     /// The end of the last batch that this process wrote to it, or zero.
     written: AtomicU64,
-    guard: Arc<Guard>,
+    flushes: Arc<Flushes>,
 }
 
 impl LogFile {
     /// Whether what follows `offset` is proven to be more than a torn write.
     fn was_flushed_beyond(&self, offset: u64) -> io::Result<bool> {
-        let flushed = *self.guard.flushed.lock().unwrap_or_else(PoisonError::into_inner);
+        let flushed = *self.flushes.flushed.lock().unwrap_or_else(PoisonError::into_inner);
         if self.name.is_some_and(|(queue, file)| Position { file, offset } < flushed[queue]) {
             return Ok(true);
         }
@@ -146,7 +146,7 @@ impl Handle for LogFile {
     /// Only recovery calls this.
     fn truncate(&self, offset: usize) -> io::Result<()> {
         let name = self.path.file_name().unwrap_or_default().display();
-        if self.guard.has_failed_read.load(SeqCst) {
+        if self.flushes.has_failed_read.load(SeqCst) {
             return Err(io::Error::other(format!("reading {name} failed")));
         }
         if self.was_flushed_beyond(offset as u64)? {
@@ -162,17 +162,17 @@ impl Handle for LogFile {
 
     fn sync(&self) -> io::Result<()> {
         let offset = self.written.load(SeqCst);
-        self.inner.sync().inspect_err(|_| self.guard.has_failed_flush.store(true, SeqCst))?;
+        self.inner.sync().inspect_err(|_| self.flushes.has_failed_flush.store(true, SeqCst))?;
         if let Some((queue, file)) = self.name
             && offset > 0
         {
-            self.guard.record(queue, Position { file, offset });
+            self.flushes.record(queue, Position { file, offset });
         }
         Ok(())
     }
 }
 
-impl Guard {
+impl Flushes {
     fn record(&self, queue: usize, position: Position) {
         let mut flushed = self.flushed.lock().unwrap_or_else(PoisonError::into_inner);
         if position > flushed[queue] && !self.has_failed_flush.load(SeqCst) {
@@ -193,7 +193,7 @@ pub(crate) struct Cursor {
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.inner.read(buffer).inspect_err(|_| self.file.guard.has_failed_read.store(true, SeqCst))
+        self.inner.read(buffer).inspect_err(|_| self.file.flushes.has_failed_read.store(true, SeqCst))
     }
 }
 

@@ -1,12 +1,12 @@
-//! Remembers, outside the data directory, how far each replica's log was flushed.
+//! The rollback guard remembers, outside the data directory, how far each replica's log was flushed.
 //!
 //! A disk can't tell that it was swapped for an older one. A few bytes in shared memory outlive the process and expose
 //! that.
 //!
-//! A rollback guard may be missing, which proves nothing. It must never be *behind*, or it would vouch for an old disk. So
-//! it is removed when it can't be written, and it names the boot that wrote it, in case its directory outlives a reboot.
-//! It is filed by shard (and thus cluster) and node, whichever data directory the node is given: a node that returns to
-//! a directory it used before has an old disk too.
+//! A replica's mark may be missing, which proves nothing. It must never be *behind*, or it would vouch for an old disk.
+//! So it is removed when it can't be written, and it names the boot that wrote it, in case its directory outlives a
+//! reboot. It is filed by shard (and thus cluster) and node, whichever data directory the node is given: a node that
+//! returns to a directory it used before has an old disk too.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -20,7 +20,7 @@ use loom_units::{NodeId, ShardId, stable_hash};
 
 use crate::damage::{seal, unseal};
 
-/// Salts the checksum, so that another format's rollback guard reads as a missing one.
+/// Salts the checksum, so that another format's mark reads as a missing one.
 const FORMAT: &[u8] = b"witness 1";
 
 pub(crate) struct RollbackGuard {
@@ -36,12 +36,12 @@ impl RollbackGuard {
         Self { directory, node, boot, files: HashMap::new() }
     }
 
-    /// The rollback guard of a replica whose recovered and flushed log stands at `found`.
+    /// The guarded mark of a replica whose recovered and flushed log stands at `found`.
     pub(crate) fn recall(&mut self, shard: ShardId, found: Option<FlushMark>) -> io::Result<Option<FlushMark>> {
         let Some([boot, lineage, serial]) = read(&self.path(shard))? else { return Ok(None) };
         match found {
             _ if Some(boot) != self.boot => Ok(None),
-            // The last process died between a write and its note. The replica may acknowledge that write now.
+            // The last process died between a write and its record here. The replica may acknowledge that write now.
             Some(found) if found.lineage == lineage && found.serial > serial => {
                 self.record(shard, found).map(|()| Some(found))
             }
@@ -49,7 +49,7 @@ impl RollbackGuard {
         }
     }
 
-    /// After this succeeds, the replica's rollback guard is `mark` or missing.
+    /// After this succeeds, the replica's guarded mark is `mark` or missing.
     pub(crate) fn record(&mut self, shard: ShardId, mark: FlushMark) -> io::Result<()> {
         let Some(boot) = self.boot else { return Ok(()) };
         let words = [boot, mark.lineage, mark.serial];
@@ -91,7 +91,7 @@ fn path(directory: &Path, node: NodeId, shard: ShardId) -> PathBuf {
     directory.join(format!("{:016x}-{:016x}", shard.0, node.0))
 }
 
-/// A rollback guard that can't be read just now must not pass for a missing one, or an old disk would go unnoticed.
+/// A mark that can't be read just now must not pass for a missing one, or an old disk would go unnoticed.
 fn read(path: &Path) -> io::Result<Option<[u64; 3]>> {
     use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
     match fs::read(path) {

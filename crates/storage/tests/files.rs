@@ -263,7 +263,7 @@ fn a_damaged_store_is_set_aside_when_it_is_cleared_but_only_the_first() {
         machine.start().pages(fold([5], Write::Put(b"b", needle), "record"));
         damage(&machine.path("data/pages"), needle);
         assert!(matches!(machine.start().disk.read_page(SHARD, &key(5)), Err(DiskError::Damaged(_))));
-        // A leader may admit the replica only after another restart.
+        // A leader may let the replica rejoin only after another restart.
         machine.start().pages(PageJob::Clear);
         let [kept] = &files(&machine.path("data/set-aside"))[..] else { panic!("not one store is set aside") };
         assert!(fs::read(kept).unwrap().windows(11).any(|text| text == b"irst needle"));

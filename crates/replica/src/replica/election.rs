@@ -1,4 +1,4 @@
-//! When a replica campaigns, and how it votes. Only a replica whose recovery status is `Voter` does either.
+//! When a replica campaigns, and how it votes. A recovering replica does neither.
 
 use std::time::Duration;
 
@@ -14,13 +14,13 @@ use crate::saved::Contents;
 
 /// A replica's search for a leader.
 pub(super) struct Campaign {
-    /// When to stand next.
+    /// When to campaign next.
     pub(super) at: Moment,
     /// The leader is trusted until then.
     lease_until: Moment,
     /// When to ask the others for their status, if there is still no leader.
     pub(super) status_at: Moment,
-    /// Since there last was a leader: times that this replica stood, and terms that it began.
+    /// Since there last was a leader: times that this replica campaigned, and terms that it began.
     tries: u32,
     pub(super) candidacies: u32,
     pub(super) recovery_election: Option<RecoveryElection>,
@@ -64,7 +64,8 @@ impl Replica {
             self.ask_for_recovery_votes();
         }
         if now >= self.campaign.at {
-            // A replica that is still replaying or flushing would make a slow leader, and may know too old a membership.
+            // A replica that is still replaying or flushing would make a slow leader, and may know too old a
+            // membership.
             if !self.is_ready_to_campaign() {
                 return self.campaign.status_at;
             }
@@ -73,8 +74,8 @@ impl Replica {
         self.campaign.at.min(self.campaign.status_at)
     }
 
-    /// A replica that knows no members can't ask whether it is still wanted. It goes only if it already counts as a lost
-    /// disk: a voter that was cut off during a snapshot still has a vote that the group may need.
+    /// A replica that knows no members can't ask whether it is still wanted. It goes only if it already counts as a
+    /// lost disk: a voter that was cut off during a snapshot still has a vote that the group may need.
     fn poll_empty_replica(&mut self, now: Moment) -> Moment {
         let due = self.heard + self.host.settings.empty_replica_timeout;
         if self.contents == Contents::Damaged || self.recovery_status != RecoveryStatus::Stale {

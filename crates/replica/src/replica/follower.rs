@@ -12,12 +12,12 @@ use crate::saved::Contents;
 /// A replica's dealings with the leader of one term. A new term starts afresh, which is what ends a rejoin grant.
 pub(super) struct Following {
     pub(super) term: Term,
-    /// The entry that a recovering replica was admitted for.
+    /// The entry that a recovering replica's rejoin grant names.
     pub(super) rejoin_grant: Option<LogIndex>,
     /// The log is known to agree with the leader's up to here.
     pub(super) agreed: LogIndex,
     pub(super) owes_ack: bool,
-    /// The generation id of the candidate whose recovery election this replica granted, in this generation.
+    /// The generation id of the candidate that has this replica's recovery vote, if it was cast in this generation.
     pub(super) recovery_vote_for: Option<GenerationId>,
     acknowledged: LogIndex,
     acknowledged_at: Moment,
@@ -99,7 +99,7 @@ impl Replica {
         following.owes_ack |= is_heartbeat || first_new.is_none() || is_overdue;
     }
 
-    /// An admitted replica is no longer stale once it holds the entry that it was admitted for, and votes once that is
+    /// A rejoining replica is no longer stale once it holds the entry that its grant names, and votes once that is
     /// committed. The new recovery status is written together with the entry, or after it.
     pub(super) fn improve_recovery_status(&mut self) {
         if let Some(index) = self.following.rejoin_grant.filter(|index| self.following.agreed >= *index) {

@@ -1,4 +1,4 @@
-//! Leading: sending entries, counting acknowledgements, admitting recovering replicas, and knowing when to stop.
+//! Leading: sending entries, counting acknowledgements, letting recovering replicas rejoin, and knowing when to stop.
 
 use std::time::Duration;
 
@@ -48,7 +48,8 @@ impl Lead {
 }
 
 impl Replica {
-    /// This replica has just been elected, and has appended an empty entry; by a recovery election if any replicas are `named`.
+    /// This replica has just been elected, and has appended an empty entry; by a recovery election if any replicas are
+    /// `named`.
     pub(super) fn take_lead(&mut self, now: Moment, named: Vec<NodeId>) {
         let is_trusted = self.recovery_status == RecoveryStatus::Trusted;
         assert!(is_trusted || !named.is_empty(), "a recovering replica has won an ordinary election");
@@ -86,7 +87,7 @@ impl Replica {
         self.lead.as_ref().map(|lead| lead.thrifty.usual)
     }
 
-    /// Stops leading or standing, and spares the followers their timeout.
+    /// Stops leading or campaigning, and spares the followers their timeout.
     pub(super) fn resign(&mut self, now: Moment) {
         let was_leading = self.lead.is_some();
         self.become_follower(now, self.term());
@@ -95,8 +96,9 @@ impl Replica {
         }
     }
 
-    /// Starts the rejoin grant of a recovering replica. Committing a fresh entry without it proves that this leader was still
-    /// current after the replica restarted, and so holds all that the replica may have acknowledged and forgotten.
+    /// Fences a recovering replica, which is the first step to its rejoin grant. Committing a fresh entry without it
+    /// proves that this leader was still current after the replica restarted, and so holds all that the replica may
+    /// have acknowledged and forgotten.
     pub(super) fn fence_if_recovering(&mut self, node: NodeId) {
         let is_recovering = self
             .outbox
@@ -128,7 +130,7 @@ impl Replica {
         let is_shorter_by_snapshot = hint.index == LogIndex::NONE && self.has_long_history();
         let log = self.consensus.log();
         let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
-        // A fenced replica must not count as answering, or a leader that can admit nobody would never make way.
+        // A fenced replica must not count as answering, or a leader that can let nobody rejoin would never make way.
         let Some(peer) = peer.filter(|peer| !peer.is_fenced()) else { return };
         peer.answered = now;
         let is_current = if peer.is_probing { previous == peer.next.previous() } else { previous < peer.next };

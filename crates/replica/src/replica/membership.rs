@@ -145,7 +145,8 @@ impl Replica {
     pub(super) fn handle_removed(&mut self, now: Moment, version: LogIndex) {
         // A membership from before this replica joined leaves it out too. Replay may yet show that it joined again.
         let is_replaying = self.applied() < self.committed() && self.committed() > version;
-        // A recovery election admits every voter, also one whose removal is in the log and commits with that very rejoin grant.
+        // A recovery election lets every voter rejoin, also one whose removal is in the log and commits with the very
+        // entry that the grant names.
         let sees_it_too = version == self.members.version
             && self.applied() >= self.rejoined_at
             && !self.members.contains(self.host.node);

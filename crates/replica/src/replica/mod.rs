@@ -1,7 +1,7 @@
 //! The replica itself: its interface, and the order in which its parts take their turns.
 //!
-//! [`Consensus`] decides votes, log conflicts and commits. It has no clock: every timeout here is a deadline, so an idle
-//! replica sleeps and a seed reproduces a run.
+//! [`Consensus`] decides votes, log conflicts and commits. It has no clock: every timeout here is a deadline, so an
+//! idle replica sleeps and a seed reproduces a run.
 
 mod checkpoint;
 mod election;
@@ -201,13 +201,14 @@ impl Replica {
         &self.members
     }
 
-    /// A handle that stays good for this replica's generation. Only a serving leader's pages are sure to be whole and current.
+    /// A handle that stays good as long as this replica. Only a serving leader's pages are sure to be whole and
+    /// current.
     pub fn pages(&self) -> Pages {
         self.pages.clone()
     }
 
-    /// What must hold between the replica's parts before it writes, and before its messages leave. None of it depends on
-    /// what other replicas say or on what the disk returns.
+    /// What must hold between the replica's parts before it writes, and before its messages leave. None of it depends
+    /// on what other replicas say or on what the disk returns.
     fn check_invariants(&self) {
         self.consensus.check_invariants();
         let last_index = self.log().last().index;

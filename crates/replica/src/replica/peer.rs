@@ -36,11 +36,11 @@ pub(super) struct Peer {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Rejoin {
-    /// It has not been seen silent.
+    /// It has not been seen recovering.
     Unneeded,
     /// It is recovering, and is sent nothing until the entry with this index is committed without it.
     Fenced(LogIndex),
-    /// It is admitted for the entry with this index.
+    /// It has a rejoin grant for the entry with this index.
     Granted(LogIndex),
 }
 
@@ -57,7 +57,8 @@ pub(super) struct Outgoing {
     pub(super) cursor: Option<Vec<u8>>,
     /// When the pace allows the next chunk.
     pub(super) next_at: Moment,
-    /// Whether the shard can commit nothing until a snapshot ends. The pace, which is there to spare events, is then off.
+    /// Whether the shard can commit nothing until a snapshot ends. The pace, which is there to spare events, is then
+    /// off.
     pub(super) is_urgent: bool,
     pub(super) resend_at: Moment,
 }

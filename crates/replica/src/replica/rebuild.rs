@@ -1,8 +1,10 @@
-//! Giving up a replica's contents: for a snapshot, because they are damaged, or because the replica is no longer wanted.
+//! Giving up a replica's contents: for a snapshot, because they are damaged, or because the replica is no longer
+//! wanted.
 //!
 //! The state is first marked `Partial`, then the log is cleared, then the pages. A crash at any point leaves a replica
-//! that starts empty and clears again. Its term, vote and recovery status are kept: it lacks a committed entry, so the three
-//! disks that committed that entry hold all that this replica gives up; and it goes on voting as if it held that entry.
+//! that starts empty and clears again. Its term, vote and recovery status are kept: it lacks a committed entry, so the
+//! three disks that committed that entry hold all that this replica gives up; and it goes on voting as if it held that
+//! entry.
 
 use std::sync::Arc;
 
@@ -55,7 +57,8 @@ impl Replica {
         }
     }
 
-    /// Begins a new generation as an empty, recovering replica, leaving what is on the disk until a leader admits it.
+    /// Begins a new generation as an empty, recovering replica, leaving what is on the disk until a leader lets it
+    /// rejoin.
     pub(super) fn set_aside(&mut self, now: Moment, reason: &str) {
         tracing::error!(shard = ?self.shard, reason, "this replica is damaged, and will be rebuilt from the others");
         self.become_follower(now, self.term());

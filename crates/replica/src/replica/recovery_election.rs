@@ -1,8 +1,8 @@
 //! Electing a leader when too few replicas may vote: after most have rebooted, and when a shard is founded.
 //!
-//! A recovering replica may have forgotten entries and votes, so no majority that includes one proves anything. But as long
-//! as no more disks are lost than the group tolerates, *some* replica has each committed entry. So the candidate asks
-//! every replica and needs every answer, and commits nothing until all hold its first entry.
+//! A recovering replica may have forgotten entries and votes, so no majority that includes one proves anything. But as
+//! long as no more disks are lost than the group tolerates, *some* replica has each committed entry. So the candidate
+//! asks every replica and needs every answer, and commits nothing until all hold its first entry.
 
 use loom_units::{LogIndex, Moment, NodeId, Term};
 
@@ -17,7 +17,7 @@ use crate::{RecoveryElectionView, RecoveryStatus};
 pub(super) struct RecoveryElection {
     /// The other replicas that it names.
     named: Vec<NodeId>,
-    /// Those of them that have not granted it.
+    /// Those of them that have not voted.
     awaited: Vec<NodeId>,
     accepts_loss: bool,
 }
@@ -40,8 +40,8 @@ struct Tally {
 }
 
 impl Replica {
-    /// An operator's declaration that these nodes' disks are gone for good. Any one replica may be told. It holds until the
-    /// group has a leader.
+    /// An operator's declaration that these nodes' disks are gone for good. Any one replica may be told. It holds until
+    /// the group has a leader.
     ///
     /// A recovery election then goes ahead without those that don't answer, if they and the stale replicas together are
     /// within the group's tolerance.
@@ -53,8 +53,8 @@ impl Replica {
         }
     }
 
-    /// An operator's declaration to go on from the best log that is left, which may lack commits, because more replicas are
-    /// known to be stale than the group tolerates. It does nothing unless [`RecoveryElectionView::needs_salvage`].
+    /// An operator's declaration to go on from the best log that is left, which may lack commits, because more replicas
+    /// are stale than the group tolerates. It does nothing unless [`RecoveryElectionView::needs_salvage`].
     ///
     /// Tell each of the shard's *current* voters. Replicas don't pass this on: to one that was replaced long ago, its
     /// erased fellows look just the same, and it would revive its old state.
@@ -66,8 +66,8 @@ impl Replica {
     /// Nobody is known to want this shard founded any more. That may be wrong, so the replica erases itself only if it
     /// knows of no commit but the founding, and so holds no write, *and* the group can't miss it.
     ///
-    /// A first leader commits once every replica holds its entry, which is before they hear of it. So a replica that holds
-    /// that entry may belong to a shard in use, and its erasure would be one more lost disk.
+    /// A first leader commits once every replica holds its entry, which is before they hear of it. So a replica that
+    /// holds that entry may belong to a shard in use, and its erasure would be one more lost disk.
     pub fn abandon_founding(&mut self, now: Moment, is_founder: bool) {
         if self.committed() != FOUNDING.index {
             return;
@@ -135,7 +135,7 @@ impl Replica {
 
     fn tally(&self, now: Moment) -> Tally {
         let own = LastStatus { at: now, last: self.log().last(), has_leader: self.leader().is_some() };
-        let is_recent = |report: &LastStatus| now - report.at < self.host.settings.election_timeout * 2;
+        let is_recent = |last_status: &LastStatus| now - last_status.at < self.host.settings.election_timeout * 2;
         let mut tally = Tally::default();
         for &node in &self.members.voters {
             let known = match self.outbox.contact(node) {
@@ -144,15 +144,15 @@ impl Replica {
                     contact.and_then(|contact| contact.recovery_status.zip(contact.last_status.filter(is_recent)))
                 }
             };
-            let Some((recovery_status, report)) = known else {
+            let Some((recovery_status, last_status)) = known else {
                 tally.absent.push(node);
                 continue;
             };
             tally.present.push(node);
             tally.stale.extend((recovery_status == RecoveryStatus::Stale).then_some(node));
             tally.voting += usize::from(recovery_status == RecoveryStatus::Trusted);
-            tally.best = tally.best.max(report.last);
-            tally.someone_has_leader |= report.has_leader;
+            tally.best = tally.best.max(last_status.last);
+            tally.someone_has_leader |= last_status.has_leader;
         }
         tally
     }
@@ -215,7 +215,8 @@ impl Replica {
         true
     }
 
-    /// Asks those that have not granted yet. This is repeated, since a single lost message would fail the recovery election.
+    /// Asks those that have not voted yet. This is repeated, since a single lost message would fail the recovery
+    /// election.
     pub(super) fn ask_for_recovery_votes(&mut self) {
         let Some(RecoveryElection { awaited, accepts_loss, .. }) = &self.campaign.recovery_election else { return };
         let call = Body::AskRecoveryVote { last: self.log().last(), accepts_loss: *accepts_loss };

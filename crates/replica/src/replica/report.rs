@@ -6,7 +6,7 @@ use super::Replica;
 use crate::{RecoveryStatus, ReplicaView, View};
 
 /// A follower that has not answered for this many heartbeats is not healthy. One that is well answers at least every
-/// third. It must be well short of the time after which a leader resigns, since only a leader's word is passed on.
+/// third. It must be well short of the time after which a leader resigns, since only a leader's view is passed on.
 const HEARTBEATS_MISSED: f32 = 3.5;
 
 impl Replica {

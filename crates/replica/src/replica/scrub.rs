@@ -1,7 +1,7 @@
 //! Reads the whole page store, slowly, so that damage is found while the other replicas can still make up for it.
 //!
-//! A follower reads only the pages that a checkpoint changes, so rot could otherwise gather on one replica after another.
-//! The scrub asks for no wakeup: it takes its steps when a heartbeat has the replica polled anyway.
+//! A follower reads only the pages that a checkpoint changes, so rot could otherwise gather on one replica after
+//! another. The scrub asks for no wakeup: it takes its steps when a heartbeat has the replica polled anyway.
 
 use std::time::Duration;
 
@@ -23,13 +23,14 @@ pub(super) struct Scrub {
 }
 
 impl Replica {
-    /// How many of the shard's replicas are healthy, as far as the cluster knows. A follower scrubs only once it is told.
+    /// How many of the shard's replicas are healthy, as far as the cluster knows. A follower scrubs only once it is
+    /// told.
     pub fn handle_healthy_replicas(&mut self, healthy: usize) {
         self.scrub.healthy_by_hearsay = healthy;
     }
 
-    /// A replica that finds damage gives up its vote and all its pages, so it looks only while the shard can do without it.
-    /// An only replica gives up nothing, and its operator had better know.
+    /// A replica that finds damage gives up its vote and all its pages, so it looks only while the shard can do without
+    /// it. An only replica gives up nothing, and its operator had better know.
     fn can_be_spared(&self, now: Moment) -> bool {
         let healthy = self.lead.as_ref().map_or(self.scrub.healthy_by_hearsay, |lead| lead.healthy);
         self.has_living_leader(now) && (healthy > self.members.quorum() || self.members.voters.len() == 1)

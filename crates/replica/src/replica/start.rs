@@ -17,8 +17,9 @@ use crate::{
 };
 
 impl Replica {
-    /// Starts a replica that the disk holds. `seed` must differ at every call, also across restarts: the generation id comes
-    /// from it. A damaged replica starts as an empty one. It fails, with nothing written, if the disk can't be read now.
+    /// Starts a replica that the disk holds. `seed` must differ at every call, also across restarts: the generation id
+    /// comes from it. A damaged replica starts as an empty one. It fails, with nothing written, if the disk can't be
+    /// read now.
     pub fn open(now: Moment, host: Host, saved: SavedReplica, seed: u64) -> Result<Self, DiskError> {
         let mut replica = Self::empty(now, host, saved.shard, seed);
         match replica.recover(now, &saved) {
@@ -27,7 +28,7 @@ impl Replica {
             Err(error @ DiskError::Unavailable(_)) => return Err(error),
         }
         if replica.recovery_status != RecoveryStatus::Trusted {
-            tracing::warn!(shard = ?saved.shard, recovery_status = ?replica.recovery_status, "this replica is recovering until it rejoins");
+            tracing::warn!(shard = ?saved.shard, recovery_status = ?replica.recovery_status, "this replica neither votes nor acknowledges until it rejoins");
         }
         // What was read may only have reached the system's cache. Nothing is acknowledged before this is flushed.
         replica.writer.insist();
@@ -35,7 +36,8 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Starts a new shard, on one of its voters. The others make their replicas when they hear from it; all must answer.
+    /// Starts a new shard, on one of its voters. The others make their replicas when they hear from it; all must
+    /// answer.
     pub fn found(now: Moment, host: Host, shard: ShardId, voters: &[NodeId], seed: u64) -> Self {
         let mut members = Members { version: FOUNDING.index, voters: voters.to_vec(), ..Members::default() };
         members.voters.sort_unstable();
@@ -162,7 +164,7 @@ impl Replica {
 fn judge(mark: FlushMark, guarded_mark: Option<FlushMark>) -> RecoveryStatus {
     match guarded_mark {
         None => RecoveryStatus::Unverified,
-        Some(noted) if noted.lineage == mark.lineage && noted.serial <= mark.serial => RecoveryStatus::Trusted,
+        Some(guarded) if guarded.lineage == mark.lineage && guarded.serial <= mark.serial => RecoveryStatus::Trusted,
         Some(_) => RecoveryStatus::Stale,
     }
 }

@@ -23,7 +23,7 @@ pub(super) struct Thrifty {
 }
 
 impl Thrifty {
-    /// A term starts with a race, which finds the first eager followers.
+    /// A term starts with a broadcast, which finds the first eager followers.
     pub(super) fn new(first_index: LogIndex) -> Self {
         Self { rounds: VecDeque::new(), usual: Duration::ZERO, broadcast_until: first_index }
     }

@@ -35,7 +35,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Ends a term that can't be served: by a transfer, or if there is no other voter, by standing again in a while.
+    /// Ends a term that can't be served: by a transfer, or if there is no other voter, by campaigning again in a while.
     pub fn give_up_term(&mut self, now: Moment) {
         if self.members.voters == [self.host.node] {
             self.resign(now);
@@ -65,7 +65,7 @@ impl Replica {
             let generations = lead.peers.iter().map(|peer| (peer.node, self.outbox.generation_of(peer.node))).collect();
             self.send(to, Body::TimeoutNow { generations });
             self.become_follower(now, self.term());
-            // Asking for statuses now would tell the other followers to stand too.
+            // Asking for statuses now would tell the other followers to campaign too.
             self.campaign.status_at = now + self.host.settings.heartbeat;
         } else if now >= give_up_at {
             lead.transfer = None;

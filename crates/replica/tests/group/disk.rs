@@ -31,7 +31,7 @@ pub(crate) struct MemoryDisk {
 }
 
 impl MemoryDisk {
-    /// Does the oldest log job. A crash may come between its flush and the note to the rollback guard.
+    /// Does the oldest log job. A crash may come between its flush and the write to the rollback guard.
     pub(crate) fn do_log_job(&self, tell_guard: bool) {
         let directory = &mut *self.directory.borrow_mut();
         match self.log_jobs.borrow_mut().pop_front() {

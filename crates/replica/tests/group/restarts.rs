@@ -143,7 +143,8 @@ fn messages_for_an_earlier_generation_are_dropped() {
     let mut world = World::five();
     reboot(&mut world, &[4]);
     world.settle();
-    // The leader goes on sending its rejoin grant, addressed to the generation that has just ended, and never hears otherwise.
+    // The leader goes on sending its rejoin grant, addressed to the generation that has just ended, and never hears
+    // otherwise.
     world.loses = Box::new(|from, _, _| from == 4);
     reboot(&mut world, &[4]);
     world.write(5);
