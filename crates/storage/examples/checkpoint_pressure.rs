@@ -1,6 +1,6 @@
 //! Measures how long the log's flushes take while checkpoints run, and how long a restart after a crash takes.
 //!
-//! `cargo run --release -p loom-storage --example checkpoint_pressure -- FOLDER [PAGES]`. It ends by aborting in the
+//! `cargo run --release -p loom-storage --example checkpoint_pressure -- DIRECTORY [PAGES]`. It ends by aborting in the
 //! middle of a checkpoint, so a second run on the same directory times the recovery.
 
 use std::sync::{Arc, mpsc};
@@ -21,10 +21,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let pages: usize = arguments.next().map_or(Ok(300_000), |text| text.parse())?;
     let (sender, completions) = mpsc::channel();
     let started = Instant::now();
-    let options = Options {
-        rollback_guard_directory: directory.join("witness"),
-        ..Options::new(directory.join("data"), "n1", 1)
-    };
+    let options =
+        Options { rollback_guard_directory: directory.join("guard"), ..Options::new(directory.join("data"), "n1", 1) };
     let storage = Storage::open(options, move |_, done| done.into_iter().for_each(|one| drop(sender.send(one))))?;
     println!("opened in {:.0?}", started.elapsed());
     let disk = storage.disk(0);

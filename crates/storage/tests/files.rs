@@ -96,7 +96,7 @@ fn a_cleared_log_keeps_its_state_and_a_removed_one_nothing() {
     node.log(LogJob::Remove);
     drop(node);
     assert!(machine.start().disk.saved_replicas().unwrap().is_empty());
-    assert!(files(&machine.path("witness")).is_empty() && files(&machine.path("data/pages")).is_empty());
+    assert!(files(&machine.path("guard")).is_empty() && files(&machine.path("data/pages")).is_empty());
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn the_rollback_guard_exposes_an_old_disk_until_a_reboot() {
 
     let replica = saved(&machine);
     assert_eq!((replica.state, replica.guarded_mark.unwrap().serial), ("state 000001".into(), 2));
-    fs::remove_dir_all(machine.path("witness")).unwrap();
+    fs::remove_dir_all(machine.path("guard")).unwrap();
     assert_eq!(saved(&machine).guarded_mark, None);
 }
 
@@ -118,7 +118,7 @@ fn the_rollback_guard_exposes_an_old_disk_until_a_reboot() {
 fn a_write_that_outran_its_rollback_guard_is_recorded_at_the_next_start() {
     let machine = Machine::new();
     machine.start().log(append(1..=1, 1, 1));
-    let rollback_guard = files(&machine.path("witness")).remove(0);
+    let rollback_guard = files(&machine.path("guard")).remove(0);
     let earlier = fs::read(&rollback_guard).unwrap();
     machine.start().log(append(2..=2, 1, 2));
     fs::write(&rollback_guard, &earlier).unwrap();
@@ -183,7 +183,7 @@ fn a_damaged_log_is_set_aside_whole_and_never_served_in_part() {
         let machine = used_machine(appends);
         harm(&machine);
         // The rollback guard is gone after a reboot, so the files alone must show the damage.
-        fs::remove_dir_all(machine.path("witness")).unwrap();
+        fs::remove_dir_all(machine.path("guard")).unwrap();
         let (log, pages) = (contents(&machine.path("data/log")), contents(&machine.path("data/pages")));
         for _ in 0..3 {
             let node = machine.start();

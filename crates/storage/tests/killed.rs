@@ -37,7 +37,7 @@ fn a_kill_is_never_taken_for_damage() {
 
 fn write_until_killed(machine: PathBuf) -> ! {
     let node = Running::new(Options {
-        rollback_guard_directory: machine.join("witness"),
+        rollback_guard_directory: machine.join("guard"),
         log_file_bytes: 64 << 10,
         purge_spacing: Duration::ZERO,
         ..Options::new(machine.join("data"), "n1", 1)

@@ -118,11 +118,20 @@ impl Replica {
         #[cfg(feature = "planted")]
         let flushed = if crate::planted::is_planted(crate::planted::Bug::SkippedFlush) { agreed } else { flushed };
         if self.following.owes_ack || flushed > self.following.acknowledged {
-            assert!(self.may_acknowledge(), "a recovering replica would acknowledge without a rejoin grant");
             self.following.owes_ack = false;
             self.following.acknowledged = flushed;
             self.following.acknowledged_at = now;
             self.send(leader, Body::Ack(Ack { agreed, flushed, members_version: self.members.version }));
         }
+    }
+
+    /// A leader will count this towards a commit.
+    pub(super) fn check_ack(&self, ack: &Ack) {
+        assert!(self.may_acknowledge(), "a recovering replica would acknowledge without a rejoin grant");
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::SkippedFlush) {
+            return;
+        }
+        assert!(ack.flushed <= self.writer.flushed, "entry {} would be acknowledged before it is flushed", ack.flushed);
     }
 }

@@ -4,6 +4,8 @@
 //! idle replica sleeps and a seed reproduces a run.
 
 mod checkpoint;
+#[cfg(test)]
+mod disorder_tests;
 mod election;
 mod follower;
 mod leader;
@@ -233,6 +235,9 @@ impl Replica {
     }
 
     fn send(&mut self, to: NodeId, body: Body) {
+        if let Body::Ack(ack) = &body {
+            self.check_ack(ack);
+        }
         self.outbox.send(to, self.term(), body);
     }
 

@@ -32,7 +32,7 @@ impl Machine {
 
     pub(crate) fn options(&self) -> Options {
         Options {
-            rollback_guard_directory: self.path("witness"),
+            rollback_guard_directory: self.path("guard"),
             log_file_bytes: 256 << 10,
             purge_spacing: Duration::ZERO,
             ..Options::new(self.path("data"), "n1", 1)
