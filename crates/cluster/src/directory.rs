@@ -114,8 +114,9 @@ impl Directory {
 
     /// The copies that a shard's leader vouched for, and whose nodes have neither gone down nor restarted since.
     pub fn healthy_copies(&self, shard: &ShardRecord) -> impl Iterator<Item = NodeId> {
-        let is_unchanged = |id, nonce| self.node(id).is_some_and(|node| node.is_up() && node.nonce == nonce);
-        shard.healthy.iter().filter(move |&&(id, nonce)| is_unchanged(id, nonce)).map(|&(id, _)| id)
+        let is_unchanged =
+            |id, generation| self.node(id).is_some_and(|node| node.is_up() && node.generation == generation);
+        shard.healthy.iter().filter(move |&&(id, generation)| is_unchanged(id, generation)).map(|&(id, _)| id)
     }
 
     /// When this directory last saw the node appear, restart, go down or come up.
@@ -187,7 +188,7 @@ impl Directory {
         if old.is_some_and(|old| old.record.rank() >= record.rank()) {
             return false;
         }
-        let steady = old.filter(|old| (old.record.nonce, old.record.health) == (record.nonce, record.health));
+        let steady = old.filter(|old| (old.record.generation, old.record.health) == (record.generation, record.health));
         let same_shape =
             steady.is_some_and(|old| old.record.draining == record.draining && old.record.adopting == record.adopting);
         let steady_since = steady.map_or(now, |old| old.steady_since);

@@ -1,6 +1,6 @@
 //! What the cluster says about itself. Each record has one author, and an order that says which of two is newer.
 
-use loom_units::{NodeId, ShardId, Term};
+use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
 /// One entry of the directory.
@@ -43,7 +43,7 @@ pub struct NodeRecord {
     /// disk supersedes its old record without trusting a clock.
     pub version: u64,
     /// Differs at every start of the node.
-    pub nonce: u64,
+    pub generation: GenerationId,
     /// What others think of this version of the node.
     pub health: Health,
     /// The `host:port` that clients dial.
@@ -78,8 +78,8 @@ impl NodeRecord {
         self.is_up() && !self.draining
     }
 
-    pub(crate) fn rank(&self) -> (u64, u64, Health) {
-        (self.version, self.nonce, self.health)
+    pub(crate) fn rank(&self) -> (u64, GenerationId, Health) {
+        (self.version, self.generation, self.health)
     }
 }
 
@@ -117,9 +117,9 @@ pub struct ShardRecord {
     pub orphaned: bool,
     /// How often in a row the home has lost the lead soon after taking it. Each time doubles its wait for the next.
     pub strikes: u8,
-    /// The members that vote and keep up, each with the nonce of its process. A member that has since restarted no
+    /// The members that vote and keep up, each with the generation id of its process. A member that has since restarted no
     /// longer matches, so a stale record can't vouch for it.
-    pub healthy: Vec<(NodeId, u64)>,
+    pub healthy: Vec<(NodeId, GenerationId)>,
     /// Its load, with the `cpu` of the leader's whole lane.
     pub load: Load,
 }
@@ -214,7 +214,7 @@ fn the_format_is_pinned() {
     let node = NodeRecord {
         name: "n".into(),
         version: 2,
-        nonce: 3,
+        generation: GenerationId(3),
         health: Health::Lost,
         client_address: "c".into(),
         peer_address: "p".into(),
@@ -227,7 +227,8 @@ fn the_format_is_pinned() {
     let load =
         Load { cpu: 0.5, events_per_s: 2.0, contexts: 9, apart: 10, resident_bytes: 11, memory: 0.0, dead_letters: 12 };
     let founding = ShardRecord::founding(ShardId(2), NodeId(3), vec![NodeId(4)]);
-    let shard = ShardRecord { leader: NodeId(5), strikes: 6, healthy: vec![(NodeId(7), 8)], load, ..founding };
+    let shard =
+        ShardRecord { leader: NodeId(5), strikes: 6, healthy: vec![(NodeId(7), GenerationId(8))], load, ..founding };
     let rule = RuleRecord { target: "t".into(), version: 2, place: Some(Place::Pinned("n".into())) };
     let cases: [(Record, &[u8]); _] = [
         (Record::Charter(Charter { cluster: 4, root_shard: ShardId(3), tolerate: 2 }), &[0, 4, 3, 2]),

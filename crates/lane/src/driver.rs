@@ -86,7 +86,7 @@ pub type ResponseWriter = Box<dyn FnOnce() -> OperatorResponse + Send>;
 /// Who a node is and how it behaves.
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
-    /// From its command line. The nonce also seeds every random choice.
+    /// From its command line. The generation id also seeds every random choice.
     pub identity: Identity,
     /// Intervals and bounds.
     pub tuning: Tuning,

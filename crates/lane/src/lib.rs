@@ -76,7 +76,7 @@ impl Lane {
         disk: Rc<dyn Disk>,
     ) -> Result<Self, DiskError> {
         let mut random =
-            Random(Random(node.identity.nonce).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
+            Random(Random(node.identity.generation.0).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
         let host = Host { node: NodeId::of(&node.identity.name), disk, settings: node.tuning.copies.clone() };
         let mut copies = BTreeMap::new();
         for saved in host.disk.saved_replicas()? {

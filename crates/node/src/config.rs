@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use loom_keys::{Tls, TokenChecker, TokenRules};
 use loom_lane::{Identity, NodeSettings, Tuning};
 use loom_replica::Replication;
+use loom_units::GenerationId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
@@ -96,7 +97,7 @@ impl Config {
             zone: args.zone,
             seeds: args.seeds,
             lanes,
-            nonce: rand::random(),
+            generation: GenerationId(rand::random()),
         };
         let config = Self {
             settings: Arc::new(NodeSettings { identity, tuning }),

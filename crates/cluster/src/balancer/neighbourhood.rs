@@ -29,9 +29,9 @@ impl Neighbourhood {
 
     /// Whether a shard can be given contexts now.
     pub(super) fn is_open(&self, shard: &ShardRecord, directory: &Directory) -> bool {
-        let is_vouched = |nonce| shard.healthy.contains(&(shard.leader, nonce));
+        let is_vouched = |generation| shard.healthy.contains(&(shard.leader, generation));
         !self.avoided.contains_key(&shard.id)
-            && directory.node(shard.leader).is_some_and(|leader| leader.takes_work() && is_vouched(leader.nonce))
+            && directory.node(shard.leader).is_some_and(|leader| leader.takes_work() && is_vouched(leader.generation))
     }
 
     /// The open shards that are led at home, and so have a core to themselves. Never one on the lane of `own`.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use loom_units::Moment;
+use loom_units::{GenerationId, Moment};
 
 use super::message::Delta;
 use crate::{Cursor, Directory};
@@ -26,7 +26,7 @@ const MAX_LEARNT: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Link {
-    nonce: Option<u64>,
+    generation: Option<GenerationId>,
     heard: Option<Moment>,
     /// How much of the peer's history we have without a gap.
     received: Cursor,
@@ -52,9 +52,15 @@ impl Link {
 
     /// Takes note of a delta whose records were merged as the stretch `merged` of our own history. Returns whether we
     /// now have everything that the peer had.
-    pub(super) fn receive(&mut self, now: Moment, nonce: u64, delta: &Delta, merged: (Cursor, Cursor)) -> bool {
-        if self.nonce != Some(nonce) {
-            *self = Self { nonce: Some(nonce), owes_answer: true, ..Self::default() };
+    pub(super) fn receive(
+        &mut self,
+        now: Moment,
+        generation: GenerationId,
+        delta: &Delta,
+        merged: (Cursor, Cursor),
+    ) -> bool {
+        if self.generation != Some(generation) {
+            *self = Self { generation: Some(generation), owes_answer: true, ..Self::default() };
         }
         self.heard = Some(now);
         if merged.0 < merged.1 && self.learnt.len() < MAX_LEARNT {

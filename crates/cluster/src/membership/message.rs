@@ -1,6 +1,6 @@
 //! What memberships say to each other, between nodes and between the lanes of one node.
 
-use loom_units::LaneKey;
+use loom_units::{GenerationId, LaneKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cursor, Record};
@@ -10,8 +10,8 @@ use crate::{Cursor, Record};
 pub struct Message {
     /// The sender's cluster, unless it knows of none.
     pub(super) cluster: Option<u64>,
-    /// The nonce of the sender's process.
-    pub(super) nonce: u64,
+    /// The generation id of the sender's process.
+    pub(super) generation: GenerationId,
     pub(super) lane: LaneKey,
     pub(super) body: Body,
 }

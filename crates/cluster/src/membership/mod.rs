@@ -16,7 +16,7 @@ mod state;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_units::{LaneKey, Moment, NodeId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId};
 
 pub use founding::InitError;
 pub use message::Message;
@@ -55,7 +55,7 @@ pub struct Identity {
     /// How many lanes it runs.
     pub lanes: usize,
     /// Drawn anew at every start.
-    pub nonce: u64,
+    pub generation: GenerationId,
 }
 
 /// The cluster that a node belonged to before this start. Its disk remembers that even when the log is lost.
@@ -204,14 +204,14 @@ impl Membership {
 
     /// A message from another node, or another lane of this one.
     pub fn handle_message(&mut self, now: Moment, from: NodeId, message: Message) {
-        let Message { cluster, nonce, lane, body } = message;
+        let Message { cluster, generation, lane, body } = message;
         let state = &mut self.state;
         if from == state.id {
             if let (Body::Gossip(mut delta), Some(link)) = (body, self.lanes.get_mut(&lane))
-                && nonce == state.own.nonce
+                && generation == state.own.generation
             {
                 let merged = merge(now, state, &mut delta);
-                let is_current = link.receive(now, nonce, &delta, merged);
+                let is_current = link.receive(now, generation, &delta, merged);
                 if lane == LaneKey::FIRST {
                     state.settled |= is_current && delta.complete;
                 }
@@ -234,7 +234,7 @@ impl Membership {
             }
             Body::Gossip(mut delta) => {
                 let merged = merge(now, state, &mut delta);
-                let is_current = speaker.neighbours.receive(now, from, nonce, &delta, merged);
+                let is_current = speaker.neighbours.receive(now, from, generation, &delta, merged);
                 state.settled |= is_current && delta.complete;
                 speaker.seeds.heard(from, cluster.is_some() && !state.has_lost_log());
             }

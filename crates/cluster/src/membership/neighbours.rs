@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use loom_units::{LaneKey, Moment, NodeId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId};
 
 use super::link::Link;
 use super::message::{Body, Delta};
@@ -75,7 +75,7 @@ impl Neighbours {
         &mut self,
         now: Moment,
         from: NodeId,
-        nonce: u64,
+        generation: GenerationId,
         delta: &Delta,
         merged: (Cursor, Cursor),
     ) -> bool {
@@ -84,7 +84,7 @@ impl Neighbours {
             peer.listening_until = now + VISIT;
         }
         peer.accusations = 0;
-        peer.link.receive(now, nonce, delta, merged)
+        peer.link.receive(now, generation, delta, merged)
     }
 
     /// Whether there are nodes that we should be hearing from, and we hear none.

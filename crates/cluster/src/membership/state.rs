@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use loom_units::{LaneKey, Moment, NodeId, Random};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
 
 use super::message::{Body, Message};
 use super::{Action, FormerCluster, Identity};
@@ -28,15 +28,15 @@ pub(super) struct State {
     pub(super) random: Random,
     /// Emptied by the driver after every turn.
     pub(super) actions: VecDeque<Action>,
-    /// The nonce that last outbid our own record, and how many times.
-    rival: (u64, u32),
+    /// The generation id that last outbid our own record, and how many times.
+    rival: (GenerationId, u32),
 }
 
 impl State {
     pub(super) fn new(now: Moment, identity: &Identity, lane: LaneKey) -> Self {
         let own = NodeRecord {
             name: identity.name.clone(),
-            nonce: identity.nonce,
+            generation: identity.generation,
             client_address: identity.client_address.clone(),
             peer_address: identity.peer_address.clone(),
             machine: identity.machine.clone(),
@@ -48,13 +48,13 @@ impl State {
             id: own.id(),
             lane,
             started: now,
-            random: Random(identity.nonce ^ own.id().0),
+            random: Random(identity.generation.0 ^ own.id().0),
             own,
             directory: Directory::default(),
             former: None,
             settled: false,
             actions: VecDeque::new(),
-            rival: (0, 0),
+            rival: (GenerationId::default(), 0),
         }
     }
 
@@ -72,7 +72,7 @@ impl State {
     }
 
     pub(super) fn send(&mut self, to: NodeId, lane: LaneKey, body: Body) {
-        let message = Message { cluster: self.cluster(), nonce: self.own.nonce, lane: self.lane, body };
+        let message = Message { cluster: self.cluster(), generation: self.own.generation, lane: self.lane, body };
         self.actions.push_back(Action::Send { to, lane, message });
     }
 
@@ -114,8 +114,8 @@ impl State {
         if rumour.rank() <= self.own.rank() {
             return;
         }
-        if rumour.nonce != self.own.nonce && rumour.is_up() && rumour.peer_address != self.own.peer_address {
-            self.rival = (rumour.nonce, if self.rival.0 == rumour.nonce { self.rival.1 + 1 } else { 1 });
+        if rumour.generation != self.own.generation && rumour.is_up() && rumour.peer_address != self.own.peer_address {
+            self.rival = (rumour.generation, if self.rival.0 == rumour.generation { self.rival.1 + 1 } else { 1 });
             if self.rival.1 == OUTBIDS_OF_A_TWIN && now - self.started < NEWCOMER_FOR {
                 self.actions.push_back(Action::Halt(format!(
                     "the node at {} is already called `{}`. Give this one another --name",

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_replica::View;
-use loom_units::{Moment, NodeId};
+use loom_units::{GenerationId, Moment, NodeId};
 
 use crate::{Directory, Health};
 
@@ -19,13 +19,13 @@ const SHUNNED_FOR: Duration = Duration::from_secs(120);
 #[derive(Debug, Default)]
 pub(super) struct Watch {
     copies: BTreeMap<NodeId, Conduct>,
-    /// Until when, and the nonce of the process.
-    shunned: BTreeMap<NodeId, (Moment, u64)>,
+    /// Until when, and the generation id of the process.
+    shunned: BTreeMap<NodeId, (Moment, GenerationId)>,
 }
 
 #[derive(Debug)]
 struct Conduct {
-    node_nonce: u64,
+    node_generation: GenerationId,
     doubted_until: Moment,
     healthy: bool,
     /// When `healthy` last changed, or the copy last made headway with a snapshot.
@@ -37,10 +37,11 @@ impl Watch {
     pub(super) fn update(&mut self, now: Moment, view: &View, directory: &Directory) {
         self.copies.retain(|&node, _| view.members.contains(node));
         for copy in &view.replicas {
-            let node_nonce = directory.node(copy.node).map_or(0, |node| node.nonce);
-            let fresh = Conduct { node_nonce, doubted_until: now, healthy: false, since: now, last_reachable: now };
+            let node_generation = directory.node(copy.node).map_or(GenerationId::default(), |node| node.generation);
+            let fresh =
+                Conduct { node_generation, doubted_until: now, healthy: false, since: now, last_reachable: now };
             let conduct = self.copies.entry(copy.node).or_insert(fresh);
-            if std::mem::replace(&mut conduct.node_nonce, node_nonce) != node_nonce {
+            if std::mem::replace(&mut conduct.node_generation, node_generation) != node_generation {
                 conduct.doubted_until = now + DOUBT_AFTER_RESTART;
             }
             let healthy = copy.healthy && now >= conduct.doubted_until;
@@ -51,13 +52,13 @@ impl Watch {
                 conduct.last_reachable = now;
             }
         }
-        let is_same_process = |id, nonce| directory.node(id).is_some_and(|node| node.nonce == nonce);
-        self.shunned.retain(|&id, &mut (until, nonce)| now < until && is_same_process(id, nonce));
+        let is_same_process = |id, generation| directory.node(id).is_some_and(|node| node.generation == generation);
+        self.shunned.retain(|&id, &mut (until, generation)| now < until && is_same_process(id, generation));
     }
 
-    /// The nonce of the node's process, if its copy is healthy.
-    pub(super) fn vouch(&self, node: NodeId) -> Option<u64> {
-        self.copies.get(&node).filter(|conduct| conduct.healthy).map(|conduct| conduct.node_nonce)
+    /// The generation id of the node's process, if its copy is healthy.
+    pub(super) fn vouch(&self, node: NodeId) -> Option<GenerationId> {
+        self.copies.get(&node).filter(|conduct| conduct.healthy).map(|conduct| conduct.node_generation)
     }
 
     /// How long the node's copy has been healthy without a break, if it is.
@@ -80,7 +81,7 @@ impl Watch {
 
     pub(super) fn shun(&mut self, now: Moment, node: NodeId) {
         if let Some(conduct) = self.copies.get(&node) {
-            self.shunned.insert(node, (now + SHUNNED_FOR, conduct.node_nonce));
+            self.shunned.insert(node, (now + SHUNNED_FOR, conduct.node_generation));
         }
     }
 

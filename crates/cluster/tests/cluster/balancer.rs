@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_cluster::*;
 use loom_protocol::Path;
-use loom_units::{Moment, NodeId, Random, ShardId, Term};
+use loom_units::{GenerationId, Moment, NodeId, Random, ShardId, Term};
 
 const TICK: Duration = Duration::from_millis(250);
 const ROOMS: usize = 100;
@@ -88,7 +88,7 @@ impl World {
             home: node,
             orphaned: false,
             strikes: 0,
-            healthy: vec![(node, 0)],
+            healthy: vec![(node, GenerationId(0))],
             load: self.balancers[shard].load(),
         };
         self.directory.merge(self.now, Record::Shard(record));

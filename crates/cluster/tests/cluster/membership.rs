@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use loom_cluster::{FormerCluster, Health, InitError, Place, ShardRecord};
-use loom_units::Term;
+use loom_units::{GenerationId, Term};
 
 use crate::network::{Network, id};
 
@@ -181,7 +181,7 @@ fn nodes_that_outlive_all_their_neighbours_and_seeds_find_each_other() {
 fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
     let mut network = Network::founded(6, 2);
     let record = network.directory(0).shards().next().unwrap().clone();
-    let healthy = record.members.iter().map(|&node| (node, 1)).collect();
+    let healthy = record.members.iter().map(|&node| (node, GenerationId(1))).collect();
     network.nodes[0].lanes[0].publish_shard(network.now, ShardRecord { term: Term(1), healthy, ..record });
     network.run(1.0);
     (0..6).for_each(|node| network.restart(node));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Action, Directory, Identity, InitError, Membership, Message};
-use loom_units::{LaneKey, Moment, NodeId, Random};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -74,7 +74,7 @@ impl Network {
 
     pub(crate) fn restart(&mut self, node: usize) {
         let Node { identity, lanes, note, .. } = &mut self.nodes[node];
-        identity.nonce = self.random.next_u64();
+        identity.generation = GenerationId(self.random.next_u64());
         *lanes = (0..identity.lanes).map(|lane| Membership::new(self.now, identity, lane, note.as_deref())).collect();
     }
 

@@ -59,7 +59,9 @@ impl Group {
     }
 
     fn restart(&mut self, at: usize) {
-        self.change(at, |node| (node.health, node.draining, node.nonce) = (Health::Up, false, node.nonce + 1));
+        self.change(at, |node| {
+            (node.health, node.draining, node.generation) = (Health::Up, false, GenerationId(node.generation.0 + 1))
+        });
     }
 
     fn elect(&mut self, leader: NodeId) {

@@ -15,7 +15,7 @@ use loom_cluster::{Action, Directory, FormerCluster, Health, Membership};
 use loom_engine::{Errand, Purpose, Request};
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Path, Payload, Role};
 use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, Replica};
-use loom_units::{LaneKey, Moment, NodeId, Now, ShardId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::copy::Copy;
@@ -39,9 +39,9 @@ const REMINDER: Duration = Duration::from_millis(250);
 pub(crate) enum Message {
     /// The only kind that is taken from a node of no cluster, or of another.
     Membership(loom_cluster::Message),
-    /// Asks the process with this nonce to drain.
+    /// Asks the process of this generation to drain.
     Drain {
-        nonce: u64,
+        generation: GenerationId,
     },
     Ask {
         ticket: u64,
@@ -114,7 +114,7 @@ impl Control {
         Ok(Self {
             membership,
             stopping: false,
-            operator: OperatorDesk::new(NodeId::of(&identity.name), identity.nonce),
+            operator: OperatorDesk::new(NodeId::of(&identity.name), identity.generation),
             slow_gauges: SlowGauges::default(),
             effects: Vec::new(),
             cared_for: BTreeMap::new(),
@@ -191,7 +191,7 @@ impl Lane {
         match message {
             Message::Membership(message) => control.membership.handle_message(now.moment, from.0, message),
             _ if !is_ours && from.0 != self.host.node => {}
-            Message::Drain { nonce } if nonce == self.node.identity.nonce => {
+            Message::Drain { generation } if generation == self.node.identity.generation => {
                 control.membership.start_draining(now.moment)
             }
             Message::Drain { .. } => {}

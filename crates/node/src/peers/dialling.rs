@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use loom_engine::Verdict;
 use loom_lane::LinkNews;
-use loom_units::NodeId;
+use loom_units::{GenerationId, NodeId};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -27,7 +27,7 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(4);
 /// A connection to another node, ready for packets.
 pub(crate) struct Established {
     pub(crate) peer: NodeId,
-    pub(crate) nonce: u64,
+    pub(crate) generation: GenerationId,
     /// Whether this node dialled it.
     pub(crate) dialled: bool,
     pub(crate) wire: Wire,
@@ -93,7 +93,7 @@ async fn answer(node: &Node, socket: TcpStream) -> Result<(), BadHandshake> {
     own_hello(node, hello.purpose).write(&mut stream).await?;
     if hello.purpose == Purpose::Link(node.id) && peer != node.id {
         node.learn_address(peer, &hello.peer_address);
-        let link = Established { peer, nonce: hello.nonce, dialled: false, wire: stream::into_wire(stream)? };
+        let link = Established { peer, generation: hello.generation, dialled: false, wire: stream::into_wire(stream)? };
         node.mailbox_for(peer).post(Mail::Linked(Box::new(link)));
     }
     Ok(())
@@ -121,7 +121,7 @@ async fn link(node: &Node, peer: NodeId) -> Result<Established, DialFailure> {
         return Err(DialFailure::Unknown);
     }
     let wire = stream::into_wire(stream).map_err(|_| DialFailure::Unknown)?;
-    Ok(Established { peer, nonce: hello.nonce, dialled: true, wire })
+    Ok(Established { peer, generation: hello.generation, dialled: true, wire })
 }
 
 /// Finds out who is at a peer port, and tells every lane.
@@ -131,7 +131,7 @@ pub(crate) fn greet(node: &Arc<Node>, address: &str) {
         let hello = open(&node, &address, Purpose::Greeting).await.ok().map(|(_, hello)| hello);
         let peer = hello.and_then(|hello| {
             let peer = NodeId::of(&hello.name);
-            if peer == node.id && hello.nonce != node.config.settings.identity.nonce {
+            if peer == node.id && hello.generation != node.config.settings.identity.generation {
                 tracing::error!(address, "another running node has this node's name: give each its own --name");
                 return None;
             }
@@ -186,7 +186,12 @@ async fn open(node: &Node, address: &str, purpose: Purpose) -> Result<(Stream, H
 
 fn own_hello(node: &Node, purpose: Purpose) -> Hello {
     let identity = &node.config.settings.identity;
-    Hello { name: identity.name.clone(), nonce: identity.nonce, peer_address: identity.peer_address.clone(), purpose }
+    Hello {
+        name: identity.name.clone(),
+        generation: identity.generation,
+        peer_address: identity.peer_address.clone(),
+        purpose,
+    }
 }
 
 /// A connection that merely ends is a port scan or a dying node. TLS reports its refusals as invalid data.

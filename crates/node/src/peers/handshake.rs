@@ -6,7 +6,7 @@
 use std::io;
 
 use loom_engine::Verdict;
-use loom_units::NodeId;
+use loom_units::{GenerationId, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -22,7 +22,7 @@ const MAX_HELLO_BYTES: usize = 4 << 10;
 pub(crate) struct Hello {
     pub(crate) name: String,
     /// Tells one run of a node from the next.
-    pub(crate) nonce: u64,
+    pub(crate) generation: GenerationId,
     pub(crate) peer_address: String,
     pub(crate) purpose: Purpose,
 }
@@ -92,7 +92,7 @@ mod tests {
     use super::*;
 
     fn hello() -> Hello {
-        Hello { name: "n1".into(), nonce: 9, peer_address: "a:1".into(), purpose: Purpose::Greeting }
+        Hello { name: "n1".into(), generation: GenerationId(9), peer_address: "a:1".into(), purpose: Purpose::Greeting }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use loom_lane::PacketClass;
-use loom_units::{LaneKey, NodeId};
+use loom_units::{GenerationId, LaneKey, NodeId};
 
 use super::frame::{Frame, MAX_PACKET_BYTES};
 use super::{Established, Packet};
@@ -29,7 +29,7 @@ const READS_PER_TURN: usize = 8;
 
 pub(super) struct Link {
     pub(super) peer: NodeId,
-    pub(super) nonce: u64,
+    pub(super) generation: GenerationId,
     pub(super) dialled: bool,
     pub(super) wire: Wire,
     carry: Carry,
@@ -53,10 +53,10 @@ pub(super) enum Health {
 }
 
 impl Link {
-    pub(super) fn new(Established { peer, nonce, dialled, wire }: Established) -> Self {
+    pub(super) fn new(Established { peer, generation, dialled, wire }: Established) -> Self {
         Self {
             peer,
-            nonce,
+            generation,
             dialled,
             wire,
             carry: Carry::default(),
@@ -212,7 +212,12 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let sockets = [TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0];
         sockets.map(|socket| {
-            Link::new(Established { peer: NodeId(1), nonce: 1, dialled: true, wire: Wire::new(socket, None) })
+            Link::new(Established {
+                peer: NodeId(1),
+                generation: GenerationId(1),
+                dialled: true,
+                wire: Wire::new(socket, None),
+            })
         })
     }
 

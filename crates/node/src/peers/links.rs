@@ -109,7 +109,7 @@ impl Links {
         }
         // When dials cross, both ends keep the link that the lower id dialled.
         let keep_previous = previous.map(|previous| &self.links[previous]).is_some_and(|old| {
-            let crossed = old.nonce == link.nonce && old.dialled != dialled && old.age < CROSSING_TICKS;
+            let crossed = old.generation == link.generation && old.dialled != dialled && old.age < CROSSING_TICKS;
             crossed && old.dialled == (self.node.id < id)
         });
         self.links.insert(link);

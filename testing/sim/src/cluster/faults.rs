@@ -15,8 +15,8 @@ impl Cluster {
     pub fn start(&mut self, node: usize) {
         if self.machines[node].process.is_none() {
             trace!("n{node} starts");
-            let (time, nonce) = (self.time(), self.random.next_u64());
-            self.machines[node].start(time, &self.application, nonce);
+            let (time, seed) = (self.time(), self.random.next_u64());
+            self.machines[node].start(time, &self.application, seed);
             self.wake_all(node);
         }
     }

@@ -12,7 +12,7 @@ use loom_lane::{
 };
 use loom_protocol::{Caller, ClientMessage, NodeMessage, Role};
 use loom_replica::Completion;
-use loom_units::{HashSet, LaneKey, Moment, NodeId, Now};
+use loom_units::{GenerationId, HashSet, LaneKey, Moment, NodeId, Now};
 
 use super::disk::{LaneDisk, Platter};
 use super::handlers::SharedConduct;
@@ -87,15 +87,15 @@ pub(crate) enum Effect {
 }
 
 impl Machine {
-    pub(crate) fn start(&mut self, time: Moment, application: &Arc<dyn Application>, nonce: u64) {
+    pub(crate) fn start(&mut self, time: Moment, application: &Arc<dyn Application>, seed: u64) {
         self.generation += 1;
         self.has_power = true;
         self.disk.borrow_mut().recover();
-        self.settings.identity.nonce = nonce;
+        self.settings.identity.generation = GenerationId(seed);
         self.settings.tuning.slow_call = Duration::ZERO;
         let settings = Arc::new(self.settings.clone());
         // No two processes agree on what a `Moment` means.
-        let clock_origin = nonce >> 20;
+        let clock_origin = seed >> 20;
         let now = Now { moment: Moment(time.0 + clock_origin), unix_ms: self.wall_clock(time) };
         let lanes = (0..settings.identity.lanes).map(|lane| {
             let disk = Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.identity.lanes });

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use loom_engine::{Application, Verdict};
 use loom_lane::{ConnectionId, Identity, LinkNews, NodeSettings, Tuning};
-use loom_units::{HashMap, Moment, NodeId, Random, ShardId, stable_hash};
+use loom_units::{GenerationId, HashMap, Moment, NodeId, Random, ShardId, stable_hash};
 
 use self::connections::Connection;
 pub(crate) use self::connections::Notice;
@@ -108,7 +108,7 @@ impl Cluster {
             zone: None,
             seeds: (0..self.seeds).map(|seed| format!("{}:7800", node_name(seed))).collect(),
             lanes,
-            nonce: 0,
+            generation: GenerationId(0),
             name,
         };
         let settings = NodeSettings { identity, tuning: self.tuning.clone() };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_cluster::{Directory, Overview};
-use loom_units::{Moment, NodeId};
+use loom_units::{GenerationId, Moment, NodeId};
 
 /// Copies that nothing has begun to replace for this long have nowhere to go, as when their zone has no other machine.
 const STUCK_AFTER: Duration = Duration::from_secs(8);
@@ -13,7 +13,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(8);
 pub(super) struct Drain {
     pub(super) node: NodeId,
     /// Of the process that was asked to drain. A restart undoes it.
-    pub(super) nonce: u64,
+    pub(super) generation: GenerationId,
     pub(super) last_headway: Moment,
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use loom_cluster::{Directory, InitError, Membership, NodeRecord, Overview, Place, ShardState, Why};
 use loom_engine::Errand;
 use loom_protocol::{Outcome, Path};
-use loom_units::{LaneKey, Moment, NodeId, ShardId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
 use serde_json::{Value, json};
 
 use super::survey::{Finding, Survey};
@@ -40,7 +40,7 @@ type Progress = Result<Option<Value>, Refusal>;
 pub(super) struct OperatorDesk {
     me: NodeId,
     tasks: BTreeMap<u64, Task>,
-    /// Starts from the node's nonce, so that an answer meant for an earlier process finds no task.
+    /// Starts from the node's generation id, so that an answer meant for an earlier process finds no task.
     next_ticket: u64,
     next_review: Moment,
 }
@@ -73,8 +73,8 @@ enum Trip {
 }
 
 impl OperatorDesk {
-    pub(super) fn new(me: NodeId, nonce: u64) -> Self {
-        Self { me, tasks: BTreeMap::new(), next_ticket: nonce, next_review: Moment::default() }
+    pub(super) fn new(me: NodeId, generation: GenerationId) -> Self {
+        Self { me, tasks: BTreeMap::new(), next_ticket: generation.0, next_review: Moment::default() }
     }
 
     pub(super) fn handle_request(
@@ -193,7 +193,7 @@ impl OperatorDesk {
                 if !directory.nodes().any(|(_, other)| other.takes_work() && other.name != name) {
                     return Err(Refusal::new(409, "last_node", "no other node could take its work. Start one first"));
                 }
-                (Job::Drain(Drain { node: node.id(), nonce: node.nonce, last_headway: now }), DRAIN_LIMIT)
+                (Job::Drain(Drain { node: node.id(), generation: node.generation, last_headway: now }), DRAIN_LIMIT)
             }
         };
         self.tasks.insert(ticket, Task { request: id, deadline: now + limit, job });
@@ -243,10 +243,14 @@ impl Task {
             Job::DeadLetters(sender, errand, trip) => travel(trip, sender, errand.clone())?.map(|(_, body)| body),
             Job::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
-                if node.nonce != drain.nonce {
+                if node.generation != drain.generation {
                     return Err(Refusal::unavailable("the node has restarted, which ends a drain"));
                 } else if !node.draining {
-                    effects.push(Effect::Send(drain.node, LaneKey::FIRST, Message::Drain { nonce: drain.nonce }));
+                    effects.push(Effect::Send(
+                        drain.node,
+                        LaneKey::FIRST,
+                        Message::Drain { generation: drain.generation },
+                    ));
                 }
                 (node.draining && drain.is_done(now, directory)).then(|| json!({ "node": node.name }))
             }
