@@ -18,6 +18,7 @@ Entries tell what was known when they were written, so their figures are of that
 
 ## Replication and disks
 - [Copies store pages](copies-store-pages.md): why the log holds only blind writes.
+- [One adapter around `raft`](one-adapter-and-local-invariants.md): and why the replica asserts only what is about its own state.
 - [`raft` decides; Loom sends](raft-as-arbiter.md): which part of the library is used, and times for failover.
 - [Two eager followers, two lazy ones](lazy-replication.md): five copies for about half the messages.
 - [Followers that leave entries in the log](cold-followers.md): built twice, and dropped for its slower failover.
