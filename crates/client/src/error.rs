@@ -14,7 +14,7 @@ pub enum Error {
         /// The reason.
         rejection: Box<Rejection>,
     },
-    /// A final error. After `unauthorized`, `forbidden` or `expired`, an earlier copy may have taken effect.
+    /// A final error. After `unauthorized`, `forbidden` or `expired`, an earlier sending of the call may have taken effect.
     #[error("refused ({}): {}", .0.code.as_str(), .0.message)]
     Refused(CallError),
     /// A subscription is over: its context was deleted or changed owner, or the token expired.

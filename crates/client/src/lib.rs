@@ -29,7 +29,7 @@
 mod client;
 mod clock;
 mod error;
-mod finding;
+mod find;
 mod hub;
 mod link;
 mod operator;

@@ -14,7 +14,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
-use crate::silence::{BEATS_PER_SILENCE, Verdict, Vigil};
+use crate::silence::{Action, BEATS_PER_SILENCE, Vigil};
 use crate::transport::{ByteStream, Fault, Transport};
 
 /// From dialling to `hello`. The hub does not wait this long before it tries another node as well.
@@ -123,12 +123,12 @@ impl Link {
         let beat = self.transport.settings.silence / BEATS_PER_SILENCE;
         loop {
             let Ok(message) = timeout(beat, stream.next()).await else {
-                let verdict = self.vigil().handle_beat(self.transport.patience.load(Ordering::Relaxed));
-                match verdict {
-                    Verdict::Wait => {}
+                let action = self.vigil().handle_beat(self.transport.patience.load(Ordering::Relaxed));
+                match action {
+                    Action::Wait => {}
                     // If the queue is full the writer is stuck, and a ping would not get out either.
-                    Verdict::Ping => _ = urgent.try_send(Message::Ping(Default::default())),
-                    Verdict::Silent(times) => self.tell(News::Silent(times)).await?,
+                    Action::Ping => _ = urgent.try_send(Message::Ping(Default::default())),
+                    Action::Silent(times) => self.tell(News::Silent(times)).await?,
                 }
                 continue;
             };

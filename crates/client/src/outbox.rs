@@ -26,7 +26,7 @@ pub struct Outbox<T> {
     /// The latest `seq` that was ever sent.
     ever_sent: u64,
     /// Nothing is sent before this, since the node would refuse it. Zero when there is no such wait.
-    hold_until: Moment,
+    wait_until: Moment,
     /// How many of `open`, from the front, have been sent since the last retryable error or new connection.
     sent: u32,
     /// Rounds of sending again since the last outcome.
@@ -40,7 +40,7 @@ pub struct Sending<'a, T> {
     pub seq: u64,
     /// The call's `ack`.
     pub ack: u64,
-    /// Whether this is its first copy. If so, choose its `at` now, and keep it in `call` for the later ones.
+    /// Whether it is sent for the first time. If so, choose its `at` now, and keep it in `call` for its duplicates.
     pub is_first: bool,
     /// As given to [`Outbox::push`].
     pub call: &'a mut T,
@@ -55,7 +55,7 @@ impl<T> Default for Outbox<T> {
 impl<T> Outbox<T> {
     /// For a client that holds the outcomes of its events up to `seq`, and has sent no later one.
     pub fn after(seq: u64) -> Self {
-        Self { open: VecDeque::new(), pushed: seq, ever_sent: seq, hold_until: Moment(0), sent: 0, setbacks: 0 }
+        Self { open: VecDeque::new(), pushed: seq, ever_sent: seq, wait_until: Moment(0), sent: 0, setbacks: 0 }
     }
 
     /// Queues a new event, and returns its `seq`.
@@ -71,10 +71,10 @@ impl<T> Outbox<T> {
 
     /// The next call to send, lowest first.
     pub fn poll_send(&mut self, now: Moment) -> Option<Sending<'_, T>> {
-        if now < self.hold_until || self.sent as usize >= WINDOW {
+        if now < self.wait_until || self.sent as usize >= WINDOW {
             return None;
         }
-        self.hold_until = Moment(0);
+        self.wait_until = Moment(0);
         let ack = self.ack();
         let (seq, call) = self.open.get_mut(self.sent as usize)?;
         let is_first = *seq > self.ever_sent;
@@ -90,7 +90,7 @@ impl<T> Outbox<T> {
         self.sent -= u32::from(index < self.sent as usize);
         self.setbacks = 0;
         if self.open.is_empty() {
-            self.hold_until = Moment(0);
+            self.wait_until = Moment(0);
             self.open.shrink_to(4);
         }
         Some(call)
@@ -106,20 +106,20 @@ impl<T> Outbox<T> {
             return None;
         }
         let backoff = (FIRST_WAIT * (1 << self.setbacks.min(8))).min(LONGEST_WAIT);
-        self.hold_until = now + backoff.max(Duration::from_millis(after_ms.unwrap_or(0).into()));
+        self.wait_until = now + backoff.max(Duration::from_millis(after_ms.unwrap_or(0).into()));
         self.setbacks = self.setbacks.saturating_add(1);
         self.sent = 0;
-        Some(self.hold_until)
+        Some(self.wait_until)
     }
 
     /// The client now uses another connection, on which all its unanswered calls are sent again at once.
     pub fn handle_new_connection(&mut self) {
-        (self.sent, self.hold_until) = (0, Moment(0));
+        (self.sent, self.wait_until) = (0, Moment(0));
     }
 
     /// When the wait after a retryable error ends, if there is one.
     pub fn resend_at(&self) -> Option<Moment> {
-        (self.hold_until != Moment(0)).then_some(self.hold_until)
+        (self.wait_until != Moment(0)).then_some(self.wait_until)
     }
 
     /// The client holds the outcomes of all its events up to this `seq`.

@@ -79,9 +79,9 @@ impl Session {
     /// Sends an event whose arguments are already encoded. The outcome is never a retryable error.
     pub fn send(&self, to: &Path, event: &str, args: Payload) -> impl Future<Output = Result<Outcome, Error>> + use<> {
         let queued = self.sendable(event, args).and_then(|args| {
-            let place = self.0.places.clone().try_acquire_owned().map_err(|_| Error::Backlog)?;
+            let permit = self.0.places.clone().try_acquire_owned().map_err(|_| Error::Backlog)?;
             let (waiter, outcome) = oneshot::channel();
-            let request = Request { to: to.clone(), event: event.into(), args, waiter, place };
+            let request = Request { to: to.clone(), event: event.into(), args, waiter, permit };
             self.0.hub.send(Command::Call(self.0.id, request));
             Ok(outcome)
         });

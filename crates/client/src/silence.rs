@@ -5,7 +5,7 @@
 /// Silence is counted in beats, of which the allowed silence has this many. A process that is paused misses its beats,
 /// and so does not blame the node.
 pub(crate) const BEATS_PER_SILENCE: u32 = 5;
-/// A node answers every call within 5 s, but it may answer two copies with one reply. So after this many quiet beats
+/// A node answers every call within 5 s, but it may answer a call and its duplicate with one reply. So after this many quiet beats
 /// without a new call, nothing more is owed.
 const BEATS_TO_FORGET_CALLS: u32 = 6 * BEATS_PER_SILENCE;
 
@@ -21,7 +21,7 @@ pub(crate) struct Vigil {
 
 /// What a link is to do after a beat.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Verdict {
+pub(crate) enum Action {
     Wait,
     Ping,
     /// The node has been silent for so many times the allowed silence.
@@ -42,7 +42,7 @@ impl Vigil {
     }
 
     /// A beat has passed without a frame. `patience` stretches the quiet before a ping.
-    pub(crate) fn handle_beat(&mut self, patience: u32) -> Verdict {
+    pub(crate) fn handle_beat(&mut self, patience: u32) -> Action {
         self.beats_since_heard += 1;
         self.beats_since_call = self.beats_since_call.saturating_add(1);
         if self.beats_since_call > BEATS_TO_FORGET_CALLS {
@@ -53,21 +53,21 @@ impl Vigil {
             self.unanswered_beats += 1;
         }
         match self.unanswered_beats {
-            1 => Verdict::Ping,
-            beats if beats > 0 && beats.is_multiple_of(BEATS_PER_SILENCE) => Verdict::Silent(beats / BEATS_PER_SILENCE),
-            _ => Verdict::Wait,
+            1 => Action::Ping,
+            beats if beats > 0 && beats.is_multiple_of(BEATS_PER_SILENCE) => Action::Silent(beats / BEATS_PER_SILENCE),
+            _ => Action::Wait,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Verdict::{Ping, Silent, Wait};
+    use super::Action::{Ping, Silent, Wait};
     use super::*;
 
     /// What the next ten quiet beats lead to, and which of them.
-    fn course(vigil: &mut Vigil) -> Vec<(u32, Verdict)> {
-        (1..=10).map(|beat| (beat, vigil.handle_beat(1))).filter(|(_, verdict)| *verdict != Wait).collect()
+    fn course(vigil: &mut Vigil) -> Vec<(u32, Action)> {
+        (1..=10).map(|beat| (beat, vigil.handle_beat(1))).filter(|(_, action)| *action != Wait).collect()
     }
 
     #[test]

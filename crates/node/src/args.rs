@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 /// Runs one node of a cluster.
 ///
-/// A restart is the same command line, whether the data folder is intact, old or empty.
+/// A restart is the same command line, whether the data directory is intact, old or empty.
 #[derive(Clone, Debug, Default, clap::Args, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub struct NodeArgs {
@@ -20,7 +20,7 @@ pub struct NodeArgs {
     /// This node's name, unique in the cluster. Required.
     #[arg(long, env = "LOOM_NAME")]
     pub name: Option<String>,
-    /// The folder for this node's data. Required.
+    /// The directory for this node's data. Required.
     #[arg(long, env = "LOOM_DATA", value_name = "DIR")]
     pub data: Option<PathBuf>,
     /// Where to serve clients and operators. Required.
@@ -35,7 +35,7 @@ pub struct NodeArgs {
     /// The host that others dial [default: the one listened on, or the host name if that is a wildcard]
     #[arg(long, env = "LOOM_ADVERTISE", value_name = "HOST")]
     pub advertise: Option<String>,
-    /// The unit of failure: no two copies of anything share one [default: the host name]
+    /// The unit of failure: no two replicas of anything share one [default: the host name]
     #[arg(long, env = "LOOM_MACHINE", value_name = "LABEL")]
     pub machine: Option<String>,
     /// A larger unit of failure. With three or more zones, a whole one may be lost.
@@ -92,13 +92,13 @@ pub struct NodeArgs {
     /// How long a fully used core keeps a batch of writes open, in microseconds [default: 5000]
     #[arg(long, env = "LOOM_BATCH_US", value_name = "US")]
     pub batch_us: Option<u64>,
-    /// Sends every batch to all copies at once, and not first to just enough of them to commit.
+    /// Sends every batch to all replicas at once, and not first to just enough of them to commit.
     #[arg(long, env = "LOOM_EAGER_REPLICATION", value_parser = BoolishValueParser::new())]
     pub eager_replication: bool,
     /// How much memory resident contexts may take, in MiB [default: 1024 for each core]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
-    /// How much memory each copy's writes may take before a checkpoint, in MiB. Less costs more CPU [default: 192]
+    /// How much memory each replica's writes may take before a checkpoint, in MiB. Less costs more CPU [default: 192]
     #[arg(long, env = "LOOM_PENDING_MIB", value_name = "MIB")]
     pub pending_mib: Option<NonZeroUsize>,
     /// How long an event's id is remembered, in seconds [default: 600]

@@ -6,6 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 use loom_units::{Moment, Now};
 use rustix::time::{ClockId, clock_gettime};
 
+/// How often a lane looks after its connections and publishes its metrics.
+pub(crate) const TICKS_PER_SECOND: usize = 4;
+
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub(crate) fn now() -> Now {

@@ -15,7 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::NodeArgs;
-use crate::clients::Quota;
+use crate::limits::{Limits, Quota};
 
 /// A lane is selected by one byte.
 const MAX_LANES: usize = 256;
@@ -39,19 +39,6 @@ pub(crate) struct Config {
 pub(crate) struct Keys {
     pub(crate) tls: Tls,
     pub(crate) tokens: TokenChecker,
-}
-
-/// What callers may hold. See [`NodeArgs`] for those that can be set.
-#[derive(Clone, Copy)]
-pub(crate) struct Limits {
-    pub(crate) client_connections: usize,
-    pub(crate) peer_handshakes: usize,
-    pub(crate) address: Quota,
-    pub(crate) player: Quota,
-    /// For operators too.
-    pub(crate) server: Quota,
-    pub(crate) player_calls: usize,
-    pub(crate) player_subscriptions: usize,
 }
 
 /// Bound, but not listening yet: while the disk is recovered, callers are better refused than kept waiting.

@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 use crate::clients::websocket::{Reader, Violation};
 use crate::peers::frame::{BadFrame, Frame};
 use crate::peers::handshake::Hello;
-use crate::wire::Carry;
+use crate::socket::Carry;
 
 /// What a client sends after the upgrade. How the bytes were cut into reads must make no difference.
 pub fn websocket(bytes: &[u8], read_bytes: usize) {

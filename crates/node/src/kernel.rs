@@ -1,12 +1,41 @@
 //! What the kernel knows of where a thread's and a machine's time went. Only Linux tells; elsewhere it is all zero.
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use loom_lane::{Flush, MachineTimes, ThreadTimes};
 use loom_units::Moment;
 
 use crate::clock;
+
+/// The kernel's account of one thread. Only Linux gives it.
+pub(crate) struct ThreadProbe(File);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct ThreadState {
+    /// It waits for something of its own choosing, such as a lock: not for a core, for its memory or to be continued.
+    pub(crate) is_asleep: bool,
+    pub(crate) cpu_ticks: u64,
+}
+
+impl ThreadProbe {
+    pub(crate) fn of_this_thread() -> Option<Self> {
+        File::open("/proc/thread-self/stat").ok().map(Self)
+    }
+
+    pub(crate) fn read(&self) -> Option<ThreadState> {
+        let mut text = [0; 1024];
+        let length = self.0.read_at(&mut text, 0).ok()?;
+        // The thread's name comes in brackets. After it, the state is first, and user and system time 12th and 13th.
+        let (_, fields) = str::from_utf8(&text[..length]).ok()?.rsplit_once(") ")?;
+        let mut fields = fields.split(' ');
+        let is_asleep = fields.next()? == "S";
+        let user: u64 = fields.nth(10)?.parse().ok()?;
+        let system: u64 = fields.next()?.parse().ok()?;
+        Some(ThreadState { is_asleep, cpu_ticks: user + system })
+    }
+}
 
 /// The calling thread's times. This costs two system calls.
 pub(crate) fn thread_times() -> ThreadTimes {

@@ -3,30 +3,32 @@
 //! | thread | does | in |
 //! | --- | --- | --- |
 //! | one for each lane | runs the lane, with its share of the WebSockets and of the links to other nodes | `worker` |
-//! | the front | accepts and dials, shakes hands and speaks HTTP, then hands connections and calls to lanes | `http`, `peers` |
+//! | the acceptor | accepts and dials, shakes hands and speaks HTTP, then hands connections and calls to lanes | `http`, `peers` |
 //! | the watchdog | notices a handler that never returns | `watchdog` |
 //! | the main thread | starts the others, and waits for a reason to stop | `process` |
 //!
-//! Threads reach a lane through its `mailbox`, and share nothing else but what is in `node`.
+//! Threads reach a lane through its `inbox`, and share nothing else but what is in `node`.
 
 mod args;
 mod clients;
 mod clock;
 mod config;
 mod convictions;
-mod figures;
+mod faults;
 #[doc(hidden)]
 pub mod fuzzing;
 mod http;
+mod inbox;
 mod kernel;
+mod limits;
 mod logging;
-mod mailbox;
+mod metrics;
 mod node;
 mod peers;
 mod process;
+mod socket;
 mod stream;
 mod watchdog;
-mod wire;
 mod worker;
 
 pub use args::NodeArgs;

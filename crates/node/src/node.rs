@@ -10,14 +10,13 @@ use loom_storage::Storage;
 use loom_units::NodeId;
 use parking_lot::{Mutex, RwLock};
 
-use crate::clients::Census;
 use crate::clock;
 use crate::config::Config;
-use crate::figures::{History, LaneFigures};
-use crate::kernel::MachineMeter;
-use crate::mailbox::{Mail, Mailbox};
-use crate::peers::Faults;
-use crate::watchdog::ThreadProbe;
+use crate::faults::Faults;
+use crate::inbox::{Inbox, Input};
+use crate::kernel::{MachineMeter, ThreadProbe};
+use crate::limits::ConnectionLimits;
+use crate::metrics::{History, LaneMetrics};
 
 pub(crate) struct Node {
     pub(crate) id: NodeId,
@@ -25,10 +24,10 @@ pub(crate) struct Node {
     pub(crate) application: Arc<dyn Application>,
     pub(crate) lanes: Vec<LaneHandle>,
     /// The runtime that accepts connections, shakes hands and speaks HTTP.
-    pub(crate) front: tokio::runtime::Handle,
+    pub(crate) acceptor: tokio::runtime::Handle,
     /// Only for its counters. The main thread owns it, and closes it.
     pub(crate) storage: Weak<Storage>,
-    pub(crate) census: Census,
+    pub(crate) connection_limits: ConnectionLimits,
     /// The nodes to which there is a link now.
     pub(crate) linked: Mutex<HashSet<NodeId>>,
     pub(crate) faults: RwLock<Faults>,
@@ -44,11 +43,11 @@ pub(crate) struct Node {
 
 /// What other threads see of a lane.
 pub(crate) struct LaneHandle {
-    pub(crate) mailbox: Arc<Mailbox>,
+    pub(crate) inbox: Arc<Inbox>,
     pub(crate) beacon: Arc<Beacon>,
     /// Set by the lane's own thread, where the system tells how its threads fare.
     pub(crate) thread: OnceLock<ThreadProbe>,
-    pub(crate) figures: Mutex<LaneFigures>,
+    pub(crate) metrics: Mutex<LaneMetrics>,
     milestone: AtomicUsize,
 }
 
@@ -60,12 +59,12 @@ pub(crate) enum Milestone {
 }
 
 impl LaneHandle {
-    fn new(mailbox: Arc<Mailbox>) -> Self {
+    fn new(inbox: Arc<Inbox>) -> Self {
         Self {
-            mailbox,
+            inbox,
             beacon: Arc::default(),
             thread: OnceLock::new(),
-            figures: Mutex::default(),
+            metrics: Mutex::default(),
             milestone: AtomicUsize::new(0),
         }
     }
@@ -87,18 +86,18 @@ impl Node {
     pub(crate) fn new(
         config: Config,
         application: Arc<dyn Application>,
-        mailboxes: Vec<Arc<Mailbox>>,
+        inboxes: Vec<Arc<Inbox>>,
         storage: Weak<Storage>,
-        front: tokio::runtime::Handle,
+        acceptor: tokio::runtime::Handle,
         notices: mpsc::Sender<Notice>,
     ) -> Self {
         Self {
             id: NodeId::of(&config.settings.identity.name),
-            census: Census::new(config.limits),
+            connection_limits: ConnectionLimits::new(config.limits),
             config,
             application,
-            lanes: mailboxes.into_iter().map(LaneHandle::new).collect(),
-            front,
+            lanes: inboxes.into_iter().map(LaneHandle::new).collect(),
+            acceptor,
             storage,
             linked: Mutex::default(),
             faults: RwLock::default(),
@@ -121,24 +120,24 @@ impl Node {
         (peer.0 % self.lanes.len() as u64) as usize
     }
 
-    pub(crate) fn mailbox_for(&self, peer: NodeId) -> &Mailbox {
-        &self.lanes[self.lane_for(peer)].mailbox
+    pub(crate) fn inbox_for(&self, peer: NodeId) -> &Inbox {
+        &self.lanes[self.lane_for(peer)].inbox
     }
 
     /// The lane whose turn it is to take a client.
-    pub(crate) fn next_mailbox(&self) -> &Mailbox {
-        &self.lanes[self.next_lane.fetch_add(1, Relaxed) % self.lanes.len()].mailbox
+    pub(crate) fn next_inbox(&self) -> &Inbox {
+        &self.lanes[self.next_lane.fetch_add(1, Relaxed) % self.lanes.len()].inbox
     }
 
-    pub(crate) fn tell_lanes(&self, mail: impl Fn() -> Mail) {
+    pub(crate) fn tell_lanes(&self, input: impl Fn() -> Input) {
         for lane in &self.lanes {
-            lane.mailbox.post(mail());
+            lane.inbox.push(input());
         }
     }
 
     pub(crate) fn begin_stopping(&self) {
         self.is_stopping.store(true, Relaxed);
-        self.tell_lanes(|| Mail::Shutdown);
+        self.tell_lanes(|| Input::Shutdown);
     }
 
     pub(crate) fn is_stopping(&self) -> bool {
@@ -172,7 +171,7 @@ impl Node {
         self.clock_offset.store(cluster_ms.wrapping_sub(local_ms) as i64, Relaxed);
     }
 
-    pub(crate) fn figures(&self) -> Vec<LaneFigures> {
-        self.lanes.iter().map(|lane| lane.figures.lock().clone()).collect()
+    pub(crate) fn metrics(&self) -> Vec<LaneMetrics> {
+        self.lanes.iter().map(|lane| lane.metrics.lock().clone()).collect()
     }
 }

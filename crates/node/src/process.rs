@@ -15,21 +15,22 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{Config, Ports};
+use crate::inbox::{Inbox, Input};
 use crate::kernel::FlushTimer;
-use crate::mailbox::{Mail, Mailbox};
 use crate::node::{Node, Notice};
-use crate::worker::{Source, Worker};
+use crate::socket::Source;
+use crate::worker::Worker;
 use crate::{NodeArgs, convictions, http, logging, peers, watchdog};
 
-/// The front is idle unless clients use HTTP or connect in crowds.
-const LANES_PER_FRONT_THREAD: usize = 4;
+/// The acceptor is idle unless clients use HTTP or connect in crowds.
+const LANES_PER_ACCEPTOR_THREAD: usize = 4;
 /// Handlers call each other down the tree, on the lane's stack. Only what is touched takes memory.
 const LANE_STACK_BYTES: usize = 64 << 20;
 /// The kernel lowers this to its own limit.
 const ACCEPT_BACKLOG: i32 = 65_535;
 /// How long the lanes get to stop. They take less unless one is stuck.
 const STOP_LIMIT: Duration = Duration::from_secs(10);
-/// Lets the front write the last HTTP responses.
+/// Lets the acceptor write the last HTTP responses.
 const LAST_WORDS: Duration = Duration::from_millis(10);
 const LIMITS_ADVICE: &str = "the node can't start; check its limits on threads, open files and memory";
 
@@ -42,30 +43,29 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
     let (config, ports) = Config::open(args)?;
     let lanes = config.settings.identity.lanes;
 
-    let front = start_front(lanes).context(LIMITS_ADVICE)?;
+    let acceptor = start_acceptor(lanes).context(LIMITS_ADVICE)?;
     let polls = (0..lanes).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>().context(LIMITS_ADVICE)?;
-    let mailboxes =
-        polls.iter().map(|poll| Ok(Arc::new(Mailbox::new(Waker::new(poll.registry(), Source::Mailbox.into())?))));
-    let mailboxes = mailboxes.collect::<std::io::Result<Vec<_>>>().context(LIMITS_ADVICE)?;
-    let storage = open_storage(&config, mailboxes.clone())?;
+    let inboxes = polls.iter().map(|poll| Ok(Arc::new(Inbox::new(Waker::new(poll.registry(), Source::Inbox.into())?))));
+    let inboxes = inboxes.collect::<std::io::Result<Vec<_>>>().context(LIMITS_ADVICE)?;
+    let storage = open_storage(&config, inboxes.clone())?;
     let (notify, notices) = mpsc::channel();
     let node =
-        Arc::new(Node::new(config, application, mailboxes, Arc::downgrade(&storage), front.handle().clone(), notify));
+        Arc::new(Node::new(config, application, inboxes, Arc::downgrade(&storage), acceptor.handle().clone(), notify));
 
     for fingerprint in convictions::load(&node.config) {
-        node.tell_lanes(|| Mail::Verdict(fingerprint, Verdict::Guilty));
+        node.tell_lanes(|| Input::Verdict(fingerprint, Verdict::Guilty));
     }
     for (index, poll) in polls.into_iter().enumerate() {
         let disk = storage.disk(index);
         spawn(&node, format!("lane-{index}"), move |node| Ok(Worker::new(node, index, poll, disk)?.run()?))?;
     }
     spawn(&node, "watchdog".into(), |node| watchdog::run(&node))?;
-    open_front(&node, ports)?;
+    open_acceptor(&node, ports)?;
     log_start(&node.config);
 
     let outcome = supervise(&node, &notices);
     thread::sleep(LAST_WORDS);
-    front.shutdown_background();
+    acceptor.shutdown_background();
     if outcome.is_err() {
         // Closing waits for the disk, which may be what went wrong. Nothing that was promised depends on it.
         std::mem::forget(storage);
@@ -74,9 +74,9 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
 }
 
 /// `tokio` panics if it gets no thread.
-fn start_front(lanes: usize) -> anyhow::Result<tokio::runtime::Runtime> {
+fn start_acceptor(lanes: usize) -> anyhow::Result<tokio::runtime::Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(lanes.div_ceil(LANES_PER_FRONT_THREAD)).thread_name("front").enable_all();
+    builder.worker_threads(lanes.div_ceil(LANES_PER_ACCEPTOR_THREAD)).thread_name("acceptor").enable_all();
     let Ok(built) = catch_unwind(AssertUnwindSafe(|| builder.build())) else { bail!("can't start a thread") };
     Ok(built?)
 }
@@ -94,15 +94,15 @@ fn log_start(config: &Config) {
     );
 }
 
-fn open_storage(config: &Config, mailboxes: Vec<Arc<Mailbox>>) -> anyhow::Result<Arc<Storage>> {
+fn open_storage(config: &Config, inboxes: Vec<Arc<Inbox>>) -> anyhow::Result<Arc<Storage>> {
     let options =
         loom_storage::Options::new(&config.data, &config.settings.identity.name, config.settings.identity.lanes);
     let timer = Arc::new(Mutex::new(FlushTimer::default()));
     let flushes = timer.clone();
     let report = move |lane: usize, done: Vec<_>| {
         let was_flushed = done.iter().any(|completion| matches!(completion, Completion::Log(_, Outcome::Done)));
-        let flush = was_flushed.then(|| Mail::Flush(flushes.lock().latest()));
-        mailboxes[lane].post_all(flush.into_iter().chain(done.into_iter().map(Mail::Disk)));
+        let flush = was_flushed.then(|| Input::Flush(flushes.lock().latest()));
+        inboxes[lane].push_all(flush.into_iter().chain(done.into_iter().map(Input::Disk)));
     };
     let storage = Storage::open(options, report)?;
     storage.observe_flushes(move |took| timer.lock().note(took));
@@ -130,8 +130,8 @@ fn spawn(
     spawned.map(drop).context("can't start a thread").context(LIMITS_ADVICE)
 }
 
-fn open_front(node: &Arc<Node>, ports: Ports) -> anyhow::Result<()> {
-    let _in_runtime = node.front.enter();
+fn open_acceptor(node: &Arc<Node>, ports: Ports) -> anyhow::Result<()> {
+    let _in_runtime = node.acceptor.enter();
     tokio::spawn(http::serve(node.clone(), listen(ports.clients)?));
     tokio::spawn(peers::serve(node.clone(), listen(ports.peers)?));
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {

@@ -1,4 +1,4 @@
-//! A connection while the front serves it: asynchronous, with or without TLS. It ends up as a lane's [`Wire`].
+//! A connection while the acceptor serves it: asynchronous, with or without TLS. It ends up as a lane's [`Socket`].
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use crate::logging::Throttle;
-use crate::wire::Wire;
+use crate::socket::Socket;
 
 pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
@@ -42,8 +42,8 @@ pub(crate) async fn connect(socket: TcpStream, tls: Option<&Arc<ClientConfig>>) 
     Ok(Either::Right(Box::new(TlsConnector::from(config.clone()).connect(name, socket).await?.into())))
 }
 
-/// Takes a connection out of the front's runtime, with whatever its TLS session has buffered.
-pub(crate) fn into_wire(stream: Stream) -> io::Result<Wire> {
+/// Takes a connection out of the acceptor's runtime, with whatever its TLS session has buffered.
+pub(crate) fn into_socket(stream: Stream) -> io::Result<Socket> {
     let (socket, tls) = match stream {
         Either::Left(socket) => (socket, None),
         Either::Right(secured) => match *secured {
@@ -57,5 +57,5 @@ pub(crate) fn into_wire(stream: Stream) -> io::Result<Wire> {
             }
         },
     };
-    Ok(Wire::new(socket.into_std()?, tls))
+    Ok(Socket::new(socket.into_std()?, tls))
 }

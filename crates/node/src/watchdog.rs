@@ -8,8 +8,6 @@
 //! Only the time that a handler spends computing or asleep counts against it. Time in which it waits for a page, or in
 //! which its thread is paused, swapped out or kept from its core, does not.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -17,7 +15,7 @@ use std::time::Duration;
 
 use loom_engine::{Culprit, Verdict};
 
-use crate::kernel::MachineSample;
+use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
 use crate::node::{LaneHandle, Node, Notice};
 use crate::{clock, convictions, peers};
 
@@ -31,34 +29,6 @@ const RENEW_AFTER_STARES: u32 = 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the restart waits for the other nodes to hear of the verdict.
 const TELLING_LIMIT: Duration = Duration::from_secs(1);
-
-/// The kernel's account of one thread. Only Linux gives it.
-pub(crate) struct ThreadProbe(File);
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct ThreadState {
-    /// It waits for something of its own choosing, such as a lock: not for a core, for its memory or to be continued.
-    is_asleep: bool,
-    cpu_ticks: u64,
-}
-
-impl ThreadProbe {
-    pub(crate) fn of_this_thread() -> Option<Self> {
-        File::open("/proc/thread-self/stat").ok().map(Self)
-    }
-
-    fn read(&self) -> Option<ThreadState> {
-        let mut text = [0; 1024];
-        let length = self.0.read_at(&mut text, 0).ok()?;
-        // The thread's name comes in brackets. After it, the state is first, and user and system time 12th and 13th.
-        let (_, fields) = str::from_utf8(&text[..length]).ok()?.rsplit_once(") ")?;
-        let mut fields = fields.split(' ');
-        let is_asleep = fields.next()? == "S";
-        let user: u64 = fields.nth(10)?.parse().ok()?;
-        let system: u64 = fields.next()?.parse().ok()?;
-        Some(ThreadState { is_asleep, cpu_ticks: user + system })
-    }
-}
 
 /// What has been seen of one run of a handler.
 struct Case {
@@ -116,8 +86,8 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
         let now = clock::moment();
         if now >= next_sample {
             next_sample = (next_sample + SAMPLE_INTERVAL).max(now + SAMPLE_INTERVAL / 2);
-            let figures = node.figures();
-            node.history.lock().sample(node.cluster_time(), figures);
+            let metrics = node.metrics();
+            node.history.lock().sample(node.cluster_time(), metrics);
             let sample = MachineSample::take();
             node.machine.lock().add(sample);
         }
@@ -148,7 +118,7 @@ fn watch(node: &Arc<Node>, lane: &LaneHandle, case: Option<Case>) -> Option<Case
 
 /// This node's own lanes are not told. A handler that is only slow may have to be run again to finish its event.
 fn suspect(node: &Arc<Node>, culprit: &Culprit, stares: u32) {
-    node.front.spawn(peers::spread_verdict(node.clone(), culprit.fingerprint, Verdict::Suspect));
+    node.acceptor.spawn(peers::spread_verdict(node.clone(), culprit.fingerprint, Verdict::Suspect));
     let ms = (STARE * stares).as_millis();
     tracing::warn!(handler = culprit.label, ms, "a handler is still running, and holds up all else on its core");
 }
@@ -161,7 +131,7 @@ fn convict(node: &Arc<Node>, culprit: &Culprit) {
          only slow"
     );
     let telling = peers::spread_verdict(node.clone(), culprit.fingerprint, Verdict::Guilty);
-    let _some_were_slow = node.front.block_on(async { tokio::time::timeout(TELLING_LIMIT, telling).await });
+    let _some_were_slow = node.acceptor.block_on(async { tokio::time::timeout(TELLING_LIMIT, telling).await });
     if let Err(error) = convictions::add(&node.config, culprit.fingerprint) {
         tracing::error!(%error, "can't save the verdict");
     }

@@ -33,13 +33,13 @@ pub(crate) struct Request {
     pub(crate) args: Payload,
     pub(crate) waiter: oneshot::Sender<Outcome>,
     /// Counts against the session's bound until the call is answered.
-    pub(crate) place: OwnedSemaphorePermit,
+    pub(crate) permit: OwnedSemaphorePermit,
 }
 
 struct OpenCall {
     call: Call,
     waiter: oneshot::Sender<Outcome>,
-    place: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
 }
 
 #[derive(Default)]
@@ -88,14 +88,14 @@ impl Calls {
     }
 
     pub(super) fn handle_request(&mut self, now: Moment, id: SessionId, request: Request, nodes: &Nodes) {
-        let Request { to, event, args, waiter, place } = request;
+        let Request { to, event, args, waiter, permit } = request;
         let session = self.sessions.entry(id).or_default();
         if session.outbox.is_empty() {
             session.node = nodes.route(now, &to).or(session.node.filter(|&node| nodes.is_sound(now, node)));
             session.progress_at = now;
         }
         let client = format_compact!("{}{id:x}", self.name_prefix);
-        session.outbox.push(OpenCall { call: Call { client, seq: 0, at: 0, ack: 0, to, event, args }, waiter, place });
+        session.outbox.push(OpenCall { call: Call { client, seq: 0, at: 0, ack: 0, to, event, args }, waiter, permit });
         session.make_ready(id, &mut self.ready);
     }
 
@@ -110,14 +110,14 @@ impl Calls {
         let id = reply.client.strip_prefix(&self.name_prefix).and_then(|id| SessionId::from_str_radix(id, 16).ok());
         let Some((id, session)) = id.and_then(|id| Some((id, self.sessions.get_mut(&id)?))) else { return };
         if let Outcome::Error(error) = &reply.outcome {
-            // An error speaks only of one copy of a call, and the copy that counts is on the session's connection.
+            // An error speaks only of one sending of a call, and the one that counts is on the session's connection.
             if session.node != Some(node) {
                 return;
             }
             if error.code.is_retryable() {
                 if let Some(resend_at) = session.outbox.handle_retryable(now, reply.seq, error.after_ms) {
                     self.resends.push(Reverse((resend_at, id)));
-                    // The node is keeping the session's place in a line, which no other node would shorten.
+                    // The node is keeping the session's place in its retry schedule, which no other node would shorten.
                     if error.code == ErrorCode::Overloaded {
                         session.progress_at = resend_at;
                     }
@@ -128,7 +128,7 @@ impl Calls {
                 return;
             }
         }
-        let Some(OpenCall { call, waiter, place }) = session.outbox.handle_outcome(reply.seq) else { return };
+        let Some(OpenCall { call, waiter, permit }) = session.outbox.handle_outcome(reply.seq) else { return };
         session.progress_at = now;
         if !session.outbox.is_empty() {
             session.make_ready(id, &mut self.ready);
@@ -138,7 +138,7 @@ impl Calls {
         if let Some(via) = reply.via {
             nodes.handle_via(now, Some(call.to), &via);
         }
-        drop(place);
+        drop(permit);
         let _ = waiter.send(reply.outcome);
     }
 
@@ -169,13 +169,13 @@ impl Calls {
     pub(super) fn send(&mut self, now: Moment, clock: &Clock, nodes: &mut Nodes) -> Moment {
         self.end_waits(now, nodes);
         let next_resend = self.resends.peek().map_or(Moment::NEVER, |Reverse((at, _))| *at);
-        let Some(home) = nodes.home() else { return next_resend };
+        let Some(primary) = nodes.primary() else { return next_resend };
         let unix_ms = clock.unix_ms();
         self.ready.retain(|id| {
             let Some(session) = self.sessions.get_mut(id) else { return false };
             let node = *session.node.get_or_insert_with(|| {
                 session.progress_at = now;
-                home
+                primary
             });
             while nodes.has_room(now, node) {
                 let Some(sending) = session.outbox.poll_send(now) else {
@@ -202,7 +202,7 @@ impl Calls {
             };
             if let Some(node) = session.node.filter(|_| now - session.progress_at > PATIENCE) {
                 nodes.suspect(now, node);
-                if nodes.home() != Some(node) {
+                if nodes.primary() != Some(node) {
                     session.leave_node();
                 }
             }

@@ -141,10 +141,10 @@ impl Hub {
             self.calls.tick(now, &mut self.nodes);
             self.watches.tick(now, &mut self.nodes);
         }
-        if let Some(verdict) = self.awaiting_connection.as_ref().and_then(|_| self.nodes.reachability())
+        if let Some(reachability) = self.awaiting_connection.as_ref().and_then(|_| self.nodes.reachability())
             && let Some(answer) = self.awaiting_connection.take()
         {
-            let _ = answer.send(verdict);
+            let _ = answer.send(reachability);
         }
         let next_send = self.calls.send(now, &self.transport.clock, &mut self.nodes);
         let next_flush = if self.nodes.flush(now) { Moment::NEVER } else { now + CONGESTION_WAIT };

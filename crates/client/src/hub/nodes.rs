@@ -1,6 +1,6 @@
 //! The nodes that a client knows of: which to dial, which to use, and the frame being filled for each.
 //!
-//! One connection, to the *home* node, is always kept. Others are opened to follow `via`, and closed when unused.
+//! One connection, the *primary*, is always kept. Others are opened to follow `via`, and closed when unused.
 //!
 //! Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets,
 //! that is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for
@@ -26,7 +26,7 @@ const MAX_KNOWN_NODES: usize = 4096;
 const MAX_ROUTES: usize = 1 << 16;
 /// A frame takes no further call once it has this many bytes.
 const FULL_FRAME_BYTES: usize = 64 << 10;
-/// While there is no home, another node is dialled after this long, without waiting for the earlier ones. The wait
+/// While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
 /// doubles with each further dial that is under way, since it is then more likely the network that is slow.
 const FIRST_HEDGE: Duration = Duration::from_millis(200);
 const LONGEST_HEDGE: Duration = Duration::from_secs(2);
@@ -50,7 +50,7 @@ pub(super) struct Nodes {
     nodes: Vec<Node>,
     by_address: HashMap<String, NodeIndex>,
     routes: HashMap<Path, NodeIndex>,
-    home: Option<NodeIndex>,
+    primary: Option<NodeIndex>,
     /// The nodes that have an open frame.
     unflushed: Vec<NodeIndex>,
     next_hedge: Moment,
@@ -77,7 +77,7 @@ struct Node {
 enum State {
     #[default]
     Closed,
-    /// Dialled to be the home, and not open yet.
+    /// Dialled to be the primary, and not open yet.
     Candidate { since: Moment },
     /// Any other link that is opening or closing.
     Changing,
@@ -105,7 +105,7 @@ impl Nodes {
             nodes: Vec::new(),
             by_address: HashMap::new(),
             routes: HashMap::new(),
-            home: None,
+            primary: None,
             unflushed: Vec::new(),
             next_hedge: Moment(0),
             strained_until: Moment(0),
@@ -116,8 +116,8 @@ impl Nodes {
     }
 
     /// An open connection for whatever has no better place.
-    pub(super) fn home(&self) -> Option<NodeIndex> {
-        self.home
+    pub(super) fn primary(&self) -> Option<NodeIndex> {
+        self.primary
     }
 
     /// The open connection that serves `context` without a further hop, if that is known.
@@ -132,7 +132,7 @@ impl Nodes {
 
     /// Whether a connection is open, once that or the failure of every address is known.
     pub(super) fn reachability(&self) -> Option<Result<(), Error>> {
-        if self.home.is_some() {
+        if self.primary.is_some() {
             return Some(Ok(()));
         }
         let fault = |node: &Node| Some(format!("{}: {}", node.address, node.last_fault.as_ref()?));
@@ -160,12 +160,12 @@ impl Nodes {
 
     pub(super) fn suspect(&mut self, now: Moment, node: NodeIndex) {
         self.nodes[node].suspect_until = now + SUSPICION;
-        self.choose_home(now);
+        self.choose_primary(now);
     }
 
     pub(super) fn handle_opened(&mut self, now: Moment, node: NodeIndex, link: Handle) {
         if let State::Candidate { since } = self.nodes[node].state {
-            if self.has_sound_home(now) {
+            if self.has_sound_primary(now) {
                 // It has lost the race, and would only be pinged for a minute.
                 self.nodes[node].state = State::Changing;
                 return;
@@ -178,7 +178,7 @@ impl Nodes {
         }
         self.nodes[node].state = State::Open { link, since: now, silences: 0 };
         self.nodes[node].used_at = now;
-        self.choose_home(now);
+        self.choose_primary(now);
     }
 
     pub(super) fn handle_silence(&mut self, now: Moment, node: NodeIndex, times: u32) {
@@ -203,8 +203,10 @@ impl Nodes {
 
     pub(super) fn handle_closed(&mut self, now: Moment, index: NodeIndex, why: String) {
         let node = &mut self.nodes[index];
-        // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
-        if self.home == Some(index) || matches!(node.state, State::Candidate { since } if now - since < LONGEST_HEDGE) {
+        // A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
+        if self.primary == Some(index)
+            || matches!(node.state, State::Candidate { since } if now - since < LONGEST_HEDGE)
+        {
             self.next_hedge = now;
         }
         if matches!(node.state, State::Open { since, .. } if now - since > LONGEST_REDIAL) {
@@ -217,15 +219,15 @@ impl Nodes {
         (node.state, node.frame, node.last_fault) = (State::Closed, Vec::new(), Some(why));
         node.calls_in_frame = 0;
         self.unflushed.retain(|other| *other != index);
-        self.choose_home(now);
+        self.choose_primary(now);
     }
 
-    /// Keeps a sound home, and closes connections that are silent or not needed.
+    /// Keeps a sound primary, and closes connections that are silent or not needed.
     pub(super) fn tick(&mut self, now: Moment) {
         self.transport.patience.store(self.patience(now), Ordering::Relaxed);
         self.leave_silent_nodes(now);
-        self.choose_home(now);
-        if (!self.has_sound_home(now) || self.transport.clock.is_in_doubt()) && now >= self.next_hedge {
+        self.choose_primary(now);
+        if (!self.has_sound_primary(now) || self.transport.clock.is_in_doubt()) && now >= self.next_hedge {
             let candidates = (0..self.nodes.len()).filter(|&node| self.may_dial(now, node));
             if let Some(node) = candidates.min_by_key(|&node| self.nodes[node].redial_at) {
                 let under_way = self.nodes.iter().filter(|node| matches!(node.state, State::Candidate { .. })).count();
@@ -235,7 +237,7 @@ impl Nodes {
             }
         }
         for (index, node) in self.nodes.iter_mut().enumerate() {
-            if node.is_open() && Some(index) != self.home && now - node.used_at > UNUSED_LIFETIME {
+            if node.is_open() && Some(index) != self.primary && now - node.used_at > UNUSED_LIFETIME {
                 node.state = State::Changing;
             }
         }
@@ -288,11 +290,11 @@ impl Nodes {
         frame
     }
 
-    /// Keeps a sound home. Failing that, takes an open connection: not a silent one, and the one suspected longest ago.
-    fn choose_home(&mut self, now: Moment) {
-        if !self.has_sound_home(now) {
+    /// Keeps a sound primary. Failing that, takes an open connection: not a silent one, and the one suspected longest ago.
+    fn choose_primary(&mut self, now: Moment) {
+        if !self.has_sound_primary(now) {
             let open = (0..self.nodes.len()).filter(|&node| self.nodes[node].is_open());
-            self.home = open.min_by_key(|&node| (!self.is_responsive(now, node), self.nodes[node].suspect_until));
+            self.primary = open.min_by_key(|&node| (!self.is_responsive(now, node), self.nodes[node].suspect_until));
         }
     }
 
@@ -315,8 +317,8 @@ impl Nodes {
         if now < self.strained_until { PATIENCE_UNDER_STRAIN } else { 1 }
     }
 
-    fn has_sound_home(&self, now: Moment) -> bool {
-        self.home.is_some_and(|home| self.is_sound(now, home))
+    fn has_sound_primary(&self, now: Moment) -> bool {
+        self.primary.is_some_and(|primary| self.is_sound(now, primary))
     }
 
     fn learn(&mut self, address: &str) -> Option<NodeIndex> {

@@ -138,12 +138,14 @@ impl Watches {
         }
     }
 
-    /// Drops subscriptions that nobody reads, and brings the others to the home node.
+    /// Drops subscriptions that nobody reads, and brings the others to the primary node.
     pub(super) fn tick(&mut self, now: Moment, nodes: &mut Nodes) {
         self.0.retain(|context, watch| {
             let is_wanted = !watch.subscriber.updates.is_closed();
             match watch.state {
-                State::Flowing { node } if !is_wanted || Some(node) != nodes.home() => watch.withdraw(context, nodes),
+                State::Flowing { node } if !is_wanted || Some(node) != nodes.primary() => {
+                    watch.withdraw(context, nodes)
+                }
                 State::Asked { node, at } | State::Superseded { node, at } if now - at > OVERDUE => {
                     watch.withdraw(context, nodes);
                     nodes.suspect(now, node);
@@ -162,7 +164,7 @@ impl Watch {
     fn ask_if_due(&mut self, now: Moment, context: &Path, nodes: &mut Nodes) {
         let updates = &self.subscriber.updates;
         let is_due = self.state == State::Unasked && updates.capacity() > updates.max_capacity() / 2;
-        if let Some(node) = nodes.home().filter(|_| is_due) {
+        if let Some(node) = nodes.primary().filter(|_| is_due) {
             let (from, incarnation) = (self.subscriber.next, self.incarnation);
             nodes.send(node, &ClientMessage::Subscribe { context: context.clone(), from, incarnation });
             self.state = State::Asked { node, at: now };

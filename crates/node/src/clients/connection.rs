@@ -7,11 +7,12 @@ use loom_protocol::{CallError, ClientMessage, Encoding, ErrorCode, FrameCursor, 
 use loom_units::Moment;
 use tungstenite::protocol::frame::coding::CloseCode;
 
-use super::session::{Desk, Reaction, Session};
+use super::session::{Reaction, Session, SessionCx};
 use super::websocket::{Incoming, Reader, Violation, Writer};
-use super::{Arrival, Seat, cost};
-use crate::figures::ClientFigures;
-use crate::wire::{Carry, Scratch, Wire};
+use crate::inbox::NewWebSocket;
+use crate::limits::{Permit, cost};
+use crate::metrics::ClientMetrics;
+use crate::socket::{Carry, Scratch, Socket};
 
 /// With this much unsent, a connection gets no outputs until it has caught up.
 const CONGESTED_BYTES: usize = 256 << 10;
@@ -35,7 +36,7 @@ const FREE_TLS_BYTES: u64 = 17 << 10;
 
 pub(super) struct Connection {
     pub(super) session: Session,
-    pub(super) wire: Wire,
+    pub(super) socket: Socket,
     carry: Carry,
     /// The carry may have whole frames, so the socket is not read yet.
     has_unread_frames: bool,
@@ -53,7 +54,7 @@ pub(super) struct Connection {
     pub(super) is_throttled: bool,
     was_throttled: bool,
     throttled_reviews: u8,
-    /// How much of the wire's TLS overhead has been charged.
+    /// How much of the socket's TLS overhead has been charged.
     charged_tls_bytes: u64,
     /// How many of its next outputs are charged, since it asked for that many old ones.
     pub(super) replayed_outputs: u64,
@@ -61,7 +62,7 @@ pub(super) struct Connection {
     gateway_bytes: usize,
     pub(super) awaits_read: bool,
     pub(super) awaits_flush: bool,
-    _seat: Seat,
+    _permit: Permit,
 }
 
 struct Unfinished {
@@ -71,22 +72,21 @@ struct Unfinished {
 
 /// One connection's part of a turn.
 struct Visit<'a, 'b> {
-    desk: &'a mut Desk<'b>,
-    figures: &'a mut ClientFigures,
+    cx: &'a mut SessionCx<'b>,
+    metrics: &'a mut ClientMetrics,
     /// What is left of its budget, in bytes of small calls.
     bytes_left: usize,
 }
 
 impl Connection {
-    pub(super) fn open(id: ConnectionId, arrival: Arrival, desk: &Desk) -> Self {
-        let Arrival { mut wire, early_bytes, encoding, grant, callers_seat, seat } = arrival;
+    pub(super) fn open(id: ConnectionId, websocket: NewWebSocket, cx: &SessionCx) -> Self {
+        let NewWebSocket { mut socket, early_bytes, encoding, grant, callers_permit, permit } = websocket;
         let mut writer = Writer::new(encoding);
-        let hello =
-            NodeMessage::Hello { node: desk.node.config.settings.identity.name.clone(), time: desk.cluster_time };
-        writer.alone(&hello, wire.buffer());
+        let hello = NodeMessage::Hello { node: cx.node.config.settings.identity.name.clone(), time: cx.cluster_time };
+        writer.alone(&hello, socket.buffer());
         Self {
-            session: Session::new(id, grant, callers_seat, desk.now.moment),
-            wire,
+            session: Session::new(id, grant, callers_permit, cx.now.moment),
+            socket,
             has_unread_frames: !early_bytes.is_empty(),
             carry: Carry::holding(early_bytes),
             reader: Reader::default(),
@@ -105,12 +105,14 @@ impl Connection {
             gateway_bytes: 0,
             awaits_read: false,
             awaits_flush: false,
-            _seat: seat,
+            _permit: permit,
         }
     }
 
     pub(super) fn wants_read(&self) -> bool {
-        (self.wire.is_readable() || self.has_unserved_input()) && !self.is_throttled && self.wire.backlog() < DEAF_BYTES
+        (self.socket.is_readable() || self.has_unserved_input())
+            && !self.is_throttled
+            && self.socket.backlog() < DEAF_BYTES
     }
 
     fn has_unserved_input(&self) -> bool {
@@ -120,30 +122,30 @@ impl Connection {
     /// Serves about `limit` bytes of input, however large its frames are, and returns what that counts for in the turn.
     pub(super) fn read(
         &mut self,
-        desk: &mut Desk,
+        cx: &mut SessionCx,
         scratch: &mut Scratch,
         limit: usize,
-        figures: &mut ClientFigures,
+        metrics: &mut ClientMetrics,
     ) -> io::Result<usize> {
-        let now = desk.now.moment;
+        let now = cx.now.moment;
         if self.session.is_over_rate(now) {
             self.is_throttled = true;
             self.was_throttled = true;
-            figures.throttled += 1;
+            metrics.throttled += 1;
             return Ok(0);
         }
         let mut fresh: &mut [u8] = &mut [];
         let mut read_bytes = 0;
         if !self.has_unserved_input() {
-            fresh = self.wire.read(scratch, limit)?;
-            let tls_bytes = self.wire.tls_overhead().saturating_sub(self.charged_tls_bytes);
+            fresh = self.socket.read(scratch, limit)?;
+            let tls_bytes = self.socket.tls_overhead().saturating_sub(self.charged_tls_bytes);
             self.charged_tls_bytes += tls_bytes;
             let cost = cost::FRAME + fresh.len() as u64 + tls_bytes * cost::TLS_BYTE;
             self.session.charge(now, cost);
             read_bytes = fresh.len() + tls_bytes as usize;
         }
 
-        let mut visit = Visit { desk, figures, bytes_left: limit };
+        let mut visit = Visit { cx, metrics, bytes_left: limit };
         if let Some(mut unfinished) = self.unfinished.take()
             && !self.serve(&mut visit, &unfinished.frame, &mut unfinished.cursor)
         {
@@ -152,7 +154,7 @@ impl Connection {
             self.read_frames(&mut visit, fresh);
         }
         let served_bytes = limit - visit.bytes_left;
-        self.count_memory(figures);
+        self.count_memory(metrics);
         if self.closing.is_some() {
             self.drop_input();
         }
@@ -183,7 +185,7 @@ impl Connection {
             Ok(()) => (self.carry, self.reader) = (carry, reader),
             Err(violation) => {
                 let code = if violation == Violation::Malformed { ErrorCode::BadRequest } else { ErrorCode::TooLarge };
-                self.react(Reaction::Evict(CallError::new(code, violation.to_string())), visit.figures);
+                self.react(Reaction::Evict(CallError::new(code, violation.to_string())), visit.metrics);
             }
         }
     }
@@ -191,7 +193,7 @@ impl Connection {
     fn receive(&mut self, visit: &mut Visit, incoming: Incoming) {
         match incoming {
             Incoming::Ping(payload) => {
-                self.writer.pong(payload, self.wire.buffer());
+                self.writer.pong(payload, self.socket.buffer());
                 self.spend(visit, LEAST_WORK_BYTES, cost::MESSAGE);
             }
             Incoming::Close => self.close(CloseCode::Normal),
@@ -204,7 +206,7 @@ impl Connection {
             Incoming::Message(encoding, _) => {
                 let kind = if encoding == Encoding::Json { "text" } else { "binary" };
                 let why = format!("{} has no {kind} frames", self.writer.encoding().subprotocol());
-                self.react(Reaction::Evict(CallError::new(ErrorCode::BadRequest, why)), visit.figures);
+                self.react(Reaction::Evict(CallError::new(ErrorCode::BadRequest, why)), visit.metrics);
             }
         }
     }
@@ -226,23 +228,23 @@ impl Connection {
                 Ok(ClientMessage::Subscribe { .. }) => cost::SUBSCRIPTION,
                 _ => cost::MESSAGE,
             };
-            let reaction = self.session.receive(visit.desk, message);
+            let reaction = self.session.receive(visit.cx, message);
             self.spend(visit, bytes.max(LEAST_WORK_BYTES * (cost / cost::MESSAGE) as usize), cost);
-            self.react(reaction, visit.figures);
+            self.react(reaction, visit.metrics);
         }
         true
     }
 
     #[inline]
     fn may_go_on(&self, visit: &Visit) -> bool {
-        visit.bytes_left > 0 && !self.session.is_over_rate(visit.desk.now.moment)
+        visit.bytes_left > 0 && !self.session.is_over_rate(visit.cx.now.moment)
     }
 
     /// Counts work against both the turn and the caller.
     #[inline]
     fn spend(&mut self, visit: &mut Visit, turn_bytes: usize, cost: u64) {
         visit.bytes_left = visit.bytes_left.saturating_sub(turn_bytes);
-        self.session.charge(visit.desk.now.moment, cost);
+        self.session.charge(visit.cx.now.moment, cost);
     }
 
     /// A closing connection serves nothing more.
@@ -255,48 +257,48 @@ impl Connection {
 
     /// Brings the caller's account up to date, and closes the connection if it takes too much.
     #[inline]
-    fn count_memory(&mut self, figures: &mut ClientFigures) {
+    fn count_memory(&mut self, metrics: &mut ClientMetrics) {
         let bytes = self.held() + self.session.open_call_bytes() + self.gateway_bytes;
-        if let Err(error) = self.session.seat.set_memory(bytes) {
-            self.react(Reaction::Evict(error), figures);
+        if let Err(error) = self.session.permit.set_memory(bytes) {
+            self.react(Reaction::Evict(error), metrics);
         }
     }
 
-    fn react(&mut self, reaction: Reaction, figures: &mut ClientFigures) {
+    fn react(&mut self, reaction: Reaction, metrics: &mut ClientMetrics) {
         match reaction {
             Reaction::Nothing => {}
             Reaction::Answer(NodeMessage::Error { context: None, error }) if self.bad_messages >= MAX_BAD_MESSAGES => {
-                self.react(Reaction::Evict(error), figures);
+                self.react(Reaction::Evict(error), metrics);
             }
             Reaction::Answer(message) => {
                 self.bad_messages += u16::from(matches!(message, NodeMessage::Error { context: None, .. }));
                 if let NodeMessage::Reply(reply) = &message {
-                    figures.count_reply(reply, None);
+                    metrics.count_reply(reply, None);
                 }
                 self.append(&message);
             }
             Reaction::Evict(_) if self.closing.is_some() => {}
             Reaction::Evict(error) => {
                 let code = if error.code == ErrorCode::TooLarge { CloseCode::Size } else { CloseCode::Policy };
-                self.writer.alone(&NodeMessage::Error { context: None, error }, self.wire.buffer());
+                self.writer.alone(&NodeMessage::Error { context: None, error }, self.socket.buffer());
                 self.close(code);
-                figures.evicted += 1;
+                metrics.evicted += 1;
             }
         }
     }
 
     /// Sends a message of the lane's.
-    pub(super) fn send(&mut self, message: &NodeMessage, now: Moment, figures: &mut ClientFigures) {
+    pub(super) fn send(&mut self, message: &NodeMessage, now: Moment, metrics: &mut ClientMetrics) {
         match message {
             NodeMessage::Reply(reply) => {
-                figures.count_reply(reply, self.session.answered(reply).map(|arrived| now - arrived));
+                metrics.count_reply(reply, self.session.answered(reply).map(|arrived| now - arrived));
             }
-            NodeMessage::Output(_) => figures.outputs += 1,
+            NodeMessage::Output(_) => metrics.outputs += 1,
             _ => {}
         }
-        let backlog = self.wire.backlog();
+        let backlog = self.socket.backlog();
         self.append(message);
-        let bytes = (self.wire.backlog() - backlog) as u64;
+        let bytes = (self.socket.backlog() - backlog) as u64;
         // Live outputs are the application's doing, and not the caller's.
         if !matches!(message, NodeMessage::Output(_)) {
             self.session.charge(now, bytes);
@@ -304,72 +306,72 @@ impl Connection {
             self.replayed_outputs -= 1;
             self.session.charge(now, cost::REPLAYED_OUTPUT + bytes);
         }
-        self.count_memory(figures);
+        self.count_memory(metrics);
     }
 
     fn append(&mut self, message: &NodeMessage) {
         // Past the bound, the next flush ends the connection without sending anything more.
-        if self.closing.is_none() && self.wire.backlog() <= MAX_UNSENT_BYTES {
-            self.writer.append(message, self.wire.buffer());
+        if self.closing.is_none() && self.socket.backlog() <= MAX_UNSENT_BYTES {
+            self.writer.append(message, self.socket.buffer());
         }
     }
 
     pub(super) fn close(&mut self, code: CloseCode) {
         if self.closing.is_none() {
             self.closing = Some(0);
-            self.writer.close(code, self.wire.buffer());
+            self.writer.close(code, self.socket.buffer());
         }
     }
 
     /// Sends what it can, up to about `limit` bytes. Returns how many, and whether the connection is congested, if that
     /// changed.
-    pub(super) fn flush(&mut self, limit: usize, figures: &mut ClientFigures) -> io::Result<(usize, Option<bool>)> {
-        let has_overflowed = self.wire.backlog() > MAX_UNSENT_BYTES;
-        self.writer.seal(self.wire.buffer());
+    pub(super) fn flush(&mut self, limit: usize, metrics: &mut ClientMetrics) -> io::Result<(usize, Option<bool>)> {
+        let has_overflowed = self.socket.backlog() > MAX_UNSENT_BYTES;
+        self.writer.seal(self.socket.buffer());
         if has_overflowed {
-            figures.evicted += 1;
+            metrics.evicted += 1;
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        let written = self.wire.flush_about(limit)?;
+        let written = self.socket.flush_about(limit)?;
         if written > 0 {
             self.stalled = 0;
-            self.count_memory(figures);
+            self.count_memory(metrics);
         }
-        if self.closing.is_some() && self.wire.is_flushed() && !std::mem::replace(&mut self.is_finished, true) {
-            self.wire.finish();
+        if self.closing.is_some() && self.socket.is_flushed() && !std::mem::replace(&mut self.is_finished, true) {
+            self.socket.finish();
         }
         let mark = if self.is_congested { CONGESTED_BYTES / 4 } else { CONGESTED_BYTES };
-        let is_congested = self.wire.backlog() > mark;
+        let is_congested = self.socket.backlog() > mark;
         Ok((written, (std::mem::replace(&mut self.is_congested, is_congested) != is_congested).then_some(is_congested)))
     }
 
     /// Called about once a second. False if the connection must go.
-    pub(super) fn review(&mut self, desk: &mut Desk, figures: &mut ClientFigures) -> bool {
+    pub(super) fn review(&mut self, cx: &mut SessionCx, metrics: &mut ClientMetrics) -> bool {
         self.bad_messages = 0;
-        self.wire.shrink();
-        if self.wire.is_blocked() {
-            self.wire.unblock();
+        self.socket.shrink();
+        if self.socket.is_blocked() {
+            self.socket.unblock();
             self.stalled += 1;
         }
         if let Some(reviews) = &mut self.closing {
             *reviews += 1;
             return *reviews <= LINGER_REVIEWS;
         }
-        let reaction = self.session.review(desk);
-        self.react(reaction, figures);
-        self.gateway_bytes = desk.lane.connection_bytes(self.session.id);
-        self.count_memory(figures);
+        let reaction = self.session.review(cx);
+        self.react(reaction, metrics);
+        self.gateway_bytes = cx.lane.connection_bytes(self.session.id);
+        self.count_memory(metrics);
         self.throttled_reviews = if std::mem::take(&mut self.was_throttled) { self.throttled_reviews + 1 } else { 0 };
         if self.throttled_reviews >= THROTTLED_REVIEWS {
-            self.react(Reaction::Evict(self.session.seat.over_rate_error()), figures);
+            self.react(Reaction::Evict(self.session.permit.over_rate_error()), metrics);
         }
-        figures.evicted += u64::from(self.stalled >= STALLED_REVIEWS);
+        metrics.evicted += u64::from(self.stalled >= STALLED_REVIEWS);
         self.stalled < STALLED_REVIEWS
     }
 
     /// The bytes that are buffered for it, in both directions.
     pub(super) fn held(&self) -> usize {
         let unfinished = self.unfinished.as_ref().map_or(0, |unfinished| unfinished.frame.capacity());
-        self.carry.len() + self.reader.held() + unfinished + self.wire.backlog()
+        self.carry.len() + self.reader.held() + unfinished + self.socket.backlog()
     }
 }

@@ -1,11 +1,9 @@
-//! One lane's clients: its share of the WebSockets, and the HTTP calls that the front passed on.
+//! One lane's clients: its share of the WebSockets, and the HTTP calls that the acceptor passed on.
 //!
 //! Connections are read in rotation and within a budget. What is over the budget stays in the kernel, so overload
 //! reaches clients as TCP backpressure, and neither other nodes nor quiet clients wait behind a loud one. A frame
 //! that is larger than the budget is served over several turns, and a caller that is over its rate is not read at all.
 
-mod account;
-mod census;
 mod connection;
 mod in_flight;
 mod session;
@@ -13,24 +11,22 @@ pub(crate) mod websocket;
 
 use std::collections::VecDeque;
 
-pub(crate) use account::{Quota, cost};
-pub(crate) use census::{Census, Seat};
 use foldhash::HashMap;
-use loom_keys::Grant;
 use loom_lane::{ConnectionId, Lane};
-use loom_protocol::{Call, Caller, Encoding, NodeMessage, Reply};
+use loom_protocol::{Call, Caller, NodeMessage, Reply};
 use loom_units::Moment;
 use mio::Registry;
 use mio::event::Event;
-pub(crate) use session::Desk;
+pub(crate) use session::SessionCx;
 use slab::Slab;
 use tokio::sync::oneshot;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use self::connection::Connection;
-use crate::figures::ClientFigures;
-use crate::wire::{Scratch, Wire};
-use crate::worker::{Source, TICKS_PER_SECOND};
+use crate::clock::TICKS_PER_SECOND;
+use crate::inbox::NewWebSocket;
+use crate::metrics::ClientMetrics;
+use crate::socket::{Scratch, Source};
 
 /// How much one connection, and all together, may have read in one turn: a thousand calls or so, to keep turns short.
 const CONNECTION_BYTES_PER_TURN: usize = 64 << 10;
@@ -44,22 +40,10 @@ const CONNECTION_WRITTEN_BYTES_PER_TURN: usize = 1 << 20;
 const WRITTEN_BYTES_PER_TURN: usize = 8 << 20;
 /// When a lane's connections hold more than this in buffers, those with more than their share are dropped.
 const MAX_HELD_BYTES: usize = 512 << 20;
-/// A connection's id is a serial number, with its place in the slab in the low bits.
-const PLACE_BITS: u32 = 24;
-/// The place that stands for an HTTP call.
-const OVER_HTTP: usize = (1 << PLACE_BITS) - 1;
-
-/// A connection that the front has upgraded to a WebSocket.
-pub(crate) struct Arrival {
-    pub(crate) wire: Wire,
-    /// What the client sent after its request.
-    pub(crate) early_bytes: Vec<u8>,
-    pub(crate) encoding: Encoding,
-    pub(crate) grant: Option<Grant>,
-    /// The grant's seat, or else the address's.
-    pub(crate) callers_seat: Seat,
-    pub(crate) seat: Seat,
-}
+/// A connection's id is a serial number, with its slot in the slab in the low bits.
+const SLOT_BITS: u32 = 24;
+/// The slot that stands for an HTTP call.
+const OVER_HTTP: usize = (1 << SLOT_BITS) - 1;
 
 #[derive(Default)]
 pub(crate) struct Clients {
@@ -73,7 +57,7 @@ pub(crate) struct Clients {
     serial: u64,
     rounds: Rounds,
     is_draining: bool,
-    pub(crate) figures: ClientFigures,
+    pub(crate) metrics: ClientMetrics,
 }
 
 /// Each tick reviews a part of the connections, so that a round takes a second and no turn takes long.
@@ -87,50 +71,50 @@ struct Rounds {
 }
 
 impl Clients {
-    pub(crate) fn adopt(&mut self, mut arrival: Arrival, desk: &Desk, registry: &Registry) {
-        let place = self.connections.vacant_key();
-        if place < OVER_HTTP && arrival.wire.register(registry, Source::Client(place).into()).is_ok() {
-            let id = self.next_id(place);
-            self.connections.insert(Connection::open(id, arrival, desk));
-            self.schedule(place);
+    pub(crate) fn adopt(&mut self, mut websocket: NewWebSocket, cx: &SessionCx, registry: &Registry) {
+        let slot = self.connections.vacant_key();
+        if slot < OVER_HTTP && websocket.socket.register(registry, Source::Client(slot).into()).is_ok() {
+            let id = self.next_id(slot);
+            self.connections.insert(Connection::open(id, websocket, cx));
+            self.schedule(slot);
         }
     }
 
     pub(crate) fn call_over_http(
         &mut self,
-        desk: &mut Desk,
+        cx: &mut SessionCx,
         caller: &Caller,
         call: Call,
         answer: oneshot::Sender<Reply>,
     ) {
         if !self.is_draining {
             let id = self.next_id(OVER_HTTP);
-            self.http_calls.insert(id, (desk.now.moment, answer));
-            desk.lane.handle_call(desk.now, id, caller, call);
+            self.http_calls.insert(id, (cx.now.moment, answer));
+            cx.lane.handle_call(cx.now, id, caller, call);
         }
     }
 
-    fn next_id(&mut self, place: usize) -> ConnectionId {
+    fn next_id(&mut self, slot: usize) -> ConnectionId {
         self.serial += 1;
-        ConnectionId(self.serial << PLACE_BITS | place as u64)
+        ConnectionId(self.serial << SLOT_BITS | slot as u64)
     }
 
-    pub(crate) fn note(&mut self, place: usize, event: &Event) {
-        if let Some(connection) = self.connections.get_mut(place) {
-            connection.wire.note(event);
-            self.schedule(place);
+    pub(crate) fn note(&mut self, slot: usize, event: &Event) {
+        if let Some(connection) = self.connections.get_mut(slot) {
+            connection.socket.note(event);
+            self.schedule(slot);
         }
     }
 
-    /// Puts a connection in line for whatever it is ready to do.
-    fn schedule(&mut self, place: usize) {
-        let connection = &mut self.connections[place];
+    /// Queues a connection for whatever it is ready to do.
+    fn schedule(&mut self, slot: usize) {
+        let connection = &mut self.connections[slot];
         if connection.wants_read() && !std::mem::replace(&mut connection.awaits_read, true) {
-            self.to_read.push_back(place);
+            self.to_read.push_back(slot);
         }
         // Even if the socket is blocked, since the flush is also what notices congestion.
-        if !connection.wire.is_flushed() && !std::mem::replace(&mut connection.awaits_flush, true) {
-            self.to_flush.push_back(place);
+        if !connection.socket.is_flushed() && !std::mem::replace(&mut connection.awaits_flush, true) {
+            self.to_flush.push_back(slot);
         }
     }
 
@@ -144,57 +128,57 @@ impl Clients {
         !self.to_read.is_empty()
     }
 
-    pub(crate) fn read(&mut self, desk: &mut Desk, scratch: &mut Scratch) {
+    pub(crate) fn read(&mut self, cx: &mut SessionCx, scratch: &mut Scratch) {
         let mut budget = BYTES_PER_TURN;
         for _ in 0..self.to_read.len() {
-            let Some(place) = self.to_read.pop_front_if(|_| budget > 0 && !self.is_draining) else { return };
-            let Some(connection) = self.connections.get_mut(place) else { continue };
+            let Some(slot) = self.to_read.pop_front_if(|_| budget > 0 && !self.is_draining) else { return };
+            let Some(connection) = self.connections.get_mut(slot) else { continue };
             connection.awaits_read = false;
-            match connection.read(desk, scratch, CONNECTION_BYTES_PER_TURN, &mut self.figures) {
+            match connection.read(cx, scratch, CONNECTION_BYTES_PER_TURN, &mut self.metrics) {
                 Ok(length) => {
                     budget = budget.saturating_sub(length.max(BYTES_PER_READ));
                     if connection.is_throttled {
-                        self.throttled.push(place);
+                        self.throttled.push(slot);
                     }
                     // A pong goes ahead of any crowd that waits for an output.
-                    if !connection.wire.is_flushed() && !std::mem::replace(&mut connection.awaits_flush, true) {
-                        self.to_flush.push_front(place);
+                    if !connection.socket.is_flushed() && !std::mem::replace(&mut connection.awaits_flush, true) {
+                        self.to_flush.push_front(slot);
                     }
-                    self.schedule(place);
+                    self.schedule(slot);
                 }
-                Err(_) => self.remove(place, desk.lane),
+                Err(_) => self.remove(slot, cx.lane),
             }
         }
     }
 
     pub(crate) fn send(&mut self, id: ConnectionId, message: &NodeMessage, now: Moment) {
-        let place = id.0 as usize & OVER_HTTP;
-        if let Some(connection) = self.connections.get_mut(place).filter(|connection| connection.session.id == id) {
-            connection.send(message, now, &mut self.figures);
+        let slot = id.0 as usize & OVER_HTTP;
+        if let Some(connection) = self.connections.get_mut(slot).filter(|connection| connection.session.id == id) {
+            connection.send(message, now, &mut self.metrics);
             if !std::mem::replace(&mut connection.awaits_flush, true) {
-                self.to_flush.push_back(place);
+                self.to_flush.push_back(slot);
             }
         } else if let NodeMessage::Reply(reply) = message
             && let Some((arrived, answer)) = self.http_calls.remove(&id)
         {
-            self.figures.count_reply(reply, Some(now - arrived));
+            self.metrics.count_reply(reply, Some(now - arrived));
             let _client_left = answer.send(reply.clone());
             self.answered_http_calls.push(id);
         }
     }
 
     pub(crate) fn note_replay(&mut self, id: ConnectionId, outputs: u64) {
-        let place = id.0 as usize & OVER_HTTP;
-        if let Some(connection) = self.connections.get_mut(place).filter(|connection| connection.session.id == id) {
+        let slot = id.0 as usize & OVER_HTTP;
+        if let Some(connection) = self.connections.get_mut(slot).filter(|connection| connection.session.id == id) {
             connection.replayed_outputs = connection.replayed_outputs.saturating_add(outputs);
         }
     }
 
     pub(crate) fn close(&mut self, id: ConnectionId) {
-        let place = id.0 as usize & OVER_HTTP;
-        if let Some(connection) = self.connections.get_mut(place).filter(|connection| connection.session.id == id) {
+        let slot = id.0 as usize & OVER_HTTP;
+        if let Some(connection) = self.connections.get_mut(slot).filter(|connection| connection.session.id == id) {
             connection.close(CloseCode::Again);
-            self.schedule(place);
+            self.schedule(slot);
         }
     }
 
@@ -205,54 +189,54 @@ impl Clients {
         }
         let (mut relieved, mut budget) = (false, WRITTEN_BYTES_PER_TURN);
         for _ in 0..WRITES_PER_TURN.min(self.to_flush.len()) {
-            let Some(place) = self.to_flush.pop_front_if(|_| budget > 0) else { break };
-            let Some(connection) = self.connections.get_mut(place) else { continue };
+            let Some(slot) = self.to_flush.pop_front_if(|_| budget > 0) else { break };
+            let Some(connection) = self.connections.get_mut(slot) else { continue };
             if self.is_draining && !connection.session.has_open_calls() {
                 connection.close(CloseCode::Away);
             }
-            let Ok((written, congestion)) = connection.flush(CONNECTION_WRITTEN_BYTES_PER_TURN, &mut self.figures)
+            let Ok((written, congestion)) = connection.flush(CONNECTION_WRITTEN_BYTES_PER_TURN, &mut self.metrics)
             else {
-                self.remove(place, lane);
+                self.remove(slot, lane);
                 continue;
             };
             budget = budget.saturating_sub(written);
-            connection.awaits_flush = !connection.wire.is_flushed() && !connection.wire.is_blocked();
+            connection.awaits_flush = !connection.socket.is_flushed() && !connection.socket.is_blocked();
             if connection.awaits_flush {
-                self.to_flush.push_back(place);
+                self.to_flush.push_back(slot);
             }
             if let Some(is_congested) = congestion {
                 lane.handle_congestion(connection.session.id, is_congested);
                 relieved |= !is_congested;
             }
             if connection.wants_read() && !std::mem::replace(&mut connection.awaits_read, true) {
-                self.to_read.push_back(place);
+                self.to_read.push_back(slot);
             }
         }
         relieved
     }
 
-    fn remove(&mut self, place: usize, lane: &mut Lane) {
-        lane.handle_close(self.connections.remove(place).session.id);
+    fn remove(&mut self, slot: usize, lane: &mut Lane) {
+        lane.handle_close(self.connections.remove(slot).session.id);
     }
 
-    pub(crate) fn tick(&mut self, desk: &mut Desk) {
-        for place in std::mem::take(&mut self.throttled) {
-            if let Some(connection) = self.connections.get_mut(place) {
+    pub(crate) fn tick(&mut self, cx: &mut SessionCx) {
+        for slot in std::mem::take(&mut self.throttled) {
+            if let Some(connection) = self.connections.get_mut(slot) {
                 connection.is_throttled = false;
-                self.schedule(place);
+                self.schedule(slot);
             }
         }
-        for place in (self.rounds.part..self.connections.capacity()).step_by(TICKS_PER_SECOND) {
-            let Some(connection) = self.connections.get_mut(place) else { continue };
+        for slot in (self.rounds.part..self.connections.capacity()).step_by(TICKS_PER_SECOND) {
+            let Some(connection) = self.connections.get_mut(slot) else { continue };
             let held = connection.held();
             let is_hoarding = self.rounds.share.is_some_and(|share| held > share);
-            self.figures.evicted += u64::from(is_hoarding);
-            if !is_hoarding && connection.review(desk, &mut self.figures) {
+            self.metrics.evicted += u64::from(is_hoarding);
+            if !is_hoarding && connection.review(cx, &mut self.metrics) {
                 self.rounds.held += held;
                 self.rounds.holders += usize::from(held > 0);
-                self.schedule(place);
+                self.schedule(slot);
             } else {
-                self.remove(place, desk.lane);
+                self.remove(slot, cx.lane);
             }
         }
         self.rounds.part += 1;
@@ -260,16 +244,16 @@ impl Clients {
             let share = (self.rounds.held > MAX_HELD_BYTES).then(|| MAX_HELD_BYTES / self.rounds.holders);
             self.rounds = Rounds { share, ..Rounds::default() };
             for (id, _) in self.http_calls.extract_if(|_, (_, answer)| answer.is_closed()) {
-                desk.lane.handle_close(id);
+                cx.lane.handle_close(id);
             }
         }
-        self.figures.websockets = self.connections.len() as u64;
+        self.metrics.websockets = self.connections.len() as u64;
     }
 
     /// Reads no more calls, and closes each connection once its open calls are answered.
     pub(crate) fn drain(&mut self) {
         self.is_draining = true;
-        self.to_flush.extend(self.connections.iter().map(|(place, _)| place));
+        self.to_flush.extend(self.connections.iter().map(|(slot, _)| slot));
     }
 
     pub(crate) fn is_drained(&self) -> bool {

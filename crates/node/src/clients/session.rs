@@ -8,7 +8,7 @@ use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, NodeMessage, Path
 use loom_units::{Moment, Now};
 
 use super::in_flight::InFlight;
-use super::{Seat, cost};
+use crate::limits::{Permit, cost};
 use crate::node::Node;
 
 /// How long a socket may stay open without a valid token.
@@ -22,7 +22,7 @@ const MAX_PLAYER_MESSAGE_BYTES: usize = 4 << 20;
 const MAX_ANONYMOUS_MESSAGE_BYTES: usize = 64 << 10;
 
 /// What a session needs to act on a message.
-pub(crate) struct Desk<'a> {
+pub(crate) struct SessionCx<'a> {
     pub(crate) node: &'a Node,
     pub(crate) lane: &'a mut Lane,
     pub(crate) now: Now,
@@ -34,8 +34,8 @@ pub(super) struct Session {
     pub(super) id: ConnectionId,
     /// The last valid token's. It may have expired since.
     grant: Option<Grant>,
-    /// The address's seat until there is a token, and then the caller's.
-    pub(super) seat: Seat,
+    /// The address's permit until there is a token, and then the caller's.
+    pub(super) permit: Permit,
     /// What is left of [`cost::FIRST_MESSAGES`].
     prepaid: u64,
     /// When a token was last known to be valid, or the socket opened.
@@ -52,22 +52,22 @@ pub(super) enum Reaction {
 }
 
 impl Session {
-    pub(super) fn new(id: ConnectionId, grant: Option<Grant>, seat: Seat, now: Moment) -> Self {
+    pub(super) fn new(id: ConnectionId, grant: Option<Grant>, permit: Permit, now: Moment) -> Self {
         let prepaid = if grant.is_none() { cost::FIRST_MESSAGES } else { 0 };
-        Self { id, grant, seat, prepaid, trusted_at: now, calls: InFlight::default() }
+        Self { id, grant, permit, prepaid, trusted_at: now, calls: InFlight::default() }
     }
 
     #[inline]
     pub(super) fn charge(&mut self, now: Moment, cost: u64) {
         let covered = cost.min(self.prepaid);
         self.prepaid -= covered;
-        self.seat.account().charge(now, cost - covered);
+        self.permit.account().charge(now, cost - covered);
     }
 
     /// Whether nothing more may be read for now.
     #[inline]
     pub(super) fn is_over_rate(&self, now: Moment) -> bool {
-        self.prepaid == 0 && !self.seat.account().debt(now).is_zero()
+        self.prepaid == 0 && !self.permit.account().debt(now).is_zero()
     }
 
     /// The size of the arguments of its open calls.
@@ -87,74 +87,75 @@ impl Session {
         !self.calls.is_empty()
     }
 
-    pub(super) fn receive(&mut self, desk: &mut Desk, message: Result<ClientMessage, Refusal>) -> Reaction {
+    pub(super) fn receive(&mut self, cx: &mut SessionCx, message: Result<ClientMessage, Refusal>) -> Reaction {
         match message {
-            Ok(ClientMessage::Call(call)) => self.call(desk, call),
+            Ok(ClientMessage::Call(call)) => self.call(cx, call),
             Ok(ClientMessage::Subscribe { context, from, incarnation }) => {
-                self.subscribe(desk, context, Start { from, incarnation })
+                self.subscribe(cx, context, Start { from, incarnation })
             }
             Ok(ClientMessage::Unsubscribe(context)) => {
-                desk.lane.handle_unsubscribe(self.id, &context);
+                cx.lane.handle_unsubscribe(self.id, &context);
                 Reaction::Nothing
             }
             Ok(ClientMessage::Auth(token)) => {
-                self.authenticate(desk, &token).err().map_or(Reaction::Nothing, Reaction::Evict)
+                self.authenticate(cx, &token).err().map_or(Reaction::Nothing, Reaction::Evict)
             }
             Ok(ClientMessage::Ping) => Reaction::Answer(NodeMessage::Hello {
-                node: desk.node.config.settings.identity.name.clone(),
-                time: desk.cluster_time,
+                node: cx.node.config.settings.identity.name.clone(),
+                time: cx.cluster_time,
             }),
             Err(refusal) => Reaction::Answer(refusal.into_message()),
         }
     }
 
-    fn call(&mut self, desk: &mut Desk, call: Call) -> Reaction {
-        let caller = match valid(&self.grant, desk) {
+    fn call(&mut self, cx: &mut SessionCx, call: Call) -> Reaction {
+        let caller = match valid(&self.grant, cx) {
             Ok(grant) => &grant.caller,
             Err(error) => {
                 return Reaction::Answer(Refusal { event: Some((call.client, call.seq)), error }.into_message());
             }
         };
-        let limit = if caller.role == Role::Player { desk.node.config.limits.player_calls } else { MAX_TRUSTED_CALLS };
-        if self.calls.add(&call, desk.now.moment, limit) {
-            desk.lane.handle_call(desk.now, self.id, caller, call);
+        let limit = if caller.role == Role::Player { cx.node.config.limits.player_calls } else { MAX_TRUSTED_CALLS };
+        if self.calls.add(&call, cx.now.moment, limit) {
+            cx.lane.handle_call(cx.now, self.id, caller, call);
         } else {
             let why = format!("this connection may have {limit} calls in flight, and as many repeats of them");
             let error = CallError::new(ErrorCode::Overloaded, why);
-            desk.lane.handle_refused_call(self.id, caller, &call.client, call.seq, error);
+            cx.lane.handle_refused_call(self.id, caller, &call.client, call.seq, error);
         }
         Reaction::Nothing
     }
 
-    fn subscribe(&mut self, desk: &mut Desk, context: Path, start: Start) -> Reaction {
+    fn subscribe(&mut self, cx: &mut SessionCx, context: Path, start: Start) -> Reaction {
         let refuse = |context, error| Reaction::Answer(NodeMessage::Error { context: Some(context), error });
-        let caller = match valid(&self.grant, desk) {
+        let caller = match valid(&self.grant, cx) {
             Ok(grant) => &grant.caller,
             Err(error) => {
-                desk.lane.handle_unsubscribe(self.id, &context);
+                cx.lane.handle_unsubscribe(self.id, &context);
                 return refuse(context, error);
             }
         };
-        let players_limit = desk.node.config.limits.player_subscriptions;
+        let players_limit = cx.node.config.limits.player_subscriptions;
         let limit = if caller.role == Role::Player { players_limit } else { MAX_TRUSTED_SUBSCRIPTIONS };
         // Only the lane keeps the subscriptions. A second list would lag by the messages that it has yet to send.
-        if desk.lane.other_subscriptions(self.id, &context) >= limit {
+        if cx.lane.other_subscriptions(self.id, &context) >= limit {
             let why = format!("this connection may have {limit} subscriptions");
             return refuse(context, CallError::new(ErrorCode::Forbidden, why));
         }
-        desk.lane.handle_subscribe(desk.now, self.id, caller, context, start);
+        cx.lane.handle_subscribe(cx.now, self.id, caller, context, start);
         Reaction::Nothing
     }
 
-    fn authenticate(&mut self, desk: &Desk, token: &str) -> Result<(), CallError> {
-        let Some(keys) = &desk.node.config.keys else { return Ok(()) };
-        let grant = keys.tokens.check(token, desk.cluster_time).map_err(|why| unauthorized(why.to_string()))?;
+    fn authenticate(&mut self, cx: &SessionCx, token: &str) -> Result<(), CallError> {
+        let Some(keys) = &cx.node.config.keys else { return Ok(()) };
+        let grant = keys.tokens.check(token, cx.cluster_time).map_err(|why| unauthorized(why.to_string()))?;
         match &self.grant {
             None => {
-                let by_address = std::mem::replace(&mut self.seat, desk.node.census.seat_caller(&grant.caller)?);
+                let by_address =
+                    std::mem::replace(&mut self.permit, cx.node.connection_limits.permit_for_caller(&grant.caller)?);
                 by_address.account().refund(cost::HANDSHAKE);
                 self.prepaid = 0;
-                self.charge(desk.now.moment, cost::HANDSHAKE);
+                self.charge(cx.now.moment, cost::HANDSHAKE);
             }
             // Otherwise the new caller would get the replies and outputs that the old one asked for.
             Some(earlier) if earlier.caller != grant.caller => {
@@ -172,20 +173,20 @@ impl Session {
     }
 
     /// Called about once a second. A token that has expired takes its subscriptions with it, and then the socket.
-    pub(super) fn review(&mut self, desk: &mut Desk) -> Reaction {
-        self.calls.review(desk.now.moment);
-        let Err(error) = valid(&self.grant, desk) else {
-            self.trusted_at = desk.now.moment;
+    pub(super) fn review(&mut self, cx: &mut SessionCx) -> Reaction {
+        self.calls.review(cx.now.moment);
+        let Err(error) = valid(&self.grant, cx) else {
+            self.trusted_at = cx.now.moment;
             return Reaction::Nothing;
         };
-        desk.lane.revoke_subscriptions(self.id, &error);
-        if desk.now.moment - self.trusted_at > TOKEN_PATIENCE { Reaction::Evict(error) } else { Reaction::Nothing }
+        cx.lane.revoke_subscriptions(self.id, &error);
+        if cx.now.moment - self.trusted_at > TOKEN_PATIENCE { Reaction::Evict(error) } else { Reaction::Nothing }
     }
 }
 
-fn valid<'a>(grant: &'a Option<Grant>, desk: &Desk) -> Result<&'a Grant, CallError> {
+fn valid<'a>(grant: &'a Option<Grant>, cx: &SessionCx) -> Result<&'a Grant, CallError> {
     match grant {
-        Some(grant) if desk.cluster_time < grant.expires_ms => Ok(grant),
+        Some(grant) if cx.cluster_time < grant.expires_ms => Ok(grant),
         Some(_) => Err(unauthorized("the token has expired: send `auth` with a new one")),
         None => Err(unauthorized("send `auth` with a token first")),
     }

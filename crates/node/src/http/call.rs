@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::{JSON, Request, Response, Sender, read_body, respond};
-use crate::mailbox::Mail;
+use crate::inbox::Input;
 use crate::node::Node;
 
 /// Well over the limit for a call, so that one that is too large can be told so by its id.
@@ -81,7 +81,7 @@ pub(super) async fn answer(
 
     let (client, seq) = (call.client.clone(), call.seq);
     let (answer, answered) = oneshot::channel();
-    node.next_mailbox().post(Mail::HttpCall(Box::new((caller.clone(), call)), answer));
+    node.next_inbox().push(Input::HttpCall(Box::new((caller.clone(), call)), answer));
     let reply = timeout(ANSWER_LIMIT, answered).await.ok().and_then(Result::ok).unwrap_or_else(|| {
         let error = CallError::new(ErrorCode::Unavailable, "this node has no answer yet: try again, here or elsewhere");
         Reply { client, seq, outcome: error.into(), via: None, stages: None }

@@ -11,14 +11,14 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use crate::figures::{LaneFigures, Latencies};
+use crate::metrics::{LaneMetrics, Latencies};
 use crate::node::Node;
 use crate::{clock, convictions, logging};
 
 pub(super) const CONTENT_TYPE: &str = prometheus_text::CONTENT_TYPE;
 
-/// Reads one lane's part of a figure.
-type Part = fn(&LaneFigures) -> u64;
+/// Reads one lane's part of a metric.
+type Part = fn(&LaneMetrics) -> u64;
 
 const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_lanes", "Cores that the node uses.", |_| 1),
@@ -44,7 +44,7 @@ const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_elections", "Elections won.", |lane| lane.gauges.elections),
     ("loom_moves", "Subtrees moved away.", |lane| lane.gauges.moves),
     ("loom_repair_bytes_read", "Bytes read to bring other copies up to date.", |lane| lane.gauges.repair_bytes_read),
-    ("loom_repair_bytes_sent", "What those came to on the wire.", |lane| lane.gauges.repair_bytes_sent),
+    ("loom_repair_bytes_sent", "What those came to in the network.", |lane| lane.gauges.repair_bytes_sent),
     ("loom_outputs_sent", "Outputs sent to subscribers.", |lane| lane.clients.outputs),
     ("loom_clients_evicted", "WebSockets ended for misbehaving or not reading.", |lane| lane.clients.evicted),
     ("loom_clients_throttled", "Times that a WebSocket had to wait for its rate.", |lane| lane.clients.throttled),
@@ -87,7 +87,7 @@ struct Snapshot {
 
 impl Snapshot {
     fn of(node: &Node) -> Self {
-        let lanes = node.figures();
+        let lanes = node.metrics();
         let sum = |part: &Part| lanes.iter().map(part).sum::<u64>();
         let serving = lanes.iter().all(|lane| lane.gauges.serving);
         let memory = memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem);
@@ -123,7 +123,7 @@ impl Snapshot {
         }
         if let Ok(disk) = rustix::fs::statvfs(&node.config.data) {
             gauges.extend([
-                ("loom_disk_size_bytes", "The size of the data folder's disk.", disk.f_blocks * disk.f_frsize),
+                ("loom_disk_size_bytes", "The size of the data directory's disk.", disk.f_blocks * disk.f_frsize),
                 ("loom_disk_free_bytes", "The space left on it.", disk.f_bavail * disk.f_frsize),
             ]);
         }

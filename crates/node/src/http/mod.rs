@@ -1,4 +1,4 @@
-//! The client port: HTTP, and the upgrade to a WebSocket. It runs on the front, off the lanes' threads, so a storm of
+//! The client port: HTTP, and the upgrade to a WebSocket. It runs on the acceptor, off the lanes' threads, so a storm of
 //! handshakes delays no event.
 
 mod call;
@@ -30,7 +30,7 @@ use tokio::time::timeout;
 
 use self::call::Names;
 use self::upgrade::Upgrade;
-use crate::clients::{Seat, cost};
+use crate::limits::{Permit, cost};
 use crate::logging::Throttle;
 use crate::node::Node;
 use crate::{clock, stream};
@@ -53,7 +53,7 @@ struct Visit {
     node: Arc<Node>,
     names: Arc<Names>,
     /// Absent on an insecure node.
-    by_address: Option<Seat>,
+    by_address: Option<Permit>,
     has_had_request: AtomicBool,
     /// Set once a request was granted an upgrade.
     upgrade: Mutex<Option<Upgrade>>,
@@ -62,13 +62,13 @@ struct Visit {
 /// The sender of a request that has a valid token, and is within its subject's limits.
 struct Sender {
     grant: Grant,
-    seat: Seat,
+    permit: Permit,
 }
 
-/// The body of a response, which keeps its request's seat until it is sent. So a caller that reads none can't pile them up.
+/// The body of a response, which keeps its request's permit until it is sent. So a caller that reads none can't pile them up.
 struct Unsent {
     body: Bytes,
-    _seat: Seat,
+    _permit: Permit,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -83,23 +83,24 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
     let names = Arc::new(Names::default());
     loop {
         let (socket, from) = stream::next_connection(&listener).await;
-        if let Some((seat, by_address)) = seats(&node, from) {
+        if let Some((permit, by_address)) = permits(&node, from) {
             let (has_had_request, upgrade) = Default::default();
             let visit = Visit { node: node.clone(), names: names.clone(), by_address, has_had_request, upgrade };
-            tokio::spawn(visit.serve(socket, seat));
+            tokio::spawn(visit.serve(socket, permit));
         } else if let Some(skipped) = REFUSALS.pass() {
             tracing::warn!(%from, skipped, "refused a client: over the open-file limit, or --address-connections");
         }
     }
 }
 
-fn seats(node: &Node, from: IpAddr) -> Option<(Seat, Option<Seat>)> {
-    let by_address = if node.config.keys.is_some() { Some(node.census.seat_address(from)?) } else { None };
-    Some((node.census.seat_connection()?, by_address))
+fn permits(node: &Node, from: IpAddr) -> Option<(Permit, Option<Permit>)> {
+    let by_address =
+        if node.config.keys.is_some() { Some(node.connection_limits.permit_for_address(from)?) } else { None };
+    Some((node.connection_limits.permit_for_connection()?, by_address))
 }
 
 impl Visit {
-    async fn serve(self, socket: TcpStream, seat: Seat) {
+    async fn serve(self, socket: TcpStream, permit: Permit) {
         if let Some(by_address) = &self.by_address {
             by_address.account().pay(cost::HANDSHAKE).await;
         }
@@ -114,7 +115,7 @@ impl Visit {
             .serve_connection(TokioIo::new(stream), service);
         let _client_misbehaved = connection.with_upgrades().await;
         if let Some(upgrade) = self.upgrade.into_inner() {
-            upgrade.finish(&self.node, seat, self.by_address).await;
+            upgrade.finish(&self.node, permit, self.by_address).await;
         }
     }
 
@@ -123,10 +124,11 @@ impl Visit {
         let is_first = !self.has_had_request.swap(true, Relaxed);
         let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
         let head_bytes = headers.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len());
-        let sender = authenticate(&self.node, &request)
-            .and_then(|grant| Ok(Sender { seat: self.node.census.seat_caller(&grant.caller)?, grant }));
+        let sender = authenticate(&self.node, &request).and_then(|grant| {
+            Ok(Sender { permit: self.node.connection_limits.permit_for_caller(&grant.caller)?, grant })
+        });
         if let Ok(sender) = &sender {
-            sender.seat.account().charge(clock::moment(), if is_first { cost::HANDSHAKE } else { cost::TOKEN });
+            sender.permit.account().charge(clock::moment(), if is_first { cost::HANDSHAKE } else { cost::TOKEN });
             if is_first && let Some(by_address) = &self.by_address {
                 by_address.account().refund(cost::HANDSHAKE);
             }
@@ -137,10 +139,10 @@ impl Visit {
         let bytes = (head_bytes + body.len()) as u64;
         match (sender, &self.by_address) {
             (Ok(sender), _) => {
-                sender.seat.account().charge(clock::moment(), bytes);
+                sender.permit.account().charge(clock::moment(), bytes);
                 match &mut *self.upgrade.lock() {
                     Some(upgrade) => upgrade.sender = Some(sender),
-                    None => body = Bytes::from_owner(Unsent { body, _seat: sender.seat }),
+                    None => body = Bytes::from_owner(Unsent { body, _permit: sender.permit }),
                 }
             }
             // It has waited for its turn already, before the handshake.
@@ -235,7 +237,7 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<Ve
         {
             let data = frame.ok()?.into_data().unwrap_or_default();
             length += data.len();
-            sender.seat.account().pay(cost::FRAME + data.len() as u64).await;
+            sender.permit.account().pay(cost::FRAME + data.len() as u64).await;
             if length <= limit {
                 body.extend_from_slice(&data);
             }

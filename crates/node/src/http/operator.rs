@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use super::{JSON, Request, Response, Sender, read_body, respond};
 use crate::clock;
-use crate::mailbox::Mail;
+use crate::inbox::Input;
 use crate::node::Node;
 
 const MAX_BODY_BYTES: usize = 32 << 20;
@@ -40,14 +40,14 @@ pub(super) async fn answer(
         }
         (true, "faults") if node.config.allow_faults => {
             *node.faults.write() = serde_json::from_value(arguments.clone()).map_err(malformed)?;
-            node.tell_lanes(|| Mail::FaultsChanged);
+            node.tell_lanes(|| Input::FaultsChanged);
             tracing::warn!(%arguments, "a test set this node's network faults");
             (200, arguments)
         }
         _ => {
             let (answer, answered) = oneshot::channel();
             let request = OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments };
-            node.lanes[0].mailbox.post(Mail::Operator(Box::new(request), answer));
+            node.lanes[0].inbox.push(Input::Operator(Box::new(request), answer));
             let stopped = || CallError::new(ErrorCode::Unavailable, "this node has stopped");
             let write = answered.await.map_err(|_| stopped())?;
             let written = tokio::task::spawn_blocking(|| {
@@ -62,7 +62,7 @@ pub(super) async fn answer(
 
 /// Needs no token, since load balancers have none.
 pub(super) fn health(node: &Node) -> Response {
-    let (now, lanes) = (clock::moment(), node.figures());
+    let (now, lanes) = (clock::moment(), node.metrics());
     let (status, state) = if node.is_stopping() {
         (503, "stopping\n")
     } else if !lanes.iter().all(|lane| lane.gauges.serving) {

@@ -7,8 +7,8 @@ use loom_protocol::{CallError, Encoding, ErrorCode};
 use tungstenite::handshake::server::create_response_with_body;
 
 use super::{Request, Response, Sender};
-use crate::clients::{Arrival, Seat};
-use crate::mailbox::Mail;
+use crate::inbox::{Input, NewWebSocket};
+use crate::limits::Permit;
 use crate::node::Node;
 use crate::stream::{self, Stream};
 
@@ -42,13 +42,14 @@ impl Upgrade {
         Ok((response, Self { pending: hyper::upgrade::on(request), encoding, sender: None }))
     }
 
-    pub(super) async fn finish(self, node: &Node, seat: Seat, by_address: Option<Seat>) {
+    pub(super) async fn finish(self, node: &Node, permit: Permit, by_address: Option<Permit>) {
         let Self { pending, encoding, sender } = self;
         let Ok(Ok(parts)) = pending.await.map(|upgraded| upgraded.downcast::<TokioIo<Stream>>()) else { return };
-        let Ok(wire) = stream::into_wire(parts.io.into_inner()) else { return };
-        let (grant, seat_for_grant) = sender.map(|sender| (sender.grant, sender.seat)).unzip();
-        let Some(callers_seat) = seat_for_grant.or(by_address) else { return };
-        let arrival = Arrival { wire, early_bytes: parts.read_buf.to_vec(), encoding, grant, callers_seat, seat };
-        node.next_mailbox().post(Mail::WebSocket(Box::new(arrival)));
+        let Ok(socket) = stream::into_socket(parts.io.into_inner()) else { return };
+        let (grant, permit_for_grant) = sender.map(|sender| (sender.grant, sender.permit)).unzip();
+        let Some(callers_permit) = permit_for_grant.or(by_address) else { return };
+        let websocket =
+            NewWebSocket { socket, early_bytes: parts.read_buf.to_vec(), encoding, grant, callers_permit, permit };
+        node.next_inbox().push(Input::WebSocket(Box::new(websocket)));
     }
 }

@@ -1,4 +1,4 @@
-//! The front's part in talking to other nodes: it opens connections in both directions, and hands them to lanes.
+//! The acceptor's part in talking to other nodes: it opens connections in both directions, and hands them to lanes.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -6,40 +6,22 @@ use std::time::Duration;
 
 use loom_engine::Verdict;
 use loom_lane::LinkNews;
-use loom_units::{GenerationId, NodeId};
+use loom_units::NodeId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{BadHandshake, Hello, Purpose};
 use super::retransmission;
-use crate::clients::cost;
+use crate::inbox::{DialFailure, Established, Input};
+use crate::limits::cost;
 use crate::logging::Throttle;
-use crate::mailbox::Mail;
 use crate::node::Node;
 use crate::stream::{self, Stream};
-use crate::wire::Wire;
 
 /// Long enough for the kernel to send its first packet twice.
 const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(4);
-
-/// A connection to another node, ready for packets.
-pub(crate) struct Established {
-    pub(crate) peer: NodeId,
-    pub(crate) generation: GenerationId,
-    /// Whether this node dialled it.
-    pub(crate) dialled: bool,
-    pub(crate) wire: Wire,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum DialFailure {
-    /// The machine answered that nothing listens there.
-    Refused,
-    /// Anything else, which proves nothing about the node.
-    Unknown,
-}
 
 /// Serves the peer port.
 pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
@@ -47,19 +29,19 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
     let handshakes = Arc::new(Semaphore::new(node.config.limits.peer_handshakes));
     loop {
         let (socket, from) = stream::next_connection(&listener).await;
-        let by_address = node.config.keys.as_ref().map(|_| node.census.seat_peer_address(from));
+        let by_address = node.config.keys.as_ref().map(|_| node.connection_limits.permit_for_peer_address(from));
         if matches!(by_address, Some(None)) {
             continue;
         }
         let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
         let (node, by_address) = (node.clone(), by_address.flatten());
         tokio::spawn(async move {
-            if let Some(seat) = &by_address {
-                seat.account().pay(cost::HANDSHAKE).await;
+            if let Some(permit) = &by_address {
+                permit.account().pay(cost::HANDSHAKE).await;
             }
             match (timeout(HANDSHAKE_LIMIT, answer(&node, socket)).await, by_address) {
                 // Only strangers are limited.
-                (Ok(Ok(())), Some(seat)) => seat.account().refund(cost::HANDSHAKE),
+                (Ok(Ok(())), Some(permit)) => permit.account().refund(cost::HANDSHAKE),
                 (Ok(Err(error)), _) if is_worth_telling(&error) => {
                     if let Some(skipped) = REFUSALS.pass() {
                         tracing::warn!(%from, skipped, "refused a connection to the peer port: {error}");
@@ -88,27 +70,28 @@ async fn answer(node: &Node, socket: TcpStream) -> Result<(), BadHandshake> {
         return Ok(());
     }
     if let Purpose::Verdict(fingerprint, verdict) = hello.purpose {
-        node.tell_lanes(|| Mail::Verdict(fingerprint, verdict));
+        node.tell_lanes(|| Input::Verdict(fingerprint, verdict));
     }
     own_hello(node, hello.purpose).write(&mut stream).await?;
     if hello.purpose == Purpose::Link(node.id) && peer != node.id {
         node.learn_address(peer, &hello.peer_address);
-        let link = Established { peer, generation: hello.generation, dialled: false, wire: stream::into_wire(stream)? };
-        node.mailbox_for(peer).post(Mail::Linked(Box::new(link)));
+        let link =
+            Established { peer, generation: hello.generation, dialled: false, socket: stream::into_socket(stream)? };
+        node.inbox_for(peer).push(Input::Linked(Box::new(link)));
     }
     Ok(())
 }
 
 /// Dials a node after `wait`, and tells the lane that looks after it what happened.
 pub(crate) fn dial(node: &Arc<Node>, peer: NodeId, wait: Duration) {
-    let (front, node) = (&node.front, node.clone());
-    front.spawn(async move {
+    let (acceptor, node) = (&node.acceptor, node.clone());
+    acceptor.spawn(async move {
         if !wait.is_zero() {
             sleep(wait).await;
         }
-        node.mailbox_for(peer).post(match link(&node, peer).await {
-            Ok(link) => Mail::Linked(Box::new(link)),
-            Err(failure) => Mail::DialFailed(peer, failure),
+        node.inbox_for(peer).push(match link(&node, peer).await {
+            Ok(link) => Input::Linked(Box::new(link)),
+            Err(failure) => Input::DialFailed(peer, failure),
         });
     });
 }
@@ -120,14 +103,14 @@ async fn link(node: &Node, peer: NodeId) -> Result<Established, DialFailure> {
     if NodeId::of(&hello.name) != peer {
         return Err(DialFailure::Unknown);
     }
-    let wire = stream::into_wire(stream).map_err(|_| DialFailure::Unknown)?;
-    Ok(Established { peer, generation: hello.generation, dialled: true, wire })
+    let socket = stream::into_socket(stream).map_err(|_| DialFailure::Unknown)?;
+    Ok(Established { peer, generation: hello.generation, dialled: true, socket })
 }
 
 /// Finds out who is at a peer port, and tells every lane.
 pub(crate) fn greet(node: &Arc<Node>, address: &str) {
-    let (front, node, address) = (&node.front, node.clone(), address.to_owned());
-    front.spawn(async move {
+    let (acceptor, node, address) = (&node.acceptor, node.clone(), address.to_owned());
+    acceptor.spawn(async move {
         let hello = open(&node, &address, Purpose::Greeting).await.ok().map(|(_, hello)| hello);
         let peer = hello.and_then(|hello| {
             let peer = NodeId::of(&hello.name);
@@ -138,7 +121,7 @@ pub(crate) fn greet(node: &Arc<Node>, address: &str) {
             node.learn_address(peer, &hello.peer_address);
             (!node.faults.read().cuts(peer)).then_some(peer)
         });
-        node.tell_lanes(|| Mail::News(LinkNews::Greeted(address.clone(), peer)));
+        node.tell_lanes(|| Input::News(LinkNews::Greeted(address.clone(), peer)));
     });
 }
 

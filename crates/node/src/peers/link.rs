@@ -12,10 +12,10 @@ use loom_lane::PacketClass;
 use loom_units::{GenerationId, LaneKey, NodeId};
 
 use super::frame::{Frame, MAX_PACKET_BYTES};
-use super::{Established, Packet};
 use crate::clock;
-use crate::figures::Traffic;
-use crate::wire::{Carry, READ_BYTES, Scratch, Wire};
+use crate::inbox::{Established, Packet};
+use crate::metrics::Traffic;
+use crate::socket::{Carry, READ_BYTES, Scratch, Socket};
 
 const PULSE_AFTER_TICKS: u32 = 2;
 const DEAD_AFTER_TICKS: u32 = 12;
@@ -31,7 +31,7 @@ pub(super) struct Link {
     pub(super) peer: NodeId,
     pub(super) generation: GenerationId,
     pub(super) dialled: bool,
-    pub(super) wire: Wire,
+    pub(super) socket: Socket,
     carry: Carry,
     /// Ticks since it opened.
     pub(super) age: u32,
@@ -53,12 +53,12 @@ pub(super) enum Health {
 }
 
 impl Link {
-    pub(super) fn new(Established { peer, generation, dialled, wire }: Established) -> Self {
+    pub(super) fn new(Established { peer, generation, dialled, socket }: Established) -> Self {
         Self {
             peer,
             generation,
             dialled,
-            wire,
+            socket,
             carry: Carry::default(),
             age: 0,
             idle: 0,
@@ -76,10 +76,10 @@ impl Link {
         mut deliver: impl FnMut(LaneKey, PacketClass, Duration, &[u8]),
     ) -> io::Result<()> {
         for _ in 0..READS_PER_TURN {
-            if !self.wire.is_readable() {
+            if !self.socket.is_readable() {
                 break;
             }
-            let fresh = self.wire.read(scratch, READ_BYTES)?;
+            let fresh = self.socket.read(scratch, READ_BYTES)?;
             traffic.bytes_in += fresh.len() as u64;
             if !fresh.is_empty() {
                 self.unanswered = None;
@@ -114,17 +114,17 @@ impl Link {
         let now =
             queue.as_ref().filter(|queue| !queue.is_empty() && !queue.has_waited_for_link).map(|_| clock::moment());
         loop {
-            while self.wire.backlog() < FRAMED_BYTES
+            while self.socket.backlog() < FRAMED_BYTES
                 && let Some(packet) = queue.as_mut().and_then(|queue| queue.pop())
             {
                 let unsent = now.map_or(Duration::ZERO, |now| now - packet.since);
-                Frame::Packet(packet.lane, packet.class, unsent, &packet.bytes).encode(self.wire.buffer());
+                Frame::Packet(packet.lane, packet.class, unsent, &packet.bytes).encode(self.socket.buffer());
                 traffic.messages_out += 1;
                 (self.idle, self.owing) = (0, None);
                 self.unanswered.get_or_insert(0);
             }
-            traffic.bytes_out += self.wire.flush()? as u64;
-            if self.wire.is_blocked() || queue.as_ref().is_none_or(|queue| queue.is_empty()) {
+            traffic.bytes_out += self.socket.flush()? as u64;
+            if self.socket.is_blocked() || queue.as_ref().is_none_or(|queue| queue.is_empty()) {
                 if let Some(queue) = queue {
                     queue.has_waited_for_link = !queue.is_empty();
                 }
@@ -136,13 +136,13 @@ impl Link {
     /// Promises to send no more packets. The link is still read until the other side promises the same.
     pub(super) fn say_goodbye(&mut self) {
         if !std::mem::replace(&mut self.said_goodbye, true) {
-            Frame::Goodbye.encode(self.wire.buffer());
+            Frame::Goodbye.encode(self.socket.buffer());
             self.idle = 0;
         }
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.said_goodbye && self.heard_goodbye && self.wire.is_flushed()
+        self.said_goodbye && self.heard_goodbye && self.socket.is_flushed()
     }
 
     pub(super) fn tick(&mut self) -> Health {
@@ -150,11 +150,11 @@ impl Link {
         for ticks in counts.into_iter().flatten() {
             *ticks = ticks.saturating_add(1);
         }
-        if self.idle > PULSE_AFTER_TICKS || self.wire.buffer().capacity() > 4 * FRAMED_BYTES {
-            self.wire.shrink();
+        if self.idle > PULSE_AFTER_TICKS || self.socket.buffer().capacity() > 4 * FRAMED_BYTES {
+            self.socket.shrink();
         }
         if self.owing.take_if(|ticks| *ticks >= PULSE_AFTER_TICKS).is_some() {
-            Frame::Pulse.encode(self.wire.buffer());
+            Frame::Pulse.encode(self.socket.buffer());
         }
         if self.unanswered >= Some(DEAD_AFTER_TICKS) || (self.said_goodbye && self.idle >= DEAD_AFTER_TICKS) {
             Health::Dead
@@ -216,7 +216,7 @@ mod tests {
                 peer: NodeId(1),
                 generation: GenerationId(1),
                 dialled: true,
-                wire: Wire::new(socket, None),
+                socket: Socket::new(socket, None),
             })
         })
     }
@@ -247,7 +247,7 @@ mod tests {
         receiver.write(None, &mut traffic).unwrap();
         sender.read(&mut scratch, &mut traffic, |_, _, _, _| unreachable!()).unwrap();
         assert_eq!(ticks_until_unwell(&mut sender), (IDLE_AFTER_TICKS, Health::Idle));
-        assert!(sender.wire.is_flushed(), "a pulse is not answered");
+        assert!(sender.socket.is_flushed(), "a pulse is not answered");
     }
 
     #[test]

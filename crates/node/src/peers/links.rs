@@ -15,14 +15,14 @@ use mio::Registry;
 use mio::event::Event;
 use slab::Slab;
 
+use super::dialling;
 use super::link::{Health, Link, Queue};
-use super::{DialFailure, Established, Faults, Packet, dialling};
 use crate::clock;
-use crate::figures::Traffic;
-use crate::mailbox::Mail;
+use crate::faults::Faults;
+use crate::inbox::{DialFailure, Established, Input, Packet};
+use crate::metrics::Traffic;
 use crate::node::Node;
-use crate::wire::Scratch;
-use crate::worker::Source;
+use crate::socket::{Scratch, Source};
 
 const FIRST_REDIAL_WAIT: Duration = Duration::from_millis(5);
 const LONGEST_REDIAL_WAIT: Duration = Duration::from_millis(400);
@@ -104,7 +104,7 @@ impl Links {
         peer.is_dialling &= !dialled;
         let previous = peer.current;
         let key = self.links.vacant_key();
-        if link.wire.register(registry, Source::Link(key).into()).is_err() {
+        if link.socket.register(registry, Source::Link(key).into()).is_err() {
             return;
         }
         // When dials cross, both ends keep the link that the lower id dialled.
@@ -144,18 +144,18 @@ impl Links {
     fn announce(&self, about: NodeId, news: LinkNews) {
         if !self.faults.cuts(about) {
             tracing::debug!(?news);
-            self.node.tell_lanes(|| Mail::News(news.clone()));
+            self.node.tell_lanes(|| Input::News(news.clone()));
         }
     }
 
     pub(crate) fn note(&mut self, key: usize, event: &Event) {
         let Some(link) = self.links.get_mut(key) else { return };
-        let (was_readable, was_blocked) = (link.wire.is_readable(), link.wire.is_blocked());
-        link.wire.note(event);
-        if link.wire.is_readable() && !was_readable {
+        let (was_readable, was_blocked) = (link.socket.is_readable(), link.socket.is_blocked());
+        link.socket.note(event);
+        if link.socket.is_readable() && !was_readable {
             self.readable.push(key);
         }
-        if was_blocked && !link.wire.is_blocked() {
+        if was_blocked && !link.socket.is_blocked() {
             self.write(key);
         }
     }
@@ -181,7 +181,7 @@ impl Links {
                 self.remove(key, &error.to_string());
                 continue;
             }
-            if link.wire.is_readable() {
+            if link.socket.is_readable() {
                 self.readable.push(key);
             }
             if link.heard_goodbye {

@@ -1,6 +1,6 @@
 //! A lane's thread: wait, read all that is ready, run one turn, and write once to each connection.
 
-mod outlet;
+mod driver;
 mod pacing;
 mod unread;
 
@@ -12,24 +12,21 @@ use std::time::Duration;
 use loom_lane::{Activity, Lane};
 use loom_storage::LaneDisk;
 use loom_units::{Moment, Now};
-use mio::{Events, Poll, Token};
+use mio::{Events, Poll};
 use rustix::event::{PollFd, PollFlags};
 
-use self::outlet::Outlet;
+use self::driver::NodeDriver;
 use self::pacing::Pacing;
 use self::unread::Unread;
-use crate::clients::Desk;
+use crate::clients::SessionCx;
 use crate::clock;
-use crate::figures::LaneFigures;
-use crate::mailbox::Mail;
+use crate::inbox::{Input, Packet};
+use crate::kernel::ThreadProbe;
+use crate::metrics::LaneMetrics;
 use crate::node::{Milestone, Node};
-use crate::peers::Packet;
-use crate::watchdog::ThreadProbe;
-use crate::wire::Scratch;
+use crate::socket::{Scratch, Source};
 
-/// How often a lane looks after its connections and publishes its figures.
-pub(crate) const TICKS_PER_SECOND: usize = 4;
-const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND as u64);
+const TICK: Duration = Duration::from_millis(1000 / clock::TICKS_PER_SECOND as u64);
 /// A plain wait is rounded up to whole milliseconds. Shorter ones than this pay a second system call to be exact.
 const EXACT_WAIT: Duration = Duration::from_millis(8);
 const EVENTS_PER_TURN: usize = 1024;
@@ -40,42 +37,15 @@ const DRAIN_LIMIT: Duration = Duration::from_millis(150);
 /// How often a stopping lane looks at how far the others are.
 const STOPPING_PACE: Duration = Duration::from_millis(2);
 
-/// What woke the thread.
-pub(crate) enum Source {
-    Mailbox,
-    Link(usize),
-    Client(usize),
-}
-
-impl From<Source> for Token {
-    fn from(source: Source) -> Self {
-        Self(match source {
-            Source::Mailbox => 0,
-            Source::Link(key) => key << 2 | 1,
-            Source::Client(place) => place << 2 | 2,
-        })
-    }
-}
-
-impl From<Token> for Source {
-    fn from(Token(token): Token) -> Self {
-        match token & 3 {
-            1 => Self::Link(token >> 2),
-            2 => Self::Client(token >> 2),
-            _ => Self::Mailbox,
-        }
-    }
-}
-
 pub(crate) struct Worker {
     node: Arc<Node>,
     index: usize,
     lane: Lane,
     disk: Rc<LaneDisk>,
-    outlet: Outlet,
+    driver: NodeDriver,
     poll: Poll,
     events: Events,
-    letters: Vec<Mail>,
+    inputs: Vec<Input>,
     scratch: Scratch,
     pacing: Pacing,
     unread: Unread,
@@ -105,14 +75,14 @@ impl Worker {
         Ok(Self {
             lane: lane.map_err(io::Error::other)?,
             disk,
-            outlet: Outlet::new(node.clone(), index),
+            driver: NodeDriver::new(node.clone(), index),
             pacing: Pacing::new(node.config.longest_gathering, now.moment),
             unread: Unread::new(now.moment),
             node,
             index,
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
-            letters: Vec::new(),
+            inputs: Vec::new(),
             scratch: Scratch::new(),
             next_tick: now.moment,
             turns: 0,
@@ -145,13 +115,13 @@ impl Worker {
     }
 
     fn wait(&mut self, deadline: Moment) -> io::Result<()> {
-        let has_backlog = self.outlet.clients.has_backlog() || self.outlet.links.has_backlog();
-        self.unread.note_backlog(self.outlet.links.has_backlog(), self.outlet.clients.has_unread());
+        let has_backlog = self.driver.clients.has_backlog() || self.driver.links.has_backlog();
+        self.unread.note_backlog(self.driver.links.has_backlog(), self.driver.clients.has_unread());
         if !has_backlog {
             self.pacing.gather(deadline, self.lane.ledger());
         }
         let mut timeout = if has_backlog { Duration::ZERO } else { deadline - clock::moment() };
-        if !timeout.is_zero() && !self.node.lanes[self.index].mailbox.fall_asleep() {
+        if !timeout.is_zero() && !self.node.lanes[self.index].inbox.fall_asleep() {
             timeout = Duration::ZERO;
         }
         if timeout.is_zero() {
@@ -172,9 +142,9 @@ impl Worker {
         }
         for event in &self.events {
             match event.token().into() {
-                Source::Mailbox => {}
-                Source::Link(key) => self.outlet.links.note(key, event),
-                Source::Client(place) => self.outlet.clients.note(place, event),
+                Source::Inbox => {}
+                Source::Link(key) => self.driver.links.note(key, event),
+                Source::Client(slot) => self.driver.clients.note(slot, event),
             }
         }
         Ok(())
@@ -183,14 +153,14 @@ impl Worker {
     /// Each packet gets a fresh reading of the clock. The one before it may have waited seconds for the disk, and an
     /// event whose time lay before its call was sent would set its timers too early.
     fn read(&mut self, now: Now) {
-        let mut letters = std::mem::take(&mut self.letters);
-        self.node.lanes[self.index].mailbox.collect(&mut letters);
-        for mail in letters.drain(..) {
-            self.open(now, mail);
+        let mut inputs = std::mem::take(&mut self.inputs);
+        self.node.lanes[self.index].inbox.collect(&mut inputs);
+        for input in inputs.drain(..) {
+            self.handle_input(now, input);
         }
-        self.letters = letters;
+        self.inputs = inputs;
 
-        let Outlet { links, post, .. } = &mut self.outlet;
+        let NodeDriver { links, outgoing, .. } = &mut self.driver;
         let since = self.unread.links();
         links.read(&mut self.scratch, |peer, lane, class, unsent, bytes| match lane.index(self.node.lanes.len()) {
             index if index == self.index => {
@@ -198,40 +168,42 @@ impl Worker {
                 self.lane.handle_packet(now, peer, bytes, Unread::of_link(now.moment, since, unsent));
             }
             index => {
-                post[index].push(Mail::Inbound(Packet { peer, lane, class, bytes: bytes.to_vec(), since, unsent }))
+                outgoing[index].push(Input::Inbound(Packet { peer, lane, class, bytes: bytes.to_vec(), since, unsent }))
             }
         });
         // Other lanes' packets need not wait for this one's turn.
-        self.outlet.send_post();
-        self.outlet.links.flush(now.moment);
+        self.driver.send_outgoing();
+        self.driver.links.flush(now.moment);
         self.lane.ledger().switch_to(Activity::Clients);
         self.lane.handle_unread_since(self.unread.clients());
-        self.outlet.clients.read(&mut desk(&self.node, &mut self.lane, now), &mut self.scratch);
+        self.driver.clients.read(&mut session_cx(&self.node, &mut self.lane, now), &mut self.scratch);
     }
 
-    fn open(&mut self, now: Now, mail: Mail) {
-        let Self { node, lane, outlet, poll, unread, .. } = self;
-        match mail {
-            Mail::Inbound(packet) => {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        let Self { node, lane, driver, poll, unread, .. } = self;
+        match input {
+            Input::Inbound(packet) => {
                 let now = clock::now();
-                lane.handle_packet(now, packet.peer, &packet.bytes, unread.of_mail(now.moment, &packet));
+                lane.handle_packet(now, packet.peer, &packet.bytes, unread.of_inbox(now.moment, &packet));
             }
-            Mail::Outbound(packet) => outlet.links.send(packet),
-            Mail::Linked(link) => outlet.links.adopt(*link, poll.registry()),
-            Mail::DialFailed(peer, failure) => outlet.links.dial_failed(peer, failure),
-            Mail::News(news) => lane.handle_link(now, news),
-            Mail::FaultsChanged => outlet.links.faults = node.faults.read().clone(),
-            Mail::Flush(flush) => lane.handle_flush(flush),
-            Mail::Disk(completion) => lane.handle_disk(now, completion),
-            Mail::WebSocket(arrival) => outlet.clients.adopt(*arrival, &desk(node, lane, now), poll.registry()),
-            Mail::HttpCall(call, answer) => {
+            Input::Outbound(packet) => driver.links.send(packet),
+            Input::Linked(link) => driver.links.adopt(*link, poll.registry()),
+            Input::DialFailed(peer, failure) => driver.links.dial_failed(peer, failure),
+            Input::News(news) => lane.handle_link(now, news),
+            Input::FaultsChanged => driver.links.faults = node.faults.read().clone(),
+            Input::Flush(flush) => lane.handle_flush(flush),
+            Input::Disk(completion) => lane.handle_disk(now, completion),
+            Input::WebSocket(websocket) => {
+                driver.clients.adopt(*websocket, &session_cx(node, lane, now), poll.registry())
+            }
+            Input::HttpCall(call, answer) => {
                 let (caller, call) = *call;
-                lane.handle_unread_since(unread.mailbox());
-                outlet.clients.call_over_http(&mut desk(node, lane, now), &caller, call, answer);
+                lane.handle_unread_since(unread.inbox());
+                driver.clients.call_over_http(&mut session_cx(node, lane, now), &caller, call, answer);
             }
-            Mail::Operator(request, answer) => lane.handle_operator(now, outlet.expect_answer(answer), *request),
-            Mail::Verdict(fingerprint, verdict) => lane.handle_verdict(now, fingerprint, verdict),
-            Mail::Shutdown => {
+            Input::Operator(request, answer) => lane.handle_operator(now, driver.expect_answer(answer), *request),
+            Input::Verdict(fingerprint, verdict) => lane.handle_verdict(now, fingerprint, verdict),
+            Input::Shutdown => {
                 lane.handle_shutdown(now);
                 self.phase = Phase::HandingOver(now.moment + HANDOVER_LIMIT);
             }
@@ -240,15 +212,15 @@ impl Worker {
 
     fn turn(&mut self, now: Now) -> Moment {
         self.turns += 1;
-        self.outlet.now = now.moment;
-        self.outlet.turn_ended = None;
-        let deadline = self.lane.turn(now, &mut self.outlet);
+        self.driver.now = now.moment;
+        self.driver.turn_ended = None;
+        let deadline = self.lane.turn(now, &mut self.driver);
         self.lane.ledger().switch_to(Activity::Peers);
         self.disk.dispatch();
-        let next_delayed = self.outlet.links.flush(now.moment);
-        self.outlet.send_post();
+        let next_delayed = self.driver.links.flush(now.moment);
+        self.driver.send_outgoing();
         self.lane.ledger().switch_to(Activity::Clients);
-        let relieved = self.outlet.clients.flush(&mut self.lane);
+        let relieved = self.driver.clients.flush(&mut self.lane);
         if relieved { now.moment } else { deadline.min(next_delayed) }
     }
 
@@ -256,18 +228,18 @@ impl Worker {
         self.lane.ledger().switch_to(Activity::Control);
         self.next_tick = now.moment + TICK;
         self.lane.handle_machine_times(self.node.machine.lock().totals());
-        self.outlet.tick(&mut desk(&self.node, &mut self.lane, now));
+        self.driver.tick(&mut session_cx(&self.node, &mut self.lane, now));
         let cpu = clock::thread_cpu();
         let beside = self.node.history.lock().cpu_beside_lanes / self.node.lanes.len() as f64;
         self.lane.handle_cpu_use(self.pacing.measure(now.moment, cpu, beside, self.lane.commit_time()) as f32);
         if self.index == 0 {
             self.node.set_cluster_time(self.lane.cluster_time(now), now.unix_ms);
         }
-        *self.node.lanes[self.index].figures.lock() = LaneFigures {
+        *self.node.lanes[self.index].metrics.lock() = LaneMetrics {
             at: now.moment,
             gauges: self.lane.gauges(),
-            clients: self.outlet.clients.figures.clone(),
-            peers: self.outlet.links.traffic.clone(),
+            clients: self.driver.clients.metrics.clone(),
+            peers: self.driver.links.traffic.clone(),
             turns: self.turns,
             usage: self.lane.ledger().totals(),
             slowest_seconds: self.lane.slowest_seconds(),
@@ -284,13 +256,13 @@ impl Worker {
                     progress.reach(Milestone::HandedOver);
                 }
                 if now.moment >= limit || self.node.all_reached(Milestone::HandedOver) {
-                    self.outlet.clients.drain();
+                    self.driver.clients.drain();
                     self.phase = Phase::Draining(now.moment + DRAIN_LIMIT);
                 }
                 false
             }
             Phase::Draining(limit) => {
-                if self.outlet.clients.is_drained() {
+                if self.driver.clients.is_drained() {
                     progress.reach(Milestone::Drained);
                 }
                 now.moment >= limit || self.node.all_reached(Milestone::Drained)
@@ -300,6 +272,6 @@ impl Worker {
     }
 }
 
-fn desk<'a>(node: &'a Node, lane: &'a mut Lane, now: Now) -> Desk<'a> {
-    Desk { node, cluster_time: lane.cluster_time(now), lane, now }
+fn session_cx<'a>(node: &'a Node, lane: &'a mut Lane, now: Now) -> SessionCx<'a> {
+    SessionCx { node, cluster_time: lane.cluster_time(now), lane, now }
 }

@@ -8,12 +8,12 @@ use std::time::Duration;
 use loom_lane::{Ledger, PacketDelay};
 use loom_units::Moment;
 
-use crate::peers::Packet;
+use crate::inbox::Packet;
 
 /// For each source of input, the earliest that what is read in this turn can have come.
 pub(super) struct Unread {
     last_look: Moment,
-    mailbox: Moment,
+    inbox: Moment,
     links: Moment,
     clients: Moment,
     /// Whether the last turn's budgets left something unread there.
@@ -25,7 +25,7 @@ impl Unread {
     pub(super) fn new(now: Moment) -> Self {
         Self {
             last_look: now,
-            mailbox: now,
+            inbox: now,
             links: now,
             clients: now,
             links_are_behind: false,
@@ -40,18 +40,18 @@ impl Unread {
 
     /// The lane has just asked which of its sockets are ready.
     pub(super) fn note_look(&mut self, ledger: &Ledger) {
-        self.mailbox = self.last_look.max(ledger.idle_until());
+        self.inbox = self.last_look.max(ledger.idle_until());
         self.last_look = ledger.now();
         if !self.links_are_behind {
-            self.links = self.mailbox;
+            self.links = self.inbox;
         }
         if !self.clients_are_behind {
-            self.clients = self.mailbox;
+            self.clients = self.inbox;
         }
     }
 
-    pub(super) fn mailbox(&self) -> Moment {
-        self.mailbox
+    pub(super) fn inbox(&self) -> Moment {
+        self.inbox
     }
 
     pub(super) fn links(&self) -> Moment {
@@ -68,8 +68,8 @@ impl Unread {
     }
 
     /// The waits of a packet that another lane has passed on.
-    pub(super) fn of_mail(&self, now: Moment, packet: &Packet) -> PacketDelay {
-        let here_since = self.mailbox.max(packet.since);
+    pub(super) fn of_inbox(&self, now: Moment, packet: &Packet) -> PacketDelay {
+        let here_since = self.inbox.max(packet.since);
         PacketDelay { unsent: packet.unsent, relayed: here_since - packet.since, unread: now - here_since }
     }
 }

@@ -41,7 +41,7 @@ async fn a_silent_node_is_left_as_soon_as_another_answers() {
     silent(&mut nodes, 1000, 0, 1);
     assert!(nodes.nodes[0].is_open() && dials(&nodes) == 1);
     open(&mut nodes, 1010, 1);
-    assert!(!nodes.nodes[0].is_open() && nodes.home() == Some(1));
+    assert!(!nodes.nodes[0].is_open() && nodes.primary() == Some(1));
 }
 
 #[tokio::test]
@@ -50,7 +50,7 @@ async fn a_node_that_speaks_again_first_is_kept_and_given_more_time_for_a_while(
     silent(&mut nodes, 1000, 0, 1);
     nodes.handle_late_answer(ms(1100), 0);
     open(&mut nodes, 1200, 1);
-    assert!(!nodes.nodes[1].is_open() && nodes.home() == Some(0));
+    assert!(!nodes.nodes[1].is_open() && nodes.primary() == Some(0));
     silent(&mut nodes, 5000, 0, PATIENCE_UNDER_STRAIN - 1);
     assert_eq!(dials(&nodes), 0);
     nodes.handle_late_answer(ms(5100), 0);
@@ -85,7 +85,7 @@ async fn two_nodes_that_fail_together_are_both_left_in_the_usual_time() {
     silent(&mut nodes, 1000, 0, 1);
     silent(&mut nodes, 1100, 1, 1);
     open(&mut nodes, 1110, 2);
-    assert!(!nodes.nodes[0].is_open() && !nodes.nodes[1].is_open() && nodes.home() == Some(2));
+    assert!(!nodes.nodes[0].is_open() && !nodes.nodes[1].is_open() && nodes.primary() == Some(2));
 }
 
 #[tokio::test]

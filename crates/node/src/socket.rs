@@ -15,8 +15,35 @@ const SEAL_BYTES: usize = 256 << 10;
 /// The most that one write without TLS takes.
 const WRITE_BYTES: usize = 1 << 20;
 
-pub(crate) struct Wire {
-    socket: TcpStream,
+/// What woke a lane's thread.
+pub(crate) enum Source {
+    Inbox,
+    Link(usize),
+    Client(usize),
+}
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Self {
+        Self(match source {
+            Source::Inbox => 0,
+            Source::Link(key) => key << 2 | 1,
+            Source::Client(slot) => slot << 2 | 2,
+        })
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(token): Token) -> Self {
+        match token & 3 {
+            1 => Self::Link(token >> 2),
+            2 => Self::Client(token >> 2),
+            _ => Self::Inbox,
+        }
+    }
+}
+
+pub(crate) struct Socket {
+    tcp: TcpStream,
     tls: Option<Box<rustls::Connection>>,
     readable: bool,
     writable: bool,
@@ -40,27 +67,18 @@ impl Scratch {
     }
 }
 
-impl Wire {
-    pub(crate) fn new(socket: std::net::TcpStream, tls: Option<rustls::Connection>) -> Self {
+impl Socket {
+    pub(crate) fn new(tcp: std::net::TcpStream, tls: Option<rustls::Connection>) -> Self {
         let mut tls = tls.map(Box::new);
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(None);
         }
-        let socket = TcpStream::from_std(socket);
-        Self {
-            socket,
-            tls,
-            readable: true,
-            writable: true,
-            hung_up: false,
-            unsent: Vec::new(),
-            sent: 0,
-            tls_overhead: 0,
-        }
+        let tcp = TcpStream::from_std(tcp);
+        Self { tcp, tls, readable: true, writable: true, hung_up: false, unsent: Vec::new(), sent: 0, tls_overhead: 0 }
     }
 
     pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+        registry.register(&mut self.tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub(crate) fn note(&mut self, event: &Event) {
@@ -88,12 +106,12 @@ impl Wire {
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();
         }
-        let _already_broken = self.flush().and_then(|_| self.socket.shutdown(std::net::Shutdown::Write));
+        let _already_broken = self.flush().and_then(|_| self.tcp.shutdown(std::net::Shutdown::Write));
     }
 
     /// Reads about `limit` bytes at most, and perhaps none. The end of the stream is an error.
     pub(crate) fn read<'a>(&mut self, scratch: &'a mut Scratch, limit: usize) -> io::Result<&'a mut [u8]> {
-        let length = match self.socket.read(&mut scratch.raw[..limit]) {
+        let length = match self.tcp.read(&mut scratch.raw[..limit]) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(length) => length,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -165,12 +183,12 @@ impl Wire {
     fn write_once(&mut self) -> io::Result<usize> {
         let rest = &self.unsent[self.sent..];
         let Some(tls) = &mut self.tls else {
-            return self.socket.write(&rest[..rest.len().min(WRITE_BYTES)]).inspect(|length| self.sent += length);
+            return self.tcp.write(&rest[..rest.len().min(WRITE_BYTES)]).inspect(|length| self.sent += length);
         };
         if !tls.wants_write() {
             self.sent += tls.writer().write(&rest[..rest.len().min(SEAL_BYTES)])?;
         }
-        tls.write_tls(&mut self.socket)
+        tls.write_tls(&mut self.tcp)
     }
 
     /// Gives back the room in the send buffer, if most of it is unused.

@@ -8,13 +8,13 @@ use loom_protocol::NodeMessage;
 use loom_units::{LaneKey, Moment, NodeId};
 use tokio::sync::oneshot;
 
-use crate::clients::{Clients, Desk};
+use crate::clients::{Clients, SessionCx};
 use crate::clock;
-use crate::mailbox::Mail;
+use crate::inbox::{Input, Packet};
 use crate::node::{Node, Notice};
-use crate::peers::{self, Links, Packet};
+use crate::peers::{self, Links};
 
-pub(super) struct Outlet {
+pub(super) struct NodeDriver {
     node: Arc<Node>,
     index: usize,
     pub(super) now: Moment,
@@ -22,13 +22,13 @@ pub(super) struct Outlet {
     pub(super) turn_ended: Option<Moment>,
     pub(super) clients: Clients,
     pub(super) links: Links,
-    /// Mail for each lane, gathered so that it takes one lock and one wakeup.
-    pub(super) post: Vec<Vec<Mail>>,
+    /// The inputs for each lane, gathered so that it takes one lock and one wakeup.
+    pub(super) outgoing: Vec<Vec<Input>>,
     operators: HashMap<RequestId, oneshot::Sender<ResponseWriter>>,
     requests: u64,
 }
 
-impl Outlet {
+impl NodeDriver {
     pub(super) fn new(node: Arc<Node>, index: usize) -> Self {
         Self {
             index,
@@ -36,7 +36,7 @@ impl Outlet {
             turn_ended: None,
             clients: Clients::default(),
             links: Links::new(node.clone()),
-            post: node.lanes.iter().map(|_| Vec::new()).collect(),
+            outgoing: node.lanes.iter().map(|_| Vec::new()).collect(),
             operators: HashMap::default(),
             requests: 0,
             node,
@@ -49,28 +49,28 @@ impl Outlet {
         RequestId(self.requests)
     }
 
-    pub(super) fn send_post(&mut self) {
-        for (letters, lane) in self.post.iter_mut().zip(&self.node.lanes).filter(|(letters, _)| !letters.is_empty()) {
-            self.links.traffic.dropped += lane.mailbox.post_all(letters.drain(..));
+    pub(super) fn send_outgoing(&mut self) {
+        for (inputs, lane) in self.outgoing.iter_mut().zip(&self.node.lanes).filter(|(inputs, _)| !inputs.is_empty()) {
+            self.links.traffic.dropped += lane.inbox.push_all(inputs.drain(..));
         }
     }
 
-    pub(super) fn tick(&mut self, desk: &mut Desk) {
+    pub(super) fn tick(&mut self, cx: &mut SessionCx) {
         self.links.tick();
-        self.clients.tick(desk);
+        self.clients.tick(cx);
         self.operators.retain(|_, answer| !answer.is_closed());
     }
 }
 
-impl Driver for Outlet {
+impl Driver for NodeDriver {
     fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, bytes: Vec<u8>) {
         let packet = Packet::new(to, lane, class, bytes, *self.turn_ended.get_or_insert_with(clock::moment));
         if to == self.node.id {
-            return self.post[lane.index(self.node.lanes.len())].push(Mail::Inbound(packet));
+            return self.outgoing[lane.index(self.node.lanes.len())].push(Input::Inbound(packet));
         }
         match self.node.lane_for(to) {
             index if index == self.index => self.links.send(packet),
-            index => self.post[index].push(Mail::Outbound(packet)),
+            index => self.outgoing[index].push(Input::Outbound(packet)),
         }
     }
 

@@ -79,7 +79,7 @@ impl Account {
         let _never_fails = self.paid_at.fetch_update(Relaxed, Relaxed, earlier);
     }
 
-    /// Charges work on the front, and waits until the account has paid for it. Those who wait go on in order.
+    /// Charges work on the acceptor, and waits until the account has paid for it. Those who wait go on in order.
     pub(crate) async fn pay(&self, cost: u64) {
         if self.quota.rate.is_some() {
             let now = crate::clock::moment();

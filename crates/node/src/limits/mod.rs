@@ -1,5 +1,7 @@
 //! Finds each caller's [`Account`] and counts its connections, so that none can crowd out the others.
 
+mod account;
+
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
@@ -9,14 +11,27 @@ use loom_protocol::{CallError, Caller, ErrorCode, Role};
 use loom_units::Moment;
 use parking_lot::Mutex;
 
-use super::account::{Account, BURST, Quota};
+use self::account::{Account, BURST};
+pub(crate) use self::account::{Quota, cost};
 use crate::clock;
-use crate::config::Limits;
 
 /// A connection's memory is counted in whole steps of this size, so that most messages change no shared count.
 const MEMORY_STEP_BYTES: usize = 4 << 10;
 
-pub(crate) struct Census {
+/// What callers may use. See [`NodeArgs`](crate::NodeArgs) for those that can be set.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    pub(crate) client_connections: usize,
+    pub(crate) peer_handshakes: usize,
+    pub(crate) address: Quota,
+    pub(crate) player: Quota,
+    /// For operators too.
+    pub(crate) server: Quota,
+    pub(crate) player_calls: usize,
+    pub(crate) player_subscriptions: usize,
+}
+
+pub(crate) struct ConnectionLimits {
     limits: Limits,
     accounts: Mutex<Accounts>,
 }
@@ -39,43 +54,43 @@ enum Holder {
 }
 
 /// One connection's part in an account, given back when it is dropped.
-pub(crate) struct Seat {
+pub(crate) struct Permit {
     account: Arc<Account>,
     memory_bytes: usize,
 }
 
-impl Census {
+impl ConnectionLimits {
     pub(crate) fn new(limits: Limits) -> Self {
         Self { limits, accounts: Mutex::default() }
     }
 
     /// For every connection, as long as it lasts.
-    pub(crate) fn seat_connection(&self) -> Option<Seat> {
-        self.seat(Holder::Everyone, Quota { connections: self.limits.client_connections, ..Quota::UNLIMITED })
+    pub(crate) fn permit_for_connection(&self) -> Option<Permit> {
+        self.permit(Holder::Everyone, Quota { connections: self.limits.client_connections, ..Quota::UNLIMITED })
     }
 
     /// For a connection that no token stands for.
-    pub(crate) fn seat_address(&self, address: IpAddr) -> Option<Seat> {
-        self.seat(Holder::Address(host(address)), self.limits.address)
+    pub(crate) fn permit_for_address(&self, address: IpAddr) -> Option<Permit> {
+        self.permit(Holder::Address(host(address)), self.limits.address)
     }
 
     /// For a connection to the peer port that has not shown a node's certificate yet.
-    pub(crate) fn seat_peer_address(&self, address: IpAddr) -> Option<Seat> {
+    pub(crate) fn permit_for_peer_address(&self, address: IpAddr) -> Option<Permit> {
         let quota = Quota { connections: self.limits.peer_handshakes / 2, ..self.limits.address };
-        self.seat(Holder::PeerAddress(host(address)), quota)
+        self.permit(Holder::PeerAddress(host(address)), quota)
     }
 
     /// For a WebSocket with a token, or an HTTP request in flight.
-    pub(crate) fn seat_caller(&self, caller: &Caller) -> Result<Seat, CallError> {
+    pub(crate) fn permit_for_caller(&self, caller: &Caller) -> Result<Permit, CallError> {
         let quota = if caller.role == Role::Player { self.limits.player } else { self.limits.server };
-        let Some(seat) = self.seat(Holder::Subject(caller.subject.clone(), caller.role), quota) else {
+        let Some(permit) = self.permit(Holder::Subject(caller.subject.clone(), caller.role), quota) else {
             let why = format!("a player may have {} connections to a node", quota.connections);
             return Err(CallError::new(ErrorCode::Overloaded, why));
         };
-        if seat.account.debt(clock::moment()).is_zero() { Ok(seat) } else { Err(seat.over_rate_error()) }
+        if permit.account.debt(clock::moment()).is_zero() { Ok(permit) } else { Err(permit.over_rate_error()) }
     }
 
-    fn seat(&self, holder: Holder, quota: Quota) -> Option<Seat> {
+    fn permit(&self, holder: Holder, quota: Quota) -> Option<Permit> {
         let now = clock::moment();
         let mut accounts = self.accounts.lock();
         accounts.forget_some(now);
@@ -88,7 +103,7 @@ impl Census {
             return None;
         }
         account.add_connection();
-        Some(Seat { account: account.clone(), memory_bytes: 0 })
+        Some(Permit { account: account.clone(), memory_bytes: 0 })
     }
 }
 
@@ -114,7 +129,7 @@ impl Accounts {
     }
 }
 
-impl Seat {
+impl Permit {
     #[inline]
     pub(crate) fn account(&self) -> &Account {
         &self.account
@@ -147,7 +162,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.account.change_memory(self.memory_bytes, 0);
         self.account.remove_connection();

@@ -1,4 +1,4 @@
-//! What a node counts. Each lane counts by itself and publishes a copy at every tick, so no event touches a lock.
+//! What a node counts. Each lane counts by itself and publishes its counts at every tick, so no event touches a lock.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,11 +15,11 @@ use crate::clock;
 const HISTORY_SECONDS: usize = 300;
 
 #[derive(Clone, Default)]
-pub(crate) struct LaneFigures {
+pub(crate) struct LaneMetrics {
     /// When they were published.
     pub(crate) at: Moment,
     pub(crate) gauges: Gauges,
-    pub(crate) clients: ClientFigures,
+    pub(crate) clients: ClientMetrics,
     pub(crate) peers: Traffic,
     pub(crate) turns: u64,
     pub(crate) usage: Usage,
@@ -29,7 +29,7 @@ pub(crate) struct LaneFigures {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct ClientFigures {
+pub(crate) struct ClientMetrics {
     pub(crate) websockets: u64,
     pub(crate) ok: u64,
     pub(crate) rejected: u64,
@@ -42,7 +42,7 @@ pub(crate) struct ClientFigures {
     pub(crate) latency: Latencies,
 }
 
-impl ClientFigures {
+impl ClientMetrics {
     pub(crate) fn count_reply(&mut self, reply: &Reply, latency: Option<Duration>) {
         *match &reply.outcome {
             Outcome::Ok(..) => &mut self.ok,
@@ -125,7 +125,7 @@ pub(crate) struct History {
     seconds: VecDeque<Second>,
     /// The cores lately used by threads that are not lanes.
     pub(crate) cpu_beside_lanes: f64,
-    previous: Option<(Moment, Duration, Vec<LaneFigures>)>,
+    previous: Option<(Moment, Duration, Vec<LaneMetrics>)>,
 }
 
 #[derive(Clone, Serialize)]
@@ -146,7 +146,7 @@ impl History {
         self.seconds.iter().filter(|second| second.at > unix_ms).cloned().collect()
     }
 
-    pub(crate) fn sample(&mut self, at: u64, lanes: Vec<LaneFigures>) {
+    pub(crate) fn sample(&mut self, at: u64, lanes: Vec<LaneMetrics>) {
         let (now, process_cpu) = (clock::moment(), clock::process_cpu());
         if let Some((then, earlier_cpu, earlier)) = &self.previous {
             let mut latency = Latencies::default();
