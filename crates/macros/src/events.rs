@@ -227,8 +227,10 @@ fn reference(context: &Ident, method: &Method) -> TokenStream {
     let returns_nothing = matches!(ty, Type::Tuple(tuple) if tuple.elems.is_empty());
     let (kind, remote_call) =
         if returns_nothing { (quote!(OneWay), quote!(call_one_way)) } else { (quote!(Returning), quote!(call)) };
-    let carried =
-        method.arguments().map(|Argument { ident, ty, .. }| quote_spanned!(ty.span()=> __link.carry(&#ident);));
+    let carried = method.arguments().map(|argument @ Argument { ident, ty, .. }| {
+        let owned = argument.owned_type();
+        quote_spanned!(ty.span()=> __link.carry::<#owned>(&#ident);)
+    });
     let attempt = quote_spanned!(ty.span()=> #returns::attempt);
     quote! {
         #signature {
@@ -249,5 +251,6 @@ fn reference(context: &Ident, method: &Method) -> TokenStream {
 fn call(method: &Method) -> TokenStream {
     let (name, encode, ty) = (method.name(), method.encode(), &method.returns);
     let signature = signature(method, &quote!(self), &quote!(__P::Answer<#ty>));
-    quote!(#signature { self.0.post::<#ty>(#name, #encode) })
+    let arguments = method.arguments_type();
+    quote!(#signature { self.0.post::<#arguments, #ty>(#name, #encode) })
 }

@@ -296,7 +296,7 @@ impl Argument {
         quote!(#default #ident: #ty)
     }
 
-    fn owned_type(&self) -> TokenStream {
+    pub(crate) fn owned_type(&self) -> TokenStream {
         match &self.ty {
             Type::Reference(reference) => match &*reference.elem {
                 Type::Slice(syn::TypeSlice { elem, .. }) => quote!(::std::vec::Vec<#elem>),

@@ -17,17 +17,16 @@ mod tests;
 mod write;
 
 use loom_engine::{Scope, limits};
-use loom_protocol::{ARGUMENT_DEPTH, CallError, Encoding, ErrorCode, Payload, VALUE_DEPTH};
+use loom_protocol::{ARGUMENT_DEPTH, CallError, Encoding, ErrorCode, Payload, Rejection, VALUE_DEPTH};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::depth::TooDeep;
+use self::depth::TooDeep;
 use self::guard::Guard;
 pub use self::guard::decode_boxed;
 use self::read::{Decoder, ReadError};
 use self::sink::{Buffer, Sink, Tally};
 use self::write::{Form, WriteError, write, write_map_header};
-use crate::unable::fail;
 
 /// An empty MessagePack map.
 pub(crate) const EMPTY_MAP: u8 = 0x80;
@@ -48,18 +47,37 @@ const RAW_JSON: &str = "$serde_json::private::RawValue";
 /// How much of a decoder's complaint is passed on. It may quote the input.
 const MAX_COMPLAINT_CHARS: usize = 300;
 
-/// At least as many bytes as `value` takes as an argument or a result of a call to another shard. If this succeeds,
-/// so does encoding it there, and decoding it. Nothing is allocated or written.
+/// Counts a value that passes between two contexts against the event's limits. One that could not cross to another
+/// shard, where it is read as a `T`, fails the event on one shard too.
+#[inline]
+pub(crate) fn carry<T: DeserializeOwned>(scope: &Scope, value: &impl Serialize) {
+    let tally = measure(value).unwrap_or_else(|too_deep| reject(scope, too_deep));
+    scope.carry(tally.length());
+    if tally.is_in_doubt() {
+        check_readable::<T>(scope, &encode(value), "passed");
+    }
+}
+
+/// Counts at least as many bytes as `value` takes as an argument or a result of a call to another shard. If this
+/// succeeds, so does encoding it there. Nothing is allocated or written.
 ///
 /// # Panics
 /// If the value's own `Serialize` fails, as encoding it would.
 #[inline]
-pub fn measure(value: &(impl Serialize + ?Sized)) -> Result<usize, TooDeep> {
+fn measure(value: &(impl Serialize + ?Sized)) -> Result<Tally, TooDeep> {
     let mut tally = Tally::default();
     match write(&mut tally, value, Form::Exact, VALUE_DEPTH) {
-        Ok(()) => Ok(tally.length()),
+        Ok(()) => Ok(tally),
         Err(WriteError::TooDeep(too_deep)) => Err(too_deep),
         Err(error) => panic!("{error}"),
+    }
+}
+
+/// Fails the event unless this build can read the arguments of its own follow-up or timer as a `T`. Their receiver
+/// would otherwise take them for another build's, and wait for that without end.
+pub(crate) fn check_arguments<T: DeserializeOwned>(scope: &Scope, method: &str, args: &Payload) {
+    if let Err(error) = decode_arguments::<T>(args) {
+        reject(scope, format_args!("the call of `{method}` could not be read back: {}", error.message));
     }
 }
 
@@ -71,16 +89,23 @@ pub(crate) fn with_stored<T: Serialize + DeserializeOwned>(scope: &Scope, value:
         unwritable(scope, &error, "STATE_DEPTH");
     }
     if buffer.is_in_doubt() {
-        check_readable::<T>(scope, buffer.bytes());
+        check_readable::<T>(scope, buffer.bytes(), "stored");
     }
     store(buffer.bytes());
 }
 
 #[cold]
-fn check_readable<T: DeserializeOwned>(scope: &Scope, bytes: &[u8]) {
+fn check_readable<T: DeserializeOwned>(scope: &Scope, bytes: &[u8], used: &str) {
     if let Err(error) = decode::<T>(bytes) {
-        fail(scope, format_args!("a value was not stored, because it could not be read back: {error}"));
+        reject(scope, format_args!("a value was not {used}, because it could not be read back: {error}"));
     }
+}
+
+/// Rejects an event for a value that it has made. Another build would do no better, so this uses up a timer or a
+/// follow-up, like any other failure of its handler. Which scope a call has depends on placement, so none is named.
+#[cold]
+fn reject(scope: &Scope, reason: impl std::fmt::Display) -> ! {
+    scope.abort(Rejection::new("handler_failed", reason.to_string()))
 }
 
 /// Shows `value`, encoded for clients, to `emit`. Most outputs are small, and never leave the stack.
@@ -109,8 +134,8 @@ fn write_public(scope: &Scope, sink: &mut impl Sink, value: &impl Serialize) {
 #[cold]
 fn unwritable(scope: &Scope, error: &WriteError, limit: &str) -> ! {
     match error {
-        WriteError::TooDeep(_) => fail(scope, format_args!("passed the limit {limit}")),
-        WriteError::Other(_) => fail(scope, error),
+        WriteError::TooDeep(_) => reject(scope, format_args!("{}: passed the limit {limit}", scope.path())),
+        WriteError::Other(_) => reject(scope, format_args!("{}: {error}", scope.path())),
     }
 }
 

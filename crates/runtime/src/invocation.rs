@@ -9,7 +9,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::{EMPTY_MAP, encode, encode_public, measure};
+use crate::encoding::{EMPTY_MAP, carry, encode, encode_public};
 
 /// Why a method may fail. Written by [`#[loom::refusal]`](macro@crate::refusal).
 #[diagnostic::on_unimplemented(
@@ -61,11 +61,11 @@ impl<T, E> Returns<Result<T, E>> {
     #[inline]
     pub fn attempt(scope: &Scope, method: impl FnOnce() -> Result<T, E>) -> Result<T, E>
     where
-        T: Serialize,
-        E: Serialize,
+        T: Serialize + DeserializeOwned,
+        E: Serialize + DeserializeOwned,
     {
         let result = scope.undo_on_error(method);
-        carry(scope, &result);
+        carry::<Result<T, E>>(scope, &result);
         result
     }
 
@@ -73,7 +73,7 @@ impl<T, E> Returns<Result<T, E>> {
     #[inline]
     pub fn answer(scope: &Scope, mode: Mode, method: impl FnOnce() -> Result<T, E>) -> Result<Vec<u8>, Rejection>
     where
-        T: Serialize + 'static,
+        T: Serialize + DeserializeOwned + 'static,
         E: Refuse,
     {
         match mode {
@@ -98,10 +98,10 @@ pub trait Plain<R> {
     #[inline]
     fn attempt(scope: &Scope, method: impl FnOnce() -> R) -> R
     where
-        R: Serialize,
+        R: Serialize + DeserializeOwned,
     {
         let result = method();
-        carry(scope, &result);
+        carry::<R>(scope, &result);
         result
     }
 
@@ -109,7 +109,7 @@ pub trait Plain<R> {
     #[inline]
     fn answer(scope: &Scope, mode: Mode, method: impl FnOnce() -> R) -> Result<Vec<u8>, Rejection>
     where
-        R: Serialize + 'static,
+        R: Serialize + DeserializeOwned + 'static,
     {
         match mode {
             Mode::Event => Ok(encode_result(scope, &method())),
@@ -137,14 +137,4 @@ fn encode_result<T: Serialize + 'static>(scope: &Scope, result: &T) -> Vec<u8> {
 fn result_schema<T: JsonSchema + 'static>(generator: &mut SchemaGenerator) -> Schema {
     let is_unit = TypeId::of::<T>() == TypeId::of::<()>();
     if is_unit { json_schema!({ "type": "object", "properties": {} }) } else { generator.subschema_for::<T>() }
-}
-
-/// Counts a value that passes between two contexts against the event's limits. One that could not cross to another
-/// shard so fails the event on one shard too.
-#[inline]
-pub(crate) fn carry(scope: &Scope, value: &impl Serialize) {
-    match measure(value) {
-        Ok(bytes) => scope.carry(bytes),
-        Err(too_deep) => scope.abort(Rejection::new("handler_failed", too_deep.to_string())),
-    }
 }

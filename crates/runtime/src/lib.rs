@@ -80,7 +80,7 @@ pub mod generated {
         EventSchemas, FieldVisitor, Within, arguments_of, check_fields, check_version, enter, split_last, unknown_event,
     };
     pub use crate::cx::cx;
-    pub use crate::encoding::{Arguments, TooDeep, decode_arguments, decode_boxed, encode, measure};
+    pub use crate::encoding::{Arguments, decode_arguments, decode_boxed, encode};
     pub use crate::invocation::{Invocation, Mode, Plain, Returns};
     pub use crate::link::{Link, call_here};
     pub use crate::post::Post;

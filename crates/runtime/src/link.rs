@@ -5,8 +5,8 @@ use loom_protocol::Path;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::decode;
-use crate::invocation::{Mode, carry};
+use crate::encoding::{carry, decode};
+use crate::invocation::Mode;
 use crate::unable::fail;
 
 /// Where an owned context is.
@@ -34,11 +34,11 @@ impl Link {
         }
     }
 
-    /// Counts an argument of a call to this context against the event's limits.
+    /// Counts an argument of a call to this context against the event's limits. The callee reads it as a `T`.
     #[inline]
-    pub fn carry(&self, argument: &impl Serialize) {
+    pub fn carry<T: DeserializeOwned>(&self, argument: &impl Serialize) {
         match self {
-            Self::Here(scope) | Self::Elsewhere(Remote { owner: scope, .. }) => carry(scope, argument),
+            Self::Here(scope) | Self::Elsewhere(Remote { owner: scope, .. }) => carry::<T>(scope, argument),
         }
     }
 }

@@ -11,14 +11,15 @@ use loom_protocol::{Encoding, Path, Payload};
 use serde::de::DeserializeOwned;
 
 use crate::Context;
+use crate::encoding::check_arguments;
 
 /// Takes a call, and delivers it.
 pub trait Post {
     /// What the sender gets for a method that returns an `R`.
     type Answer<R>;
 
-    /// Delivers one call.
-    fn post<R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> Self::Answer<R>;
+    /// Delivers one call, whose receiver reads the arguments as an `A`.
+    fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> Self::Answer<R>;
 }
 
 /// Sends a call once the running event has committed. See [`Cx::send`](crate::Cx::send).
@@ -30,8 +31,10 @@ pub struct FollowUp<'a> {
 impl Post for FollowUp<'_> {
     type Answer<R> = ();
 
-    fn post<R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
-        self.scope.send(self.to, method, args);
+    fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
+        let args = Payload { encoding: Encoding::Binary, bytes: args };
+        check_arguments::<A>(self.scope, method, &args);
+        self.scope.send(self.to, method, args.bytes);
     }
 }
 
@@ -97,8 +100,9 @@ pub struct Alarm<'a> {
 impl Post for Alarm<'_> {
     type Answer<R> = ();
 
-    fn post<R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
+    fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
+        check_arguments::<A>(self.scope, method, &args);
         let timer = loom_engine::Timer { due: 0, every: None, method: method.into(), args, by_later_clock: None };
         match self.when {
             When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),

@@ -98,7 +98,7 @@ impl<R: Root> Sandbox<R> {
     #[track_caller]
     pub fn inspect(&self, context: &str) -> Value {
         let direct = Direct { engine: &self.engine, to: parse(context) };
-        serde_json::from_str(&direct.post::<String>(INSPECT, Vec::new())).expect("an application inspects in JSON")
+        serde_json::from_str(&direct.post::<(), String>(INSPECT, Vec::new())).expect("an application inspects in JSON")
     }
 
     /// The follow-ups that were rejected and not handled, as `loom dead-letters --json` shows them.
@@ -139,7 +139,7 @@ pub struct Direct<'a> {
 impl Post for Direct<'_> {
     type Answer<T> = T;
 
-    fn post<T: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> T {
+    fn post<A: DeserializeOwned, T: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> T {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         let outcome = self.engine.borrow_mut().call(&tester(), &self.to, &[Mode::OWNER_PREFIX, method].concat(), args);
         settle(outcome).unwrap_or_else(|declined| panic!("`{method}` at {}: {declined}", self.to))

@@ -12,8 +12,8 @@ pub(super) trait Sink {
     /// Moves the bytes from `header` on in front of those from `body` on. Some lengths are known only at the end.
     fn move_header(&mut self, body: usize, header: usize);
 
-    /// Notes a part that serde can write but can't always read: an integer of 128 bits, which its own buffers lack, or
-    /// a struct with a flattened field, whose keys may collide.
+    /// Notes a part that serde can write but can't always read: an integer of 128 bits, which its own buffers lack, a
+    /// struct with a flattened field, whose keys may collide, or a key that may be the reserved one.
     #[inline]
     fn doubt(&mut self) {}
 }
@@ -34,25 +34,41 @@ impl Sink for Vec<u8> {
     }
 }
 
-/// Keeps nothing but a count.
+/// Keeps none of the bytes.
 #[derive(Default)]
-pub(super) struct Tally(usize);
+pub(super) struct Tally {
+    length: usize,
+    is_in_doubt: bool,
+}
+
+impl Tally {
+    /// See [`Buffer::is_in_doubt`].
+    #[inline]
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+}
 
 impl Sink for Tally {
     const ONLY_COUNTS: bool = true;
 
     #[inline]
     fn length(&self) -> usize {
-        self.0
+        self.length
     }
 
     #[inline]
     fn put(&mut self, bytes: &[u8]) {
-        self.0 += bytes.len();
+        self.length += bytes.len();
     }
 
     #[inline]
     fn move_header(&mut self, _: usize, _: usize) {}
+
+    #[inline]
+    fn doubt(&mut self) {
+        self.is_in_doubt = true;
+    }
 }
 
 /// The encoder writes a byte or two at a time. A `SmallVec` makes two calls to `memmove` of each such write.

@@ -155,7 +155,7 @@ proptest! {
     #[test]
     fn every_value_is_read_back_as_it_was_written(value in whole()) {
         let bytes = written(&value, Form::Exact);
-        prop_assert!(measure(&value).unwrap() >= bytes.len());
+        prop_assert!(measure(&value).unwrap().length() >= bytes.len());
         prop_assert_eq!(&decode::<Whole>(&bytes).unwrap(), &value);
 
         let args = binary(Arguments::new(1).with("it", &value).finish());
@@ -211,7 +211,7 @@ fn what_can_be_measured_crosses_shards_as_an_argument_and_as_a_result() {
         deepest = Json::Array(vec![deepest]);
     }
     assert!(measure(&deepest).is_ok());
-    assert_eq!(measure(&[&deepest]), Err(TooDeep));
+    assert_eq!(measure(&[&deepest]).err(), Some(TooDeep));
 
     let args = binary(Arguments::new(1).with("it", &deepest).finish());
     assert_eq!(decode_arguments::<BTreeMap<String, Json>>(&args).unwrap()["it"], deepest);

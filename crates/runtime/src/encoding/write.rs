@@ -260,6 +260,9 @@ impl<'a, S: Sink> ser::Serializer for Encoder<'a, S> {
         let body = self.sink.length();
         fmt::write(&mut Text(self.sink), format_args!("{text}")).map_err(refuse)?;
         let length = self.sink.length() - body;
+        if self.is_key && length == RAW_JSON.len() {
+            self.sink.doubt();
+        }
         put_length_before(self.sink, body, Shape::Text, length)
     }
 
