@@ -1,4 +1,4 @@
-//! The engine's face: messages and time go in, batches and messages come out.
+//! The engine's face: messages and time go in, batches and messages come out. It only passes them to its parts.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -6,20 +6,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::Path;
-use loom_units::{HashMap, Moment, Now, Random, ShardId, Term};
+use loom_units::{Moment, Now, Random, ShardId, Term};
 
-use crate::events::records::{Effort, Reclaimer};
-use crate::events::{Heat, Intake, Job, Jobs};
-use crate::mail::Mail;
-use crate::moves::Moves;
-use crate::run::{Lent, Runner};
-use crate::spanning::{Decisions, Holds, Intents, Pace};
-use crate::state::{Blocker, Piece, State};
-use crate::stint::Stint;
-use crate::upkeep::{Agenda, Couriers, DeadLetterCount, Outputs, Postponed, Sweep};
-use crate::{
-    Address, Application, AttemptId, Beacon, Committed, Damaged, Message, Mode, RecordLimits, Routes, Verdict,
-};
+use crate::background::{DeadLetterId, DeadLetterListing};
+use crate::commit_latency::CommitLatency;
+use crate::core::{Core, Counts, Uncertainty};
+use crate::executor::Executor;
+use crate::heat::Sample;
+use crate::intake::Intake;
+use crate::lent::Lent;
+use crate::message::{Address, BetweenShards, FromGateway, Incoming, MoveError, Offer, Outgoing};
+use crate::migration::Moved;
+use crate::outbox::Outbox;
+use crate::parts::Parts;
+use crate::probe::{HandlerProbe, Quarantine};
+use crate::routes::{Route, Routes};
+use crate::run::Application;
+use crate::state::{Blocker, Committed, Damaged, RecordLimits, State, Subtree};
+use crate::time_slice::Stopwatch;
+use crate::wait::Wait;
 
 /// How often timeouts are checked while anything is waiting.
 const TICK: Duration = Duration::from_millis(10);
@@ -34,36 +39,12 @@ const EVICTION_EFFORT: usize = 8192;
 /// batch that has been applied to the committed pages. It sends what is in [`outbox`](Self::outbox), including what
 /// the engine sends to its own shard.
 pub struct Engine {
-    pub(crate) settings: Settings,
-    pub(crate) now: Now,
-    pub(crate) uncertainty: Uncertainty,
-    pub(crate) random: Random,
-    /// A standalone world says which seed an event gets, so that it is the same on whichever shard the event runs.
-    pub(crate) fixed_seed: Option<u64>,
-    pub(crate) state: Lent<State>,
-    pub(crate) runner: Runner,
-    pub(crate) mail: Mail,
-    pub(crate) counts: Counts,
-    pub(crate) verdicts: HashMap<u64, (Verdict, Moment)>,
+    /// A standalone world reaches into these, to put all its shards' events in one order.
+    pub(crate) parts: Parts,
+    pub(crate) executor: Executor,
+    intake: Intake,
+    max_resident_bytes: usize,
     next_tick: Moment,
-    #[cfg(feature = "planted")]
-    pub(crate) opening_clock: u64,
-
-    pub(crate) intake: Intake,
-    pub(crate) jobs: Jobs,
-    pub(crate) heat: Heat,
-    pub(crate) intents: Intents,
-    pub(crate) decisions: Decisions,
-    pub(crate) holds: Holds,
-    pub(crate) pace: Pace,
-    pub(crate) moves: Moves,
-    pub(crate) outputs: Outputs,
-    pub(crate) agenda: Agenda,
-    pub(crate) couriers: Couriers,
-    pub(crate) postponed: Postponed,
-    pub(crate) dead_letter_count: DeadLetterCount,
-    pub(crate) sweep: Sweep,
-    pub(crate) reclaimer: Reclaimer,
 }
 
 /// What an engine is given for its term.
@@ -75,9 +56,9 @@ pub struct Settings {
     /// The code to run.
     pub application: Arc<dyn Application>,
     /// Shows which handler is running.
-    pub beacon: Arc<Beacon>,
+    pub probe: Arc<HandlerProbe>,
     /// Keeps turns short when handlers are slow.
-    pub stopwatch: crate::Stopwatch,
+    pub stopwatch: Stopwatch,
     /// The lane's routes. If they name this shard as the root and it has no map yet, it starts out owning `/`.
     pub routes: Rc<RefCell<Routes>>,
     /// How long an event's id is remembered.
@@ -90,296 +71,344 @@ pub struct Settings {
     pub seed: u64,
 }
 
-/// How far the true time may be from the time that an engine is given, when the cluster's clocks disagree.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Uncertainty {
-    /// It may be this much earlier.
-    pub earlier_ms: u64,
-    /// It may be this much later.
-    pub later_ms: u64,
-}
-
-/// What has happened since they were last taken.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Counts {
-    /// Events run to their end.
-    pub events: u64,
-    /// Of those, the ones that spanned shards.
-    pub cross_shard_events: u64,
-    /// Calls answered `overloaded`.
-    pub overloaded: u64,
-    /// Timers whose events were rejected.
-    pub timers_rejected: u64,
-}
-
 impl Engine {
     /// Restores the map, the clock, locks and unfinished commits. Contexts are loaded as events need them.
     ///
     /// Here and elsewhere, `now.unix_ms` is the time that the cluster's clocks agree on.
     pub fn open(now: Now, settings: Settings, committed: Box<dyn Committed>) -> Result<Self, Damaged> {
-        let mut state = State::load(settings.shard, committed, settings.beacon.clone(), settings.records)?;
+        let mut state = State::load(settings.shard, committed, settings.probe.clone(), settings.records)?;
         if settings.routes.borrow().root == Some(settings.shard) && state.map.routes().next().is_none() {
-            state.map.take(&Piece::whole(Path::root()), 0, &mut state.log);
+            state.map.take(&Subtree::whole(Path::root()), 0, &mut state.log);
             state.totals.contexts = 1;
         }
-        let mut random = Random(settings.seed);
-        Ok(Self {
-            intents: Intents::load(&mut state, now.moment)?,
-            decisions: Decisions::load(&state)?,
-            moves: Moves::load(&mut state, now.moment)?,
-            agenda: Agenda::load(&state)?,
-            dead_letter_count: DeadLetterCount::load(&state)?,
-            jobs: Jobs::new(&mut random),
-            heat: Heat::new(now.moment),
-            sweep: Sweep::load(&state, now.moment)?,
-            reclaimer: Reclaimer::new(),
-            outputs: Outputs::new(now.moment),
+        let mut core = Core {
+            shard: settings.shard,
+            term: settings.term,
+            retry_window: settings.retry_window,
+            stopwatch: settings.stopwatch,
+            routes: settings.routes,
+            now,
+            uncertainty: Uncertainty::default(),
+            random: Random(settings.seed),
+            fixed_seed: None,
             #[cfg(feature = "planted")]
             opening_clock: state.totals.clock,
             state: Lent::new(state),
-            runner: Runner::new(),
-            mail: Mail::default(),
+            outbox: Outbox::default(),
+            commit_latency: CommitLatency::default(),
             counts: Counts::default(),
-            verdicts: HashMap::default(),
+            last_activity: now.moment,
+            released: Vec::new(),
+        };
+        Ok(Self {
+            executor: Executor::new(&mut core, settings.application.clone(), settings.probe),
+            parts: Parts::load(core, settings.application)?,
             intake: Intake::default(),
-            holds: Holds::default(),
-            pace: Pace::default(),
-            couriers: Couriers::default(),
-            postponed: Postponed::default(),
+            max_resident_bytes: settings.resident_bytes,
             next_tick: now.moment,
-            settings,
-            now,
-            uncertainty: Uncertainty::default(),
-            random,
-            fixed_seed: None,
         })
     }
 
     /// Takes in one message. Calls are run in small groups, and the last of them in [`Self::work`].
-    pub fn handle(&mut self, now: Now, from: Address, message: Message) {
-        self.set_time(now);
-        if !matches!(message, Message::Request(_)) {
-            self.take_gathered_requests();
+    pub fn handle(&mut self, now: Now, message: Incoming) {
+        let (parts, executor) = (&mut self.parts, &mut self.executor);
+        parts.core.set_time(now);
+        if !message.is_request() {
+            self.intake.handle_gathered_requests(parts, executor);
         }
-        match (message, from) {
-            (Message::Request(request), _) => self.gather_request(from, request),
-            (Message::TurnedAway(home, calls), _) => self.take_turned_away(from, home, calls),
-            (Message::Watch(watch), _) => self.take_watch(from, *watch),
-            (message, Address::Shard(shard)) => self.handle_from_shard(shard, message),
-            (_, Address::Gateway(..)) => {}
+        match message {
+            Incoming::Gateway(from, FromGateway::Request(request)) => {
+                self.intake.gather_request(parts, executor, Address::Gateway(from), request);
+            }
+            Incoming::Gateway(from, FromGateway::Watch(watch)) => {
+                parts.background.outputs.handle_watch(&mut parts.core, from, *watch);
+            }
+            Incoming::Gateway(from, FromGateway::TurnedAway(home, calls)) => {
+                self.intake.handle_turned_away(&mut parts.core, from, home, calls);
+            }
+            Incoming::Shard(from, message) => self.handle_from_shard(from, message),
         }
+        self.end_step();
     }
 
-    fn handle_from_shard(&mut self, from: ShardId, message: Message) {
+    fn handle_from_shard(&mut self, from: ShardId, message: BetweenShards) {
+        let (parts, executor) = (&mut self.parts, &mut self.executor);
+        let Parts { core, background, coordinator, snapshot_reads, incoming_moves, outgoing_moves, .. } = parts;
         match message {
-            Message::Response(ticket, response) => self.take_delivery_response(from, ticket, response),
-            Message::Release(release) => self.take_release(&release),
-            Message::Branch(branch) => self.take_branch(from, *branch),
-            Message::Answer(answer) => self.take_answer(from, *answer),
-            Message::Resolve(resolution) => self.take_resolution(&resolution),
-            Message::Resolved(attempt) => self.take_resolved(from, attempt),
-            Message::Ask { attempt, wound } => self.take_ask(from, attempt, wound),
-            Message::Hold(hold) => self.take_hold(*hold),
-            Message::Holding(holding) => self.take_holding(from, holding),
-            Message::Cut(attempt, hold, stamp) => self.take_cut(attempt, hold, stamp),
-            Message::Offer(offer) => self.take_offer(*offer),
-            Message::Welcome(attempt, welcome) => self.take_welcome(attempt, welcome),
-            Message::Chunk(chunk) => self.take_chunk(*chunk),
-            Message::Stored(attempt, chunks) => self.take_stored(attempt, chunks),
-            Message::Relocated(route) => self.take_relocation(*route),
-            Message::Request(_)
-            | Message::Watch(_)
-            | Message::Feed(_)
-            | Message::Backlog(_)
-            | Message::TurnedAway(..)
-            | Message::Astray(..) => {}
+            BetweenShards::FollowUp(request) => {
+                self.intake.gather_request(parts, executor, Address::Shard(from), request);
+            }
+            BetweenShards::FollowUpResponse(request, response) => {
+                background.follow_ups.handle_response(core, from, request, response);
+            }
+            BetweenShards::Release(release) => background.handle_release(core, &release),
+
+            BetweenShards::Prepare(prepare) => executor.handle_prepare(parts, from, *prepare),
+            BetweenShards::Answer(answer) => executor.handle_answer(parts, from, *answer),
+            BetweenShards::Resolve(resolution) => executor.handle_resolution(parts, &resolution),
+            BetweenShards::Resolved(attempt) => {
+                if coordinator.handle_resolved(core, from, attempt) {
+                    outgoing_moves.finish(core, &mut background.outputs, attempt);
+                    self.redirect_queued_calls();
+                }
+            }
+            BetweenShards::QueryStatus { attempt, wound } => executor.handle_status_query(parts, from, attempt, wound),
+
+            BetweenShards::RaiseBarrier(request) => snapshot_reads.handle_raise_barrier(core, *request),
+            BetweenShards::BarrierRaised(reply) => executor.handle_barrier_raised(parts, from, reply),
+            BetweenShards::Cut(attempt, barrier, stamp) => snapshot_reads.handle_cut(core, attempt, barrier, stamp),
+
+            BetweenShards::Offer(offer) => {
+                let is_leaving = outgoing_moves.overlap(&offer.prefix);
+                incoming_moves.handle_offer(core, *offer, is_leaving);
+            }
+            BetweenShards::Accept(attempt, answer) => outgoing_moves.handle_accept(core, attempt, answer),
+            BetweenShards::Chunk(chunk) => incoming_moves.handle_chunk(core, &mut background.timers, *chunk),
+            BetweenShards::Stored(attempt, chunks) => {
+                outgoing_moves.handle_stored(core, background, coordinator, snapshot_reads, attempt, chunks);
+            }
+            BetweenShards::Relocated(route) => {
+                let state = &mut *core.state;
+                state.map.shorten(&route, &mut state.log);
+                core.routes.borrow_mut().learn(*route);
+            }
         }
     }
 
     /// `shard` has a new leader, so what was lately sent to it is probably lost. Saves waiting for timeouts.
     pub fn handle_new_leader(&mut self, now: Now, shard: ShardId) {
-        self.set_time(now);
-        self.resend_calls_to(shard);
-        self.decisions.hurry(shard);
-        self.intents.hurry(shard);
-        self.couriers.hurry(shard);
+        self.parts.core.set_time(now);
+        self.executor.resend_calls_to(&mut self.parts.core, shard);
+        self.parts.coordinator.hurry(shard);
+        self.parts.participant.hurry(shard);
+        self.parts.background.follow_ups.hurry(shard);
         self.next_tick = now.moment;
     }
 
-    /// `shard` is silent, and its copies have told the lane's routes what it has given away.
+    /// `shard` is silent, and its replicas have told the lane's routes what it has given away.
     pub fn handle_new_routes(&mut self, now: Now, shard: ShardId) {
-        self.set_time(now);
-        self.reroute_calls_to(shard);
+        self.parts.core.set_time(now);
+        self.executor.reroute_calls_to(&mut self.parts.core, shard);
     }
 
     /// Holds for every time that is given from now on.
     pub fn handle_uncertainty(&mut self, uncertainty: Uncertainty) {
-        self.uncertainty = uncertainty;
+        self.parts.core.uncertainty = uncertainty;
     }
 
-    /// The Unix ms that has certainly been reached. Timers fire and ids expire by this, since neither can be undone.
-    #[inline]
-    pub(crate) fn earliest_ms(&self) -> u64 {
-        self.now.unix_ms.saturating_sub(self.uncertainty.earlier_ms)
-    }
-
-    /// A watchdog's verdict on calls with this fingerprint, and when it lapses.
-    pub fn handle_verdict(&mut self, fingerprint: u64, verdict: Verdict, until: Moment) {
-        if self.verdicts.get(&fingerprint).is_none_or(|known| known.0 != Verdict::Guilty) {
-            self.verdicts.insert(fingerprint, (verdict, until));
-            self.jobs.wake(Blocker::Suspicion);
-        }
+    /// A watchdog has quarantined the calls with this fingerprint, until then.
+    pub fn handle_quarantine(&mut self, fingerprint: u64, quarantine: Quarantine, until: Moment) {
+        self.executor.handle_quarantine(fingerprint, quarantine, until);
     }
 
     /// Does a bounded amount of work, and returns when to call again. While the log has no room, no event starts.
     pub fn work(&mut self, now: Now, log_has_room: bool) -> Moment {
-        self.set_time(now);
-        self.take_gathered_requests();
+        self.parts.core.set_time(now);
+        self.intake.handle_gathered_requests(&mut self.parts, &mut self.executor);
         if now.moment >= self.next_tick {
             self.tick(log_has_room);
         }
-        self.intake.begin_turn(self.now.moment, log_has_room);
-        self.hand_over_decided();
-        let mut more = false;
-        if log_has_room {
-            more |= self.resume_postponed();
-            more |= self.fire_timers();
-            self.run_woken_jobs();
-            more |= self.drain_intake();
-            more |= self.advance_moves();
-            self.deliver_follow_ups();
-            let mut effort = Effort::of_turn(&mut self.state);
-            more |= self.reclaim_some(&mut effort);
-            more |= self.sweep_some(effort);
-        }
-        self.grant_holds();
+        self.intake.begin_turn(self.parts.core.now.moment, log_has_room);
+        // Ending a move's pause needs no room in the log.
+        self.parts.outgoing_moves.hand_over_decided(&mut self.parts.core, &mut self.parts.background.outputs);
+        self.redirect_queued_calls();
+        let has_more = log_has_room && self.run_events();
+
+        let parts = &mut self.parts;
+        parts.snapshot_reads.raise_barriers(&mut parts.core, &mut parts.participant);
+        parts.heat.note_creations(parts.background.take_created());
+        self.end_step();
         if self.is_waiting() {
             self.next_tick = self.next_tick.min(now.moment + TICK);
         }
-        match log_has_room {
-            true if more || self.jobs.any_woken() => now.moment,
-            true => {
-                self.next_tick.min(self.agenda.deadline(now.moment, self.earliest_ms())).min(self.postponed.deadline())
-            }
-            false => self.next_tick,
+        if !log_has_room {
+            self.next_tick
+        } else if has_more || self.executor.has_ready_jobs() {
+            now.moment
+        } else {
+            self.next_tick.min(self.parts.background.deadline(&self.parts.core))
         }
     }
 
-    pub(crate) fn stint(&self, length: Duration) -> Stint {
-        Stint::begin(self.settings.stopwatch, length)
+    /// Does the work that needs room in the log. Returns whether there is more to do at once.
+    fn run_events(&mut self) -> bool {
+        let (parts, executor) = (&mut self.parts, &mut self.executor);
+        let mut has_more = parts.background.resume_postponed(&parts.core);
+        has_more |= executor.fire_timers(parts);
+        executor.run_ready_jobs(parts);
+        has_more |= self.intake.drain(parts, executor);
+        has_more |= parts.outgoing_moves.advance(&mut parts.core, &parts.participant, &parts.snapshot_reads);
+        has_more |= parts.incoming_moves.advance(&mut parts.core);
+        executor.deliver_follow_ups(parts);
+        has_more | parts.background.collect_garbage(&mut parts.core)
+    }
+
+    /// Sends on the calls that are queued for subtrees which have just moved away.
+    fn redirect_queued_calls(&mut self) {
+        for subtree in self.parts.outgoing_moves.take_handed_over() {
+            self.intake.send_queued_calls_on(&mut self.parts, &mut self.executor, &subtree);
+        }
+    }
+
+    fn tick(&mut self, log_has_room: bool) {
+        self.executor.time_out_jobs(&mut self.parts, log_has_room);
+        let Parts {
+            core, background, coordinator, participant, snapshot_reads, incoming_moves, outgoing_moves, ..
+        } = &mut self.parts;
+        participant.query_lingering(core);
+        coordinator.resend_decisions(core);
+        snapshot_reads.time_out(core);
+        outgoing_moves.time_out(core);
+        incoming_moves.query_sources(core);
+        core.state.evict(self.max_resident_bytes, EVICTION_EFFORT);
+        let is_sweeping = background.tick(core);
+        self.next_tick = core.now.moment + if is_sweeping { 5 * TICK } else { IDLE_TICK };
+    }
+
+    /// What holds between any two calls to the engine.
+    #[inline]
+    fn end_step(&mut self) {
+        self.executor.end_step(&mut self.parts.core);
+        assert!(self.parts.core.state.write_set.is_empty(), "a run's writes were neither logged nor undone");
     }
 
     /// Whether some event has yet to end here, or to let go of its locks. An open backup does not count.
     pub(crate) fn is_within_event(&self) -> bool {
-        let is_event = |job: &Lent<Job>| !(job.is_backup() && matches!(job.mode, Mode::Snapshot(_)));
-        self.jobs.parked.values().any(is_event) || !self.intents.is_empty() || !self.decisions.is_empty()
+        self.executor.has_events() || !self.parts.participant.is_empty() || !self.parts.coordinator.is_empty()
     }
 
+    /// Whether anything may time out.
     pub(crate) fn is_waiting(&self) -> bool {
-        !(self.jobs.is_empty()
-            && self.intents.is_empty()
-            && self.decisions.is_empty()
-            && self.holds.is_empty()
-            && self.moves.is_empty()
-            && self.couriers.is_empty())
-            || self.state.resident_bytes > self.settings.resident_bytes
-    }
-
-    fn tick(&mut self, log_has_room: bool) {
-        let (now, verdicts) = (self.now.moment, self.verdicts.len());
-        self.verdicts.retain(|_, &mut (_, until)| now < until);
-        if self.verdicts.len() < verdicts {
-            self.jobs.wake(Blocker::Suspicion);
-        }
-        self.time_out_jobs(log_has_room);
-        self.ask_about_intents();
-        self.resend_decisions();
-        self.time_out_holds();
-        self.time_out_moves();
-        self.time_out_deliveries();
-        self.outputs.forget_watchers(now);
-        self.state.evict(self.settings.resident_bytes, EVICTION_EFFORT);
-        self.reclaimer.forget_small_accounts(&mut self.state);
-        let sweeping = self.pace_sweep();
-        self.next_tick = now + if sweeping { 5 * TICK } else { IDLE_TICK };
-    }
-
-    #[inline]
-    fn set_time(&mut self, now: Now) {
-        self.state.totals.clock += now.moment.0.saturating_sub(self.now.moment.0);
-        self.now = Now { moment: now.moment.max(self.now.moment), ..now };
+        !self.executor.is_idle()
+            || !self.parts.is_settled()
+            || !self.parts.background.follow_ups.is_empty()
+            || self.resident_bytes() > self.max_resident_bytes
     }
 
     /// The bytes that [`Self::seal`] would give, if anything is waiting for a commit.
     pub fn unsealed(&self) -> Option<usize> {
-        let waiting = self.state.log.bytes() > 0 || self.mail.is_holding();
-        (waiting && !self.state.damaged).then(|| self.state.log.bytes())
+        let Core { state, outbox, .. } = &self.parts.core;
+        let is_waiting = state.log.bytes() > 0 || outbox.waits_for_open_batch();
+        (is_waiting && !state.damaged).then(|| state.log.bytes())
     }
 
     /// The next log entry: a `loom_pages::Batch`.
     pub fn seal(&mut self) -> Vec<u8> {
-        assert!(!self.state.damaged, "a batch that may rest on a misread page must not be proposed");
-        self.feed_watchers();
-        self.pace.note_seal(self.now.moment);
-        self.jobs.wake(Blocker::Batch);
-        self.mail.seal();
-        self.state.seal()
+        let core = &mut self.parts.core;
+        assert!(!core.state.damaged, "a batch that may rest on a misread page must not be proposed");
+        self.parts.background.outputs.feed_watchers(core);
+        core.commit_latency.note_seal(core.now.moment);
+        core.release(Blocker::Batch);
+        core.outbox.seal();
+        self.end_step();
+        self.parts.core.state.seal()
     }
 
     /// The oldest sealed batch is committed, and can be read from the committed pages.
     pub fn handle_commit(&mut self) {
-        self.mail.release();
-        self.state.log.committed += 1;
-        self.pace.note_commit(self.now.moment);
+        let core = &mut self.parts.core;
+        core.outbox.release();
+        core.state.log.note_commit();
+        core.commit_latency.note_commit(core.now.moment);
     }
 
     /// The messages to send. The caller empties it.
-    pub fn outbox(&mut self) -> &mut Vec<(Address, Message)> {
-        self.mail.ready()
+    pub fn outbox(&mut self) -> &mut Vec<Outgoing> {
+        self.parts.core.outbox.ready()
+    }
+
+    /// Starts moving the subtree at `prefix` to the shard `to`, with `terms` for the [`Offer`]. Unless this
+    /// fails at once, its end is told by [`Self::take_moves`].
+    pub fn start_move(&mut self, prefix: Path, to: ShardId, why: String, terms: Vec<u8>) -> Result<(), MoveError> {
+        self.parts.outgoing_moves.start(&mut self.parts.core, prefix, to, why, terms, None)
+    }
+
+    /// Answers an offer that is not to be [handled](Self::handle).
+    pub fn decline_offer(&mut self, offer: &Offer, why: MoveError) {
+        self.parts.core.outbox.to_shard(offer.attempt.shard, BetweenShards::Accept(offer.attempt, Err(why)));
+    }
+
+    /// The moves from this shard that have ended since the last call.
+    pub fn take_moves(&mut self) -> Vec<Moved> {
+        self.parts.outgoing_moves.take_ended()
+    }
+
+    /// Whether a subtree is on its way here.
+    pub fn is_receiving(&self) -> bool {
+        !self.parts.incoming_moves.is_empty()
     }
 
     /// Whether a page could not be read. Such an engine does nothing useful any more, and should be dropped.
     pub fn is_damaged(&self) -> bool {
-        self.state.damaged
+        self.parts.core.state.damaged
     }
 
     /// Whether no cross-shard event or move is under way here.
     pub fn is_settled(&self) -> bool {
-        self.intents.is_empty() && self.decisions.is_empty() && self.holds.is_empty() && self.moves.is_empty()
+        self.parts.is_settled()
     }
 
     /// How many contexts the shard owns.
     pub fn contexts(&self) -> u64 {
-        self.state.totals.contexts
+        self.parts.core.state.totals.contexts
     }
 
     /// How many timers, and queues of follow-ups, are waiting for a build that can run them.
     pub fn postponed(&self) -> usize {
-        self.postponed.len()
+        self.parts.background.postponed()
     }
 
     /// The memory that resident pages take.
     pub fn resident_bytes(&self) -> usize {
-        self.state.resident_bytes
+        self.parts.core.state.resident_bytes
     }
 
     /// What has happened since the last call.
     pub fn take_counts(&mut self) -> Counts {
-        std::mem::take(&mut self.counts)
+        std::mem::take(&mut self.parts.core.counts)
     }
 
-    pub(crate) fn new_attempt(&mut self) -> AttemptId {
-        AttemptId { shard: self.settings.shard, term: self.settings.term, number: self.state.tick().clock }
+    /// The `limit` events that have waited longest.
+    pub fn waits(&self, now: Moment, limit: usize) -> Vec<Wait> {
+        let mut waits = self.executor.waits(now, limit);
+        waits.extend(self.parts.background.waits(now, limit));
+        waits.sort_by_key(|wait| std::cmp::Reverse(wait.waited));
+        waits.truncate(limit);
+        waits
+    }
+
+    /// How many dead letters the shard keeps.
+    pub fn dead_letters(&self) -> u64 {
+        self.parts.background.dead_letters.count()
+    }
+
+    /// Lists up to `limit` of the dead letters that were sent from `subtree`, and whose ids come after `after`.
+    pub fn list_dead_letters(
+        &mut self,
+        subtree: &Path,
+        after: Option<&DeadLetterId>,
+        limit: usize,
+    ) -> DeadLetterListing {
+        self.parts.background.dead_letters.list(&mut self.parts.core, subtree, after, limit)
+    }
+
+    /// The contexts created since the last call that their author wants somewhere in particular.
+    pub fn take_created(&mut self) -> Vec<Path> {
+        self.parts.heat.take_created()
+    }
+
+    /// The shard's map: the roots of what it owns, and where it has sent the rest.
+    pub fn map(&self) -> impl Iterator<Item = &Route> {
+        self.parts.core.state.map.routes()
+    }
+
+    /// The shard's load since the last call.
+    pub fn sample(&mut self, now: Moment) -> Sample {
+        self.parts.heat.sample(now, &self.parts.core.state.map)
     }
 
     /// Where to send something for `path`.
     pub fn likely_owner(&self, path: &Path) -> ShardId {
-        let me = self.settings.shard;
-        match (self.state.signpost(path), self.settings.routes.borrow().owner(path)) {
-            (Some(own), _) if own.shard == me => me,
-            (_, Some(guess)) if guess != me => guess,
-            (Some(own), _) => own.shard,
-            (None, _) => self.settings.routes.borrow().root.unwrap_or(me),
-        }
+        self.parts.core.likely_owner(path)
     }
 }

@@ -1,46 +1,67 @@
 //! Runs a shard's events at its leader.
 //!
-//! An [`Engine`] lives for one term. It turns messages into writes to pages, ahead of the log, and holds every
-//! answer until the writes before it have committed. Nothing uncommitted is ever shown, so when the term ends the
+//! An [`Engine`] lives for one term. It turns messages into writes to pages, ahead of the log, and keeps every
+//! answer back until the writes before it have committed. Nothing uncommitted is ever shown, so when the term ends the
 //! engine is simply dropped.
+//!
+//! Each module here uses only those above it.
 //!
 //! | module | does |
 //! | --- | --- |
+//! | `message` | what engines and gateways say to each other |
 //! | `state` | resident pages, their locks, the map, and the batch of writes being gathered |
+//! | `core` | the state, the time and the outbox, which every part below is handed |
+//! | `records` | retry records, which make calls idempotent |
+//! | `background` | what outlasts an event: outputs, timers, follow-ups, dead letters, and the sweep |
+//! | `txn` | two-phase commit's coordinator and participant, and snapshot reads |
+//! | `migration` | the source and the target of a live move |
+//! | `backup` | reading a snapshot in chunks |
+//! | `job` | a method that has to be run, with its attempt, and the table of those that wait |
 //! | `run` | one run of a handler, which sees the state through a [`Scope`] |
-//! | `events` | the life of a job: fair intake, retry records, running, waiting, committing |
-//! | `spanning` | events across shards: coordinator, participant, and the cut of a wide read |
-//! | `moves` | both ends of a live move |
-//! | `backup` | a snapshot that stays open, and is read in chunks |
-//! | `upkeep` | what outlasts an event: outputs, timers, follow-ups, dead letters, forgetting |
+//! | `executor` | takes each job from its start to its end, through all of the above |
+//! | `intake` | decides which calls start next |
+//! | `engine` | passes messages and time to those parts |
+//! | `standalone` | engines without a cluster, for applications' tests |
 
-mod application;
+mod background;
 mod backup;
+mod commit_latency;
+mod core;
 mod engine;
-mod events;
+mod executor;
+mod heat;
+mod intake;
+mod job;
+mod lent;
 pub mod limits;
-mod mail;
 mod message;
-mod moves;
+mod migration;
+mod outbox;
+mod parts;
 #[cfg(feature = "planted")]
 pub mod planted;
+mod probe;
+mod records;
 mod routes;
 mod run;
-mod spanning;
 mod standalone;
 mod state;
-mod stint;
-mod upkeep;
+mod time_slice;
+mod txn;
+mod wait;
 
-pub use application::*;
-pub use backup::admit_backup_event;
-pub use engine::{Counts, Engine, Settings, Uncertainty};
-pub use events::{Sample, Wait, overloaded};
-pub use message::*;
-pub use moves::{Moved, Refusal};
-pub use routes::{Route, Routes};
-pub use run::{CallKind, Parcel, Reach, Scope};
-pub use standalone::{Layout, Standalone};
-pub use state::{Committed, Damaged, FieldId, RecordLimits, SomeKeys, find_wrong_account, read_map};
-pub use stint::Stopwatch;
-pub use upkeep::{DeadLetter, DeadLetterId, DeadLetterListing, Remedy, Timer};
+pub use self::background::{DeadLetter, DeadLetterId, DeadLetterListing, RETURNED, Timer, Undelivered};
+pub use self::backup::admit_backup_event;
+pub use self::core::{Counts, Uncertainty};
+pub use self::engine::{Engine, Settings};
+pub use self::heat::Sample;
+pub use self::intake::overloaded;
+pub use self::message::*;
+pub use self::migration::Moved;
+pub use self::probe::{Culprit, HandlerProbe, ProbeSample, Quarantine};
+pub use self::routes::{Route, Routes};
+pub use self::run::{Application, CallKind, Parcel, Placement, Reach, Scope};
+pub use self::standalone::Standalone;
+pub use self::state::{Committed, Damaged, FieldId, Layout, RecordLimits, SomeKeys, find_wrong_account, read_map};
+pub use self::time_slice::Stopwatch;
+pub use self::wait::Wait;

@@ -1,94 +1,163 @@
-//! What an engine hears from gateways and other engines, and says to them.
+//! What an engine hears from gateways and other engines, and says to them. Each direction has its own type.
 //!
-//! Any message may be lost, repeated or late. One marked *held* is sent only after everything that the engine had
-//! written by then has committed, which also proves that the engine still led its shard.
+//! Any message may be lost, repeated or late. One that is sent *after commit* leaves only once everything that the
+//! engine had written by then has committed, which also proves that the engine still led its shard.
 
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_protocol::{Call, Caller, Outcome, Path, Payload, Stamp};
+use loom_protocol::{Call, CallError, Caller, Outcome, Path, Payload, Rejection, Stamp};
 use loom_units::{LaneKey, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Failure, Refusal, Remedy, Route};
+use crate::routes::Route;
 
-/// Who sent a message, or is to get it.
+/// The gateway of one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Address {
-    /// The engine of this shard, wherever its leader is.
-    Shard(ShardId),
-    /// The gateway of this lane.
-    Gateway(NodeId, LaneKey),
+pub struct GatewayId(pub NodeId, pub LaneKey);
+
+/// A message for an engine, with its sender.
+#[derive(Clone, Debug)]
+pub enum Incoming {
+    /// From a gateway.
+    Gateway(GatewayId, FromGateway),
+    /// From the engine of this shard.
+    Shard(ShardId, BetweenShards),
 }
 
-/// A message to or from an engine.
+impl Incoming {
+    pub(crate) fn is_request(&self) -> bool {
+        matches!(self, Self::Gateway(_, FromGateway::Request(_)) | Self::Shard(_, BetweenShards::FollowUp(_)))
+    }
+}
+
+/// A message from an engine, with its receiver.
+#[derive(Clone, Debug)]
+pub enum Outgoing {
+    /// For a gateway.
+    Gateway(GatewayId, ToGateway),
+    /// For the engine of this shard, wherever its leader is.
+    Shard(ShardId, BetweenShards),
+}
+
+/// What a gateway says to an engine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {
+pub enum FromGateway {
     /// Asks the owner of a call's home to run it.
     Request(Box<Request>),
-    /// Answers the request with this ticket.
-    Response(u64, Response),
-    /// The sender of follow-ups has no more use for their retry records. Held.
-    Release(Box<Release>),
     /// Starts or renews a gateway's interest in a context's outputs.
     Watch(Box<Watch>),
-    /// Outputs, new or asked for. Held.
+    /// The gateway has turned this many calls away for a [`Backlog`], the home's or else the shard's.
+    TurnedAway(Option<Path>, u32),
+}
+
+/// What an engine says to a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToGateway {
+    /// Answers a request.
+    Response(RequestId, Response),
+    /// Outputs, new or asked for. It is sent after commit.
     Feed(Box<Feed>),
     /// This shard does not own the path that a [`Watch`] named.
-    Astray(Path, Option<Route>),
+    Redirect(Path, Option<Route>),
+    /// Asks the gateway to send no more calls for a while.
+    Backlog(Box<Backlog>),
+}
 
-    /// Calls a method on behalf of an event that runs elsewhere.
-    Branch(Box<Branch>),
-    /// Answers a [`Branch`]. Held if it has a final result.
+/// What one engine says to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BetweenShards {
+    /// Asks the owner of a follow-up's receiver to run it. It is sent after commit.
+    FollowUp(Box<Request>),
+    /// Answers a follow-up.
+    FollowUpResponse(RequestId, Response),
+    /// The sender of follow-ups has no more use for their retry records. It is sent after commit.
+    Release(Box<Release>),
+
+    /// Calls a method on behalf of an event that is coordinated elsewhere.
+    Prepare(Box<Prepare>),
+    /// Answers a [`Prepare`]. A final result is sent after commit.
     Answer(Box<Answer>),
-    /// Ends an attempt at a participant. Held if it commits.
+    /// Ends an attempt at a participant. Unless it aborts, it is sent after commit.
     Resolve(Box<Resolution>),
-    /// The participant has applied the resolution. Held.
+    /// The participant has applied the resolution. It is sent after commit.
     Resolved(AttemptId),
     /// Asks a coordinator what became of an attempt.
-    Ask {
-        /// Which.
+    QueryStatus {
+        /// The attempt.
         attempt: AttemptId,
         /// An older event waits for it: abort it, unless it is decided.
         wound: bool,
     },
 
-    /// Asks a shard to stop writes beneath a path, for a wide read.
-    Hold(Box<Hold>),
-    /// Answers a [`Hold`].
-    Holding(Box<Holding>),
-    /// Every shard is held: turn the hold with this clock into a snapshot at this stamp, and let writes go on.
+    /// Asks a shard to stop writes beneath a path, for a snapshot read.
+    RaiseBarrier(Box<RaiseBarrier>),
+    /// Answers a [`RaiseBarrier`].
+    BarrierRaised(Box<BarrierRaised>),
+    /// Every shard has stopped writes. The receiver is to turn the barrier with this clock into a snapshot at this
+    /// stamp, and let writes go on.
     Cut(AttemptId, u64, Stamp),
 
-    /// Proposes a move to its destination.
+    /// Proposes a move to its target.
     Offer(Box<Offer>),
-    /// The destination is ready for the pages, or says why it won't take them. The chunks are to repeat its number.
-    Welcome(AttemptId, Result<u64, Refusal>),
+    /// The target is ready for the pages, or says why it won't take them. The chunks are to repeat its number.
+    Accept(AttemptId, Result<u64, MoveError>),
     /// The next stretch of a move's pages and writes.
     Chunk(Box<Chunk>),
-    /// The destination has committed this many chunks. Held.
+    /// The target has committed this many chunks. It is sent after commit.
     Stored(AttemptId, u64),
     /// Tells the shard of a subtree's owner where the subtree is now, to shorten the way there.
     Relocated(Box<Route>),
-
-    /// Asks a gateway to send no more calls for a while.
-    Backlog(Box<Backlog>),
-    /// A gateway has turned this many calls away for a [`Backlog`], the home's or else the shard's.
-    TurnedAway(Option<Path>, u32),
 }
 
-impl Message {
+impl BetweenShards {
     /// Whether its sender is waiting for something from the receiver, whose silence would so be a sign of trouble.
     pub fn expects_answer(&self) -> bool {
         match self {
-            Self::Request(_) | Self::Watch(_) | Self::Branch(_) | Self::Ask { .. } => true,
-            Self::Hold(_) | Self::Offer(_) | Self::Chunk(_) => true,
+            Self::FollowUp(_) | Self::Prepare(_) | Self::QueryStatus { .. } => true,
+            Self::RaiseBarrier(_) | Self::Offer(_) | Self::Chunk(_) => true,
             Self::Resolve(resolution) => resolution.stamp.is_some(),
             _ => false,
         }
     }
 }
+
+/// A sender's name for one sending of a [`Request`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// Who sent a [`Request`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Address {
+    Shard(ShardId),
+    Gateway(GatewayId),
+}
+
+/// Where the response to a [`Request`] goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ReplyTo {
+    pub(crate) address: Address,
+    pub(crate) request: RequestId,
+}
+
+impl ReplyTo {
+    #[inline]
+    pub(crate) fn response(self, response: Response) -> Outgoing {
+        match self.address {
+            Address::Gateway(gateway) => Outgoing::Gateway(gateway, ToGateway::Response(self.request, response)),
+            Address::Shard(shard) => Outgoing::Shard(shard, BetweenShards::FollowUpResponse(self.request, response)),
+        }
+    }
+}
+
+/// A job, among those of one engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct JobId(pub(crate) u64);
+
+/// An intent, among those of one shard: the shard's clock when it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct IntentId(pub(crate) u64);
 
 /// One try at an event across shards, or at a move. It dies with its coordinator's term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -104,8 +173,8 @@ pub struct AttemptId {
 /// A call, on its way to its home.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
-    /// The sender's name for this copy of the call.
-    pub ticket: u64,
+    /// The sender's name for this sending of the call.
+    pub id: RequestId,
     /// What sort of call it is.
     pub purpose: Purpose,
     /// Who made it.
@@ -161,19 +230,19 @@ pub enum Purpose {
     /// A handler's follow-up event.
     FollowUp,
     /// An operator's business with the call's target. It leaves no retry record.
-    Errand(Box<Errand>),
+    Admin(Box<AdminOp>),
 }
 
 /// An operator's business with a context. Each is rejected if the context is missing, and has a JSON result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Errand {
+pub enum AdminOp {
     /// Does nothing. The stamp names the shard that owns the context.
     Locate,
     /// Gives the context's fields.
     Inspect,
-    /// Moves the context, and gives `{"pause_ms":…}`. A destination that refuses rejects it with `refused`.
+    /// Moves the context, and gives `{"pause_ms":…}`. A target that refuses rejects it with `refused`.
     Move {
-        /// The destination.
+        /// The target.
         to: ShardId,
         /// For the record of moves.
         why: String,
@@ -192,17 +261,17 @@ pub enum Errand {
 /// What became of a [`Request`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
-    /// For the client. Held, unless it is an error that says nothing about the state.
+    /// For the client. It is sent after commit, unless it is an error that says nothing about the state.
     Done(Outcome),
     /// This shard does not own the home, and knows this much of who does.
-    Elsewhere(Option<Box<Route>>),
+    NotOwner(Option<Box<Route>>),
     /// The predecessor is not here. Send the call again once that one's outcome is final.
-    Bounced,
+    OutOfOrder,
     /// The follow-up can't be run here for now, for this reason. Nothing was applied or remembered.
     Postponed(Box<str>),
 }
 
-/// See [`Message::Release`].
+/// See [`BetweenShards::Release`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
     pub(crate) sender: Path,
@@ -212,7 +281,7 @@ pub struct Release {
     pub(crate) at: u64,
 }
 
-/// See [`Message::Watch`].
+/// See [`FromGateway::Watch`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Watch {
     /// Whose outputs.
@@ -225,7 +294,7 @@ pub struct Watch {
     pub incarnation: Option<u64>,
 }
 
-/// See [`Message::Feed`].
+/// See [`ToGateway::Feed`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Feed {
     /// Whose outputs.
@@ -291,31 +360,31 @@ pub struct End {
 pub(crate) enum Mode {
     /// With locks and intents.
     #[default]
-    Real,
+    Locking,
     /// Holding nothing and changing nothing, only to learn that nothing stands in the way any more.
-    Trial,
+    DryRun,
     /// Reading the snapshot that was cut at this stamp.
     Snapshot(Stamp),
 }
 
-/// Decides conflicts: the lower is the older, and wins. An event keeps its age through all its attempts.
-pub(crate) type Age = Stamp;
+/// Decides conflicts by wound-wait: the lower is the older, and wins. An event keeps its priority through all its attempts.
+pub(crate) type Priority = Stamp;
 
 /// An intent, as its attempt's other parts know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct IntentRef {
     pub(crate) shard: ShardId,
-    pub(crate) number: u64,
+    pub(crate) id: IntentId,
     /// False if it has no effects, or they were undone. Its locks stay until the attempt ends all the same.
     pub(crate) applies: bool,
 }
 
-/// See [`Message::Branch`].
+/// See [`BetweenShards::Prepare`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Branch {
+pub struct Prepare {
     pub(crate) call: CallRef,
     pub(crate) mode: Mode,
-    pub(crate) age: Age,
+    pub(crate) priority: Priority,
     pub(crate) timeouts: u32,
     pub(crate) read_only: bool,
     pub(crate) event: EventFacts,
@@ -326,7 +395,7 @@ pub struct Branch {
     pub(crate) earlier: Vec<IntentRef>,
     /// How many random numbers the event has drawn in the subtree so far.
     pub(crate) draws: DrawCounts,
-    /// Whether to answer [`Said::Provisional`] first.
+    /// Whether to answer [`PrepareResult::Provisional`] first.
     pub(crate) wants_provisional: bool,
 }
 
@@ -360,7 +429,7 @@ pub(crate) struct EventFacts {
     pub(crate) maybe_later_ms: u64,
     pub(crate) seed: u64,
     /// The same for all of one client's events.
-    pub(crate) voice: u64,
+    pub(crate) client_hash: u64,
     /// It is read-only, but has met state that must be upgraded.
     pub(crate) upgrades: bool,
 }
@@ -369,21 +438,21 @@ pub(crate) struct EventFacts {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CallRef {
     pub(crate) attempt: AttemptId,
-    pub(crate) job: u64,
+    pub(crate) job: JobId,
     pub(crate) index: usize,
 }
 
-/// See [`Message::Answer`].
+/// See [`BetweenShards::Answer`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
     pub(crate) call: CallRef,
-    pub(crate) said: Said,
+    pub(crate) result: PrepareResult,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Said {
+pub(crate) enum PrepareResult {
     Returned(Returned),
-    Elsewhere(Option<Route>),
+    NotOwner(Option<Route>),
     /// The snapshot or the earlier intents that the call relies on are gone.
     Lost,
     /// What will be returned once the call's own intent has committed. The caller may make its next calls meanwhile,
@@ -404,32 +473,32 @@ pub(crate) struct Returned {
     pub(crate) spent: Spent,
 }
 
-/// See [`Message::Resolve`].
+/// See [`BetweenShards::Resolve`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Resolution {
     pub(crate) attempt: AttemptId,
     /// None for an abort.
     pub stamp: Option<Stamp>,
     /// The intents whose effects to apply, in order. The attempt's others are dropped.
-    pub(crate) apply: Vec<u64>,
+    pub(crate) apply: Vec<IntentId>,
 }
 
-/// See [`Message::Hold`].
+/// See [`BetweenShards::RaiseBarrier`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hold {
+pub struct RaiseBarrier {
     pub(crate) attempt: AttemptId,
-    pub(crate) age: Age,
+    pub(crate) priority: Priority,
     pub(crate) timeouts: u32,
     pub(crate) prefix: Path,
     /// How far it goes.
     pub step: Step,
 }
 
-/// How far a [`Hold`] goes.
+/// How far a [`RaiseBarrier`] goes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// Stop nobody, and answer when the intents that write there now are gone.
-    Trial,
+    DryRun,
     /// Keep new intents out, and answer when none writes there.
     #[default]
     Drain,
@@ -437,9 +506,9 @@ pub enum Step {
     Stop,
 }
 
-/// See [`Message::Holding`].
+/// See [`BetweenShards::BarrierRaised`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holding {
+pub struct BarrierRaised {
     pub(crate) attempt: AttemptId,
     pub(crate) step: Step,
     pub(crate) clock: u64,
@@ -447,25 +516,25 @@ pub struct Holding {
     pub(crate) routes: Vec<(Route, bool)>,
 }
 
-/// See [`Message::Offer`].
+/// See [`BetweenShards::Offer`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     /// The move.
     pub attempt: AttemptId,
     /// What is to move.
     pub prefix: Path,
-    /// What the source's balancer tells the destination's. Empty if an operator asked for the move.
+    /// What the source's balancer tells the target's. Empty if an operator asked for the move.
     pub terms: Vec<u8>,
     /// The parts of the subtree that the source has given to others, and that stay with them.
     pub(crate) holes: Vec<Route>,
 }
 
-/// See [`Message::Chunk`].
+/// See [`BetweenShards::Chunk`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub(crate) attempt: AttemptId,
-    /// From the welcome. An offer that is repeated long after its move gets another, so the old chunks don't fit it.
-    pub(crate) welcome: u64,
+    /// From the acceptance. An offer that is repeated long after its move gets another, so the old chunks don't fit it.
+    pub(crate) acceptance: u64,
     pub(crate) number: u64,
     pub(crate) batch: ByteBuf,
     /// On the last chunk, sent once the subtree is frozen.
@@ -486,4 +555,42 @@ pub(crate) struct Seal {
     pub(crate) dead_letters: u64,
     /// What the subtree's retry records count for, by account.
     pub(crate) charges: Vec<(ByteBuf, u64)>,
+}
+
+/// Why a method gave no result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Failure {
+    /// The event takes its place in the order and changes nothing.
+    Rejected(Rejection),
+    /// The method never started: it is unknown, or its arguments are malformed.
+    Refused(CallError),
+    /// A read-only event met state that must first be upgraded. The engine runs the event again, and no caller hears
+    /// of this.
+    Outdated,
+    /// This build can't run the method, though another might: it can't read the state, say, or a watchdog quarantined
+    /// the handler. A client's event is rejected with `handler_failed`. Timers and follow-ups are postponed.
+    Unable(String),
+}
+
+/// What an operator wants done with dead letters.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Remedy {
+    /// Sends them again.
+    Retry {
+        /// Another receiver than the one that they had.
+        to: Option<Path>,
+    },
+    /// Gives them up.
+    Discard,
+}
+
+/// Why a move changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum MoveError {
+    /// It may well work a moment later.
+    #[error("the move did not get through: a shard was busy with another, or did not answer")]
+    Busy,
+    /// The target has no room.
+    #[error("{0}")]
+    Full(String),
 }

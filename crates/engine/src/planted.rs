@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use loom_protocol::Outcome;
 
-use crate::events::Job;
-use crate::{Engine, Response};
+use crate::core::Core;
+use crate::message::IntentRef;
 
 /// A deliberate bug.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,18 +43,22 @@ pub(crate) fn timers_early_by_ms() -> u64 {
     if is_planted(Bug::EarlyTimers) { 500 } else { 0 }
 }
 
-impl Engine {
-    /// Sends the outcome at once, if a planted bug says so. The proper reply follows it.
-    pub(crate) fn respond_too_soon(&mut self, job: &Job, outcome: &Outcome) {
-        let is_local_read = self.runner.trace.read_only && self.runner.trace.used.len() == 0;
-        if is_planted(Bug::EarlyReply) || (is_planted(Bug::StaleRead) && is_local_read) {
-            self.respond_now(job, Response::Done(outcome.clone()));
+/// Whether an outcome is sent at once. The proper reply follows it.
+pub(crate) fn answers_early(is_local_read: bool) -> bool {
+    is_planted(Bug::EarlyReply) || (is_planted(Bug::StaleRead) && is_local_read)
+}
+
+/// Whether the record of this outcome is hidden.
+pub(crate) fn hides_record(core: &Core, outcome: &Outcome) -> bool {
+    let (Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _)) = outcome else { return false };
+    is_planted(Bug::LostRetryRecord) && stamp.shard == core.shard.0 && stamp.clock <= core.opening_clock
+}
+
+pub(crate) fn intents_to_commit(method: &str, mut intents: Vec<IntentRef>) -> Vec<IntentRef> {
+    if is_planted(Bug::HalfTrade) && method == "trade" {
+        for intent in &mut intents {
+            intent.applies = false;
         }
     }
-
-    /// Whether a planted bug hides the record of this outcome.
-    pub(crate) fn has_lost(&self, outcome: &Outcome) -> bool {
-        let (Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _)) = outcome else { return false };
-        is_planted(Bug::LostRetryRecord) && stamp.shard == self.settings.shard.0 && stamp.clock <= self.opening_clock
-    }
+    intents
 }

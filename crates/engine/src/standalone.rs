@@ -5,7 +5,6 @@
 //! difference is a bug in Loom, or a handler that breaks the rules.
 
 mod follow_ups;
-mod layout;
 mod shard;
 
 use std::cell::RefCell;
@@ -18,14 +17,17 @@ use loom_protocol::{Call, Caller, Encoding, Outcome, Output, Path, Payload};
 use loom_units::{HashMap, LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
 
 use self::follow_ups::FollowUps;
-pub(crate) use self::layout::Handovers;
-pub use self::layout::Layout;
-use self::layout::ROOT_SHARD;
 use self::shard::Shard;
-use crate::upkeep::Hint;
-use crate::{Address, Application, DeadLetter, Message, Purpose, Request, Response, Routes, Settings, Watch};
+use crate::background::{DeadLetter, TimerEntry};
+use crate::engine::Settings;
+use crate::message::{
+    BetweenShards, FromGateway, GatewayId, Incoming, Outgoing, Purpose, Request, RequestId, Response, ToGateway, Watch,
+};
+use crate::routes::Routes;
+use crate::run::Application;
+use crate::state::{Layout, ROOT_SHARD};
 
-const GATEWAY: Address = Address::Gateway(NodeId(1), LaneKey::FIRST);
+const GATEWAY: GatewayId = GatewayId(NodeId(1), LaneKey::FIRST);
 const RETRY_WINDOW: Duration = Duration::from_secs(600);
 /// Follow-ups or timers that keep causing each other would otherwise hang the test.
 const MAX_EVENTS_AT_ONCE: usize = 1_000_000;
@@ -51,11 +53,11 @@ pub struct Standalone {
     busy: BTreeSet<usize>,
     waiting: BTreeSet<usize>,
     /// Each shard's earliest timer.
-    timers: BTreeSet<(Hint, usize)>,
+    timers: BTreeSet<(TimerEntry, usize)>,
     /// Each with its sender and its receiver.
-    letters: VecDeque<(ShardId, ShardId, Message)>,
+    messages: VecDeque<(ShardId, ShardId, BetweenShards)>,
     follow_ups: FollowUps,
-    to_gateway: Vec<Message>,
+    to_gateway: Vec<ToGateway>,
 }
 
 impl Standalone {
@@ -80,7 +82,7 @@ impl Standalone {
             busy: BTreeSet::new(),
             waiting: BTreeSet::new(),
             timers: BTreeSet::new(),
-            letters: VecDeque::new(),
+            messages: VecDeque::new(),
             follow_ups: FollowUps::default(),
             to_gateway: Vec::new(),
         };
@@ -90,7 +92,7 @@ impl Standalone {
 
     /// Admits and runs one event, then every follow-up that it leads to.
     pub fn call(&mut self, caller: &Caller, to: &Path, event: &str, args: Payload) -> Outcome {
-        let admitted = match crate::admit_backup_event(caller, event) {
+        let admitted = match crate::backup::admit_backup_event(caller, event) {
             Some(purpose) => purpose.map(|purpose| (purpose, None)),
             None => self.application.admit(caller, to, event, &args).map(|home| (Purpose::Event, home)),
         };
@@ -101,10 +103,12 @@ impl Standalone {
         self.seq += 1;
         let (seq, at) = (self.seq, self.now.unix_ms);
         let call = Call { client: "test".into(), seq, at, ack: seq - 1, to: to.clone(), event: event.into(), args };
-        let request = Request { ticket: seq, purpose, caller: caller.clone(), call, home, after: None, arrived_ms: at };
-        self.send_request(GATEWAY, Box::new(request));
+        let request =
+            Request { id: RequestId(seq), purpose, caller: caller.clone(), call, home, after: None, arrived_ms: at };
+        let owner = self.owner(request.home());
+        self.deliver(owner, Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request))));
         let outcome = self.settle().into_iter().find_map(|message| match message {
-            Message::Response(_, Response::Done(outcome)) => Some(outcome),
+            ToGateway::Response(_, Response::Done(outcome)) => Some(outcome),
             _ => None,
         });
         outcome.unwrap_or_else(|| panic!("`{event}` at {to} was never answered"))
@@ -121,7 +125,7 @@ impl Standalone {
         let start = self.now;
         let mut passed = Duration::ZERO;
         while passed < by {
-            let timer = self.timers.first().map(|(hint, _)| hint.due().saturating_sub(start.unix_ms));
+            let timer = self.timers.first().map(|(entry, _)| entry.due().saturating_sub(start.unix_ms));
             let timeout = self.next_timeout().map(|timeout| passed + (timeout - self.now.moment));
             let stop = timer.map(Duration::from_millis).into_iter().chain(timeout).fold(by, Duration::min);
             let step = stop.max(passed + Duration::from_nanos(1)) - passed;
@@ -138,9 +142,9 @@ impl Standalone {
         loop {
             let watch = Watch { context: context.clone(), token: 1, from: Some(from), incarnation: None };
             let owner = self.owner(context);
-            self.deliver(GATEWAY, owner, Message::Watch(Box::new(watch)));
+            self.deliver(owner, Incoming::Gateway(GATEWAY, FromGateway::Watch(Box::new(watch))));
             let feed = self.settle().into_iter().find_map(|message| match message {
-                Message::Feed(feed) if feed.token == 1 => Some(feed),
+                ToGateway::Feed(feed) if feed.token == 1 => Some(feed),
                 _ => None,
             });
             // An earlier incarnation may have no outputs left while a later one has.
@@ -175,14 +179,15 @@ impl Standalone {
 
     /// Runs the event that has begun, and then the timers that are due and the follow-ups, one after another. Returns what
     /// was sent to the gateway.
-    fn settle(&mut self) -> Vec<Message> {
+    fn settle(&mut self) -> Vec<ToGateway> {
         for _ in 0..MAX_EVENTS_AT_ONCE {
             self.finish_event();
-            if let Some((hint, place)) = self.timers.first().filter(|(hint, _)| hint.due() <= self.now.unix_ms).cloned()
+            if let Some((entry, place)) =
+                self.timers.first().filter(|(entry, _)| entry.due() <= self.now.unix_ms).cloned()
             {
-                self.wake(place).engine.agenda.allow_next(&hint);
+                self.wake(place).engine.parts.background.timers.allow_next(&entry);
             } else if let Some((from, request)) = self.follow_ups.take_next() {
-                self.send_request(from, request);
+                self.send_follow_up(from, request);
             } else {
                 return std::mem::take(&mut self.to_gateway);
             }
@@ -194,14 +199,14 @@ impl Standalone {
     fn finish_event(&mut self) {
         let began = self.now.moment;
         for _ in 0..MAX_ROUNDS {
-            while let Some((from, to, message)) = self.letters.pop_front() {
+            while let Some((from, to, message)) = self.messages.pop_front() {
                 let place = self.place_of(to);
-                self.deliver(Address::Shard(from), place, message);
+                self.deliver(place, Incoming::Shard(from, message));
             }
             for place in std::mem::take(&mut self.busy) {
                 self.turn(place);
             }
-            if self.busy.is_empty() && self.letters.is_empty() {
+            if self.busy.is_empty() && self.messages.is_empty() {
                 if !self.waiting.iter().any(|&place| self.shards[place].engine.is_within_event()) {
                     return;
                 }
@@ -228,17 +233,17 @@ impl Standalone {
         }
         self.collect(place);
         let shard = &mut self.shards[place];
-        if shard.engine.is_waiting() || shard.engine.postponed.len() > 0 {
+        if shard.engine.is_waiting() || shard.engine.postponed() > 0 {
             self.waiting.insert(place);
         } else {
             self.waiting.remove(&place);
         }
-        let next_timer = shard.engine.agenda.earliest();
+        let next_timer = shard.engine.parts.background.timers.earliest();
         if next_timer != shard.next_timer {
             if let Some(former) = std::mem::replace(&mut shard.next_timer, next_timer.clone()) {
                 self.timers.remove(&(former, place));
             }
-            self.timers.extend(next_timer.map(|hint| (hint, place)));
+            self.timers.extend(next_timer.map(|entry| (entry, place)));
         }
     }
 
@@ -247,19 +252,19 @@ impl Standalone {
         self.busy.insert(place);
         let shard = &mut self.shards[place];
         shard.catch_up(self.now);
-        shard.engine.fixed_seed = Some(self.seed);
+        shard.engine.parts.core.fixed_seed = Some(self.seed);
         shard
     }
 
-    fn deliver(&mut self, from: Address, place: usize, message: Message) {
+    fn deliver(&mut self, place: usize, message: Incoming) {
         let now = self.now;
-        self.wake(place).engine.handle(now, from, message);
+        self.wake(place).engine.handle(now, message);
         self.collect(place);
     }
 
-    fn send_request(&mut self, from: Address, request: Box<Request>) {
+    fn send_follow_up(&mut self, from: ShardId, request: Box<Request>) {
         let owner = self.owner(request.home());
-        self.deliver(from, owner, Message::Request(request));
+        self.deliver(owner, Incoming::Shard(from, BetweenShards::FollowUp(request)));
     }
 
     /// Takes in what a shard has just done.
@@ -269,21 +274,21 @@ impl Standalone {
         for _ in 0..engine.take_counts().events {
             self.seed = Random(self.seed).next_u64();
         }
-        let sender = engine.settings.shard;
-        for (to, message) in std::mem::take(engine.outbox()) {
-            match (to, message) {
-                (Address::Gateway(..), message) => self.to_gateway.push(message),
+        let sender = engine.parts.core.shard;
+        for message in std::mem::take(engine.outbox()) {
+            match message {
+                Outgoing::Gateway(_, message) => self.to_gateway.push(message),
                 // A redirect would change a follow-up's place in the order, so each goes straight to its receiver.
-                (_, Message::Request(request)) => {
-                    if let Some((from, repeat)) = self.follow_ups.add(Address::Shard(sender), request) {
-                        self.send_request(from, repeat);
+                Outgoing::Shard(_, BetweenShards::FollowUp(request)) => {
+                    if let Some((from, repeat)) = self.follow_ups.add(sender, request) {
+                        self.send_follow_up(from, repeat);
                     }
                 }
-                (_, Message::Release(release)) => {
+                Outgoing::Shard(_, BetweenShards::Release(release)) => {
                     let receiver = self.layout.shard_of(release.receiver.as_str());
-                    self.letters.push_back((sender, receiver, Message::Release(release)));
+                    self.messages.push_back((sender, receiver, BetweenShards::Release(release)));
                 }
-                (Address::Shard(receiver), message) => self.letters.push_back((sender, receiver, message)),
+                Outgoing::Shard(receiver, message) => self.messages.push_back((sender, receiver, message)),
             }
         }
     }
@@ -318,7 +323,7 @@ impl Standalone {
                 shard,
                 term: Term(1),
                 application: self.application.clone(),
-                beacon: Arc::default(),
+                probe: Arc::default(),
                 stopwatch: None,
                 routes: self.routes.clone(),
                 retry_window: RETRY_WINDOW,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use loom_engine::{Address, Committed, Damaged, Engine, Message, SomeKeys, Uncertainty, read_map};
+use loom_engine::{Committed, Damaged, Engine, Incoming, SomeKeys, Uncertainty, read_map};
 use loom_replica::{Pages, Replica};
 use loom_units::{HashMap, LogIndex, Moment, NodeId, Now, Term};
 
@@ -23,7 +23,7 @@ pub(crate) struct Copy {
     pub(crate) leading: Option<Leading>,
     /// The last term that had an engine. No term gets a second: it could not know what the first had promised.
     spent_term: Term,
-    early: Vec<(Address, Message)>,
+    early: Vec<Incoming>,
     interested: HashMap<Peer, Moment>,
     pub(crate) log_times: LogTimes,
     pub(crate) shard_times: ShardTimes,
@@ -84,11 +84,11 @@ impl Copy {
 
     /// Gives a message to the engine. False if there is none, and none is about to start.
     #[inline]
-    pub(crate) fn deliver(&mut self, now: Now, me: NodeId, from: Address, message: Message) -> bool {
+    pub(crate) fn deliver(&mut self, now: Now, me: NodeId, message: Incoming) -> bool {
         match &mut self.leading {
-            Some(leading) => leading.engine.handle(now, from, message),
+            Some(leading) => leading.engine.handle(now, message),
             None if self.replica.leader() == Some(me) && self.early.len() < MAX_EARLY_LETTERS => {
-                self.early.push((from, message))
+                self.early.push(message)
             }
             None => return false,
         }
@@ -145,7 +145,9 @@ impl Copy {
             return false;
         };
         engine.handle_uncertainty(uncertainty);
-        std::mem::take(&mut self.early).into_iter().for_each(|(from, message)| engine.handle(now, from, message));
+        for message in std::mem::take(&mut self.early) {
+            engine.handle(now, message);
+        }
         self.leading =
             Some(Leading { engine, term, events: 0, proposed: VecDeque::new(), last_proposal: Moment::default() });
         self.note_interest(now.moment, post.me);

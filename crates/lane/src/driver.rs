@@ -18,10 +18,10 @@ pub trait Driver {
     /// Closes a client's connection, which should then try another node. [`crate::Lane::handle_close`] follows.
     fn close_client(&mut self, connection: ConnectionId);
     /// Answers an operator's request.
-    fn answer_operator(&mut self, id: RequestId, response: OperatorResponse);
+    fn answer_operator(&mut self, id: OperatorRequestId, response: OperatorResponse);
     /// The same for an answer that takes long to write, such as a tree of 60,000 rooms. A driver that has other threads
     /// should write it there.
-    fn answer_operator_at_length(&mut self, id: RequestId, write: ResponseWriter) {
+    fn answer_operator_at_length(&mut self, id: OperatorRequestId, write: ResponseWriter) {
         self.answer_operator(id, write());
     }
     /// Tells where a node's peer port is, for all lanes of this node.
@@ -47,7 +47,7 @@ pub struct ConnectionId(pub u64);
 
 /// Ties an operator's request to its response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestId(pub u64);
+pub struct OperatorRequestId(pub u64);
 
 /// What happened to a link.
 #[derive(Clone, Debug)]

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use loom_engine::{Address, Message, Purpose, Request, Verdict, limits};
+use loom_engine::{BetweenShards, FromGateway, Incoming, Purpose, Quarantine, Request, RequestId, ToGateway, limits};
 use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path};
 use loom_replica::{Append, Completion, Outcome, Replica};
 use loom_units::{Moment, NodeId, Now, ShardId, Term};
@@ -11,11 +11,11 @@ use loom_units::{Moment, NodeId, Now, ShardId, Term};
 use crate::copy::Copy;
 use crate::packet::{self, Letter, Peer, Whereabouts};
 use crate::timing::{Activity, Answer, Flush, MachineTimes, PacketDelay, Receipt, Usage};
-use crate::{ConnectionId, Lane, LinkNews, OperatorRequest, RequestId, Start};
+use crate::{ConnectionId, Lane, LinkNews, OperatorRequest, OperatorRequestId, Start};
 
 /// How long a suspicion holds, unless it is renewed. It need only outlast a failover.
 const SUSPICION_KEPT: Duration = Duration::from_secs(3);
-const MAX_VERDICTS: usize = 1024;
+const MAX_QUARANTINES: usize = 1024;
 
 impl Lane {
     /// A client's call. The first message of a connection opens it, and its subject and role must never change.
@@ -34,8 +34,15 @@ impl Lane {
         let (calls, _, mut desk) = self.gateway(now.moment);
         match admitted {
             Ok((purpose, home)) => {
-                let request =
-                    Request { ticket: 0, purpose, caller: caller.clone(), call, home, after: None, arrived_ms };
+                let request = Request {
+                    id: RequestId::default(),
+                    purpose,
+                    caller: caller.clone(),
+                    call,
+                    home,
+                    after: None,
+                    arrived_ms,
+                };
                 calls.take(&mut desk, connection, request);
             }
             Err(error) => calls.refuse(&mut desk, (connection, call.client), call.seq, error),
@@ -154,19 +161,19 @@ impl Lane {
     }
 
     /// An operator's request. These go to the first lane.
-    pub fn handle_operator(&mut self, now: Now, id: RequestId, request: OperatorRequest) {
+    pub fn handle_operator(&mut self, now: Now, id: OperatorRequestId, request: OperatorRequest) {
         self.control.wake().handle_request(now.moment, id, &request);
     }
 
-    /// A watchdog's verdict, from this node or another. Every lane is told.
-    pub fn handle_verdict(&mut self, now: Now, fingerprint: u64, verdict: Verdict) {
-        let kept = if verdict == Verdict::Guilty { self.node.tuning.retry_window } else { SUSPICION_KEPT };
-        self.verdicts.drain(..self.verdicts.len().saturating_sub(MAX_VERDICTS));
-        self.verdicts.push((fingerprint, verdict, now.moment + kept));
+    /// A watchdog has quarantined a call, at this node or another. Every lane is told.
+    pub fn handle_quarantine(&mut self, now: Now, fingerprint: u64, quarantine: Quarantine) {
+        let kept = if quarantine == Quarantine::Poisoned { self.node.tuning.retry_window } else { SUSPICION_KEPT };
+        self.quarantines.drain(..self.quarantines.len().saturating_sub(MAX_QUARANTINES));
+        self.quarantines.push((fingerprint, quarantine, now.moment + kept));
         self.copies
             .values_mut()
             .filter_map(Copy::engine)
-            .for_each(|engine| engine.handle_verdict(fingerprint, verdict, now.moment + kept));
+            .for_each(|engine| engine.handle_quarantine(fingerprint, quarantine, now.moment + kept));
     }
 
     /// The share of a core, 0 to 1, that this lane has lately used, with its part of the node's other threads.
@@ -200,7 +207,7 @@ impl Lane {
         let (mut last_to, mut last_from) = (None, None);
         for letter in letters {
             self.timing.ledger.switch_to(letter.activity());
-            let (shard, sender, message) = match letter {
+            let (shard, message) = match letter {
                 Letter::Control(message) => {
                     self.take_control(now, from, is_ours, *message);
                     continue;
@@ -241,10 +248,10 @@ impl Lane {
                     self.take_for_gateway(now, shard, message);
                     continue;
                 }
-                Letter::FromGateway(shard, message) => (shard, Address::from(from), message),
+                Letter::FromGateway(shard, message) => (shard, Incoming::Gateway(from.into(), message)),
                 Letter::Between { from: sender, to, message } => {
                     self.router.hear(now.moment, sender, from.0);
-                    (to, Address::Shard(sender), message)
+                    (to, Incoming::Shard(sender, message))
                 }
             };
             let is_first = last_to.replace(shard) != Some(shard);
@@ -252,15 +259,15 @@ impl Lane {
                 if is_first {
                     copy.note_interest(now.moment, from);
                 }
-                if let (Message::Offer(offer), Some(engine)) = (&message, copy.engine())
+                if let (Incoming::Shard(_, BetweenShards::Offer(offer)), Some(engine)) = (&message, copy.engine())
                     && !self.control.screen(now.moment, shard, offer, engine)
                 {
                     return true;
                 }
-                if let (Message::Request(request), Address::Gateway(..)) = (&message, sender) {
-                    copy.shard_times.note_request(sender, request.ticket, receipt);
+                if let Incoming::Gateway(gateway, FromGateway::Request(request)) = &message {
+                    copy.shard_times.note_request(*gateway, request.id, receipt);
                 }
-                copy.deliver(now, self.host.node, sender, message)
+                copy.deliver(now, self.host.node, message)
             });
             if !delivered && is_first {
                 self.tell_whereabouts(now, from, shard, false);
@@ -284,14 +291,13 @@ impl Lane {
     }
 
     #[inline]
-    fn take_for_gateway(&mut self, now: Now, from: ShardId, message: Message) {
+    fn take_for_gateway(&mut self, now: Now, from: ShardId, message: ToGateway) {
         let (calls, subscriptions, mut desk) = self.gateway(now.moment);
         match message {
-            Message::Response(ticket, response) => calls.handle_response(&mut desk, from, ticket, response),
-            Message::Backlog(backlog) => calls.handle_backlog(now.moment, from, *backlog),
-            Message::Feed(feed) => subscriptions.handle_feed(&mut desk, *feed),
-            Message::Astray(context, hint) => subscriptions.handle_astray(&mut desk, from, &context, hint),
-            _ => {}
+            ToGateway::Response(id, response) => calls.handle_response(&mut desk, from, id, response),
+            ToGateway::Backlog(backlog) => calls.handle_backlog(now.moment, from, *backlog),
+            ToGateway::Feed(feed) => subscriptions.handle_feed(&mut desk, *feed),
+            ToGateway::Redirect(context, hint) => subscriptions.handle_redirect(&mut desk, from, &context, hint),
         }
     }
 

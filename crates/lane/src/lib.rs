@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Address, Application, Beacon, Engine, Message, Verdict};
+use loom_engine::{Application, Engine, GatewayId, HandlerProbe, Outgoing, Quarantine, ToGateway};
 use loom_protocol::NodeMessage;
 use loom_protocol::timing::Cause;
 use loom_replica::{Append, Disk, DiskError, Host, Replica};
@@ -43,7 +43,7 @@ use crate::timing::{CallTimes, SlowCalls, Timing};
 pub struct Lane {
     node: Arc<NodeSettings>,
     application: Arc<dyn Application>,
-    beacon: Arc<Beacon>,
+    probe: Arc<HandlerProbe>,
     host: Host,
     random: Random,
     clocks: Clocks,
@@ -56,7 +56,7 @@ pub struct Lane {
     /// The nodes to which there has been a link.
     linked: HashSet<NodeId>,
     /// For engines that start later.
-    verdicts: Vec<(u64, Verdict, Moment)>,
+    quarantines: Vec<(u64, Quarantine, Moment)>,
     cpu_use: f32,
     counted: Gauges,
     raft_outbox: Vec<(NodeId, loom_replica::Message)>,
@@ -72,7 +72,7 @@ impl Lane {
         node: Arc<NodeSettings>,
         index: usize,
         application: Arc<dyn Application>,
-        beacon: Arc<Beacon>,
+        probe: Arc<HandlerProbe>,
         disk: Rc<dyn Disk>,
     ) -> Result<Self, DiskError> {
         let mut random =
@@ -91,7 +91,7 @@ impl Lane {
             control: Control::new(now, &node, index, &*host.disk)?,
             to_clients: Vec::new(),
             linked: HashSet::default(),
-            verdicts: Vec::new(),
+            quarantines: Vec::new(),
             cpu_use: 0.0,
             counted: Gauges::default(),
             raft_outbox: Vec::new(),
@@ -100,7 +100,7 @@ impl Lane {
             slow_calls: SlowCalls::new(now.moment),
             node,
             application,
-            beacon,
+            probe,
             host,
             random,
         })
@@ -141,7 +141,7 @@ impl Lane {
         }
         for (connection, message) in self.to_clients.drain(..) {
             if connection == ERRANDS {
-                self.control.wake().handle_errand(now.moment, message);
+                self.control.wake().handle_admin_op(now.moment, message);
                 deadline = now.moment;
             } else {
                 driver.send_client(connection, &message);
@@ -254,7 +254,7 @@ impl Lane {
                 shard,
                 term,
                 application: self.application.clone(),
-                beacon: self.beacon.clone(),
+                probe: self.probe.clone(),
                 stopwatch: self.node.tuning.stopwatch,
                 routes: routes.clone(),
                 retry_window: self.node.tuning.retry_window,
@@ -268,9 +268,11 @@ impl Lane {
                 self.timing.ledger.advance_to_present();
                 copy.shard_times.note_engine_start(&self.timing);
                 (self.counted.elections, deadline) = (self.counted.elections + 1, now.moment);
-                self.verdicts.retain(|&(.., until)| now.moment < until);
-                for &(fingerprint, verdict, until) in &self.verdicts {
-                    copy.engine().into_iter().for_each(|engine| engine.handle_verdict(fingerprint, verdict, until));
+                self.quarantines.retain(|&(.., until)| now.moment < until);
+                for &(fingerprint, quarantine, until) in &self.quarantines {
+                    copy.engine()
+                        .into_iter()
+                        .for_each(|engine| engine.handle_quarantine(fingerprint, quarantine, until));
                 }
             }
         }
@@ -313,19 +315,19 @@ impl Lane {
             let counts = engine.take_counts();
             *events += counts.events;
             self.counted.add(counts);
-            for (place, (to, message)) in engine.outbox().drain(..).enumerate() {
+            for (place, outgoing) in engine.outbox().drain(..).enumerate() {
                 self.timing.ledger.switch_to(Activity::Peers);
-                match to {
-                    Address::Gateway(node, lane) => {
+                match outgoing {
+                    Outgoing::Gateway(to @ GatewayId(node, lane), message) => {
                         let gateway = Peer(node, lane);
-                        if let Message::Response(ticket, _) = message
-                            && let Some(served) = copy.shard_times.note_response(&self.timing, place, (to, ticket))
+                        if let ToGateway::Response(id, _) = message
+                            && let Some(served) = copy.shard_times.note_response(&self.timing, place, (to, id))
                         {
                             self.router.post.send(gateway, Letter::Served(served));
                         }
                         self.router.post.send(gateway, Letter::ToGateway(from, message))
                     }
-                    Address::Shard(to) => {
+                    Outgoing::Shard(to, message) => {
                         if let Some(peer) =
                             self.router.address(now.moment, to, message.expects_answer(), self.control.directory())
                         {

@@ -1,6 +1,6 @@
 //! What lanes send each other. A packet is a header and then any number of letters, all in postcard.
 
-use loom_engine::{Address, Route};
+use loom_engine::{BetweenShards, FromGateway, GatewayId, Route, ToGateway};
 use loom_units::{LaneKey, LogIndex, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -28,11 +28,11 @@ pub(crate) enum Letter {
     /// Between two copies of a shard.
     Raft(ShardId, loom_replica::Message),
     /// For a shard's engine, from the sending lane's gateway.
-    FromGateway(ShardId, loom_engine::Message),
+    FromGateway(ShardId, FromGateway),
     /// From a shard's engine, for the receiving lane's gateway.
-    ToGateway(ShardId, loom_engine::Message),
+    ToGateway(ShardId, ToGateway),
     /// From one shard's engine to another's.
-    Between { from: ShardId, to: ShardId, message: loom_engine::Message },
+    Between { from: ShardId, to: ShardId, message: BetweenShards },
     /// Asks a copy who leads its shard, and perhaps for the shard's map.
     Lookup { shard: ShardId, with_map: bool },
     /// What a copy knows of its shard. It answers a lookup, or a letter for an engine that is not here.
@@ -75,9 +75,9 @@ pub(crate) struct Whereabouts {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Peer(pub(crate) NodeId, pub(crate) LaneKey);
 
-impl From<Peer> for Address {
+impl From<Peer> for GatewayId {
     fn from(Peer(node, lane): Peer) -> Self {
-        Self::Gateway(node, lane)
+        Self(node, lane)
     }
 }
 
@@ -106,19 +106,19 @@ impl PeerMessage {
         if let Letter::Raft(shard, message) = &self.0 { Some((*shard, message)) } else { None }
     }
 
-    /// The message, if an engine sends it or is to get it.
-    pub fn engine(&self) -> Option<&loom_engine::Message> {
-        match &self.0 {
-            Letter::FromGateway(_, message) | Letter::ToGateway(_, message) | Letter::Between { message, .. } => {
-                Some(message)
-            }
-            _ => None,
-        }
+    /// The message, if a gateway sends it to an engine.
+    pub fn sent_by_gateway(&self) -> Option<&FromGateway> {
+        if let Letter::FromGateway(_, message) = &self.0 { Some(message) } else { None }
     }
 
-    /// Whether one engine sends it to another.
-    pub fn is_between_shards(&self) -> bool {
-        matches!(self.0, Letter::Between { .. })
+    /// The message, if an engine sends it to a gateway.
+    pub fn sent_to_gateway(&self) -> Option<&ToGateway> {
+        if let Letter::ToGateway(_, message) = &self.0 { Some(message) } else { None }
+    }
+
+    /// The message, if one engine sends it to another.
+    pub fn between_shards(&self) -> Option<&BetweenShards> {
+        if let Letter::Between { message, .. } = &self.0 { Some(message) } else { None }
     }
 
     /// The records that it spreads, if it is gossip.
@@ -138,7 +138,7 @@ impl std::fmt::Debug for PeerMessage {
 mod tests {
     use std::time::Duration;
 
-    use loom_engine::{AttemptId, Backlog, Message, Predecessor, Purpose, Request, Response};
+    use loom_engine::{AttemptId, Backlog, Predecessor, Purpose, Request, RequestId, Response};
     use loom_protocol::timing::{Cause, Span, Stage};
     use loom_protocol::{Call, Caller, Encoding, Path, Payload, Role};
 
@@ -148,10 +148,10 @@ mod tests {
         Header { version: VERSION, cluster: 2, lane: LaneKey(3), unix_ms: 4, turn: Usage::default() }
     }
 
-    fn request() -> Message {
+    fn request() -> FromGateway {
         let args = Payload::empty_object(Encoding::Binary);
-        Message::Request(Box::new(Request {
-            ticket: 6,
+        FromGateway::Request(Box::new(Request {
+            id: RequestId(6),
             purpose: Purpose::Event,
             caller: Caller { subject: "s".into(), role: Role::Server },
             call: Call { client: "c".into(), seq: 9, at: 10, ack: 7, to: Path::root(), event: "e".into(), args },
@@ -179,11 +179,11 @@ mod tests {
                 Letter::FromGateway(shard, request()),
                 b"\x01\x05\0\x06\0\x01s\x01\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0\x0b",
             ),
-            (Letter::ToGateway(shard, Message::Response(6, Response::Bounced)), &[2, 5, 1, 6, 2]),
-            (Letter::ToGateway(shard, Message::Backlog(backlog)), &[2, 5, 19, 0, 6, 0, 7, 0, 8, 0, 9, 0, 10, 0]),
-            (Letter::FromGateway(shard, Message::TurnedAway(None, 6)), &[1, 5, 20, 0, 6]),
-            (between(Message::Ask { attempt, wound: true }), &[3, 5, 6, 10, 5, 7, 8, 1]),
-            (between(Message::Stored(attempt, 9)), &[3, 5, 6, 17, 5, 7, 8, 9]),
+            (Letter::ToGateway(shard, ToGateway::Response(RequestId(6), Response::OutOfOrder)), &[2, 5, 0, 6, 2]),
+            (Letter::ToGateway(shard, ToGateway::Backlog(backlog)), &[2, 5, 3, 0, 6, 0, 7, 0, 8, 0, 9, 0, 10, 0]),
+            (Letter::FromGateway(shard, FromGateway::TurnedAway(None, 6)), &[1, 5, 2, 0, 6]),
+            (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 6, 7, 5, 7, 8, 1]),
+            (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9]),
             (Letter::Lookup { shard, with_map: true }, &[4, 5, 1]),
             (Letter::Whereabouts(Box::new(whereabouts)), &[5, 5, 6, 1, 1, 7, 0]),
             (Letter::Control(Box::new(crate::control::Message::Salvage(shard))), &[6, 4, 5]),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loom_engine::Verdict;
+use loom_engine::Quarantine;
 use loom_keys::Grant;
 use loom_lane::{Flush, LinkNews, OperatorRequest, PacketClass, ResponseWriter};
 use loom_protocol::{Call, Caller, Encoding, Reply};
@@ -34,7 +34,7 @@ pub(crate) enum Input {
     WebSocket(Box<NewWebSocket>),
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),
     Operator(Box<OperatorRequest>, oneshot::Sender<ResponseWriter>),
-    Verdict(u64, Verdict),
+    Quarantine(u64, Quarantine),
     Shutdown,
 }
 

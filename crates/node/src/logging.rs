@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use loom_engine::Beacon;
+use loom_engine::HandlerProbe;
 use tracing_subscriber::EnvFilter;
 
 use crate::{NodeArgs, clock};
@@ -18,7 +18,7 @@ const DEFAULT_FILTER: &str = "info,raft=warn,raft_engine=warn";
 pub(crate) static HANDLER_PANICS: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
-    static BEACON: OnceCell<Arc<Beacon>> = const { OnceCell::new() };
+    static PROBE: OnceCell<Arc<HandlerProbe>> = const { OnceCell::new() };
 }
 
 /// Logs to standard error, unless the application has set up a log of its own.
@@ -37,8 +37,8 @@ pub(crate) fn start(args: &NodeArgs) -> anyhow::Result<()> {
 }
 
 /// Says that the calling thread runs handlers, and where to see whether it is in one.
-pub(crate) fn watch_thread(beacon: Arc<Beacon>) {
-    BEACON.with(|cell| drop(cell.set(beacon)));
+pub(crate) fn watch_thread(probe: Arc<HandlerProbe>) {
+    PROBE.with(|cell| drop(cell.set(probe)));
 }
 
 /// A client can make a faulty handler panic thousands of times a second, and a backtrace takes milliseconds.
@@ -47,14 +47,14 @@ fn log_handler_panics_briefly() {
     static OTHERS: Throttle = Throttle::new();
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        let running = |beacon: &Arc<Beacon>| Some((beacon.clone(), beacon.look()?.run));
-        let Some((beacon, run)) = BEACON.try_with(|cell| running(cell.get()?)).ok().flatten() else {
+        let running = |probe: &Arc<HandlerProbe>| Some((probe.clone(), probe.look()?.run));
+        let Some((probe, run)) = PROBE.try_with(|cell| running(cell.get()?)).ok().flatten() else {
             // Access rules run outside handlers. A panic that ends the node is reported in any case.
             return OTHERS.pass().map_or((), |_| usual(panic));
         };
         HANDLER_PANICS.fetch_add(1, Relaxed);
         if let Some(skipped) = LINES.pass() {
-            let handler = beacon.culprit(run).map(|culprit| culprit.label);
+            let handler = probe.culprit(run).map(|culprit| culprit.label);
             let at = panic.location().map(ToString::to_string);
             tracing::error!(handler, at, skipped, "a handler panicked: {}", panic.payload_as_str().unwrap_or(""));
         }

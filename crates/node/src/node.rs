@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use foldhash::{HashMap, HashSet};
-use loom_engine::{Application, Beacon};
+use loom_engine::{Application, HandlerProbe};
 use loom_keys::Tls;
 use loom_storage::Storage;
 use loom_units::NodeId;
@@ -44,7 +44,7 @@ pub(crate) struct Node {
 /// What other threads see of a lane.
 pub(crate) struct LaneHandle {
     pub(crate) inbox: Arc<Inbox>,
-    pub(crate) beacon: Arc<Beacon>,
+    pub(crate) probe: Arc<HandlerProbe>,
     /// Set by the lane's own thread, where the system tells how its threads fare.
     pub(crate) thread: OnceLock<ThreadProbe>,
     pub(crate) metrics: Mutex<LaneMetrics>,
@@ -62,7 +62,7 @@ impl LaneHandle {
     fn new(inbox: Arc<Inbox>) -> Self {
         Self {
             inbox,
-            beacon: Arc::default(),
+            probe: Arc::default(),
             thread: OnceLock::new(),
             metrics: Mutex::default(),
             milestone: AtomicUsize::new(0),

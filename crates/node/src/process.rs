@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use loom_engine::{Application, Verdict};
+use loom_engine::{Application, Quarantine};
 use loom_replica::{Completion, Outcome};
 use loom_storage::Storage;
 use mio::{Poll, Waker};
@@ -53,7 +53,7 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
         Arc::new(Node::new(config, application, inboxes, Arc::downgrade(&storage), acceptor.handle().clone(), notify));
 
     for fingerprint in convictions::load(&node.config) {
-        node.tell_lanes(|| Input::Verdict(fingerprint, Verdict::Guilty));
+        node.tell_lanes(|| Input::Quarantine(fingerprint, Quarantine::Poisoned));
     }
     for (index, poll) in polls.into_iter().enumerate() {
         let disk = storage.disk(index);

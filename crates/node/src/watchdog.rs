@@ -13,7 +13,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Culprit, Verdict};
+use loom_engine::{Culprit, Quarantine};
 
 use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
 use crate::node::{LaneHandle, Node, Notice};
@@ -27,7 +27,7 @@ const SUSPECT_AFTER_STARES: u32 = 3;
 /// A suspicion wears off, so it is renewed this often.
 const RENEW_AFTER_STARES: u32 = 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the restart waits for the other nodes to hear of the verdict.
+/// How long the restart waits for the other nodes to hear of the quarantine.
 const TELLING_LIMIT: Duration = Duration::from_secs(1);
 
 /// What has been seen of one run of a handler.
@@ -49,7 +49,7 @@ impl Case {
 
     /// Takes in one more stare. It is charged at most its nominal length, so a pause of the whole process costs
     /// nothing even where the thread's state is not known.
-    fn observe(&mut self, is_loading: bool, thread: Option<ThreadState>, limit: Duration) -> Option<Verdict> {
+    fn observe(&mut self, is_loading: bool, thread: Option<ThreadState>, limit: Duration) -> Option<Quarantine> {
         let before = std::mem::replace(&mut self.thread, thread);
         if is_loading {
             return None;
@@ -63,7 +63,7 @@ impl Case {
             _ => STARE,
         };
         if self.stares > SUSPECT_AFTER_STARES && self.charged >= limit {
-            return Some(Verdict::Guilty);
+            return Some(Quarantine::Poisoned);
         }
         // A suspicion holds the call up on healthy nodes, so it is left to wear off if this one has simply stalled.
         let is_due = match self.reported {
@@ -74,7 +74,7 @@ impl Case {
             return None;
         }
         self.reported = Some((self.stares, self.charged));
-        Some(Verdict::Suspect)
+        Some(Quarantine::Suspected)
     }
 }
 
@@ -100,15 +100,15 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
 
 /// Looks at a lane, and returns the case that is then open there.
 fn watch(node: &Arc<Node>, lane: &LaneHandle, case: Option<Case>) -> Option<Case> {
-    let sighting = lane.beacon.look()?;
+    let sample = lane.probe.look()?;
     let thread = lane.thread.get().and_then(ThreadProbe::read);
-    let Some(mut case) = case.filter(|case| case.run == sighting.run) else {
-        return Some(Case::open(sighting.run, thread));
+    let Some(mut case) = case.filter(|case| case.run == sample.run) else {
+        return Some(Case::open(sample.run, thread));
     };
-    match case.observe(sighting.is_loading, thread, node.config.handler_limit) {
-        Some(Verdict::Suspect) => suspect(node, &lane.beacon.culprit(case.run)?, case.stares),
-        Some(Verdict::Guilty) => {
-            convict(node, &lane.beacon.culprit(case.run)?);
+    match case.observe(sample.is_loading, thread, node.config.handler_limit) {
+        Some(Quarantine::Suspected) => suspect(node, &lane.probe.culprit(case.run)?, case.stares),
+        Some(Quarantine::Poisoned) => {
+            convict(node, &lane.probe.culprit(case.run)?);
             return None;
         }
         None => {}
@@ -118,7 +118,7 @@ fn watch(node: &Arc<Node>, lane: &LaneHandle, case: Option<Case>) -> Option<Case
 
 /// This node's own lanes are not told. A handler that is only slow may have to be run again to finish its event.
 fn suspect(node: &Arc<Node>, culprit: &Culprit, stares: u32) {
-    node.acceptor.spawn(peers::spread_verdict(node.clone(), culprit.fingerprint, Verdict::Suspect));
+    node.acceptor.spawn(peers::spread_quarantine(node.clone(), culprit.fingerprint, Quarantine::Suspected));
     let ms = (STARE * stares).as_millis();
     tracing::warn!(handler = culprit.label, ms, "a handler is still running, and holds up all else on its core");
 }
@@ -130,10 +130,10 @@ fn convict(node: &Arc<Node>, culprit: &Culprit) {
          handler_failed, and a timer or follow-up postponed. Fix the handler, or raise --handler-limit-ms if it is \
          only slow"
     );
-    let telling = peers::spread_verdict(node.clone(), culprit.fingerprint, Verdict::Guilty);
+    let telling = peers::spread_quarantine(node.clone(), culprit.fingerprint, Quarantine::Poisoned);
     let _some_were_slow = node.acceptor.block_on(async { tokio::time::timeout(TELLING_LIMIT, telling).await });
     if let Err(error) = convictions::add(&node.config, culprit.fingerprint) {
-        tracing::error!(%error, "can't save the verdict");
+        tracing::error!(%error, "can't save the quarantine");
     }
     if node.is_stopping() {
         return node.notify(Notice::Halt("a handler never returned".into()));
@@ -155,8 +155,8 @@ fn restart() -> std::io::Error {
 mod tests {
     use super::*;
 
-    /// The verdicts of a minute in which the thread is always found the same, and gains so many ticks with each stare.
-    fn verdicts(is_loading: bool, is_asleep: bool, ticks: u64) -> Vec<Verdict> {
+    /// The quarantines of a minute in which the thread is always found the same, and gains so many ticks with each stare.
+    fn quarantines(is_loading: bool, is_asleep: bool, ticks: u64) -> Vec<Quarantine> {
         let thread = |stare| Some(ThreadState { is_asleep, cpu_ticks: stare * ticks });
         let mut case = Case::open(1, thread(0));
         (1..=1200).filter_map(|stare| case.observe(is_loading, thread(stare), Duration::from_secs(2))).collect()
@@ -165,19 +165,19 @@ mod tests {
     #[test]
     fn a_handler_that_spins_or_sleeps_is_convicted_even_on_a_crowded_core() {
         for (is_asleep, ticks) in [(false, 5), (false, 1), (true, 0)] {
-            assert!(verdicts(false, is_asleep, ticks).contains(&Verdict::Guilty));
+            assert!(quarantines(false, is_asleep, ticks).contains(&Quarantine::Poisoned));
         }
     }
 
     #[test]
     fn a_thread_that_does_not_get_to_run_is_suspected_once_and_never_convicted() {
-        assert_eq!(verdicts(false, false, 0), [Verdict::Suspect]);
+        assert_eq!(quarantines(false, false, 0), [Quarantine::Suspected]);
     }
 
     #[test]
     fn loading_a_page_counts_for_nothing() {
-        assert_eq!(verdicts(true, true, 0), []);
-        assert_eq!(verdicts(true, false, 5), []);
+        assert_eq!(quarantines(true, true, 0), []);
+        assert_eq!(quarantines(true, false, 5), []);
     }
 
     #[cfg(target_os = "linux")]

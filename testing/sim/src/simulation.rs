@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_lane::{ConnectionId, OperatorResponse, RequestId, Start};
+use loom_lane::{ConnectionId, OperatorRequestId, OperatorResponse, Start};
 use loom_protocol::{ClientMessage, NodeMessage, Outcome, Path};
 use loom_units::{HashMap, Moment, Random, ShardId};
 use serde_json::{Value, json};
@@ -155,12 +155,12 @@ impl<W: Workload> Simulation<W> {
     }
 
     /// Sends an operator's request to a node.
-    pub fn ask(&mut self, node: usize, endpoint: &'static str, arguments: Value) -> RequestId {
+    pub fn ask(&mut self, node: usize, endpoint: &'static str, arguments: Value) -> OperatorRequestId {
         self.operator.ask(&mut self.cluster, node, endpoint, arguments)
     }
 
     /// The answer to an operator's request, if it has come.
-    pub fn answer(&self, request: RequestId) -> Option<&OperatorResponse> {
+    pub fn answer(&self, request: OperatorRequestId) -> Option<&OperatorResponse> {
         self.operator.answer(request)
     }
 

@@ -1,21 +1,21 @@
 //! Reads this shard's share of a snapshot, a chunk at a time.
 //!
-//! The pieces tile the subtree, because a shard loses its snapshot when its share changes.
+//! The subtrees tile the subtree, because a shard loses its snapshot when its share changes.
 
 use loom_pages::Cells;
-use loom_protocol::backup::{Chunk, Part};
-use loom_protocol::{Path, Rejection};
+use loom_protocol::backup::{Chunk, Part, Read};
+use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Fragment, lost, malformed};
-use crate::events::records;
+use super::{Fragment, arguments, attempt_of, lost, malformed, result};
+use crate::records;
 use crate::state::layout::{
-    self, DORMANT, END, EXISTS, EXPIRED_BEFORE, HELD_OUTPUT, INCARNATIONS, OUTBOX, OUTPUTS, RECORD_POINTER, STAGED,
-    TIMER, is_record_page, page_key, parse_page_key,
+    self, DELAYED_OUTPUT, DORMANT, END, EXISTS, EXPIRED_BEFORE, FOLLOW_UP, INCARNATIONS, OUTPUTS, RECORD_POINTER,
+    STAGED, TIMER, is_record_page, page_key, parse_page_key,
 };
-use crate::state::{Piece, Snapshot, SomeKeys};
-use crate::{AttemptId, Engine};
+use crate::state::{Listing, Snapshot, SomeKeys, State, Subtree};
+use crate::txn::{SnapshotReads, SnapshotStatus};
 
 /// No event runs while a chunk is read, so it is small, and takes few pages from the disk.
 const CHUNK_BYTES: usize = 128 << 10;
@@ -34,102 +34,92 @@ struct Cursor {
 /// A cell's key, and an offset into its value.
 type Place = (Vec<u8>, usize);
 
-/// The keys of all the snapshot's pages in one stretch, and perhaps of others.
-#[derive(Default)]
-pub(crate) struct Listing {
-    prefix: Vec<u8>,
-    after: Vec<u8>,
-    keys: Vec<Vec<u8>>,
-    reaches_end: bool,
+/// Runs the event that reads a chunk of the snapshot of `root`, and returns its result.
+pub(crate) fn read_chunk(
+    state: &mut State,
+    reads: &SnapshotReads,
+    root: &Path,
+    args: &Payload,
+) -> Result<Payload, Rejection> {
+    let Read { snapshot, from } = arguments(args)?;
+    let attempt = attempt_of(&snapshot)?;
+    let mut cursor: Cursor =
+        from.map(|from| postcard::from_bytes(&from)).transpose().map_err(malformed)?.unwrap_or_default();
+    let index = state.snapshots.iter().position(|it| it.attempt == attempt && it.prefix.contains(root));
+    let index = index.ok_or_else(lost)?;
+    let (subtree, mut chunk, mut room) = (state.map.subtree(root), Chunk::default(), CHUNK_BYTES);
+    // Pages can be listed only once they are committed. The reader comes again after this answer's commit.
+    let is_ready =
+        reads.status(attempt) == SnapshotStatus::Readable && state.log.committed >= state.snapshots[index].batch;
+    if is_ready && cursor.page.is_empty() {
+        chunk.parts.extend(expiry_part(state, root));
+    }
+    for _ in (0..PAGES_PER_CHUNK).filter(|_| is_ready) {
+        if cursor.unfinished.is_none() {
+            let Some(page) = page_after(state, index, root, &cursor.page) else {
+                chunk.beyond = subtree.holes.into_iter().map(|hole| hole.prefix).collect();
+                return Ok(result(&chunk));
+            };
+            cursor.page = page;
+        }
+        chunk.parts.extend(read_page(state, index, &subtree, &mut cursor, &mut room));
+        if cursor.unfinished.is_some() {
+            break;
+        }
+    }
+    Ok(result(&Chunk { next: Some(layout::encode(&cursor).into_vec().into()), ..chunk }))
 }
 
-impl Listing {
-    /// `None` if this listing can't tell which page follows.
-    fn following(&self, prefix: &[u8], after: &[u8]) -> Option<Option<&Vec<u8>>> {
-        let next = self.keys.get(self.keys.partition_point(|key| key.as_slice() <= after));
-        (self.prefix == prefix && self.after.as_slice() <= after && (next.is_some() || self.reaches_end))
-            .then_some(next)
-    }
+/// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
+/// This comes first in its subtree, and moves take the bound along from there.
+fn expiry_part(state: &State, root: &Path) -> Option<Part> {
+    let bound = Some(state.totals.expired_before).filter(|&bound| bound > 0)?;
+    let fragment = layout::encode(&Fragment { key: EXPIRED_BEFORE, value: &layout::encode(&bound), is_last: true });
+    Some(Part { context: root.clone(), exists: false, sleeps: false, cells: fragment.into_vec().into() })
 }
 
-impl Engine {
-    pub(super) fn read_chunk(
-        &mut self,
-        attempt: AttemptId,
-        root: &Path,
-        from: Option<ByteBuf>,
-    ) -> Result<Chunk, Rejection> {
-        let mut cursor: Cursor =
-            from.map(|from| postcard::from_bytes(&from)).transpose().map_err(malformed)?.unwrap_or_default();
-        let index = self.state.snapshots.iter().position(|it| it.attempt == attempt && it.prefix.contains(root));
-        let index = index.ok_or_else(lost)?;
-        let (piece, mut chunk, mut room) = (self.state.map.piece(root), Chunk::default(), CHUNK_BYTES);
-        // Pages can be listed only once they are committed. The reader comes again after this answer's commit.
-        let is_ready = self.holds.is_cut(attempt) && self.state.log.committed >= self.state.snapshots[index].batch;
-        if is_ready && cursor.page.is_empty() {
-            chunk.parts.extend(self.expiry_part(root));
-        }
-        for _ in (0..PAGES_PER_CHUNK).filter(|_| is_ready) {
-            if cursor.unfinished.is_none() {
-                let Some(page) = self.page_after(index, root, &cursor.page) else {
-                    chunk.beyond = piece.holes.into_iter().map(|hole| hole.prefix).collect();
-                    return Ok(chunk);
-                };
-                cursor.page = page;
-            }
-            chunk.parts.extend(self.read_page(index, &piece, &mut cursor, &mut room));
-            if cursor.unfinished.is_some() {
-                break;
-            }
-        }
-        Ok(Chunk { next: Some(layout::encode(&cursor).into_vec().into()), ..chunk })
+fn page_after(state: &mut State, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {
+    let prefix = page_key(root).into_vec();
+    if let Some(next) = state.snapshots[snapshot].listing.following(&prefix, after) {
+        return next.cloned();
     }
+    let keys = state.committed.some_keys(&prefix, Some(after).filter(|after| !after.is_empty()), KEYS_AT_ONCE);
+    let SomeKeys { mut keys, may_be_more } = state.checked(keys);
+    let last = keys.last().filter(|_| may_be_more).cloned();
+    // A page that has been erased since the cut is no longer listed, but it was copied first.
+    let Snapshot { before, records_before, listing, .. } = &mut state.snapshots[snapshot];
+    let copied = before.keys().filter(|path| root.contains(path)).map(|path| page_key(path).into_vec());
+    let copied = copied.chain(records_before.keys().filter(|key| key.starts_with(&prefix)).map(|key| key.to_vec()));
+    keys.extend(copied.filter(|key| after < key.as_slice() && last.as_ref().is_none_or(|last| key <= last)));
+    keys.sort();
+    keys.dedup();
+    *listing = Listing { prefix, after: after.into(), keys, reaches_end: last.is_none() };
+    listing.keys.first().cloned()
+}
 
-    /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
-    /// This comes first in its piece, and moves take the bound along from there.
-    fn expiry_part(&self, root: &Path) -> Option<Part> {
-        let bound = Some(self.state.totals.expired_before).filter(|&bound| bound > 0)?;
-        let fragment = layout::encode(&Fragment { key: EXPIRED_BEFORE, value: &layout::encode(&bound), is_last: true });
-        Some(Part { context: root.clone(), exists: false, sleeps: false, cells: fragment.into_vec().into() })
-    }
-
-    fn page_after(&mut self, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {
-        let prefix = page_key(root).into_vec();
-        if let Some(next) = self.state.snapshots[snapshot].listing.following(&prefix, after) {
-            return next.cloned();
-        }
-        let keys = self.state.committed.some_keys(&prefix, Some(after).filter(|after| !after.is_empty()), KEYS_AT_ONCE);
-        let SomeKeys { mut keys, may_be_more } = self.state.checked(keys);
-        let last = keys.last().filter(|_| may_be_more).cloned();
-        // A page that has been erased since the cut is no longer listed, but it was copied first.
-        let Snapshot { before, records_before, listing, .. } = &mut self.state.snapshots[snapshot];
-        let copied = before.keys().filter(|path| root.contains(path)).map(|path| page_key(path).into_vec());
-        let copied = copied.chain(records_before.keys().filter(|key| key.starts_with(&prefix)).map(|key| key.to_vec()));
-        keys.extend(copied.filter(|key| after < key.as_slice() && last.as_ref().is_none_or(|last| key <= last)));
-        keys.sort();
-        keys.dedup();
-        *listing = Listing { prefix, after: after.into(), keys, reaches_end: last.is_none() };
-        listing.keys.first().cloned()
-    }
-
-    fn read_page(&mut self, snapshot: usize, piece: &Piece, cursor: &mut Cursor, room: &mut usize) -> Option<Part> {
-        let from = cursor.unfinished.take().unwrap_or_default();
-        let (path, number) = parse_page_key(&cursor.page)
-            .filter(|(path, number)| number.is_none_or(is_record_page) && piece.covers(path.as_str()))?;
-        let was_used = match number {
-            Some(number) => self.state.was_record_page_used(&path, number),
-            None => self.state.was_used(&path),
-        };
-        let home = self.state.open(&path)?;
-        let slot = number.map_or(home, |number| self.state.open_record_page(home, number));
-        let Snapshot { attempt, prefix, .. } = &self.state.snapshots[snapshot];
-        *room = room.saturating_sub(cursor.page.len());
-        let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
-        cursor.unfinished = copy_cells(self.state.cells_at_cut(*attempt, slot), prefix, from, room, &mut part);
-        // A backup must not push the pages that are in use out of memory.
-        self.state.set_aside(slot, was_used, !was_used && cursor.unfinished.is_none());
-        Some(part).filter(|part| !part.cells.is_empty())
-    }
+fn read_page(
+    state: &mut State,
+    snapshot: usize,
+    subtree: &Subtree,
+    cursor: &mut Cursor,
+    room: &mut usize,
+) -> Option<Part> {
+    let from = cursor.unfinished.take().unwrap_or_default();
+    let (path, number) = parse_page_key(&cursor.page)
+        .filter(|(path, number)| number.is_none_or(is_record_page) && subtree.covers(path.as_str()))?;
+    let was_used = match number {
+        Some(number) => state.was_record_page_used(&path, number),
+        None => state.was_used(&path),
+    };
+    let home = state.open(&path)?;
+    let slot = number.map_or(home, |number| state.open_record_page(home, number));
+    let Snapshot { attempt, prefix, .. } = &state.snapshots[snapshot];
+    *room = room.saturating_sub(cursor.page.len());
+    let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
+    cursor.unfinished = copy_cells(state.cells_at_cut(*attempt, slot), prefix, from, room, &mut part);
+    // A backup must not push the pages that are in use out of memory.
+    state.set_aside(slot, was_used, !was_used && cursor.unfinished.is_none());
+    Some(part).filter(|part| !part.cells.is_empty())
 }
 
 /// Fills `part` from a place in the page on. If the room runs out, returns the place where it did.
@@ -149,7 +139,7 @@ fn copy_cells(
             let fragment = layout::encode(&Fragment { key, value: taken, is_last });
             part.cells.extend_from_slice(&fragment);
             part.exists |= key == EXISTS;
-            part.sleeps |= key.starts_with(TIMER) || key.starts_with(OUTBOX);
+            part.sleeps |= key.starts_with(TIMER) || key.starts_with(FOLLOW_UP);
             (*room, offset) = (room.saturating_sub(fragment.len()), offset + taken.len());
             if is_last {
                 offset = 0;
@@ -163,7 +153,7 @@ fn copy_cells(
 
 /// A sender outside the subtree is not restored with it, and would number its follow-ups from a lower clock.
 fn is_backed_up(key: &[u8], subtree: &Path) -> bool {
-    ![OUTPUTS, HELD_OUTPUT, INCARNATIONS, END, DORMANT, STAGED, RECORD_POINTER]
+    ![OUTPUTS, DELAYED_OUTPUT, INCARNATIONS, END, DORMANT, STAGED, RECORD_POINTER]
         .iter()
         .any(|prefix| key.starts_with(prefix))
         && records::sender_of(key).is_none_or(|sender| subtree.contains(sender))

@@ -5,21 +5,12 @@
 
 use loom_protocol::Path;
 
-use super::memo::{CallKey, Prelude};
-use super::sequence::Frame;
+use super::sequence::{CallKind, Frame};
 use super::{Interrupt, Run};
-use crate::events::Origin;
+use crate::job::{CallKey, Origin, Prelude};
+use crate::limits;
+use crate::message::Mode;
 use crate::state::Slot;
-use crate::{Mode, limits};
-
-/// Whether a caller can go on before its call has been answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CallKind {
-    /// The method returns something, and its caller waits for that.
-    Returning,
-    /// The method returns nothing. Its caller goes on at once, though the event can't end before the answer has come.
-    OneWay,
-}
 
 /// Whether a call to another shard may change what later calls find there.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,10 +46,10 @@ impl Run {
 
     /// Calls a method on another shard, and returns its result if that has come.
     pub(super) fn call(&mut self, to: &Path, method: &str, args: Vec<u8>, kind: CallKind) -> Option<Vec<u8>> {
-        // The call may come back to this shard, where it could not see this run's draft. So the run must leave the
+        // The call may come back to this shard, where it could not see this run's write set. So the run must leave the
         // whole subtree to calls, which do see each other's effects.
-        if self.state.map.owns_beneath(to) && !self.job.detours.iter().any(|detour| detour.contains(to)) {
-            self.job.detours.push(to.clone());
+        if self.state.map.owns_beneath(to) && !self.job.history.remote_only.iter().any(|subtree| subtree.contains(to)) {
+            self.job.history.remote_only.push(to.clone());
             self.interrupt(Interrupt::Again);
         }
         self.call_elsewhere(to, method, args, kind, Effects::Possible)
@@ -78,10 +69,10 @@ impl Run {
         effects: Effects,
     ) -> Option<Vec<u8>> {
         if self.at_once_depth > 0 {
-            self.trace.wide = true;
-            let only_reads = self.trace.read_only && !self.job.facts.upgrades;
-            if only_reads && self.job.mode == Mode::Real && !self.job.is_branch() {
-                self.interrupt(Interrupt::Wide);
+            self.footprint.wide = true;
+            let only_reads = self.footprint.read_only && !self.job.facts.upgrades;
+            if only_reads && self.job.mode == Mode::Locking && !self.job.is_branch() {
+                self.interrupt(Interrupt::NeedsSnapshot);
             }
         }
         let place = self.sequence.place_of(to);
@@ -89,33 +80,33 @@ impl Run {
 
         let index = self.find_or_add_call(to, method, args);
         let Some((index, answer)) = index.and_then(|index| Some((index, self.job.calls.answer(index)?))) else {
-            self.trace.used.note_unanswered(to, effects == Effects::Possible);
+            self.footprint.used.note_unanswered(to, effects == Effects::Possible);
             self.sequence.record(to, kind, place);
             self.incomplete = true;
             return None;
         };
         self.incomplete |= !answer.is_final;
-        self.trace.used.note_answered(index, to, answer);
-        self.trace.draws.take_in(&answer.returned.draws);
+        self.footprint.used.note_answered(index, to, answer);
+        self.footprint.draws.take_in(&answer.returned.draws);
         let (spent, result) = (answer.returned.spent, answer.returned.result.clone());
 
         // On one shard, a limit would have stopped the callee before it failed in any other way.
         let end = place.saturating_add(spent.calls_in_sequence);
         self.sequence.record(to, kind, end);
         self.check_limit(end <= limits::CALLS_IN_SEQUENCE, "CALLS_IN_SEQUENCE");
-        self.trace.spent.add(spent);
+        self.footprint.spent.add(spent);
         self.check_spending();
         match result {
             Ok(result) => Some(result.into_vec()),
-            Err(failure) => self.interrupt(Interrupt::Failed(super::tree::as_rejection(failure))),
+            Err(failure) => self.interrupt(Interrupt::Failed(super::as_rejection(failure))),
         }
     }
 
     /// The call's place in the job's memo. None if it can't be made yet, because it must see the effects of a call
     /// that has no answer.
     fn find_or_add_call(&mut self, to: &Path, method: &str, args: Vec<u8>) -> Option<usize> {
-        let follows = self.trace.used.digest_for(to)?;
-        let key = CallKey { to: to.clone(), method: method.into(), args, read_only: self.trace.read_only, follows };
+        let follows = self.footprint.used.digest_for(to)?;
+        let key = CallKey { to: to.clone(), method: method.into(), args, read_only: self.footprint.read_only, follows };
         if let Some(index) = self.job.calls.find(&key) {
             return Some(index);
         }
@@ -123,7 +114,7 @@ impl Run {
             Origin::Branch(branch) => branch.earlier.clone(),
             _ => Vec::new(),
         };
-        intents.extend(self.trace.used.intents_for(to, &self.job.calls));
-        Some(self.job.calls.add(key, Prelude { intents, draws: self.trace.draws.within(to) }))
+        intents.extend(self.footprint.used.intents_for(to, &self.job.calls));
+        Some(self.job.calls.add(key, Prelude { intents, draws: self.footprint.draws.within(to) }))
     }
 }

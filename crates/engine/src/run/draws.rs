@@ -9,7 +9,7 @@ use std::ops::Bound;
 use loom_protocol::Path;
 use loom_units::{Random, stable_hash};
 
-use crate::DrawCounts;
+use crate::message::DrawCounts;
 
 /// How many numbers each context has drawn.
 #[derive(Default)]

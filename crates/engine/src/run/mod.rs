@@ -1,12 +1,12 @@
 //! One run of a handler, from its start to its end or its suspension.
 //!
-//! A run never waits. When it meets a lock, or needs an answer from another shard, it unwinds and its draft is
+//! A run never waits. When it meets a lock, or needs an answer from another shard, it unwinds and its write set is
 //! undone. The job is run again later, and then finds the answers that have come. Only the run that gets to the end
 //! counts, and it happens in one instant, so what it reads on this shard needs no lock.
 
+mod application;
 mod calls;
 mod draws;
-mod memo;
 mod restore;
 mod scope;
 mod sequence;
@@ -14,7 +14,6 @@ mod tree;
 mod used;
 
 use std::cell::RefCell;
-use std::ops::{Deref, DerefMut};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
@@ -22,59 +21,37 @@ use loom_pages::Cells;
 use loom_protocol::backup::RESTORE;
 use loom_protocol::{Path, Payload, Rejection, Role};
 
-pub use calls::CallKind;
+pub use application::{Application, Placement};
 use draws::Draws;
-pub(crate) use memo::{Calls, Round};
 pub use scope::{Reach, Scope};
+pub use sequence::CallKind;
 use sequence::Sequence;
 pub use tree::Parcel;
 use used::Used;
 
-use crate::events::{Job, Origin};
+use crate::job::{Job, Origin};
+use crate::lent::Lent;
+use crate::limits;
+use crate::message::{AdminOp, Failure, Mode, Spent};
 use crate::state::layout::RECORD_POINTER;
 use crate::state::{Access, Blocker, Holder, Kind, Slot, State, Stops, Usage};
-use crate::{Application, Errand, Failure, Mode, Spent, limits};
 
-/// A box that is handed to the [`Run`] while a handler runs, and back afterwards. Authors' types can then keep
-/// scopes without lifetimes, and the rest of the engine needs no `RefCell`.
-pub(crate) struct Lent<T>(Option<Box<T>>);
-
-impl<T> Lent<T> {
-    pub(crate) fn new(value: T) -> Self {
-        Self(Some(Box::new(value)))
-    }
-}
-
-impl<T> Default for Lent<T> {
-    fn default() -> Self {
-        Self(None)
-    }
-}
-
-impl<T> Deref for Lent<T> {
-    type Target = T;
-
-    #[inline]
-    fn deref(&self) -> &T {
-        self.0.as_ref().expect("a context was used outside its event")
-    }
-}
-
-impl<T> DerefMut for Lent<T> {
-    #[inline]
-    fn deref_mut(&mut self) -> &mut T {
-        self.0.as_mut().expect("a context was used outside its event")
+/// A refusal by another shard is the fault of the code, not of the client's call.
+fn as_rejection(failure: Failure) -> Failure {
+    match failure {
+        Failure::Refused(error) => Failure::Unable(error.message),
+        rejected => rejected,
     }
 }
 
 /// How a run ended.
 pub(crate) enum Ending {
-    /// The draft holds its effects, which after a failure are none of the handler's.
+    /// The write set holds its effects, which after a failure are none of the handler's.
     Finished(Result<Vec<u8>, Failure>),
     /// It needs the answers to its calls, or for this blocker to go, or both.
     Suspended(Option<Blocker>),
     /// It reads many contexts across shards, and so should read a snapshot.
-    Wide,
+    NeedsSnapshot,
 }
 
 /// Why a run is unwinding.
@@ -83,13 +60,13 @@ enum Interrupt {
     Waiting,
     /// The job has learnt that it must run differently.
     Again,
-    Wide,
+    NeedsSnapshot,
     Failed(Failure),
 }
 
-/// What a run did besides its draft.
+/// What a run did besides its write set.
 #[derive(Default)]
-pub(crate) struct Trace {
+pub(crate) struct Footprint {
     /// Kept only for jobs that may need locks or claims; otherwise just the access that was blocked.
     pub(crate) accesses: Vec<(Slot, Access)>,
     pub(crate) used: Used,
@@ -105,8 +82,9 @@ pub(crate) struct Trace {
 struct Run {
     state: Lent<State>,
     job: Lent<Job>,
-    trace: Trace,
+    footprint: Footprint,
     interrupt: Option<Interrupt>,
+    conditions: Conditions,
     tracked: bool,
     /// Some call has no final answer yet, so this run can't be the one that counts.
     incomplete: bool,
@@ -116,21 +94,23 @@ struct Run {
     sequence: Sequence,
     /// The page of the latest write, unless a call has begun or ended since.
     last_written: Option<Slot>,
-    /// Where the handler's own effects start in the draft.
+    /// Where the handler's own effects start in the write set.
     floor: usize,
 }
 
 /// Runs handlers.
 pub(crate) struct Runner {
     run: Rc<RefCell<Run>>,
-    pub(crate) trace: Trace,
+    pub(crate) footprint: Footprint,
 }
 
-/// What the runner needs to call an application safely.
-pub(crate) struct Handlers<'a> {
-    pub(crate) application: &'a dyn Application,
+/// What the executor knows of a job that bears on its run.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Conditions {
     /// A watchdog found that this call never returns.
-    pub(crate) guilty: bool,
+    pub(crate) is_poisoned: bool,
+    /// It is a branch whose attempt has an intent on this shard already.
+    pub(crate) has_intent_here: bool,
 }
 
 pub(crate) fn handler_failed(message: impl Into<String>) -> Failure {
@@ -139,25 +119,26 @@ pub(crate) fn handler_failed(message: impl Into<String>) -> Failure {
 
 impl Runner {
     pub(crate) fn new() -> Self {
-        Self { run: Rc::default(), trace: Trace::default() }
+        Self { run: Rc::default(), footprint: Footprint::default() }
     }
 
-    /// Runs `job`, whose home is `slot`. What is in the draft already stays there.
+    /// Runs `job`, whose home is `slot`. What is in the write set already stays there.
     pub(crate) fn run(
         &mut self,
         state: &mut Lent<State>,
         job: &mut Lent<Job>,
         slot: Slot,
-        with: &Handlers<'_>,
+        application: &dyn Application,
+        conditions: Conditions,
     ) -> Ending {
         let (method, encoding) = (job.method.clone(), job.args.encoding);
         let args = Payload { encoding, bytes: std::mem::take(&mut job.args.bytes) };
-        let start = state.draft.mark();
+        let start = state.write_set.mark();
         let ending = loop {
             let scope = Scope::new(&self.run, job.home.is_none().then_some(slot));
             self.exchange(state, job);
-            self.run.borrow_mut().reset(start);
-            let result = catch_unwind(AssertUnwindSafe(|| dispatch(scope, &method, &args, with)));
+            self.run.borrow_mut().reset(start, conditions);
+            let result = catch_unwind(AssertUnwindSafe(|| dispatch(scope, &method, &args, application)));
             let ending = self.run.borrow_mut().conclude(result, start);
             self.exchange(state, job);
             if let Some(ending) = ending {
@@ -172,27 +153,27 @@ impl Runner {
         let run = &mut *self.run.borrow_mut();
         std::mem::swap(&mut run.state, state);
         std::mem::swap(&mut run.job, job);
-        std::mem::swap(&mut run.trace, &mut self.trace);
+        std::mem::swap(&mut run.footprint, &mut self.footprint);
     }
 }
 
-fn dispatch(scope: Scope, method: &str, args: &Payload, with: &Handlers<'_>) -> Result<Vec<u8>, Failure> {
+fn dispatch(scope: Scope, method: &str, args: &Payload, application: &dyn Application) -> Result<Vec<u8>, Failure> {
     enum Task {
         Invoke,
         BuiltIn,
         Restore,
         Timer(String),
-        Report(Box<crate::Undelivered>),
-        Errand { inspect: bool },
+        Report(Box<crate::background::Undelivered>),
+        AdminOp { inspect: bool },
     }
     let restores = method.starts_with(RESTORE) && scope.caller().role == Role::Operator;
     let task = match &scope.run().job.origin {
         Origin::Call(_) if restores => Task::Restore,
         Origin::Branch(_) if method.starts_with(tree::BUILT_IN) => Task::BuiltIn,
         Origin::Call(_) | Origin::Branch(_) => Task::Invoke,
-        Origin::Timer(hint) => Task::Timer(hint.name.clone()),
+        Origin::Timer(hint) => Task::Timer(hint.name().into()),
         Origin::Report { undelivered, .. } => Task::Report(undelivered.clone()),
-        Origin::Errand { errand, .. } => Task::Errand { inspect: **errand == Errand::Inspect },
+        Origin::Admin { operation, .. } => Task::AdminOp { inspect: **operation == AdminOp::Inspect },
     };
     scope.check_receiver().map_err(Failure::Rejected)?;
     if let Task::Timer(name) = &task {
@@ -201,30 +182,32 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, with: &Handlers<'_>) -> 
             return Ok(Vec::new());
         }
         let mut run = scope.run();
-        run.floor = run.state.draft.mark();
+        run.floor = run.state.write_set.mark();
     }
+    let is_poisoned = scope.run().conditions.is_poisoned;
     match task {
-        _ if with.guilty => Err(Failure::Unable("the handler did not return when this call was last run".into())),
-        Task::Invoke | Task::Timer(_) => with.application.invoke(scope, method, args),
+        _ if is_poisoned => Err(Failure::Unable("the handler did not return when this call was last run".into())),
+        Task::Invoke | Task::Timer(_) => application.invoke(scope, method, args),
         Task::Restore => scope.restore(method, args).map_err(Failure::Rejected),
         Task::BuiltIn => Ok(scope.built_in(method, &args.bytes)),
-        Task::Report(undelivered) => with.application.report(scope, &undelivered).map(|()| Vec::new()),
-        Task::Errand { inspect } => {
+        Task::Report(undelivered) => application.report(scope, &undelivered).map(|()| Vec::new()),
+        Task::AdminOp { inspect } => {
             scope.begin(true);
-            Ok(if inspect { with.application.inspect(scope).into_bytes() } else { b"{}".to_vec() })
+            Ok(if inspect { application.inspect(scope).into_bytes() } else { b"{}".to_vec() })
         }
     }
 }
 
 impl Run {
-    fn reset(&mut self, floor: usize) {
-        self.trace.accesses.clear();
-        self.trace.used.clear();
-        self.trace.read_only = self.job.read_only;
-        self.trace.wide = false;
-        self.tracked = self.job.mode == Mode::Real && (self.job.has_waited || self.job.is_branch());
-        self.trace.spent = Spent::default();
-        self.trace.draws.reset(match &self.job.origin {
+    fn reset(&mut self, floor: usize, conditions: Conditions) {
+        self.conditions = conditions;
+        self.footprint.accesses.clear();
+        self.footprint.used.clear();
+        self.footprint.read_only = self.job.branch().is_some_and(|branch| branch.read_only);
+        self.footprint.wide = false;
+        self.tracked = self.job.mode == Mode::Locking && (self.job.has_waited() || self.job.is_branch());
+        self.footprint.spent = Spent::default();
+        self.footprint.draws.reset(match &self.job.origin {
             Origin::Branch(branch) => &branch.draws,
             _ => &[],
         });
@@ -240,10 +223,10 @@ impl Run {
 
     /// None if the job must be run again at once.
     fn conclude(&mut self, result: std::thread::Result<Result<Vec<u8>, Failure>>, start: usize) -> Option<Ending> {
-        self.trace.spent.calls_in_sequence = self.sequence.longest();
+        self.footprint.spent.calls_in_sequence = self.sequence.longest();
         let ending = match (self.interrupt.take(), result) {
             (Some(Interrupt::Again), _) => None,
-            (Some(Interrupt::Wide), _) => Some(Ending::Wide),
+            (Some(Interrupt::NeedsSnapshot), _) => Some(Ending::NeedsSnapshot),
             (Some(Interrupt::Blocked(blocker)), _) => Some(Ending::Suspended(Some(blocker))),
             (Some(Interrupt::Waiting), _) => Some(Ending::Suspended(None)),
             _ if self.incomplete => Some(Ending::Suspended(None)),
@@ -261,7 +244,7 @@ impl Run {
             Some(Ending::Finished(Ok(_))) => {}
             Some(Ending::Finished(Err(_))) => {
                 self.state.roll_back(self.floor);
-                self.trace.used.undo_from(0);
+                self.footprint.used.undo_from(0);
             }
             _ => self.state.roll_back(start),
         }
@@ -290,27 +273,27 @@ impl Run {
     /// Counts a step whose key or path has so many bytes.
     #[inline]
     fn count_step(&mut self, bytes: usize) {
-        self.trace.spent.steps += 1 + bytes / limits::BYTES_PER_STEP;
-        self.check_limit(self.trace.spent.steps < limits::EVENT_STEPS as usize, "EVENT_STEPS");
+        self.footprint.spent.steps += 1 + bytes / limits::BYTES_PER_STEP;
+        self.check_limit(self.footprint.spent.steps < limits::EVENT_STEPS as usize, "EVENT_STEPS");
     }
 
     /// Counts bytes that the event writes, or that must fit an entry or a packet for some other reason.
     #[inline]
     fn charge(&mut self, bytes: usize) {
-        self.trace.spent.written_bytes += bytes;
-        self.check_limit(self.trace.spent.written_bytes <= limits::EVENT_BYTES, "EVENT_BYTES");
+        self.footprint.spent.written_bytes += bytes;
+        self.check_limit(self.footprint.spent.written_bytes <= limits::EVENT_BYTES, "EVENT_BYTES");
     }
 
     /// Counts the bytes of a call's arguments or result.
     #[inline]
     fn carry(&mut self, bytes: usize) {
-        self.trace.spent.call_bytes = self.trace.spent.call_bytes.saturating_add(bytes);
-        self.check_limit(self.trace.spent.call_bytes <= limits::CALL_BYTES, "CALL_BYTES");
+        self.footprint.spent.call_bytes = self.footprint.spent.call_bytes.saturating_add(bytes);
+        self.check_limit(self.footprint.spent.call_bytes <= limits::CALL_BYTES, "CALL_BYTES");
     }
 
     /// Checks the limits after what another shard has spent was added.
     fn check_spending(&mut self) {
-        self.check_limit(self.trace.spent.steps < limits::EVENT_STEPS as usize, "EVENT_STEPS");
+        self.check_limit(self.footprint.spent.steps < limits::EVENT_STEPS as usize, "EVENT_STEPS");
         self.charge(0);
         self.carry(0);
     }
@@ -321,8 +304,11 @@ impl Run {
         if let Some(barrier) = self.state.frozen_by(path.as_str()) {
             self.interrupt(Interrupt::Blocked(Blocker::Barrier(barrier)));
         }
-        let slot =
-            if self.job.detours.iter().any(|detour| detour.contains(path)) { None } else { self.state.open(path) };
+        let slot = if self.job.history.remote_only.iter().any(|subtree| subtree.contains(path)) {
+            None
+        } else {
+            self.state.open(path)
+        };
         slot.inspect(|&slot| self.state.prefetch(slot)).ok_or_else(|| path.clone())
     }
 
@@ -338,7 +324,7 @@ impl Run {
     fn access_contended(&mut self, slot: Slot, key: &[u8], usage: Usage) {
         let blocker = self.blocker(slot, key, usage);
         if self.tracked || blocker.is_some() {
-            self.trace.accesses.push((slot, Access { key: key.into(), usage }));
+            self.footprint.accesses.push((slot, Access { key: key.into(), usage }));
         }
         if let Some(blocker) = blocker {
             self.interrupt(Interrupt::Blocked(blocker));
@@ -350,28 +336,30 @@ impl Run {
         if matches!(job.mode, Mode::Snapshot(_)) {
             return None;
         }
-        let real = job.mode == Mode::Real;
-        let makes_intent = real && job.is_branch();
+        let is_locking = job.mode == Mode::Locking;
+        let makes_intent = is_locking && job.is_branch();
         let barrier = self.state.barriers.iter().find(|barrier| {
             let stopped = match barrier.stops {
-                Stops::NewIntents => makes_intent && !job.has_intent_here && barrier.age < job.age,
-                Stops::Writes => real && !usage.is_read(),
+                Stops::NewIntents => {
+                    makes_intent && !self.conditions.has_intent_here && barrier.priority < job.priority
+                }
+                Stops::Writes => is_locking && !usage.is_read(),
                 Stops::Everything => true,
             };
-            stopped && barrier.piece.covers(page.path.as_str())
+            stopped && barrier.subtree.covers(page.path.as_str())
         });
         barrier.map(|barrier| Blocker::Barrier(barrier.owner)).or_else(|| {
             // The newest lock is likely to be the last to go, so waiting for it saves runs.
             page.locks.conflicting(key, usage).find_map(|holder| {
                 match holder {
-                    Holder::Intent { attempt, number } => {
-                        // A trial has no place in the queue, so it would starve if it waited for later intents too.
-                        let counts = Some(attempt) != job.attempt && (real || number < job.began);
+                    Holder::Intent { attempt, id } => {
+                        // A dry run has no place in the queue, so it would starve if it waited for later intents too.
+                        let counts = Some(attempt) != job.attempt_id() && (is_locking || id.0 < job.history.began);
                         counts.then_some(Blocker::Intent(attempt))
                     }
-                    Holder::Claim { job: other, age, firm, .. } => {
-                        let would_spoil = firm && real && !usage.is_read();
-                        (age < job.age && (makes_intent || would_spoil)).then_some(Blocker::Claim(other))
+                    Holder::Claim { job: other, priority, protects_reads, .. } => {
+                        let would_spoil = protects_reads && is_locking && !usage.is_read();
+                        (priority < job.priority && (makes_intent || would_spoil)).then_some(Blocker::Claim(other))
                     }
                 }
             })
@@ -382,7 +370,7 @@ impl Run {
     #[inline]
     fn read(&mut self, slot: Slot, key: &[u8], usage: Usage) -> &Cells {
         self.access(slot, key, usage);
-        match (self.job.mode, self.job.attempt) {
+        match (self.job.mode, self.job.attempt_id()) {
             (Mode::Snapshot(_), Some(attempt)) => self.state.cells_at_cut(attempt, slot),
             _ => &self.state.pages[slot].cells,
         }
@@ -390,7 +378,7 @@ impl Run {
 
     #[inline]
     fn write(&mut self, slot: Slot, kind: Kind, key: &[u8], value: &[u8]) {
-        if self.trace.read_only {
+        if self.footprint.read_only {
             self.fail("a read-only event tried to change something".into());
         }
         let usage = match kind {
@@ -412,8 +400,8 @@ impl Run {
         self.charge(path_bytes + key.len() + value.len());
     }
 
-    /// What is logged when the timer in this cell joins or leaves the agenda.
-    fn hint_bytes(&self, slot: Slot, key: &[u8]) -> usize {
+    /// What is logged when the timer in this cell joins or leaves the timer index.
+    fn timer_entry_bytes(&self, slot: Slot, key: &[u8]) -> usize {
         size_of::<u64>() + self.state.pages[slot].path.as_str().len() + key.len()
     }
 }

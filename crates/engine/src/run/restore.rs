@@ -10,7 +10,8 @@ use loom_protocol::{Path, Payload, Rejection};
 use super::tree::listing;
 use super::{Run, Scope};
 use crate::backup::{Fragment, LAYOUT, malformed, result};
-use crate::events::{Origin, records};
+use crate::job::Origin;
+use crate::records;
 use crate::state::layout::{DORMANT, EXISTS, EXPIRED_BEFORE, RECORD_POINTER, STAGED, STATE, decode};
 use crate::state::{Kind, Slot, Usage};
 
@@ -27,7 +28,7 @@ impl Scope {
                     return Err(malformed("no clock has come so far"));
                 }
                 // Follow-ups are numbered by the clock, and new ones must come after those that are loaded.
-                run.state.witness(stamp.clock);
+                run.state.advance_clock(stamp.clock);
                 run.at_each(&parts, |part| &part.context, Run::import)
             }
             backup::WAKE => {
@@ -91,7 +92,7 @@ impl Run {
     /// A bound from a time when the old cluster's clocks were ahead must not expire the rest of the restore.
     fn import_expiry(&mut self, bound: u64) {
         let Origin::Call(call) = &self.job.origin else { unreachable!("only a call restores") };
-        self.state.totals.expired_before = self.state.totals.expired_before.max(bound.min(call.at));
+        self.state.totals.expired_before = self.state.totals.expired_before.max(bound.min(call.id.at));
     }
 
     fn import(&mut self, slot: Slot, part: &Part) -> Result<(), Rejection> {
@@ -116,7 +117,7 @@ impl Run {
             }
             let value = gathered.as_deref().unwrap_or(value);
             if is_last && records::is_imported(key) {
-                // No handler reads a record, and a second run stores the same, so this need not be part of the draft.
+                // No handler reads a record, and a second run stores the same, so this need not be part of the write set.
                 records::import(&mut self.state, slot, key, value)
                     .map_err(|_| malformed("a retry record is garbled"))?;
             } else if key.starts_with(RECORD_POINTER) {

@@ -6,14 +6,17 @@ use std::rc::Rc;
 
 use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
 
-use super::{CallKind, Interrupt, Run};
-use crate::events::{Origin, records};
+use super::sequence::CallKind;
+use super::{Interrupt, Run};
+use crate::background::{FollowUp, Receiver, Timer, queue_key};
+use crate::job::Origin;
+use crate::message::Failure;
 use crate::state::layout::{
-    self, DEAD_LETTER_TALLY, EXISTS, Key, OUTBOX_COUNT, TIMER, TIMER_COUNT, VOICE, join, read_counter,
+    self, DEAD_LETTER_TALLY, DeadLetterTally, EMIT_LOCK, EXISTS, FOLLOW_UP_COUNT, Key, TIMER, TIMER_COUNT, join,
+    read_counter,
 };
 use crate::state::{FieldId, Kind, Slot, Usage};
-use crate::upkeep::{FollowUp, Tally, Whereabouts, line_key};
-use crate::{Failure, Timer, limits};
+use crate::{limits, records};
 
 /// One context, within one run. Cheap to clone (an `Rc` and an index).
 ///
@@ -91,7 +94,7 @@ impl Scope {
         let (context, mut run) = (self.path(), self.run());
         run.count_step(0);
         let seed = run.job.facts.seed;
-        run.trace.draws.draw(seed, context)
+        run.footprint.draws.draw(seed, context)
     }
 
     /// Rejects the whole event, whatever its handlers would do with an error.
@@ -126,9 +129,9 @@ impl Scope {
     /// Adds to a cell that holds a MessagePack integer (absent is 0), without reading it. Additions commute, and wrap.
     pub fn add(&self, field: FieldId, key: &[u8], amount: i64) {
         let (mut run, slot, key) = self.cell(field, key);
-        let mark = run.state.draft.mark();
+        let mark = run.state.write_set.mark();
         run.write(slot, Kind::Add, &key, &amount.to_le_bytes());
-        if run.state.draft.since(mark).any(|effect| read_counter(effect.old).is_none()) {
+        if run.state.write_set.since(mark).any(|effect| read_counter(effect.old).is_none()) {
             run.fail("a counter's stored value is not an integer".into());
         }
     }
@@ -150,8 +153,8 @@ impl Scope {
     pub fn emit(&self, data: &[u8]) {
         let (mut run, slot) = self.own_page();
         // A client's previous event may be answered while its outputs still wait in an intent here.
-        let voice = join(&[VOICE, &run.job.facts.voice.to_be_bytes()]);
-        run.write(slot, Kind::Emit, &voice, data);
+        let emit_lock = join(&[EMIT_LOCK, &run.job.facts.client_hash.to_be_bytes()]);
+        run.write(slot, Kind::Emit, &emit_lock, data);
     }
 
     /// Has another shard [`invoke`](crate::Application::invoke) a method, and returns its result. A failure there
@@ -189,12 +192,12 @@ impl Scope {
     pub fn undo_on_error<T, E>(&self, body: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
         let (mark, calls) = {
             let run = self.run();
-            (run.state.draft.mark(), run.trace.used.len())
+            (run.state.write_set.mark(), run.footprint.used.len())
         };
         body().inspect_err(|_| {
             let mut run = self.run();
             run.state.roll_back(mark);
-            run.trace.used.undo_from(calls);
+            run.footprint.used.undo_from(calls);
         })
     }
 
@@ -203,13 +206,13 @@ impl Scope {
     pub fn upgrade(&self, body: impl FnOnce()) {
         let read_only = {
             let mut run = self.run();
-            if run.trace.read_only && !run.job.facts.upgrades {
+            if run.footprint.read_only && !run.job.facts.upgrades {
                 run.interrupt(Interrupt::Failed(Failure::Outdated));
             }
-            std::mem::take(&mut run.trace.read_only)
+            std::mem::take(&mut run.footprint.read_only)
         };
         let result = catch_unwind(AssertUnwindSafe(body));
-        self.run().trace.read_only = read_only;
+        self.run().footprint.read_only = read_only;
         result.unwrap_or_else(|unwinding| resume_unwind(unwinding));
     }
 
@@ -255,27 +258,27 @@ impl Scope {
     pub fn send(&self, to: &Path, method: &str, args: Vec<u8>) {
         let (mut run, slot) = self.own_page();
         run.check_limit(to.as_str().len() <= limits::PATH_BYTES, "PATH_BYTES");
-        let dead_letters = Tally::from_cell(run.state.pages[slot].cells.get(DEAD_LETTER_TALLY));
+        let dead_letters = DeadLetterTally::from_cell(run.state.pages[slot].cells.get(DEAD_LETTER_TALLY));
         run.check_limit(dead_letters.bytes < limits::DEAD_LETTER_BYTES, "DEAD_LETTER_BYTES");
-        run.count_one_more(slot, OUTBOX_COUNT, limits::PENDING_FOLLOW_UPS, "PENDING_FOLLOW_UPS");
+        run.count_one_more(slot, FOLLOW_UP_COUNT, limits::PENDING_FOLLOW_UPS, "PENDING_FOLLOW_UPS");
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         let follow_up = FollowUp { to: to.clone(), method: method.into(), args };
-        run.write(slot, Kind::Send, &line_key(to), &layout::encode(&follow_up));
+        run.write(slot, Kind::Send, &queue_key(to), &layout::encode(&follow_up));
     }
 
     /// Ends a follow-up before its handler starts, if its receiver is no longer at this address.
     #[inline]
     pub(super) fn check_receiver(&self) -> Result<(), Rejection> {
         let sought = match &self.run().job.origin {
-            Origin::Call(call) if records::is_follow_up(&call.client) => call.sought,
+            Origin::Call(call) if records::is_follow_up(&call.id.client) => call.sought,
             _ => return Ok(()),
         };
         let (mut run, slot) = self.own_page();
         // This read waits for an event that has brought the context here, and has not been resolved on this shard yet.
-        match Whereabouts::of(run.read(slot, EXISTS, Usage::Read), sought) {
-            Whereabouts::Here => Ok(()),
-            Whereabouts::Moved(redirect) => Err(redirect.into_rejection()),
-            Whereabouts::Unknown => {
+        match Receiver::of(run.read(slot, EXISTS, Usage::Read), sought) {
+            Receiver::Here => Ok(()),
+            Receiver::Moved(redirect) => Err(redirect.into_rejection()),
+            Receiver::Unknown => {
                 let why = format!("the context went to {}, and is no longer there", run.job.to);
                 Err(Rejection::new("no_such_context", why))
             }
@@ -290,7 +293,7 @@ impl Scope {
             run.count_one_more(slot, TIMER_COUNT, limits::TIMERS, "TIMERS");
         }
         run.write(slot, Kind::Put, &key, &layout::encode(timer));
-        let hints = (1 + usize::from(was_set)) * run.hint_bytes(slot, &key);
+        let hints = (1 + usize::from(was_set)) * run.timer_entry_bytes(slot, &key);
         run.charge(hints);
     }
 
@@ -306,7 +309,7 @@ impl Scope {
         let was_set = run.read(slot, &key, Usage::Read).get(&key).is_some();
         if was_set {
             run.write(slot, Kind::Remove, &key, &[]);
-            let hint = run.hint_bytes(slot, &key);
+            let hint = run.timer_entry_bytes(slot, &key);
             run.charge(hint);
             run.write(slot, Kind::Add, TIMER_COUNT, &(-1_i64).to_le_bytes());
         }

@@ -11,10 +11,17 @@
 use loom_protocol::Path;
 use loom_units::{HashMap, stable_hash};
 
-use super::CallKind;
-
 /// What is kept of the table's memory from one run to the next.
 const KEPT_ENTRIES: usize = 64;
+
+/// Whether a caller can go on before its call has been answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallKind {
+    /// The method returns something, and its caller waits for that.
+    Returning,
+    /// The method returns nothing. Its caller goes on at once, though the event can't end before the answer has come.
+    OneWay,
+}
 
 #[derive(Default)]
 pub(super) struct Sequence {

@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{CallKind, Interrupt, Reach, Scope, handler_failed};
+use crate::background::{END_BYTES, Forwarding, Journey, displaced_forwardings};
+use crate::limits;
 use crate::state::layout::{self, CHILD, EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, STATE, TIMER, join};
 use crate::state::{Kind, Usage};
-use crate::upkeep::{END_BYTES, Forwarding, Journey, displaced_forwardings};
-use crate::{Failure, limits};
 
 /// Starts the names of the methods that every context has, and that only another shard can call.
 pub(super) const BUILT_IN: &str = "$";
@@ -38,14 +38,6 @@ enum Fate {
     Carried(Option<Path>),
 }
 
-/// A refusal by another shard is the fault of the code, not of the client's call.
-pub(super) fn as_rejection(failure: Failure) -> Failure {
-    match failure {
-        Failure::Refused(error) => Failure::Unable(error.message),
-        rejected => rejected,
-    }
-}
-
 pub(super) fn listing(kind: &str, name: &str) -> Key {
     join(&[CHILD, kind.as_bytes(), b":", name.as_bytes()])
 }
@@ -69,7 +61,7 @@ impl Scope {
         }
         let mut run = self.run();
         // A timer has been spent by now, and a snapshot could not hold that write.
-        run.trace.read_only |= read_only && !matches!(run.job.origin, crate::events::Origin::Timer(_));
+        run.footprint.read_only |= read_only && !matches!(run.job.origin, crate::job::Origin::Timer(_));
     }
 
     /// Where the context that was here went, if it changed owner lately.
@@ -223,9 +215,9 @@ impl Scope {
             run.write(slot, Kind::Put, JOURNEY, &layout::encode(&journey));
             run.state.pages[slot].cells.encode(STATE, &mut cells);
         }
-        // Clearing is free, but a parcel must fit a packet, and the log names each timer that leaves the agenda.
+        // Clearing is free, but a parcel must fit a packet, and the log names each timer that leaves the timer index.
         let page = &run.state.pages[slot];
-        let timers: usize = page.cells.scan(TIMER).map(|(key, _)| run.hint_bytes(slot, key)).sum();
+        let timers: usize = page.cells.scan(TIMER).map(|(key, _)| run.timer_entry_bytes(slot, key)).sum();
         let entailed = cells.len() + timers;
         run.write(slot, Kind::Clear, STATE, &[]);
         run.charge(entailed);
@@ -258,7 +250,7 @@ impl Scope {
             if !writes(cells).all(|write| matches!(write, Ok(Write::Put(key, _)) if is_state(key))) {
                 run.fail("a malformed parcel".into());
             }
-            // A trial does not see its own earlier calls, so what it uprooted may still be here. Undoing a fill would
+            // A dry run does not see its own earlier calls, so what it uprooted may still be here. Undoing a fill would
             // take that away too.
             if run.state.pages[slot].cells.scan(STATE).next().is_some() {
                 run.write(slot, Kind::Clear, STATE, &[]);

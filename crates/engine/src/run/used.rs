@@ -8,26 +8,9 @@ use std::collections::BTreeMap;
 use loom_protocol::Path;
 use smallvec::SmallVec;
 
-use super::memo::{Answered, Calls};
-use crate::IntentRef;
+use crate::job::{Answered, Calls, Digest};
+use crate::message::IntentRef;
 use crate::state::descendants;
-
-/// Stands for a set of answered calls, as the sums of their random tokens. Comparing these, and not lists of intents,
-/// keeps a run of n calls linear in n. The calls' order needs no place here: each answer depends on what it followed.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) struct Digest {
-    /// Of the calls whose effects stand.
-    effects: u128,
-    /// Of the calls that drew random numbers, which no error undoes.
-    draws: u128,
-}
-
-impl Digest {
-    fn add(&mut self, other: Self) {
-        self.effects = self.effects.wrapping_add(other.effects);
-        self.draws = self.draws.wrapping_add(other.draws);
-    }
-}
 
 /// The calls of one run.
 #[derive(Default)]

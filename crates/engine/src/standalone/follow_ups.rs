@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use compact_str::CompactString;
 use loom_protocol::Path;
+use loom_units::ShardId;
 
-use crate::{Address, Request};
+use crate::message::Request;
 
 /// A follow-up's sender, its receiver, and its number among theirs.
 type Id = (CompactString, Path, u64);
 
 /// A request, and who is to get the response.
-pub(super) type Delivery = (Address, Box<Request>);
+pub(super) type Delivery = (ShardId, Box<Request>);
 
 #[derive(Default)]
 pub(super) struct FollowUps {
@@ -26,7 +27,7 @@ pub(super) struct FollowUps {
 
 impl FollowUps {
     /// Hands the request back if it repeats the one that is running, which has had its place in the order.
-    pub(super) fn add(&mut self, from: Address, request: Box<Request>) -> Option<Delivery> {
+    pub(super) fn add(&mut self, from: ShardId, request: Box<Request>) -> Option<Delivery> {
         let id = (request.caller.subject.clone(), request.call.to.clone(), request.call.seq);
         if self.running.as_ref() == Some(&id) {
             return Some((from, request));

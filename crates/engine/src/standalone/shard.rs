@@ -9,10 +9,10 @@ use std::time::Duration;
 use loom_protocol::Path;
 use loom_units::{Moment, Now};
 
-use super::layout::{Handovers, Layout};
-use crate::state::Piece;
-use crate::upkeep::Hint;
-use crate::{Committed, Damaged, Engine, Route, Settings};
+use crate::background::TimerEntry;
+use crate::engine::{Engine, Settings};
+use crate::routes::Route;
+use crate::state::{Committed, Damaged, Handovers, Layout, Subtree};
 
 /// The most turns in which an idle engine makes up for lost time. With [`TURNS_IN_A_WINDOW`] they span several retry
 /// windows, after which it has forgotten all that it ever will.
@@ -27,7 +27,7 @@ pub(super) struct Shard {
     /// When the engine wants its next turn.
     pub(super) deadline: Moment,
     /// Its entry in the world's list of timers.
-    pub(super) next_timer: Option<Hint>,
+    pub(super) next_timer: Option<TimerEntry>,
 }
 
 #[derive(Clone, Default)]
@@ -49,8 +49,8 @@ impl Shard {
     pub(super) fn open(now: Now, settings: Settings, layout: Layout) -> Self {
         let pages = Pages::default();
         let mut engine = Engine::open(now, settings, Box::new(pages.clone())).expect("an empty store can be read");
-        engine.state.handovers = Some(Handovers::new(layout));
-        engine.agenda.pause();
+        engine.parts.core.state.handovers = Some(Handovers::new(layout));
+        engine.parts.background.timers.pause();
         Self { engine, pages, deadline: now.moment, next_timer: None }
     }
 
@@ -68,10 +68,10 @@ impl Shard {
     /// can see until the shard is next used. So time passes at no cost for thousands of idle shards.
     pub(super) fn catch_up(&mut self, now: Now) {
         for _ in 0..MAX_MISSED_TURNS {
-            let last = self.engine.now;
+            let last = self.engine.parts.core.now;
             let mut pause = (self.deadline.max(last.moment) - last.moment).max(Duration::from_millis(1));
             if pause >= IDLE_PAUSE {
-                pause = pause.max(self.engine.settings.retry_window / TURNS_IN_A_WINDOW);
+                pause = pause.max(self.engine.parts.core.retry_window / TURNS_IN_A_WINDOW);
             }
             if last.moment + pause >= now.moment {
                 return;
@@ -83,20 +83,20 @@ impl Shard {
 
     /// Gives `path` away if it belongs to another shard.
     pub(super) fn check_ownership(&mut self, path: &Path) {
-        self.engine.state.keep_to_layout(path);
+        self.engine.parts.core.state.keep_to_layout(path);
     }
 
     /// The subtrees that it has given away since the last call, each with the path within it that was wanted.
     pub(super) fn take_handovers(&mut self) -> Vec<(Route, Path)> {
-        self.engine.state.handovers.as_mut().map(Handovers::take).unwrap_or_default()
+        self.engine.parts.core.state.handovers.as_mut().map(Handovers::take).unwrap_or_default()
     }
 
     /// Takes over a subtree that has no pages yet.
     pub(super) fn take_over(&mut self, route: Route) {
-        let state = &mut *self.engine.state;
-        state.witness(route.epoch);
-        state.map.take(&Piece::whole(route.prefix.clone()), route.epoch, &mut state.log);
-        self.engine.settings.routes.borrow_mut().learn(route);
+        let state = &mut *self.engine.parts.core.state;
+        state.advance_clock(route.epoch);
+        state.map.take(&Subtree::whole(route.prefix.clone()), route.epoch, &mut state.log);
+        self.engine.parts.core.routes.borrow_mut().learn(route);
     }
 
     fn commit(&mut self) {

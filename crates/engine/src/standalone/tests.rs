@@ -2,13 +2,12 @@
 
 use loom_pages::{Cells, Write};
 use loom_protocol::{CallError, Role, Stamp};
-use loom_units::Term;
 
 use super::*;
 use crate::state::layout::{self, EXISTS};
 use crate::{
-    AttemptId, Branch, CallRef, Committed, Engine, EventFacts, Failure, FieldId, Mode, Placement, Reach, Resolution,
-    Scope, Timer, Undelivered, limits,
+    AttemptId, BetweenShards, CallRef, Committed, Engine, EventFacts, Failure, FieldId, IntentId, JobId, Mode,
+    Placement, Prepare, Reach, Resolution, Scope, Timer, Undelivered, limits,
 };
 
 /// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel. `store` sets
@@ -87,9 +86,9 @@ fn world() -> Standalone {
 }
 
 /// Has the engine work until it is done, and returns what it has sent. For tests that play its peers themselves.
-fn settle(world: &mut Standalone) -> Vec<Message> {
+fn settle(world: &mut Standalone) -> Vec<Outgoing> {
     while world.shards[0].turn(world.now) {}
-    world.shards[0].engine.outbox().drain(..).map(|(_, message)| message).collect()
+    world.shards[0].engine.outbox().drain(..).collect()
 }
 
 fn player() -> Caller {
@@ -114,14 +113,21 @@ fn a_burst_of_large_results_is_spread_over_entries_in_order() {
         let (at, to, args) = (world.now.unix_ms, Path::root(), args(&(1_usize << 20)));
         let call = Call { client: "burst".into(), seq, at, ack: seq - 1, to, event: "reply".into(), args };
         let after = (seq > 1).then(|| crate::Predecessor { seq: seq - 1, home: None });
-        let request =
-            Request { ticket: seq, purpose: Purpose::Event, caller: player(), call, home: None, after, arrived_ms: at };
-        world.shards[0].engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
+        let request = Request {
+            id: RequestId(seq),
+            purpose: Purpose::Event,
+            caller: player(),
+            call,
+            home: None,
+            after,
+            arrived_ms: at,
+        };
+        world.shards[0].engine.handle(world.now, Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request))));
     }
     world.shards[0].engine.work(world.now, true);
     assert!(world.shards[0].engine.unsealed().unwrap() < 32 << 20);
     let answered = settle(&mut world).into_iter().map(|message| match message {
-        Message::Response(ticket, Response::Done(Outcome::Ok(..))) => ticket,
+        Outgoing::Gateway(_, ToGateway::Response(id, Response::Done(Outcome::Ok(..)))) => id.0,
         _ => 0,
     });
     assert!(answered.eq(1..=calls));
@@ -132,13 +138,20 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
     let (mut world, coordinator) = (world(), ShardId(0x200));
     let attempts = (0..40).map(|number| AttemptId { shard: coordinator, term: Term(1), number });
     for attempt in attempts.clone() {
-        let branch = Branch {
-            call: CallRef { attempt, job: 0, index: 0 },
-            mode: Mode::Real,
-            age: Stamp::default(),
+        let prepare = Prepare {
+            call: CallRef { attempt, job: JobId(0), index: 0 },
+            mode: Mode::Locking,
+            priority: Stamp::default(),
             timeouts: 0,
             read_only: false,
-            event: EventFacts { caller: player(), time_ms: 0, maybe_later_ms: 0, seed: 0, voice: 0, upgrades: false },
+            event: EventFacts {
+                caller: player(),
+                time_ms: 0,
+                maybe_later_ms: 0,
+                seed: 0,
+                client_hash: 0,
+                upgrades: false,
+            },
             to: Path::root(),
             method: "store".into(),
             args: args(&attempt.number),
@@ -146,7 +159,9 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             draws: Vec::new(),
             wants_provisional: false,
         };
-        world.shards[0].engine.handle(world.now, Address::Shard(coordinator), Message::Branch(Box::new(branch)));
+        world.shards[0]
+            .engine
+            .handle(world.now, Incoming::Shard(coordinator, BetweenShards::Prepare(Box::new(prepare))));
         settle(&mut world);
     }
     let intents = crate::state::read_table(&world.shards[0].pages, layout::INTENTS_PAGE).unwrap();
@@ -155,12 +170,14 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
     // A coordinator repeats its resolution until that is confirmed.
     for _ in 0..3 {
         for (attempt, &number) in attempts.clone().zip(&numbers) {
-            let resolution = Resolution { attempt, stamp: Some(Stamp::default()), apply: vec![number] };
-            world.shards[0].engine.handle(
-                world.now,
-                Address::Shard(coordinator),
-                Message::Resolve(Box::new(resolution)),
-            );
+            let resolution = Resolution {
+                attempt,
+                stamp: Some(Stamp { clock: number + 1, shard: coordinator.0 }),
+                apply: vec![IntentId(number)],
+            };
+            world.shards[0]
+                .engine
+                .handle(world.now, Incoming::Shard(coordinator, BetweenShards::Resolve(Box::new(resolution))));
         }
         assert!(world.shards[0].engine.unsealed().unwrap() < 32 << 20);
         settle(&mut world);
@@ -245,7 +262,7 @@ fn a_forged_parcel_is_rejected() {
 #[test]
 fn the_sweep_keeps_up_with_addresses_where_no_context_lives() {
     let (mut world, a_second) = (world(), 2000);
-    world.shards[0].engine.settings.retry_window = Duration::from_secs(2);
+    world.shards[0].engine.parts.core.retry_window = Duration::from_secs(2);
     for number in 0..20 * a_second {
         world.call(&player(), &format!("/gone:{number:05}").parse().unwrap(), "reply", args(&0));
         world.advance(Duration::from_millis(number % 2));
@@ -259,10 +276,19 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
     let (mut world, window, a_second) = (world(), Duration::from_secs(40), 100);
     for second in 0..400 {
         if second % 5 == 0 {
-            let old = &world.shards[0].engine.settings;
-            let (application, beacon, routes) = (old.application.clone(), old.beacon.clone(), old.routes.clone());
-            let settings =
-                Settings { term: old.term.next(), retry_window: window, application, beacon, routes, ..*old };
+            let old = &world.shards[0].engine.parts.core;
+            let settings = Settings {
+                shard: old.shard,
+                term: Term(old.term.0 + 1),
+                application: Arc::new(Obliging),
+                probe: Arc::default(),
+                stopwatch: None,
+                routes: old.routes.clone(),
+                retry_window: window,
+                records: crate::RecordLimits::default(),
+                resident_bytes: usize::MAX,
+                seed: 0,
+            };
             world.shards[0].engine =
                 Engine::open(world.now, settings, Box::new(world.shards[0].pages.clone())).unwrap();
         }
@@ -286,14 +312,14 @@ fn turn_with_calls(world: &mut Standalone, homes: impl Iterator<Item = u64>) -> 
         world.seq += 1;
         let (client, to) = (world.seq.to_string().into(), format!("/kind:{home}").parse().unwrap());
         let call = Call { client, seq: 1, at: world.now.unix_ms, ack: 0, to, event: "reply".into(), args: args(&0) };
-        let (ticket, purpose, caller) = (world.seq, Purpose::Event, player());
-        let request = Request { ticket, purpose, caller, call, home: None, after: None, arrived_ms: world.now.unix_ms };
-        world.shards[0].engine.handle(world.now, GATEWAY, Message::Request(Box::new(request)));
+        let (id, purpose, caller) = (RequestId(world.seq), Purpose::Event, player());
+        let request = Request { id, purpose, caller, call, home: None, after: None, arrived_ms: world.now.unix_ms };
+        world.shards[0].engine.handle(world.now, Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request))));
     }
     world.shards[0].engine.work(world.now, true);
     world.now.moment = world.now.moment + Duration::from_millis(20);
-    let backlogs = world.shards[0].engine.outbox().drain(..).filter_map(|(_, message)| match message {
-        Message::Backlog(backlog) => Some(backlog.home),
+    let backlogs = world.shards[0].engine.outbox().drain(..).filter_map(|message| match message {
+        Outgoing::Gateway(_, ToGateway::Backlog(backlog)) => Some(backlog.home),
         _ => None,
     });
     backlogs.collect()
@@ -351,8 +377,9 @@ fn homes_that_wait_for_another_shard_do_not_shut_the_door_on_a_burst_of_others()
     for home in 0..4 {
         world.shards[0]
             .engine
-            .intake
-            .update(&format!("/kind:{home}").parse().unwrap(), |home| home.attempts = u32::MAX);
+            .executor
+            .jobs_mut()
+            .change_load(&format!("/kind:{home}").parse().unwrap(), |load| load.attempts = u32::MAX);
     }
     let mut told = Vec::new();
     for bystanders in [[50; 25].as_slice(), &[600, 50, 50]].concat() {
@@ -367,7 +394,7 @@ fn a_turn_of_slow_handlers_ends_in_time() {
     let mut world = world();
     settle(&mut world);
     // It is read about once for each call, which so seems to take a millisecond.
-    world.shards[0].engine.settings.stopwatch =
+    world.shards[0].engine.parts.core.stopwatch =
         Some(|| loom_units::Moment(READINGS.replace(READINGS.get() + 1) * 1_000_000));
     world.shards[0].engine.take_counts();
     turn_with_calls(&mut world, std::iter::repeat_n(0, 2000));

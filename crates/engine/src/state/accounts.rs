@@ -3,18 +3,13 @@
 //! An *account* is the sum of the [`charge`]s of its records at the addresses that the shard owns. It is logged in the
 //! same batch as they are, and a move hands the subtree's share over in the same decision. So it is exact, whoever leads.
 
-use std::collections::BTreeMap;
-
 use loom_pages::Write;
-use loom_protocol::Path;
-use loom_units::{HashMap, HashSet, ShardId, stable_hash};
+use loom_units::{HashMap, ShardId, stable_hash};
 
+use super::charges::{Share, charge};
 use super::layout::{ACCOUNT_PAGES, CLIENT, Key, decode, encode, is_record_page, join, parse_page_key};
 use super::record_key::{account_of, is_player};
 use super::{Committed, Damaged, Log, Map, Slot, State, read_table};
-
-/// Charges are multiples of this. So the usual call, whose record replaces a like one, changes no account.
-const CHARGE_UNIT: usize = 256;
 
 /// The bounds on retry records.
 #[derive(Clone, Copy, Debug)]
@@ -31,12 +26,6 @@ impl Default for RecordLimits {
     fn default() -> Self {
         Self { player_bytes: 64 << 20, server_bytes: 8 << 30, page_bytes: 128 << 10 }
     }
-}
-
-/// What a record counts for. It includes the path, since a record may be the only reason that its address has a page.
-#[inline]
-pub(crate) fn charge(home: &Path, key: &[u8], value: &[u8]) -> u64 {
-    (home.as_str().len() + key.len() + value.len()).next_multiple_of(CHARGE_UNIT) as u64
 }
 
 pub(crate) struct Accounts {
@@ -99,37 +88,6 @@ impl Accounts {
     }
 }
 
-/// What the records of a departing subtree count for, as far as its pages have been copied or written to.
-#[derive(Default)]
-pub(crate) struct Share {
-    charges: BTreeMap<Key, u64>,
-    /// Every record of these pages is counted, and none of any other.
-    pages: HashSet<Key>,
-}
-
-impl Share {
-    /// Counts the records among a page's cells as they are now, unless that page is counted already.
-    pub(crate) fn include<'a>(&mut self, home: &Path, page: &[u8], cells: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
-        if self.pages.insert(Key::from_slice(page)) {
-            for (key, value) in cells {
-                if let Some(account) = account_of(key) {
-                    self.change(account, 0, charge(home, key, value));
-                }
-            }
-        }
-    }
-
-    fn change(&mut self, account: &[u8], old: u64, new: u64) {
-        let sum = self.charges.entry(Key::from_slice(account)).or_default();
-        *sum = *sum + new - old;
-    }
-
-    /// Each account's part.
-    pub(crate) fn charges(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        self.charges.iter().map(|(account, &bytes)| (&account[..], bytes))
-    }
-}
-
 impl State {
     /// The bytes that count against an account.
     #[inline]
@@ -172,9 +130,9 @@ impl State {
         if old != new
             && let Some(account) = account_of(key)
         {
-            for tap in self.log.taps.iter_mut().filter(|tap| tap.piece.covers(page.path.as_str())) {
-                tap.share.include(&page.path, &page.key(), page.cells.scan(CLIENT));
-                tap.share.change(account, old, new);
+            for capture in self.log.captures.iter_mut().filter(|capture| capture.subtree.covers(page.path.as_str())) {
+                capture.share.include(&page.path, &page.key(), page.cells.scan(CLIENT));
+                capture.share.change(account, old, new);
             }
             self.change_balance(account, old, new);
         }

@@ -7,9 +7,10 @@
 //! | `PATH/#N`, where N has its top bit set | retry records for which `PATH/` has no room |
 //! | `!…` | the shard's own tables |
 
+use loom_pages::{Write, writes};
 use loom_protocol::Path;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Damaged;
@@ -23,7 +24,7 @@ pub(crate) const DECISIONS_PAGE: &[u8] = b"!decisions";
 pub(crate) const ARRIVALS_PAGE: &[u8] = b"!arrivals";
 pub(crate) const SWEEP_PAGE: &[u8] = b"!sweep";
 pub(crate) const ACCOUNT_PAGES: &[u8] = b"!accounts";
-pub(crate) const AGENDA_PAGES: &[u8] = b"!agenda";
+pub(crate) const TIMER_INDEX_PAGES: &[u8] = b"!agenda";
 /// This page holds the count of dead letters. Followed by a context's page key, it is an entry of their index.
 pub(crate) const DEAD_LETTER_PAGES: &[u8] = b"!dead";
 
@@ -45,15 +46,15 @@ pub(crate) const SENDER: &[u8] = &[0x11];
 /// Only in an old backup.
 pub(crate) const SPILLED_IN_LAYOUT_1: &[u8] = &[0x12];
 pub(crate) const OUTPUTS: &[u8] = &[0x13];
-pub(crate) const HELD_OUTPUT: &[u8] = &[0x14];
+pub(crate) const DELAYED_OUTPUT: &[u8] = &[0x14];
 /// How many contexts have left this address, and one cell for each recent one's end.
 pub(crate) const INCARNATIONS: &[u8] = &[0x20];
 pub(crate) const END: &[u8] = &[0x21];
-pub(crate) const OUTBOX: &[u8] = &[0x15];
-pub(crate) const OUTBOX_COUNT: &[u8] = &[0x16];
+pub(crate) const FOLLOW_UP: &[u8] = &[0x15];
+pub(crate) const FOLLOW_UP_COUNT: &[u8] = &[0x16];
 pub(crate) const FORWARDING: &[u8] = &[0x17];
 /// Never stored, only locked: one client's turn to emit here.
-pub(crate) const VOICE: &[u8] = &[0x18];
+pub(crate) const EMIT_LOCK: &[u8] = &[0x18];
 /// While a restore is under way: timers and follow-ups here must wait.
 pub(crate) const DORMANT: &[u8] = &[0x19];
 /// While a restore is under way: the start of a long value.
@@ -153,6 +154,24 @@ pub(crate) fn write_counter(value: i128) -> SmallVec<[u8; 16]> {
     };
     written.expect("memory takes every write");
     bytes
+}
+
+/// What a [`DEAD_LETTER_TALLY`] cell holds: the sums over one address's dead letters.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct DeadLetterTally {
+    pub(crate) count: u64,
+    pub(crate) bytes: usize,
+}
+
+impl DeadLetterTally {
+    pub(crate) fn from_cell(cell: Option<&[u8]>) -> Self {
+        cell.and_then(|cell| decode(cell).ok()).unwrap_or_default()
+    }
+}
+
+/// The cells that a run of writes puts.
+pub(crate) fn puts(run: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    writes(run).filter_map(|write| if let Ok(Write::Put(key, value)) = write { Some((key, value)) } else { None })
 }
 
 /// A key that is made differently finds nothing on an old disk, and the state would seem to be empty.

@@ -7,9 +7,9 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
-use super::Piece;
 use super::layout::Key;
-use crate::{Age, AttemptId};
+use super::subtree::Subtree;
+use crate::message::{AttemptId, IntentId, JobId, Priority};
 
 /// Claims of local events, on one page.
 const CROWD_OF_CLAIMS: usize = 32;
@@ -68,12 +68,12 @@ impl Locks {
         self.0.is_none()
     }
 
-    /// Whether a local event of this age can do without a claim. Every access looks through a cell's claims, so on a
+    /// Whether a local event of this priority can do without a claim. Every access looks through a cell's claims, so on a
     /// crowded page an event leaves it to an older one that waits for the same thing, and gets through when that does.
-    pub(crate) fn is_claimed_for(&self, access: &Access, age: Age) -> bool {
+    pub(crate) fn is_claimed_for(&self, access: &Access, priority: Priority) -> bool {
         let Some(table) = self.0.as_ref().filter(|table| table.local_claims >= CROWD_OF_CLAIMS) else { return false };
         let is_older =
-            |holder: &Holder| matches!(holder, Holder::Claim { age: other, local: true, .. } if *other < age);
+            |holder: &Holder| matches!(holder, Holder::Claim { priority: other, local: true, .. } if *other < priority);
         if access.usage.is_range() {
             table.ranges.iter().any(|(held, holder)| held == access && is_older(holder))
         } else {
@@ -129,18 +129,18 @@ impl Locks {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Holder {
-    /// Stops every other attempt. `number` is the shard's clock when the intent was made.
-    Intent { number: u64, attempt: AttemptId },
-    /// A waiting job's place in the queue. It stops younger jobs from making intents. If `firm`, it also stops younger
+    /// Stops every other attempt.
+    Intent { id: IntentId, attempt: AttemptId },
+    /// A waiting job's place in the queue. It stops younger jobs from making intents. If `protects_reads`, it also stops younger
     /// local events from writing. They otherwise pass: they hold nothing, so they can't keep anybody waiting.
-    Claim { job: u64, age: Age, firm: bool, local: bool },
+    Claim { job: JobId, priority: Priority, protects_reads: bool, local: bool },
 }
 
-/// Keeps runs out of a piece of the tree, for a move or a wide read.
+/// Keeps runs out of a subtree of the tree, for a move or a snapshot read.
 pub(crate) struct Barrier {
     pub(crate) owner: AttemptId,
-    pub(crate) piece: Piece,
-    pub(crate) age: Age,
+    pub(crate) subtree: Subtree,
+    pub(crate) priority: Priority,
     pub(crate) stops: Stops,
 }
 
@@ -157,12 +157,12 @@ pub(crate) enum Stops {
 pub(crate) enum Blocker {
     Intent(AttemptId),
     /// The claims of this job.
-    Claim(u64),
+    Claim(JobId),
     Barrier(AttemptId),
     /// The end of this job, which is the same client's previous event.
-    Predecessor(u64),
-    /// A watchdog's verdict on its handler.
-    Suspicion,
+    Predecessor(JobId),
+    /// A watchdog's finding on its handler.
+    Quarantine,
     /// The sealing of a batch that is full.
     Batch,
 }
@@ -174,14 +174,17 @@ mod tests {
     #[test]
     fn on_a_crowded_page_only_an_older_claim_to_the_same_thing_stands_in_for_ones_own() {
         let read = |key: &[u8]| Access { key: key.into(), usage: Usage::Read };
-        let age = |clock| Age { clock, shard: 1 };
+        let priority = |clock| Priority { clock, shard: 1 };
         let mut locks = Locks::default();
         for job in 100..100 + CROWD_OF_CLAIMS as u64 {
-            assert!(!locks.is_claimed_for(&read(b"wealth"), age(job)));
-            locks.add(&read(b"wealth"), Holder::Claim { job, age: age(job), firm: false, local: true });
+            assert!(!locks.is_claimed_for(&read(b"wealth"), priority(job)));
+            locks.add(
+                &read(b"wealth"),
+                Holder::Claim { job: JobId(job), priority: priority(job), protects_reads: false, local: true },
+            );
         }
-        assert!(locks.is_claimed_for(&read(b"wealth"), age(500)));
-        assert!(!locks.is_claimed_for(&read(b"wealth"), age(50)));
-        assert!(!locks.is_claimed_for(&read(b"tax"), age(500)));
+        assert!(locks.is_claimed_for(&read(b"wealth"), priority(500)));
+        assert!(!locks.is_claimed_for(&read(b"wealth"), priority(50)));
+        assert!(!locks.is_claimed_for(&read(b"tax"), priority(500)));
     }
 }

@@ -4,10 +4,13 @@ use loom_pages::{Batch, Write, same_key, writes};
 use loom_protocol::Path;
 use loom_units::HashMap;
 
-use super::layout::{DEAD_LETTER_TALLY, EXISTS, Key, page_key};
-use super::{Piece, Share};
-use crate::AttemptId;
-use crate::upkeep::Tally;
+use super::layout::{DEAD_LETTER_TALLY, DeadLetterTally, EXISTS, Key, page_key};
+use super::{Share, Subtree};
+use crate::message::AttemptId;
+
+/// No job runs while the open batch is this large. A batch is one entry and an entry one packet, so one that no link
+/// carries would stop the shard for good.
+const FULL_BATCH_BYTES: usize = 16 << 20;
 
 /// Gathers the next log entry. Batches are numbered from 1 within an engine's life.
 #[derive(Default)]
@@ -19,13 +22,13 @@ pub(crate) struct Log {
     page: Key,
     sealed: u64,
     pub(crate) committed: u64,
-    pub(crate) taps: Vec<Tap>,
+    pub(crate) captures: Vec<Capture>,
 }
 
-/// Copies every write to a piece that is being moved.
-pub(crate) struct Tap {
+/// Copies every write to a subtree that is being moved.
+pub(crate) struct Capture {
     pub(crate) attempt: AttemptId,
-    pub(crate) piece: Piece,
+    pub(crate) subtree: Subtree,
     pub(crate) batch: Batch,
     /// Every page that went through, and whether it holds a context that exists.
     pub(crate) pages: HashMap<Key, bool>,
@@ -34,7 +37,7 @@ pub(crate) struct Tap {
     pub(crate) share: Share,
 }
 
-impl Tap {
+impl Capture {
     /// Takes a whole page, as sorted puts.
     pub(crate) fn copy(&mut self, page: &[u8], run: &[u8]) {
         self.batch.extend(page, run);
@@ -48,7 +51,7 @@ impl Tap {
     fn note_dead_letters(&mut self, page: &[u8], write: Write<'_>) {
         match write {
             Write::Put(DEAD_LETTER_TALLY, tally) => {
-                self.dead_letters.insert(page.into(), Tally::from_cell(Some(tally)).count);
+                self.dead_letters.insert(page.into(), DeadLetterTally::from_cell(Some(tally)).count);
             }
             Write::Remove(DEAD_LETTER_TALLY) => {
                 self.dead_letters.remove(page);
@@ -79,6 +82,20 @@ impl Log {
         self.batch.len() + self.outputs.len()
     }
 
+    pub(crate) fn capture_of(&mut self, attempt: AttemptId) -> &mut Capture {
+        self.captures.iter_mut().find(|capture| capture.attempt == attempt).expect("a move that copies has a capture")
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.bytes() >= FULL_BATCH_BYTES
+    }
+
+    /// The oldest sealed batch has committed.
+    pub(crate) fn note_commit(&mut self) {
+        assert!(self.committed < self.sealed, "only a sealed batch can commit");
+        self.committed += 1;
+    }
+
     /// Writes to the page of the context at `path`.
     #[inline]
     pub(crate) fn write(&mut self, path: &Path, write: Write<'_>) {
@@ -87,8 +104,8 @@ impl Log {
             self.page = page_key(path);
         }
         self.batch.write(&self.page, write);
-        if !self.taps.is_empty() {
-            self.tap(path.as_str(), &page_key(path), write);
+        if !self.captures.is_empty() {
+            self.capture(path.as_str(), &page_key(path), write);
         }
     }
 
@@ -96,13 +113,13 @@ impl Log {
     #[inline]
     pub(crate) fn write_output(&mut self, path: &str, page: &[u8], write: Write<'_>) {
         self.outputs.write(page, write);
-        self.tap(path, page, write);
+        self.capture(path, page, write);
     }
 
     #[inline]
-    fn tap(&mut self, path: &str, page: &[u8], write: Write<'_>) {
-        for tap in self.taps.iter_mut().filter(|tap| tap.piece.covers(path)) {
-            tap.write(page, write);
+    fn capture(&mut self, path: &str, page: &[u8], write: Write<'_>) {
+        for capture in self.captures.iter_mut().filter(|capture| capture.subtree.covers(path)) {
+            capture.write(page, write);
         }
     }
 

@@ -10,39 +10,17 @@ use std::ops::Bound;
 use loom_pages::Write;
 use loom_protocol::Path;
 use loom_units::ShardId;
-use serde::{Deserialize, Serialize};
 
 use super::layout::{MAP_PAGE, decode, encode};
+use super::subtree::Subtree;
 use super::{Committed, Damaged, Log, read_table};
-use crate::Route;
+use crate::routes::Route;
 
 pub(crate) struct Map {
     me: ShardId,
     routes: BTreeMap<Path, Route>,
     /// Rises when a subtree is given away, so that resident pages know to check that they are still owned.
     pub(crate) version: u32,
-}
-
-/// A subtree, less some of the subtrees within it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    pub(crate) prefix: Path,
-    pub(crate) holes: Vec<Route>,
-}
-
-impl Piece {
-    pub(crate) fn whole(prefix: Path) -> Self {
-        Self { prefix, holes: Vec::new() }
-    }
-
-    pub(crate) fn covers(&self, path: &str) -> bool {
-        self.prefix.contains(path) && !self.holes.iter().any(|hole| hole.prefix.contains(path))
-    }
-
-    /// Ignores the holes: a move of either may change them.
-    pub(crate) fn overlaps(&self, prefix: &Path) -> bool {
-        self.prefix.contains(prefix) || prefix.contains(&self.prefix)
-    }
 }
 
 /// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
@@ -68,9 +46,9 @@ impl Map {
     /// Where to send something for `path`: the entry that decides it, or as `coin` falls a newer one further up.
     ///
     /// An entry beneath another shard's subtree may be the only way to its context. Or it may be long out of date, and
-    /// name a shard whose own entry has since been shortened to this one. Only the asker's way here could tell which,
+    /// name a shard whose own entry has since been shortened to this one. Only the reply_to's way here could tell which,
     /// so both are given out in turn, and no call goes round in a circle for long.
-    pub(crate) fn signpost(&self, path: &Path, coin: bool) -> Option<&Route> {
+    pub(crate) fn redirect(&self, path: &Path, coin: bool) -> Option<&Route> {
         let entries = path.lineage().filter_map(|prefix| self.routes.get(prefix));
         let newest = entries.take_while(|route| coin && route.shard != self.me).max_by_key(|route| route.epoch);
         newest.or_else(|| self.route(path))
@@ -91,14 +69,14 @@ impl Map {
     }
 
     /// What a move of `prefix` takes: all that can be reached from there without leaving this shard.
-    pub(crate) fn piece(&self, prefix: &Path) -> Piece {
+    pub(crate) fn subtree(&self, prefix: &Path) -> Subtree {
         let mut holes: Vec<Route> = Vec::new();
         for route in self.beneath(prefix).filter(|route| self.is_boundary(route)) {
             if !holes.iter().any(|hole| hole.prefix.contains(&route.prefix)) {
                 holes.push(route.clone());
             }
         }
-        Piece { prefix: prefix.clone(), holes }
+        Subtree { prefix: prefix.clone(), holes }
     }
 
     pub(crate) fn give(&mut self, route: Route, log: &mut Log) {
@@ -106,20 +84,20 @@ impl Map {
         self.set(route, log);
     }
 
-    pub(crate) fn take(&mut self, piece: &Piece, epoch: u64, log: &mut Log) {
-        let covered = self.beneath(&piece.prefix).filter(|route| piece.covers(route.prefix.as_str()));
+    pub(crate) fn take(&mut self, subtree: &Subtree, epoch: u64, log: &mut Log) {
+        let covered = self.beneath(&subtree.prefix).filter(|route| subtree.covers(route.prefix.as_str()));
         for prefix in covered.map(|route| route.prefix.clone()).collect::<Vec<_>>() {
             self.remove(&prefix, log);
         }
-        self.set(Route { prefix: piece.prefix.clone(), shard: self.me, epoch }, log);
-        for hole in &piece.holes {
+        self.set(Route { prefix: subtree.prefix.clone(), shard: self.me, epoch }, log);
+        for hole in &subtree.holes {
             // A hole is a boundary, so if this shard ever owned it, it has an entry of its own.
             if !self.routes.contains_key(&hole.prefix) {
                 self.set(hole.clone(), log);
             }
             self.shorten(hole, log);
         }
-        for prefix in piece.holes.iter().map(|hole| &hole.prefix).chain([&piece.prefix]) {
+        for prefix in subtree.holes.iter().map(|hole| &hole.prefix).chain([&subtree.prefix]) {
             if self.owns(prefix) && self.owns_parent(prefix) {
                 self.remove(prefix, log);
             }
@@ -180,26 +158,26 @@ mod tests {
     }
 
     #[test]
-    fn after_any_moves_the_signposts_lead_from_every_shard_to_the_owner() {
+    fn after_any_moves_the_redirects_lead_from_every_shard_to_the_owner() {
         let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
         for seed in 0..300 {
             let (mut random, log) = (Random(seed), &mut Log::default());
             let empty = |shard| Map { me: ShardId(shard), routes: BTreeMap::new(), version: 0 };
             let mut maps: Vec<_> = (0..SHARDS).map(empty).collect();
-            maps[0].take(&Piece::whole(Path::root()), 0, log);
+            maps[0].take(&Subtree::whole(Path::root()), 0, log);
             for epoch in 1..40 {
                 let (prefix, to) = (&paths[random.below(paths.len() as u64) as usize], random.below(SHARDS) as usize);
                 let (from, route) = (owner(&maps, prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
                 if from != to {
-                    let piece = maps[from].piece(prefix);
+                    let subtree = maps[from].subtree(prefix);
                     maps[from].give(route.clone(), log);
-                    maps[to].take(&piece, epoch, log);
+                    maps[to].take(&subtree, epoch, log);
                     // Word of the move goes to whichever shard is thought to own the parent.
                     maps[random.below(SHARDS) as usize].shorten(&route, log);
                 }
                 for (path, first) in paths.iter().flat_map(|path| maps.iter().map(move |map| (path, map))) {
                     let hops = std::iter::successors(Some(first), |map| {
-                        let next = map.signpost(path, random.below(2) == 0).map_or(0, |route| route.shard.0);
+                        let next = map.redirect(path, random.below(2) == 0).map_or(0, |route| route.shard.0);
                         Some(&maps[next as usize])
                     });
                     assert!(hops.take(200).any(|map| map.owns(path)), "seed {seed}: {path} is out of reach");

@@ -4,15 +4,20 @@
 //! is not resident is always just as the committed store has it, and a new leader serves before it has loaded any.
 
 mod accounts;
-mod draft;
+mod charges;
+mod handovers;
 pub(crate) mod layout;
+mod listing;
 mod locks;
 mod log;
 mod map;
 pub(crate) mod record_key;
 mod record_tree;
 mod scan;
+mod subtree;
+mod write_set;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use loom_pages::{Cells, Index, KeyHash, Write, prefetch, same_key};
@@ -22,20 +27,25 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 use smallvec::SmallVec;
 
-pub(crate) use accounts::{Accounts, Share, charge};
+pub(crate) use accounts::Accounts;
 pub use accounts::{RecordLimits, find_wrong_account};
-pub(crate) use draft::{Draft, Effect, Kind};
+pub(crate) use charges::{Share, charge};
+pub use handovers::Layout;
+pub(crate) use handovers::{Handovers, ROOT_SHARD};
 pub use layout::FieldId;
 use layout::{Key, SHARD_PAGE, chunk_key, decode, encode, page_key, record_page_number};
+pub(crate) use listing::Listing;
 pub(crate) use locks::{Access, Barrier, Blocker, Holder, Locks, Stops, Usage};
-pub(crate) use log::{Log, Tap};
+pub(crate) use log::{Capture, Log};
 pub use map::read_map;
-pub(crate) use map::{Map, Piece, descendants};
+pub(crate) use map::{Map, descendants};
 pub(crate) use scan::Scan;
+pub(crate) use subtree::Subtree;
+pub(crate) use write_set::{Effect, Kind, WriteSet};
 
-use crate::backup::Listing;
-use crate::standalone::Handovers;
-use crate::{AttemptId, Beacon, Route};
+use crate::message::AttemptId;
+use crate::probe::HandlerProbe;
+use crate::routes::Route;
 
 /// What a resident page costs beyond its cells.
 const PAGE_OVERHEAD: usize = 300;
@@ -64,7 +74,7 @@ pub struct SomeKeys {
     pub may_be_more: bool,
 }
 
-/// The committed pages can't be read. The engine stops, and another copy must lead.
+/// The committed pages can't be read. The engine stops, and another replica must lead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the shard's pages can't be read")]
 pub struct Damaged;
@@ -78,17 +88,19 @@ pub(crate) struct State {
     pub(crate) map: Map,
     pub(crate) log: Log,
     pub(crate) accounts: Accounts,
-    pub(crate) draft: Draft,
+    pub(crate) write_set: WriteSet,
     pub(crate) pages: Slab<Page>,
     pub(crate) barriers: Vec<Barrier>,
     pub(crate) snapshots: Vec<Snapshot>,
+    /// The subtrees that moves are bringing here. Their pages are in the log before this shard owns them.
+    pub(crate) arriving: BTreeMap<AttemptId, Subtree>,
     pub(crate) committed: Box<dyn Committed>,
     /// Once set, nothing more is sealed, so nothing that rests on a misread page is ever shown.
     pub(crate) damaged: bool,
     pub(crate) resident_bytes: usize,
     /// Only in a standalone world.
     pub(crate) handovers: Option<Handovers>,
-    beacon: Arc<Beacon>,
+    probe: Arc<HandlerProbe>,
     index: Index,
     eviction_hand: Slot,
     /// Pages that have lost their last cell, so that no sweep will meet them again.
@@ -98,7 +110,7 @@ pub(crate) struct State {
 /// Logged with every batch.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Totals {
-    /// A logical clock, passed along with every lock. It also advances with time, in nanoseconds, so that the ages
+    /// A logical clock, passed along with every lock. It also advances with time, in nanoseconds, so that the priorities
     /// of events on different shards can be compared.
     pub(crate) clock: u64,
     /// Calls first sent before this Unix ms are `expired`, unless they still have a record.
@@ -125,7 +137,7 @@ impl Page {
     }
 }
 
-/// A subtree as it was at a wide read's cut: each page is copied before its first change.
+/// A subtree as it was at a snapshot read's cut: each page is copied before its first change.
 pub(crate) struct Snapshot {
     pub(crate) attempt: AttemptId,
     pub(crate) prefix: Path,
@@ -155,7 +167,7 @@ impl State {
     pub(crate) fn load(
         me: ShardId,
         committed: Box<dyn Committed>,
-        beacon: Arc<Beacon>,
+        probe: Arc<HandlerProbe>,
         limits: RecordLimits,
     ) -> Result<Self, Damaged> {
         Ok(Self {
@@ -164,15 +176,16 @@ impl State {
             map: Map::load(me, &*committed)?,
             log: Log::default(),
             accounts: Accounts::new(limits),
-            draft: Draft::default(),
+            write_set: WriteSet::default(),
             pages: Slab::new(),
             barriers: Vec::new(),
             snapshots: Vec::new(),
+            arriving: BTreeMap::new(),
             committed,
             damaged: false,
             resident_bytes: 0,
             handovers: None,
-            beacon,
+            probe,
             index: Index::default(),
             eviction_hand: 0,
             emptied: Vec::new(),
@@ -187,11 +200,11 @@ impl State {
     }
 
     /// The entry of the map to which something for `path` is sent on.
-    pub(crate) fn signpost(&self, path: &Path) -> Option<&Route> {
-        self.map.signpost(path, Random(self.totals.clock).below(2) == 0)
+    pub(crate) fn redirect(&self, path: &Path) -> Option<&Route> {
+        self.map.redirect(path, Random(self.totals.clock).below(2) == 0)
     }
 
-    pub(crate) fn witness(&mut self, clock: u64) {
+    pub(crate) fn advance_clock(&mut self, clock: u64) {
         self.totals.clock = self.totals.clock.max(clock);
     }
 
@@ -237,9 +250,9 @@ impl State {
             return slot;
         }
         let path = self.pages[home].path.clone();
-        self.beacon.set_loading(true);
+        self.probe.set_loading(true);
         let cells = read_table(&*self.committed, &chunk_key(&path, number));
-        self.beacon.set_loading(false);
+        self.probe.set_loading(false);
         let cells = self.checked(cells);
         self.admit_page(&path, number, cells)
     }
@@ -276,9 +289,9 @@ impl State {
         if !self.map.owns(path) {
             return None;
         }
-        self.beacon.set_loading(true);
+        self.probe.set_loading(true);
         let cells = read_table(&*self.committed, &page_key(path));
-        self.beacon.set_loading(false);
+        self.probe.set_loading(false);
         let cells = self.checked(cells);
         Some(self.admit(path, cells))
     }
@@ -313,16 +326,40 @@ impl State {
 
     #[inline]
     pub(crate) fn stopped_by(&self, path: &str, stops: Stops) -> Option<AttemptId> {
-        let barrier = self.barriers.iter().find(|barrier| barrier.stops == stops && barrier.piece.covers(path));
+        let barrier = self.barriers.iter().find(|barrier| barrier.stops == stops && barrier.subtree.covers(path));
         barrier.map(|barrier| barrier.owner)
     }
 
+    /// Has an attempt's barrier stop more than it did.
+    pub(crate) fn tighten_barrier(&mut self, owner: AttemptId, stops: Stops) {
+        let barrier = self.barriers.iter_mut().find(|barrier| barrier.owner == owner);
+        barrier.expect("a barrier first keeps new intents out").stops = stops;
+    }
+
+    /// The move that is bringing `path` here, if any.
+    pub(crate) fn arriving_by(&self, path: &Path) -> Option<AttemptId> {
+        self.arriving.iter().find(|(_, subtree)| subtree.covers(path.as_str())).map(|(&attempt, _)| attempt)
+    }
+
+    /// Erases a page of `path`, unless this shard owns that or is about to.
+    pub(crate) fn erase_if_stray(&mut self, path: &Path, page: &[u8]) {
+        if !self.map.owns(path) && self.arriving_by(path).is_none() {
+            self.erase_unowned(path, page);
+        }
+    }
+
+    pub(crate) fn erase_unowned(&mut self, path: &Path, page: &[u8]) {
+        let mut run = Vec::new();
+        Write::ERASE.encode(&mut run);
+        self.write_unowned(path, page, &run);
+    }
+
     /// The page of `path`, if it may be written outside any run: it is owned, and not frozen.
-    pub(crate) fn open_for_upkeep(&mut self, path: &Path) -> Option<Slot> {
+    pub(crate) fn open_unless_frozen(&mut self, path: &Path) -> Option<Slot> {
         if self.frozen_by(path.as_str()).is_some() { None } else { self.open(path) }
     }
 
-    /// Changes a resident page and logs it, outside any draft.
+    /// Changes a resident page and logs it, outside any write set.
     #[inline]
     pub(crate) fn write(&mut self, slot: Slot, write: Write<'_>) {
         self.preserve(slot);
@@ -346,6 +383,7 @@ impl State {
 
     /// Logs a run of writes to a page of `path`, which this shard does not own.
     pub(crate) fn write_unowned(&mut self, path: &Path, page: &[u8], run: &[u8]) {
+        assert!(!self.map.owns(path), "an owned page is written only through its resident cells");
         if let Some(slot) = self.find(path.as_str()) {
             self.unload(slot);
         }

@@ -8,7 +8,7 @@
 use loom_pages::Write;
 use smallvec::SmallVec;
 
-use super::accounts::charge;
+use super::charges::charge;
 use super::layout::{CLIENT, Key, RECORD_PAGE, RECORD_POINTER, SENDER, join};
 use super::record_key::is_record;
 use super::{Slot, State};

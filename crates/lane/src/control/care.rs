@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_cluster::{Balancer, Decline, Directory, Holdings, Order, Place, Sample, Steward};
-use loom_engine::{Application, Engine, Offer, Placement, Refusal};
+use loom_engine::{Application, Engine, MoveError, Offer, Placement};
 use loom_protocol::Path;
 use loom_replica::Replica;
 use loom_units::{Moment, NodeId, Now, ShardId, Term};
@@ -77,10 +77,10 @@ impl Control {
         let refusal =
             match care.map(|care| care.balancer.admit(now, &offer.prefix, &terms, self.membership.directory())) {
                 Some(Ok(())) => return true,
-                Some(Err(Decline::Full)) => Refusal::Full("the node has no memory to spare".into()),
-                Some(Err(Decline::Busy | Decline::Draining)) | None => Refusal::Busy,
+                Some(Err(Decline::Full)) => MoveError::Full("the node has no memory to spare".into()),
+                Some(Err(Decline::Busy | Decline::Draining)) | None => MoveError::Busy,
             };
-        engine.refuse_offer(offer, refusal);
+        engine.decline_offer(offer, refusal);
         false
     }
 }

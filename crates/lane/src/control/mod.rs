@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use compact_str::format_compact;
 use loom_cluster::{Action, Directory, FormerCluster, Health, Membership};
-use loom_engine::{Errand, Purpose, Request};
+use loom_engine::{AdminOp, Purpose, Request, RequestId};
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Path, Payload, Role};
 use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, Replica};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::copy::Copy;
 use crate::gateway::ERRANDS;
 use crate::packet::{Letter, Peer};
-use crate::{Driver, Lane, NodeSettings, OperatorRequest, OperatorResponse, RequestId};
+use crate::{Driver, Lane, NodeSettings, OperatorRequest, OperatorRequestId, OperatorResponse};
 use care::Care;
 use gauges::SlowGauges;
 use operator::OperatorDesk;
@@ -66,14 +66,14 @@ impl Message {
 
 /// What the operator's desk wants done in the next turn.
 enum Effect {
-    Answer(RequestId, OperatorResponse),
+    Answer(OperatorRequestId, OperatorResponse),
     /// An answer that grows with the cluster, and so is written off the lane.
-    Report(RequestId, Box<dyn FnOnce() -> serde_json::Value + Send>),
+    Report(OperatorRequestId, Box<dyn FnOnce() -> serde_json::Value + Send>),
     Send(NodeId, LaneKey, Message),
-    Errand {
+    AdminOp {
         ticket: u64,
         context: Path,
-        errand: Errand,
+        op: AdminOp,
     },
 }
 
@@ -139,16 +139,16 @@ impl Control {
         self
     }
 
-    pub(crate) fn handle_request(&mut self, now: Moment, id: RequestId, request: &OperatorRequest) {
+    pub(crate) fn handle_request(&mut self, now: Moment, id: OperatorRequestId, request: &OperatorRequest) {
         self.operator.handle_request(now, id, request, &mut self.membership, &mut self.effects);
     }
 
-    /// The gateway's answer to an errand.
-    pub(crate) fn handle_errand(&mut self, now: Moment, message: NodeMessage) {
+    /// The gateway's answer to an op.
+    pub(crate) fn handle_admin_op(&mut self, now: Moment, message: NodeMessage) {
         if let NodeMessage::Reply(reply) = message
             && let Ok(ticket) = reply.client.parse()
         {
-            self.operator.handle_errand(now, ticket, reply.outcome);
+            self.operator.handle_admin_op(now, ticket, reply.outcome);
         }
     }
 
@@ -240,7 +240,7 @@ impl Lane {
                 Effect::Send(node, lane, message) => {
                     self.router.post.send(Peer(node, lane), Letter::Control(Box::new(message)))
                 }
-                Effect::Errand { ticket, context, errand } => self.send_errand(now, ticket, context, errand),
+                Effect::AdminOp { ticket, context, op } => self.send_admin_op(now, ticket, context, op),
             }
         }
         self.refresh_gauges(now.moment);
@@ -250,14 +250,14 @@ impl Lane {
         self.control.due
     }
 
-    /// Each errand is a client of its own, so that none waits for another.
-    fn send_errand(&mut self, now: Now, ticket: u64, to: Path, errand: Errand) {
+    /// Each op is a client of its own, so that none waits for another.
+    fn send_admin_op(&mut self, now: Now, ticket: u64, to: Path, op: AdminOp) {
         let (client, args) = (format_compact!("{ticket}"), Payload::empty_object(Encoding::Json));
         let request = Request {
-            ticket: 0,
-            purpose: Purpose::Errand(Box::new(errand)),
+            id: RequestId::default(),
+            purpose: Purpose::Admin(Box::new(op)),
             caller: Caller { subject: Default::default(), role: Role::Operator },
-            call: Call { client, seq: 1, at: now.unix_ms, ack: 0, to, event: "errand".into(), args },
+            call: Call { client, seq: 1, at: now.unix_ms, ack: 0, to, event: "op".into(), args },
             home: None,
             after: None,
             arrived_ms: now.unix_ms,

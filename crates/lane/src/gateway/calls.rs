@@ -5,15 +5,15 @@
 
 mod answered;
 mod bars;
+mod request_id;
 mod sending;
-mod ticket;
 mod timeouts;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_engine::{Backlog, Request, Response, limits};
+use loom_engine::{Backlog, Request, RequestId, Response, limits};
 use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Reply};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 use slab::Slab;
@@ -34,7 +34,7 @@ pub(crate) const ERRANDS: ConnectionId = ConnectionId(u64::MAX);
 
 /// Redirects that are followed at once; later ones wait for the next scan.
 const MAX_HOPS: u8 = 12;
-const MAX_OPEN: usize = ticket::PLACES;
+const MAX_OPEN: usize = request_id::PLACES;
 const MAX_OPEN_BYTES: usize = 256 << 20;
 const MAX_IN_LINE: usize = 16_384;
 
@@ -181,7 +181,7 @@ impl Calls {
             line.calls.insert(at, (call.seq, entry.key()));
             self.bytes += call.args.bytes.len();
             self.serial = self.serial.wrapping_add(1);
-            request.ticket = ticket::new(self.serial, entry.key());
+            request.id = request_id::new(self.serial, entry.key());
             let clock = desk.call_times.start(desk.timing, &request);
             let (request, arrived) = (Some(Box::new(request)), desk.now);
             entry.insert(Open { connection, request, arrived, sent: None, bounced: false, hops: 0, copies: 1, clock });
@@ -196,11 +196,11 @@ impl Calls {
         self.scan_at = self.scan_at.min(now + SCAN_EVERY);
     }
 
-    pub(crate) fn handle_response(&mut self, desk: &mut Desk<'_>, from: ShardId, ticket: u64, response: Response) {
-        let place = ticket::place(ticket);
+    pub(crate) fn handle_response(&mut self, desk: &mut Desk<'_>, from: ShardId, id: RequestId, response: Response) {
+        let place = request_id::place(id);
         let Some(open) = self.open.get_mut(place) else { return };
-        let latest = open.request().ticket;
-        if !ticket::is_same_call(latest, ticket) {
+        let latest = open.request().id;
+        if !request_id::is_same_call(latest, id) {
             return;
         }
         match response {
@@ -210,9 +210,9 @@ impl Calls {
                 }
                 self.finish(desk, place, outcome, via(desk, from))
             }
-            _ if latest != ticket || open.sent.is_none() => {}
+            _ if latest != id || open.sent.is_none() => {}
             Response::Done(error) => self.finish(desk, place, error, via(desk, from)),
-            Response::Elsewhere(hint) => {
+            Response::NotOwner(hint) => {
                 desk.call_times.note_turned_back(desk.timing, &mut open.clock);
                 desk.router.routes.borrow_mut().correct(from, open.request().home(), hint.map(|hint| *hint));
                 desk.router.want_map(desk.now, from);
@@ -221,7 +221,7 @@ impl Calls {
                     self.send_again(desk, place);
                 }
             }
-            Response::Bounced | Response::Postponed(_) => {
+            Response::OutOfOrder | Response::Postponed(_) => {
                 desk.call_times.note_turned_back(desk.timing, &mut open.clock);
                 open.bounced = true;
                 self.send_again(desk, place);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use loom_engine::{Backlog, Message, Purpose, Request};
+use loom_engine::{Backlog, FromGateway, Purpose, Request};
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, ShardId};
 
@@ -72,7 +72,7 @@ impl Door {
         if let calls @ 1.. = std::mem::take(&mut self.untold)
             && let Some(peer) = desk.router.address(desk.now, self.shard, false, desk.directory)
         {
-            desk.router.post.send(peer, Letter::FromGateway(self.shard, Message::TurnedAway(home.cloned(), calls)));
+            desk.router.post.send(peer, Letter::FromGateway(self.shard, FromGateway::TurnedAway(home.cloned(), calls)));
         }
         desk.now < self.shut_to_newcomers_until + KEPT_FOR
     }

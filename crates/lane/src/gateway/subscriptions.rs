@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Existence, Feed, Incarnation, Message, Route, Watch};
+use loom_engine::{Existence, Feed, FromGateway, Incarnation, Route, Watch};
 use loom_protocol::{CallError, Encoding, ErrorCode, NodeMessage, Output, Path, Payload};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 
@@ -197,7 +197,7 @@ impl Subscriptions {
         }
     }
 
-    pub(crate) fn handle_astray(&mut self, desk: &mut Desk<'_>, from: ShardId, context: &Path, hint: Option<Route>) {
+    pub(crate) fn handle_redirect(&mut self, desk: &mut Desk<'_>, from: ShardId, context: &Path, hint: Option<Route>) {
         let Some(topic) = self.topics.get_mut(context).filter(|topic| topic.shard == Some(from)) else { return };
         (topic.asked, topic.ask_at) = (None, if hint.is_some() { desk.now } else { desk.now + PAUSE });
         self.deadline = self.deadline.min(topic.ask_at);
@@ -282,7 +282,7 @@ impl Topic {
         if let Some(shard) = self.shard
             && let Some(peer) = desk.router.address(desk.now, shard, true, desk.directory)
         {
-            desk.router.post.send(peer, Letter::FromGateway(shard, Message::Watch(Box::new(watch))));
+            desk.router.post.send(peer, Letter::FromGateway(shard, FromGateway::Watch(Box::new(watch))));
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use loom_engine::Address;
+use loom_engine::{GatewayId, RequestId};
 use loom_protocol::timing::{Cause, Span, Stage};
 use loom_replica::Members;
 use loom_units::{HashMap, LogIndex, Moment, NodeId};
@@ -19,7 +19,7 @@ use super::{Answer, Receipt, Served, Stages, Timing};
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 
 /// A gateway, and its number for one sending of a call.
-type RequestKey = (Address, u64);
+type RequestKey = (GatewayId, RequestId);
 
 /// What a shard's leader keeps for one term.
 #[derive(Default)]
@@ -34,13 +34,13 @@ pub(crate) struct ShardTimes {
     /// The batches whose responses are in the engine's outbox, with their places there.
     released: VecDeque<(Range<usize>, CommittedBatch)>,
     /// What the last stages were about: the gateway, when the requests came, and where their batch's responses end.
-    last_explained: Option<(Address, Moment, Option<usize>)>,
+    last_explained: Option<(GatewayId, Moment, Option<usize>)>,
 }
 
 impl ShardTimes {
     #[inline]
-    pub(crate) fn note_request(&mut self, gateway: Address, ticket: u64, receipt: Receipt) {
-        self.in_order.push_back(((gateway, ticket), receipt));
+    pub(crate) fn note_request(&mut self, gateway: GatewayId, id: RequestId, receipt: Receipt) {
+        self.in_order.push_back(((gateway, id), receipt));
         if receipt.at >= self.next_sweep {
             self.next_sweep = receipt.at + FORGET_AFTER / 4;
             while self.in_order.pop_front_if(|(_, old)| receipt.at - old.at > FORGET_AFTER).is_some() {}

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::Verdict;
+use loom_engine::Quarantine;
 use loom_lane::LinkNews;
 use loom_units::NodeId;
 use tokio::net::{TcpListener, TcpStream};
@@ -69,8 +69,8 @@ async fn answer(node: &Node, socket: TcpStream) -> Result<(), BadHandshake> {
     if node.faults.read().cuts(peer) {
         return Ok(());
     }
-    if let Purpose::Verdict(fingerprint, verdict) = hello.purpose {
-        node.tell_lanes(|| Input::Verdict(fingerprint, verdict));
+    if let Purpose::Quarantine(fingerprint, quarantine) = hello.purpose {
+        node.tell_lanes(|| Input::Quarantine(fingerprint, quarantine));
     }
     own_hello(node, hello.purpose).write(&mut stream).await?;
     if hello.purpose == Purpose::Link(node.id) && peer != node.id {
@@ -125,15 +125,15 @@ pub(crate) fn greet(node: &Arc<Node>, address: &str) {
     });
 }
 
-/// Tells a verdict to every node that this one has a link to, which includes all that could take over its shards. It
+/// Reports a quarantine to every node that this one has a link to, which includes all that could take over its shards. It
 /// uses new connections, since the links belong to lanes, which may be stuck.
-pub(crate) async fn spread_verdict(node: Arc<Node>, fingerprint: u64, verdict: Verdict) {
+pub(crate) async fn spread_quarantine(node: Arc<Node>, fingerprint: u64, quarantine: Quarantine) {
     let mut peers: Vec<_> = node.linked.lock().iter().copied().collect();
     peers.retain(|&peer| !node.faults.read().cuts(peer));
     let mut tellings = tokio::task::JoinSet::new();
     for address in peers.into_iter().filter_map(|peer| node.address_of(peer)) {
         let node = node.clone();
-        tellings.spawn(async move { drop(open(&node, &address, Purpose::Verdict(fingerprint, verdict)).await) });
+        tellings.spawn(async move { drop(open(&node, &address, Purpose::Quarantine(fingerprint, quarantine)).await) });
     }
     tellings.join_all().await;
 }

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use loom_engine::Verdict;
+use loom_engine::Quarantine;
 use loom_units::{GenerationId, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -34,8 +34,8 @@ pub(crate) enum Purpose {
     Link(NodeId),
     /// Only to learn who is there.
     Greeting,
-    /// Only to pass on a watchdog's verdict about a call's fingerprint.
-    Verdict(u64, Verdict),
+    /// Only to pass on a watchdog's quarantine of a call's fingerprint.
+    Quarantine(u64, Quarantine),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use loom_lane::{ConnectionId, Driver, OperatorResponse, PacketClass, RequestId, ResponseWriter};
+use loom_lane::{ConnectionId, Driver, OperatorRequestId, OperatorResponse, PacketClass, ResponseWriter};
 use loom_protocol::NodeMessage;
 use loom_units::{LaneKey, Moment, NodeId};
 use tokio::sync::oneshot;
@@ -24,7 +24,7 @@ pub(super) struct NodeDriver {
     pub(super) links: Links,
     /// The inputs for each lane, gathered so that it takes one lock and one wakeup.
     pub(super) outgoing: Vec<Vec<Input>>,
-    operators: HashMap<RequestId, oneshot::Sender<ResponseWriter>>,
+    operators: HashMap<OperatorRequestId, oneshot::Sender<ResponseWriter>>,
     requests: u64,
 }
 
@@ -43,10 +43,10 @@ impl NodeDriver {
         }
     }
 
-    pub(super) fn expect_answer(&mut self, answer: oneshot::Sender<ResponseWriter>) -> RequestId {
+    pub(super) fn expect_answer(&mut self, answer: oneshot::Sender<ResponseWriter>) -> OperatorRequestId {
         self.requests += 1;
-        self.operators.insert(RequestId(self.requests), answer);
-        RequestId(self.requests)
+        self.operators.insert(OperatorRequestId(self.requests), answer);
+        OperatorRequestId(self.requests)
     }
 
     pub(super) fn send_outgoing(&mut self) {
@@ -86,11 +86,11 @@ impl Driver for NodeDriver {
         self.clients.close(connection);
     }
 
-    fn answer_operator(&mut self, id: RequestId, response: OperatorResponse) {
+    fn answer_operator(&mut self, id: OperatorRequestId, response: OperatorResponse) {
         self.answer_operator_at_length(id, Box::new(|| response));
     }
 
-    fn answer_operator_at_length(&mut self, id: RequestId, write: ResponseWriter) {
+    fn answer_operator_at_length(&mut self, id: OperatorRequestId, write: ResponseWriter) {
         if let Some(answer) = self.operators.remove(&id) {
             let _operator_left = answer.send(write);
         }

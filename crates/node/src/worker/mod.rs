@@ -65,13 +65,13 @@ enum Phase {
 
 impl Worker {
     pub(crate) fn new(node: Arc<Node>, index: usize, poll: Poll, disk: LaneDisk) -> io::Result<Self> {
-        let (now, beacon) = (clock::now(), node.lanes[index].beacon.clone());
-        crate::logging::watch_thread(beacon.clone());
+        let (now, probe) = (clock::now(), node.lanes[index].probe.clone());
+        crate::logging::watch_thread(probe.clone());
         if let Some(probe) = ThreadProbe::of_this_thread() {
             node.lanes[index].thread.get_or_init(|| probe);
         }
         let disk = Rc::new(disk);
-        let lane = Lane::new(now, node.config.settings.clone(), index, node.application.clone(), beacon, disk.clone());
+        let lane = Lane::new(now, node.config.settings.clone(), index, node.application.clone(), probe, disk.clone());
         Ok(Self {
             lane: lane.map_err(io::Error::other)?,
             disk,
@@ -202,7 +202,7 @@ impl Worker {
                 driver.clients.call_over_http(&mut session_cx(node, lane, now), &caller, call, answer);
             }
             Input::Operator(request, answer) => lane.handle_operator(now, driver.expect_answer(answer), *request),
-            Input::Verdict(fingerprint, verdict) => lane.handle_verdict(now, fingerprint, verdict),
+            Input::Quarantine(fingerprint, quarantine) => lane.handle_quarantine(now, fingerprint, quarantine),
             Input::Shutdown => {
                 lane.handle_shutdown(now);
                 self.phase = Phase::HandingOver(now.moment + HANDOVER_LIMIT);

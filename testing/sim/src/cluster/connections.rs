@@ -1,6 +1,6 @@
 //! The cluster as clients and operators reach it. Their connections keep order, and no partition cuts them.
 
-use loom_lane::{ConnectionId, OperatorRequest, OperatorResponse, RequestId};
+use loom_lane::{ConnectionId, OperatorRequest, OperatorRequestId, OperatorResponse};
 use loom_protocol::{ClientMessage, NodeMessage};
 use loom_units::Moment;
 
@@ -11,7 +11,7 @@ use crate::dice::{Dice, micros, ms};
 /// Something that reaches the outside world.
 pub(crate) enum Notice {
     Message(ConnectionId, NodeMessage),
-    Answer(RequestId, OperatorResponse),
+    Answer(OperatorRequestId, OperatorResponse),
     /// A script's filter has kept back its first packet, and the script may want to act at this very moment.
     Held,
     /// The name of a check that the driver itself makes, and how it failed.
@@ -68,10 +68,12 @@ impl Cluster {
         changes: bool,
         endpoint: &str,
         arguments: serde_json::Value,
-    ) -> RequestId {
+    ) -> OperatorRequestId {
         self.last_number += 1;
-        let (id, request) =
-            (RequestId(self.last_number), OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments });
+        let (id, request) = (
+            OperatorRequestId(self.last_number),
+            OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments },
+        );
         self.post(node, 0, Input::Operator(id, Box::new(request)));
         id
     }

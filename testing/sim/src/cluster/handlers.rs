@@ -4,7 +4,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use loom_engine::{Application, Beacon, Failure, Placement, Scope, Undelivered, Verdict};
+use loom_engine::{Application, Failure, HandlerProbe, Placement, Quarantine, Scope, Undelivered};
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
 use loom_units::Moment;
 
@@ -47,15 +47,15 @@ impl SharedConduct {
         self.0.lock().expect("no handler runs under this lock")
     }
 
-    /// `application`, as a lane with this beacon is to see it.
-    pub(crate) fn govern(&self, application: Arc<dyn Application>, beacon: Arc<Beacon>) -> Arc<dyn Application> {
-        Arc::new(Governed { application, beacon, conduct: self.clone() })
+    /// `application`, as a lane with this probe is to see it.
+    pub(crate) fn govern(&self, application: Arc<dyn Application>, probe: Arc<HandlerProbe>) -> Arc<dyn Application> {
+        Arc::new(Governed { application, probe, conduct: self.clone() })
     }
 }
 
 struct Governed {
     application: Arc<dyn Application>,
-    beacon: Arc<Beacon>,
+    probe: Arc<HandlerProbe>,
     conduct: SharedConduct,
 }
 
@@ -67,7 +67,7 @@ impl Governed {
             return Err(Failure::Refused(CallError::new(ErrorCode::UnknownEvent, "this build is old")));
         }
         if conduct.will_hang.take_if(|name| *name == method || (name.is_empty() && is_unasked)).is_some() {
-            let culprit = self.beacon.look().and_then(|sighting| self.beacon.culprit(sighting.run));
+            let culprit = self.probe.look().and_then(|sample| self.probe.culprit(sample.run));
             conduct.has_hung = Some(culprit.expect("a handler is running").fingerprint);
             // Nothing of this turn leaves the process, so the result is never seen.
             return Err(Failure::Unable("it hung".into()));
@@ -143,9 +143,10 @@ impl Cluster {
         self.kill(node);
         let (now, generation) = (self.time(), self.generation(node));
         for wait in SUSPECTED_AFTER {
-            self.schedule.add(now + wait, Happening::Quarantine(node, generation, fingerprint, Verdict::Suspect));
+            self.schedule.add(now + wait, Happening::Quarantine(node, generation, fingerprint, Quarantine::Suspected));
         }
-        self.schedule.add(now + POISONED_AFTER, Happening::Quarantine(node, generation, fingerprint, Verdict::Guilty));
+        self.schedule
+            .add(now + POISONED_AFTER, Happening::Quarantine(node, generation, fingerprint, Quarantine::Poisoned));
         true
     }
 
@@ -154,14 +155,14 @@ impl Cluster {
         self.machines[node].generation += 1;
     }
 
-    pub(super) fn spread_verdict(&mut self, from: usize, fingerprint: u64, verdict: Verdict) {
-        trace!("n{from} finds a call {verdict:?}");
-        if verdict == Verdict::Guilty {
+    pub(super) fn spread_quarantine(&mut self, from: usize, fingerprint: u64, quarantine: Quarantine) {
+        trace!("n{from} finds a call {quarantine:?}");
+        if quarantine == Quarantine::Poisoned {
             self.start(from);
         }
         for node in 0..self.size() {
             if !self.network.routes[from][node].is_cut {
-                self.tell_lanes(node, || Input::Verdict(fingerprint, verdict));
+                self.tell_lanes(node, || Input::Quarantine(fingerprint, quarantine));
             }
         }
     }

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Application, Beacon, Verdict};
+use loom_engine::{Application, HandlerProbe, Quarantine};
 use loom_lane::{
-    ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorResponse, PacketClass, PacketDelay,
-    RequestId, Start,
+    ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorRequestId, OperatorResponse,
+    PacketClass, PacketDelay, Start,
 };
 use loom_protocol::{Caller, ClientMessage, NodeMessage, Role};
 use loom_replica::Completion;
@@ -67,9 +67,9 @@ pub(crate) enum Input {
     Client(ConnectionId, Box<ClientMessage>),
     Congestion(ConnectionId, bool),
     Close(ConnectionId),
-    Operator(RequestId, Box<OperatorRequest>),
+    Operator(OperatorRequestId, Box<OperatorRequest>),
     CpuUse(f32),
-    Verdict(u64, Verdict),
+    Quarantine(u64, Quarantine),
     Shutdown,
 }
 
@@ -78,7 +78,7 @@ pub(crate) enum Effect {
     Packet(NodeId, LaneKey, Vec<u8>),
     Client(ConnectionId, NodeMessage),
     Close(ConnectionId),
-    Operator(RequestId, OperatorResponse),
+    Operator(OperatorRequestId, OperatorResponse),
     LearnAddress(NodeId),
     Greet(String),
     Halt(String),
@@ -99,9 +99,9 @@ impl Machine {
         let now = Now { moment: Moment(time.0 + clock_origin), unix_ms: self.wall_clock(time) };
         let lanes = (0..settings.identity.lanes).map(|lane| {
             let disk = Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.identity.lanes });
-            let beacon = Arc::<Beacon>::default();
-            let application = self.conduct.govern(application.clone(), beacon.clone());
-            let lane = Lane::new(now, settings.clone(), lane, application, beacon, disk);
+            let probe = Arc::<HandlerProbe>::default();
+            let application = self.conduct.govern(application.clone(), probe.clone());
+            let lane = Lane::new(now, settings.clone(), lane, application, probe, disk);
             let lane = lane.expect("a simulated disk can always be listed");
             Core { lane, inbox: Vec::new(), wake_at: Moment::NEVER, spins: 0, stages: StageCheck::default() }
         });
@@ -153,7 +153,7 @@ impl Core {
                 Input::Close(connection) => lane.handle_close(connection),
                 Input::Operator(id, request) => lane.handle_operator(now, id, *request),
                 Input::CpuUse(share) => lane.handle_cpu_use(share),
-                Input::Verdict(fingerprint, verdict) => lane.handle_verdict(now, fingerprint, verdict),
+                Input::Quarantine(fingerprint, quarantine) => lane.handle_quarantine(now, fingerprint, quarantine),
                 Input::Shutdown => lane.handle_shutdown(now),
             }
         }
@@ -185,7 +185,7 @@ impl Driver for Recorder<'_> {
         self.0.push(Effect::Close(connection));
     }
 
-    fn answer_operator(&mut self, id: RequestId, response: OperatorResponse) {
+    fn answer_operator(&mut self, id: OperatorRequestId, response: OperatorResponse) {
         self.0.push(Effect::Operator(id, response));
     }
 

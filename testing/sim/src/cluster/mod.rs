@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Application, Verdict};
+use loom_engine::{Application, Quarantine};
 use loom_lane::{ConnectionId, Identity, LinkNews, NodeSettings, Tuning};
 use loom_units::{GenerationId, HashMap, Moment, NodeId, Random, ShardId, stable_hash};
 
@@ -70,7 +70,7 @@ enum Happening {
     News(usize, u32, LinkNews),
     Flushed(usize, u32),
     Fold(usize, u32),
-    Quarantine(usize, u32, u64, Verdict),
+    Quarantine(usize, u32, u64, Quarantine),
     Packet(Packet),
     Notice(Notice),
 }
@@ -165,8 +165,8 @@ impl Cluster {
             }
             Happening::Flushed(node, generation) if is_current(node, generation) => self.end_flush(node),
             Happening::Fold(node, generation) if is_current(node, generation) => self.fold(node),
-            Happening::Quarantine(node, generation, fingerprint, verdict) if self.generation(node) == generation => {
-                self.spread_verdict(node, fingerprint, verdict)
+            Happening::Quarantine(node, generation, fingerprint, quarantine) if self.generation(node) == generation => {
+                self.spread_quarantine(node, fingerprint, quarantine)
             }
             Happening::Packet(packet) => self.deliver(packet),
             Happening::Notice(notice) => self.notices.push_back(notice),

@@ -49,11 +49,6 @@ impl Packet {
         Self { to, ..self }
     }
 
-    /// Whether it has a message to or from an engine that passes `test`.
-    pub fn has_engine(&self, test: impl Fn(&loom_engine::Message) -> bool) -> bool {
-        self.messages().any(|message| message.engine().is_some_and(&test))
-    }
-
     /// Whether it has a message between replicas that passes `test`.
     pub fn has_raft(&self, test: impl Fn(&loom_replica::Message) -> bool) -> bool {
         self.messages().any(|message| message.raft().is_some_and(|(_, message)| test(message)))

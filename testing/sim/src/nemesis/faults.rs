@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loom_lane::RequestId;
+use loom_lane::OperatorRequestId;
 use loom_units::Moment;
 use serde_json::json;
 
@@ -34,7 +34,7 @@ pub(super) enum Sequel {
     /// The next round of targeted faults at these replicas, and how many more follow.
     TargetedRound(Vec<usize>, u64),
     /// If the drain of this node, in this generation, has succeeded.
-    StopDrained(usize, u32, RequestId),
+    StopDrained(usize, u32, OperatorRequestId),
 }
 
 impl<W: Workload> Nemesis<'_, W> {

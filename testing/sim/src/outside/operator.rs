@@ -1,6 +1,6 @@
 //! An operator's open requests, and the answers to the others.
 
-use loom_lane::{OperatorResponse, RequestId};
+use loom_lane::{OperatorRequestId, OperatorResponse};
 use loom_units::HashMap;
 use serde_json::Value;
 
@@ -10,7 +10,7 @@ use crate::violation::{Violation, demand};
 
 #[derive(Default)]
 pub(crate) struct Operator {
-    requests: HashMap<RequestId, (&'static str, Option<OperatorResponse>)>,
+    requests: HashMap<OperatorRequestId, (&'static str, Option<OperatorResponse>)>,
     pub(crate) moves: u64,
     /// The ids of the dead letters in the latest listing.
     pub(crate) dead_letters: Vec<Value>,
@@ -23,7 +23,7 @@ impl Operator {
         node: usize,
         endpoint: &'static str,
         arguments: Value,
-    ) -> RequestId {
+    ) -> OperatorRequestId {
         let changes =
             matches!(endpoint, "init" | "move" | "drain" | "lost" | "dead-letters/retry" | "dead-letters/discard")
                 || !arguments["place"].is_null();
@@ -33,11 +33,11 @@ impl Operator {
         id
     }
 
-    pub(crate) fn answer(&self, id: RequestId) -> Option<&OperatorResponse> {
+    pub(crate) fn answer(&self, id: OperatorRequestId) -> Option<&OperatorResponse> {
         self.requests.get(&id)?.1.as_ref()
     }
 
-    pub(crate) fn handle_answer(&mut self, id: RequestId, response: OperatorResponse) -> Result<(), Violation> {
+    pub(crate) fn handle_answer(&mut self, id: OperatorRequestId, response: OperatorResponse) -> Result<(), Violation> {
         let (endpoint, answer) = self.requests.get_mut(&id).expect("only requests are answered");
         let OperatorResponse { status, body } = &response;
         trace!("the operator gets for {id:?}: {status} {body}");

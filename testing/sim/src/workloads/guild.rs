@@ -1,4 +1,4 @@
-//! Heroes that an old build creates and a new build uses, so that writes, reads and wide reads keep meeting state that
+//! Heroes that an old build creates and a new build uses, so that writes, reads and snapshot reads keep meeting state that
 //! must be upgraded. Each upgrade gives one copper, so a replay shows any that was lost or run twice.
 
 use std::collections::BTreeMap;

@@ -1,6 +1,5 @@
 //! A follow-up that is on its way while a backup's shards are held, each at a slightly different time.
 
-use loom_engine::Purpose;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Packet, Shape, Simulation, Violation};
 
@@ -40,16 +39,14 @@ fn race(part: Sieve, step: Sieve) -> Result<(), Violation> {
 }
 
 fn acknowledges_follow_up(packet: &Packet) -> bool {
-    packet.messages().any(|it| it.is_between_shards() && matches!(it.engine(), Some(Message::Response(..))))
+    carries!(packet, BetweenShards::FollowUpResponse(..))
 }
 
 #[test]
 fn one_that_arrives_after_its_receivers_cut_is_still_in_its_senders_outbox() -> Verdict {
     race(
-        |packet| {
-            packet.from == SENDER && carries!(packet, Message::Request(request) if request.purpose == Purpose::FollowUp)
-        },
-        |packet| packet.to == SENDER && carries!(packet, Message::Cut(..)),
+        |packet| packet.from == SENDER && carries!(packet, BetweenShards::FollowUp(_)),
+        |packet| packet.to == SENDER && carries!(packet, BetweenShards::Cut(..)),
     )
 }
 
@@ -57,6 +54,9 @@ fn one_that_arrives_after_its_receivers_cut_is_still_in_its_senders_outbox() -> 
 fn one_that_is_acknowledged_after_its_senders_hold_does_not_block_its_line() -> Verdict {
     race(
         |packet| packet.from == RECEIVER && packet.to == SENDER && acknowledges_follow_up(packet),
-        |packet| packet.to == RECEIVER && carries!(packet, Message::Hold(hold) if hold.step == loom_engine::Step::Stop),
+        |packet| {
+            packet.to == RECEIVER
+                && carries!(packet, BetweenShards::RaiseBarrier(barrier) if barrier.step == loom_engine::Step::Stop)
+        },
     )
 }

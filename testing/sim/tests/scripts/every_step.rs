@@ -28,7 +28,8 @@ const MOST_STEPS: u64 = 64;
 /// A message to or from an engine, or an append that has entries.
 fn is_a_step(packet: &Packet) -> bool {
     is_between_shards(packet)
-        || carries!(packet, Message::Request(_) | Message::Response(..))
+        || carries!(packet, FromGateway::Request(_))
+        || carries!(packet, ToGateway::Response(..))
         || packet.has_raft(|message| message.append().is_some_and(|append| !append.entries.is_empty()))
 }
 
@@ -110,8 +111,8 @@ fn a_move_beside_a_travel_leaves_one_owner_whatever_befalls_any_step() {
 #[test]
 fn a_script_fails_if_one_of_its_filters_never_matches() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Resolve(_));
-    hold_all!(stage, Message::Cut(..));
+    hold_all!(stage, BetweenShards::Resolve(_));
+    hold_all!(stage, BetweenShards::Cut(..));
     stage.call(travel(0, 0, 1))?;
     assert_eq!(stage.finish().unwrap_err().check, "filters");
     Ok(())

@@ -1,6 +1,6 @@
 //! Follow-ups whose receivers change owner at the worst moment, and the dead letters of those that are rejected.
 
-use loom_engine::{Message, Purpose, Step};
+use loom_engine::Step;
 use loom_protocol::Outcome;
 use loom_sim::workloads::{Caravan, CaravanEvent, Seat};
 use loom_sim::{Packet, Shape, Simulation, Violation};
@@ -54,7 +54,7 @@ fn received(stage: &mut Stage, seat: Seat) -> Result<Vec<u64>, Violation> {
 }
 
 fn is_follow_up(packet: &Packet) -> bool {
-    carries!(packet, Message::Request(request) if request.purpose == Purpose::FollowUp)
+    carries!(packet, BetweenShards::FollowUp(_))
 }
 
 fn is_follow_up_to(packet: &Packet, node: usize) -> bool {
@@ -62,7 +62,7 @@ fn is_follow_up_to(packet: &Packet, node: usize) -> bool {
 }
 
 fn is_answer_from(packet: &Packet, node: usize) -> bool {
-    packet.from == node && packet.to == SENDERS_CAMP && carries!(packet, Message::Response(..))
+    packet.from == node && packet.to == SENDERS_CAMP && carries!(packet, BetweenShards::FollowUpResponse(..))
 }
 
 fn remedy(stage: &mut Stage, endpoint: &'static str, arguments: Value) -> Result<Value, Violation> {
@@ -105,7 +105,7 @@ fn they_pass_a_namesake_who_has_taken_the_address_in_between() -> Verdict {
 #[test]
 fn one_waits_for_a_receiver_whose_arrival_is_not_yet_resolved() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.to == NEW_CAMP && carries!(packet, Message::Resolve(_)));
+    stage.cluster.hold(|packet| packet.to == NEW_CAMP && carries!(packet, BetweenShards::Resolve(_)));
     act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
     write(&mut stage, OLD, 1, 1, Fallback::Nothing)?;
     stage.run_for(ms(200))?;
@@ -198,7 +198,8 @@ fn a_listing_goes_through_more_senders_than_a_shard_reads_at_once() -> Verdict {
 #[test]
 fn one_that_is_redirected_and_applied_while_a_backup_begins_is_restored_once() -> Verdict {
     let is_late_stop = |packet: &Packet| {
-        [OLD_CAMP, NEW_CAMP].contains(&packet.to) && carries!(packet, Message::Hold(hold) if hold.step == Step::Stop)
+        [OLD_CAMP, NEW_CAMP].contains(&packet.to)
+            && carries!(packet, BetweenShards::RaiseBarrier(barrier) if barrier.step == Step::Stop)
     };
     let mut stage = stage()?;
     act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
@@ -210,7 +211,7 @@ fn one_that_is_redirected_and_applied_while_a_backup_begins_is_restored_once() -
     stage.run_until("the stop", |this| this.cluster.held().iter().any(is_late_stop))?;
     stage.run_for(ms(10))?;
     let (stops, answers) = stage.cluster.stop_holding().into_iter().partition(is_late_stop);
-    stage.cluster.hold(|packet| packet.to == OLD_CAMP && carries!(packet, Message::Release(_)));
+    stage.cluster.hold(|packet| packet.to == OLD_CAMP && carries!(packet, BetweenShards::Release(_)));
     stage.cluster.release(answers);
     stage.await_held()?;
     stage.release_all();

@@ -17,7 +17,7 @@ fn a_dry_run_that_plants_a_context_where_it_uprooted_it_leaves_its_state_alone()
     grove.place(&moved, SECOND)?;
     grove.call(GroveEvent::Run(moved.clone(), vec![Step::Mix(1)]))?;
     // The first attempt runs out of time, and a dry run follows.
-    hold_all!(grove, Message::Branch(_));
+    hold_all!(grove, BetweenShards::Prepare(_));
     let transplant = grove.send(GroveEvent::Transplant { from: owner.clone(), branch: "c".into(), to: owner });
     grove.run_for(ms(150))?;
     grove.cluster.stop_holding();

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::stage::*;
 
-fn ask_to_move(stage: &mut Stage, asked: usize, room: u32, to: usize) -> loom_lane::RequestId {
+fn ask_to_move(stage: &mut Stage, asked: usize, room: u32, to: usize) -> loom_lane::OperatorRequestId {
     stage.ask(asked, "move", json!({"context": room_path(room), "node": node_name(to)}))
 }
 
@@ -25,7 +25,7 @@ fn assert_only_owner(stage: &mut Stage, shard: ShardId) -> Verdict {
 #[test]
 fn an_open_intent_keeps_its_context_from_moving_but_not_from_serving() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Resolve(_));
+    hold_all!(stage, BetweenShards::Resolve(_));
     let journey = stage.send(travel(0, 0, 1));
     stage.reply(journey)?;
     let request = ask_to_move(&mut stage, GATEWAY, 1, SPARE);
@@ -48,7 +48,7 @@ fn a_destination_serves_only_on_the_sources_committed_decision() -> Verdict {
     let mut is_sealed = false;
     // From the seal on, the source's leader commits nothing: it decides, and takes the decision to its grave.
     stage.cluster.hold(move |packet| {
-        is_sealed |= carries!(packet, Message::Chunk(chunk) if chunk.is_last());
+        is_sealed |= carries!(packet, BetweenShards::Chunk(chunk) if chunk.is_last());
         is_sealed && packet.from == FIRST && packet.messages().any(|it| it.raft().is_some_and(|(of, _)| of == source))
     });
     // Any other node would outlive the source, and ask its successor for the same move.
@@ -72,7 +72,7 @@ fn a_move_there_and_back_is_not_undone_by_its_old_messages() -> Verdict {
     stage.place(&room_path(0), FIRST)?;
     stage.call(walk(0, 0))?;
     // Should the old offer's arrival linger, the source must not get to tell it that the move is over.
-    stage.cluster.hold_if_any(|packet| carries!(packet, Message::Ask { .. }));
+    stage.cluster.hold_if_any(|packet| carries!(packet, BetweenShards::QueryStatus { .. }));
     for packet in stage.cluster.take_recorded() {
         stage.cluster.release(vec![packet]);
         stage.run_for(ms(15))?;
@@ -107,7 +107,7 @@ fn a_shard_is_found_after_every_one_of_its_replicas_was_replaced() -> Verdict {
 fn outputs_keep_their_numbers_when_feeds_are_lost_to_moves_and_failovers() -> Verdict {
     let mut stage = stage()?;
     let say = |text: &str| Event::Say { room: room(0), player: name(6), text: text.into() };
-    hold_all!(stage, Message::Feed(_));
+    hold_all!(stage, ToGateway::Feed(_));
     stage.call(say("before"))?;
     stage.place(&room_path(0), SPARE)?;
     stage.call(travel(1, 1, 0))?;
@@ -124,14 +124,14 @@ fn outputs_keep_their_numbers_when_feeds_are_lost_to_moves_and_failovers() -> Ve
 #[test]
 fn a_context_is_not_frozen_for_a_destination_that_is_slow_to_commit() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Stored(..));
+    hold_all!(stage, BetweenShards::Stored(..));
     let request = ask_to_move(&mut stage, GATEWAY, 0, SPARE);
     for _ in 0..4 {
         let step = stage.send(walk(0, 0));
         stage.run_for(ms(150))?;
         assert!(stage.outcome(step).is_some(), "the room was paused");
         stage.release_all();
-        hold_all!(stage, Message::Stored(..));
+        hold_all!(stage, BetweenShards::Stored(..));
     }
     stage.release_all();
     stage.run_until("the move", |stage| stage.answer(request).is_some())?;

@@ -1,5 +1,6 @@
 //! The order of outputs across shards, and the ends of subscriptions.
 
+use loom_engine::BetweenShards;
 use loom_lane::{ConnectionId, Start};
 use loom_protocol::{ErrorCode, NodeMessage};
 use loom_sim::workloads::{Grove, GroveEvent, Step};
@@ -91,8 +92,8 @@ fn assert_receives(grove: &mut Stage, connection: ConnectionId, expected: &str) 
 fn decide_out_of_order(grove: &mut Stage) -> Verdict {
     let mut first = None;
     grove.cluster.hold(move |packet| {
-        packet.messages().any(|message| match message.engine() {
-            Some(Message::Resolve(resolution)) if resolution.stamp.is_some() => {
+        packet.messages().any(|message| match message.between_shards() {
+            Some(BetweenShards::Resolve(resolution)) if resolution.stamp.is_some() => {
                 *first.get_or_insert(resolution.stamp) == resolution.stamp
             }
             _ => false,
@@ -136,9 +137,7 @@ fn so_do_those_that_are_held_back_by_the_deleting_event_itself() -> Verdict {
     let mut grove = grove()?;
     grove.place(&path("/branch:a/branch:d"), SPARE)?;
     let subscriber = subscribe(&mut grove, CHILD, Start::default())?;
-    grove.cluster.hold(|packet| {
-        packet.from == SPARE && packet.messages().any(|message| matches!(message.engine(), Some(Message::Answer(_))))
-    });
+    grove.cluster.hold(|packet| packet.from == SPARE && carries!(packet, BetweenShards::Answer(_)));
     let pause = Step::Call("d".into(), vec![Step::Digest]);
     let deletion = grove.send(at_owner([at_child(Step::Announce(1)), pause, delete()]));
     grove.await_held()?;
@@ -185,7 +184,7 @@ fn neither_a_move_nor_a_deletion_that_is_undone_ends_a_subscription() -> Verdict
 fn an_end_outlasts_lost_feeds_a_return_a_move_and_a_failover() -> Verdict {
     let mut grove = grove()?;
     let subscriber = subscribe(&mut grove, CHILD, Start::default())?;
-    hold_all!(grove, Message::Feed(_));
+    hold_all!(grove, ToGateway::Feed(_));
     for steps in
         [vec![at_child(Step::Emit(1)), sink()], vec![raise(), at_child(Step::Emit(2))], vec![delete(), create()]]
     {
@@ -216,7 +215,7 @@ fn a_slow_reader_gets_its_own_contexts_outputs_while_others_follow_the_next() ->
 #[test]
 fn a_subscription_made_after_a_replacement_was_answered_is_to_the_new_context() -> Verdict {
     let mut grove = grove()?;
-    hold_all!(grove, Message::Resolve(_));
+    hold_all!(grove, BetweenShards::Resolve(_));
     commit(&mut grove, at_owner([delete(), create()]))?;
     let subscriber = grove.subscribe(GATEWAY, &path(CHILD), Start::default());
     grove.run_for(ms(100))?;

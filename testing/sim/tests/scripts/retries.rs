@@ -26,7 +26,7 @@ fn a_rejection_is_remembered_at_a_home_that_did_not_exist_and_has_since_moved() 
 #[test]
 fn a_duplicate_in_flight_waits_for_the_original() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Answer(_));
+    hold_all!(stage, BetweenShards::Answer(_));
     let client = stage.add_client(Some(GATEWAY));
     stage.submit(client, Event::Grant { room: room(0), player: name(0), gold: 7 });
     stage.await_held()?;
@@ -40,7 +40,7 @@ fn a_duplicate_in_flight_waits_for_the_original() -> Verdict {
 #[test]
 fn a_pipelined_event_does_not_pass_one_that_waits_and_is_then_moved_away() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Answer(_));
+    hold_all!(stage, BetweenShards::Answer(_));
     let client = stage.add_client(Some(GATEWAY));
     stage.submit(client, look(0));
     stage.submit(client, travel(0, 0, 1));
@@ -60,7 +60,7 @@ fn a_pipelined_event_does_not_pass_one_that_was_lost_on_the_way() -> Verdict {
     let client = stage.add_client(Some(GATEWAY));
     let first = stage.submit(client, look(0));
     stage.reply(first)?;
-    hold_all!(stage, Message::Request(request) if request.call.event == "despawn");
+    hold_all!(stage, FromGateway::Request(request) if request.call.event == "despawn");
     stage.submit(client, Event::Despawn { room: room(0), player: name(0) });
     stage.await_held()?;
     stage.cluster.stop_holding();
@@ -109,7 +109,7 @@ fn a_call_that_outwaits_the_window_is_expired_and_never_applied_later() -> Verdi
     let mut shape = Shape::of(7);
     shape.tuning.retry_window = ms(2000);
     let mut stage = stage_in(&shape)?;
-    hold_all!(stage, Message::Request(request) if request.call.event == "despawn");
+    hold_all!(stage, FromGateway::Request(request) if request.call.event == "despawn");
     let client = stage.add_client(Some(GATEWAY));
     let late = stage.submit(client, Event::Despawn { room: room(0), player: name(0) });
     stage.run_for(ms(2500))?;

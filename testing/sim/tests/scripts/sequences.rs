@@ -66,7 +66,7 @@ fn a_long_sequence_ends_though_others_keep_changing_all_that_it_reads() -> Verdi
 fn a_sequence_that_has_timed_out_ends_though_others_keep_changing_what_it_reads() -> Verdict {
     for (ops, context) in [(sequence(20), TOP), (vec![call_child(sequence(20))], MIDDLE)] {
         let mut stage = stage()?;
-        hold_all!(stage, Message::Answer(_));
+        hold_all!(stage, BetweenShards::Answer(_));
         let event = stage.send(run(TOP, ops));
         stage.run_for(ms(1500))?;
         stage.cluster.stop_holding();
@@ -95,7 +95,7 @@ fn a_callee_whose_sequence_outlasts_every_value_that_it_reads_still_ends() -> Ve
 fn no_event_ends_on_provisional_answers_that_are_then_lost() -> Verdict {
     let mut stage = stage()?;
     let event = stage.send(run(MIDDLE, sequence(20)));
-    stage.cluster.hold(|packet| packet.from == BOTTOM_NODE && carries!(packet, Message::Answer(_)));
+    stage.cluster.hold(|packet| packet.from == BOTTOM_NODE && carries!(packet, BetweenShards::Answer(_)));
     stage.await_held()?;
     // The first answer is final. From then on the callee's leader answers, but commits nothing.
     stage.release_all();

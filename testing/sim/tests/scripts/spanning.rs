@@ -1,4 +1,4 @@
-//! Events across shards: intents, decisions, stamps, wide reads, and waits that must not spread.
+//! Events across shards: intents, decisions, stamps, snapshot reads, and waits that must not spread.
 
 use emberfall_check::{Event, Scope};
 use loom_sim::Harm;
@@ -22,7 +22,7 @@ fn a_participant_answers_only_once_its_intent_is_committed() -> Verdict {
 #[test]
 fn a_decision_outlives_both_leaders() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Resolve(_));
+    hold_all!(stage, BetweenShards::Resolve(_));
     let journey = stage.send(travel(0, 0, 1));
     assert!(committed(&stage.reply(journey)?));
     stage.cluster.harm(FIRST, Harm::Wipe);
@@ -36,7 +36,7 @@ fn a_decision_outlives_both_leaders() -> Verdict {
 #[test]
 fn a_decision_and_its_intent_survive_checkpoints_and_a_blackout() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Resolve(_));
+    hold_all!(stage, BetweenShards::Resolve(_));
     let journey = stage.send(travel(0, 0, 1));
     stage.reply(journey)?;
     // Enough other writes for every replica to checkpoint, and to trim both records from its log.
@@ -54,7 +54,7 @@ fn a_decision_and_its_intent_survive_checkpoints_and_a_blackout() -> Verdict {
 #[test]
 fn a_rerun_does_not_commit_the_first_attempts_intent() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Answer(_));
+    hold_all!(stage, BetweenShards::Answer(_));
     let grant = stage.send(Event::Grant { room: room(0), player: name(0), gold: 7 });
     stage.await_held()?;
     let first_answer = stage.cluster.stop_holding();
@@ -74,8 +74,8 @@ fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     let old_acks = stage.cluster.stop_holding();
     // The old leader hears only those, again and again, and so believes that it still leads.
     stage.cluster.hold(|packet| (packet.to == FIRST || packet.from == FIRST) && !is_abort(packet));
-    hold_all!(stage, Message::Resolve(resolution) if resolution.stamp.is_some());
-    hold_all!(stage, Message::Ask { .. });
+    hold_all!(stage, BetweenShards::Resolve(resolution) if resolution.stamp.is_some());
+    hold_all!(stage, BetweenShards::QueryStatus { .. });
     stage.cluster.hold_if_any(|packet| is_candidacy_of(packet, SECOND));
     let journey = stage.send(travel(0, 0, 1));
     for _ in 0..30 {
@@ -84,7 +84,8 @@ fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     }
     assert!(stage.outcome(journey).is_some_and(committed));
     // The participant has not heard the decision, and a stale route takes its question to the old leader.
-    let question = stage.cluster.held().iter().rfind(|packet| carries!(packet, Message::Ask { .. })).unwrap();
+    let question =
+        stage.cluster.held().iter().rfind(|packet| carries!(packet, BetweenShards::QueryStatus { .. })).unwrap();
     stage.cluster.release(vec![question.clone().sent_to(FIRST)]);
     stage.run_for(ms(50))?;
     stage.release_all();
@@ -95,7 +96,7 @@ fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
 #[test]
 fn a_rejection_keeps_its_place_before_what_would_have_changed_it() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Resolve(_));
+    hold_all!(stage, BetweenShards::Resolve(_));
     stage.cluster.hold_if_any(|packet| is_candidacy_of(packet, REGION));
     let grant = stage.send(Event::Grant { room: room(0), player: name(1), gold: 7 });
     let refused = stage.reply(grant)?;
@@ -112,7 +113,7 @@ fn a_rejection_keeps_its_place_before_what_would_have_changed_it() -> Verdict {
 #[test]
 fn a_wide_read_whose_hold_lapsed_runs_again() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.to == SECOND && carries!(packet, Message::Cut(..)));
+    stage.cluster.hold(|packet| packet.to == SECOND && carries!(packet, BetweenShards::Cut(..)));
     let audit = stage.send(Event::Audit { on: Scope::Region(name(0)) });
     stage.await_held()?;
     let late_cut = stage.cluster.stop_holding();
@@ -127,8 +128,10 @@ fn a_wide_read_whose_hold_lapsed_runs_again() -> Verdict {
 #[test]
 fn a_wide_read_does_not_see_a_context_that_came_to_a_shard_after_its_cut() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.to == SECOND && carries!(packet, Message::Cut(..)));
-    stage.cluster.hold(|packet| packet.from == REGION && packet.to == SECOND && carries!(packet, Message::Branch(_)));
+    stage.cluster.hold(|packet| packet.to == SECOND && carries!(packet, BetweenShards::Cut(..)));
+    stage
+        .cluster
+        .hold(|packet| packet.from == REGION && packet.to == SECOND && carries!(packet, BetweenShards::Prepare(_)));
     let audit = stage.send(Event::Audit { on: Scope::Region(name(0)) });
     stage.await_held()?;
     // The second room's shard is never cut, so a player whom the first room's snapshot has can enter it. The room then
@@ -151,7 +154,7 @@ fn a_planted_bug_that_lets_a_snapshot_outlive_an_arrival_is_caught() {
 #[test]
 fn a_wide_read_does_not_trust_a_leader_that_was_deposed_while_it_held() -> Verdict {
     let mut stage = stage()?;
-    stage.cluster.hold(|packet| packet.from == SECOND && carries!(packet, Message::Holding(_)));
+    stage.cluster.hold(|packet| packet.from == SECOND && carries!(packet, BetweenShards::BarrierRaised(_)));
     let audit = stage.send(Event::Audit { on: Scope::Region(name(0)) });
     stage.await_held()?;
     stage.cluster.kill(SECOND);

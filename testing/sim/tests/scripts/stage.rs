@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use emberfall_check::{Event, Name, Room, Scope};
-pub(crate) use loom_engine::Message;
+
 use loom_protocol::{Outcome, Path, Stamp};
 use loom_sim::workloads::{Emberfall, Workload};
 use loom_sim::{EventHandle, Packet, Shape, Simulation, Violation};
@@ -77,8 +77,17 @@ pub(crate) fn look(at: u32) -> Event {
 
 /// Whether the packet has a message to or from an engine that matches the pattern.
 macro_rules! carries {
-    ($packet:expr, $($pattern:tt)+) => {
-        $packet.has_engine(|message| matches!(message, $($pattern)+))
+    ($packet:expr, FromGateway::$($pattern:tt)+) => {
+        carries!(@ $packet, sent_by_gateway, loom_engine::FromGateway::$($pattern)+)
+    };
+    ($packet:expr, ToGateway::$($pattern:tt)+) => {
+        carries!(@ $packet, sent_to_gateway, loom_engine::ToGateway::$($pattern)+)
+    };
+    ($packet:expr, BetweenShards::$($pattern:tt)+) => {
+        carries!(@ $packet, between_shards, loom_engine::BetweenShards::$($pattern)+)
+    };
+    (@ $packet:expr, $direction:ident, $($pattern:tt)+) => {
+        $packet.messages().any(|message| message.$direction().is_some_and(|message| matches!(message, $($pattern)+)))
     };
 }
 
@@ -92,11 +101,11 @@ macro_rules! hold_all {
 pub(crate) use {carries, hold_all};
 
 pub(crate) fn is_between_shards(packet: &Packet) -> bool {
-    packet.messages().any(|message| message.is_between_shards())
+    packet.messages().any(|message| message.between_shards().is_some())
 }
 
 pub(crate) fn is_abort(packet: &Packet) -> bool {
-    carries!(packet, Message::Resolve(resolution) if resolution.stamp.is_none())
+    carries!(packet, BetweenShards::Resolve(resolution) if resolution.stamp.is_none())
 }
 
 /// Whether the packet has an append or a heartbeat.

@@ -28,7 +28,7 @@ fn queued_calls_of_one_client_to_different_homes_are_not_bounced() -> Verdict {
     let mut stage = stage()?;
     let warm_up = stage.send(walk(0, 0));
     stage.reply(warm_up)?;
-    stage.cluster.hold_if_any(|packet| carries!(packet, Message::Response(_, Response::Bounced)));
+    stage.cluster.hold_if_any(|packet| carries!(packet, ToGateway::Response(_, Response::OutOfOrder)));
     // They all come in one turn when the node wakes, which is more than it runs on arrival.
     stage.cluster.set_paused(FIRST, true);
     let mut handles = Vec::new();
@@ -48,7 +48,7 @@ fn queued_calls_of_one_client_to_different_homes_are_not_bounced() -> Verdict {
 #[test]
 fn a_lost_answer_costs_far_less_than_a_second() -> Verdict {
     let mut stage = stage()?;
-    hold_all!(stage, Message::Answer(_));
+    hold_all!(stage, BetweenShards::Answer(_));
     let (began, journey) = (stage.cluster.time(), stage.send(travel(0, 0, 1)));
     stage.run_for(ms(50))?;
     assert!(!stage.cluster.stop_holding().is_empty());
@@ -63,7 +63,7 @@ fn a_wide_read_gets_through_a_link_that_is_slower_than_its_usual_hold() -> Verdi
     let mut stage = stage()?;
     let audit = stage.send(Event::Audit { on: Scope::Region(name(0)) });
     for _ in 0..30 {
-        stage.cluster.hold(|packet| packet.from == SECOND && carries!(packet, Message::Holding(_)));
+        stage.cluster.hold(|packet| packet.from == SECOND && carries!(packet, BetweenShards::BarrierRaised(_)));
         stage.run_for(ms(250))?;
         stage.release_all();
     }
@@ -77,7 +77,7 @@ fn a_read_does_not_starve_behind_a_stream_of_slow_intents() -> Verdict {
     let (mut resolutions, mut reader) = (VecDeque::new(), None);
     // Every 100 ms a grant leaves an intent on the room's wealth, and hears of its end some 200 ms later.
     for round in 0..40 {
-        hold_all!(stage, Message::Resolve(_));
+        hold_all!(stage, BetweenShards::Resolve(_));
         stage.send(Event::Grant { room: room(0), player: name(6 * (round % 3)), gold: 1 });
         if round == 3 {
             reader = Some(stage.send(look(0)));
@@ -96,14 +96,14 @@ fn a_read_does_not_starve_behind_a_stream_of_slow_intents() -> Verdict {
 fn a_traveller_that_protects_what_it_read_holds_up_no_reader() -> Verdict {
     let mut stage = stage()?;
     stage.call(travel(12, 0, 1))?;
-    hold_all!(stage, Message::Answer(_));
+    hold_all!(stage, BetweenShards::Answer(_));
     let journey = stage.send(travel(0, 0, 1));
     stage.await_held()?;
     // The traveller's gold changes, so it has to call again, and from then on it keeps others from changing it.
     let sale = stage.send(trade(0, 6, 0));
     stage.reply(sale)?;
     stage.release_all();
-    hold_all!(stage, Message::Answer(_));
+    hold_all!(stage, BetweenShards::Answer(_));
     stage.await_held()?;
     let (reader, writer) = (stage.send(look(0)), stage.send(trade(0, 6, 0)));
     stage.run_for(ms(30))?;
@@ -121,7 +121,7 @@ fn where_every_commit_is_slow_a_late_answer_aborts_nothing() -> Verdict {
         stage.send(walk(2, 2));
         stage.run_for(ms(20))?;
     }
-    stage.cluster.hold(|packet| packet.from == SECOND && carries!(packet, Message::Answer(_)));
+    stage.cluster.hold(|packet| packet.from == SECOND && carries!(packet, BetweenShards::Answer(_)));
     stage.cluster.hold_if_any(is_abort);
     let decree = stage.send(Event::SetTax { region: name(0), percent: 7 });
     stage.run_for(ms(400))?;
@@ -138,7 +138,7 @@ fn a_call_that_has_waited_elsewhere_passes_younger_ones_in_a_queue() -> Verdict 
     for warm_up in [stage.submit(elder, walk(0, 0)), stage.send(walk(0, 0))] {
         stage.reply(warm_up)?;
     }
-    stage.cluster.hold(|packet| packet.from == SPARE && carries!(packet, Message::Request(_)));
+    stage.cluster.hold(|packet| packet.from == SPARE && carries!(packet, FromGateway::Request(_)));
     let delayed = stage.submit(elder, walk(0, 0));
     stage.run_for(ms(40))?;
     // All reach the shard in one turn when its node wakes, the oldest last.

@@ -10,14 +10,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_cluster::{Directory, InitError, Membership, NodeRecord, Overview, Place, ShardState, Why};
-use loom_engine::Errand;
+use loom_engine::AdminOp;
 use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
 use serde_json::{Value, json};
 
 use super::survey::{Finding, Survey};
 use super::{Effect, Message, name_of};
-use crate::{OperatorRequest, OperatorResponse, RequestId};
+use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use drain::Drain;
 use refusal::Refusal;
 use request::Request;
@@ -47,7 +47,7 @@ pub(super) struct OperatorDesk {
 
 #[derive(Debug)]
 struct Task {
-    request: RequestId,
+    request: OperatorRequestId,
     deadline: Moment,
     job: Job,
 }
@@ -59,12 +59,12 @@ enum Job {
     Where(Path, Trip),
     Inspect(Path, Trip),
     Move(Path, String, Trip),
-    DeadLetters(Path, Errand, Trip),
+    DeadLetters(Path, AdminOp, Trip),
     Drain(Drain),
     Survey(Survey),
 }
 
-/// How far an errand to a context has got.
+/// How far an op to a context has got.
 #[derive(Debug)]
 enum Trip {
     ToSend,
@@ -80,7 +80,7 @@ impl OperatorDesk {
     pub(super) fn handle_request(
         &mut self,
         now: Moment,
-        id: RequestId,
+        id: OperatorRequestId,
         request: &OperatorRequest,
         membership: &mut Membership,
         effects: &mut Vec<Effect>,
@@ -99,7 +99,7 @@ impl OperatorDesk {
         }
     }
 
-    pub(super) fn handle_errand(&mut self, now: Moment, ticket: u64, outcome: Outcome) {
+    pub(super) fn handle_admin_op(&mut self, now: Moment, ticket: u64, outcome: Outcome) {
         let job = self.tasks.get_mut(&ticket).map(|task| &mut task.job);
         if let Some(Job::Where(_, trip) | Job::Inspect(_, trip) | Job::Move(.., trip) | Job::DeadLetters(.., trip)) =
             job
@@ -148,7 +148,7 @@ impl OperatorDesk {
     fn begin(
         &mut self,
         now: Moment,
-        id: RequestId,
+        id: OperatorRequestId,
         request: Request,
         membership: &mut Membership,
         effects: &mut Vec<Effect>,
@@ -186,7 +186,7 @@ impl OperatorDesk {
             Request::Inspect(context) => (Job::Inspect(context, Trip::ToSend), LOOKUP_LIMIT),
             Request::Move { context, node } => (Job::Move(context, node, Trip::ToSend), MOVE_LIMIT),
             Request::DeadLetters { sender, numbers, remedy } => {
-                (Job::DeadLetters(sender, Errand::DeadLetters { numbers, remedy }, Trip::ToSend), MOVE_LIMIT)
+                (Job::DeadLetters(sender, AdminOp::DeadLetters { numbers, remedy }, Trip::ToSend), MOVE_LIMIT)
             }
             Request::Drain(name) => {
                 let node = running_node(directory, &name)?;
@@ -205,10 +205,10 @@ impl OperatorDesk {
 impl Task {
     fn advance(&mut self, now: Moment, ticket: u64, directory: &Directory, effects: &mut Vec<Effect>) -> Progress {
         let is_late = now >= self.deadline;
-        let mut travel = |trip: &mut Trip, context: &Path, errand| {
+        let mut travel = |trip: &mut Trip, context: &Path, op| {
             if matches!(trip, Trip::ToSend) && !is_late {
                 *trip = Trip::Sent;
-                effects.push(Effect::Errand { ticket, context: context.clone(), errand });
+                effects.push(Effect::AdminOp { ticket, context: context.clone(), op });
             }
             trip.result(context)
         };
@@ -223,15 +223,15 @@ impl Task {
                 is_done.then(|| json!({ "ready": overview.ready, "tolerates": overview.tolerates }))
             }
             Job::Where(context, trip) => {
-                travel(trip, context, Errand::Locate)?.and_then(|(shard, _)| status::placement(directory, shard))
+                travel(trip, context, AdminOp::Locate)?.and_then(|(shard, _)| status::placement(directory, shard))
             }
-            Job::Inspect(context, trip) => travel(trip, context, Errand::Inspect)?.map(|(shard, fields)| {
+            Job::Inspect(context, trip) => travel(trip, context, AdminOp::Inspect)?.map(|(shard, fields)| {
                 let node = directory.shard(shard).map(|shard| name_of(directory, shard.leader));
                 json!({ "context": context, "node": node, "fields": fields })
             }),
             Job::Move(context, node, trip @ Trip::ToSend) => match destination(directory, node)? {
                 Some(to) => {
-                    travel(trip, context, Errand::Move { to, why: Why::Operator.name().into() })?.map(|(_, body)| body)
+                    travel(trip, context, AdminOp::Move { to, why: Why::Operator.name().into() })?.map(|(_, body)| body)
                 }
                 None => {
                     let away = directory.shards().filter(|shard| shard.home == NodeId::of(node) && shard.is_founded());
@@ -240,7 +240,7 @@ impl Task {
                 }
             },
             Job::Move(context, _, trip) => trip.result(context)?.map(|(_, body)| body),
-            Job::DeadLetters(sender, errand, trip) => travel(trip, sender, errand.clone())?.map(|(_, body)| body),
+            Job::DeadLetters(sender, op, trip) => travel(trip, sender, op.clone())?.map(|(_, body)| body),
             Job::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 if node.generation != drain.generation {
@@ -264,7 +264,7 @@ impl Task {
 }
 
 impl Trip {
-    /// The shard that ran the errand and its result, once it is back.
+    /// The shard that ran the op and its result, once it is back.
     fn result(&self, context: &Path) -> Result<Option<(ShardId, Value)>, Refusal> {
         match self {
             Self::ToSend | Self::Sent => Ok(None),

@@ -1,11 +1,11 @@
 //! Sends open calls to their shards as their lines allow, and again when a route or a leader changes.
 
-use loom_engine::{Message, Predecessor, Request};
+use loom_engine::{FromGateway, Predecessor, Request};
 use loom_protocol::timing::Cause;
 use loom_units::ShardId;
 use slab::Slab;
 
-use super::{Calls, Line, Open, ticket};
+use super::{Calls, Line, Open, request_id};
 use crate::gateway::Desk;
 use crate::packet::Letter;
 use crate::router::Change;
@@ -72,7 +72,7 @@ pub(super) fn dispatch(table: &mut Slab<Open>, desk: &mut Desk<'_>, line: &Line,
         };
         let open = &mut table[place];
         let Some(mut request) = open.request.take() else { return };
-        request.ticket = ticket::next_sending(request.ticket);
+        request.id = request_id::next_sending(request.id);
         request.after = after;
         open.clock.note_sent(desk.timing);
         (open.request, open.sent) = (Some(send(desk, shard, request)), Some((shard, desk.now)));
@@ -83,11 +83,11 @@ pub(super) fn dispatch(table: &mut Slab<Open>, desk: &mut Desk<'_>, line: &Line,
 fn send(desk: &mut Desk<'_>, shard: ShardId, request: Box<Request>) -> Box<Request> {
     let Some(peer) = desk.router.address(desk.now, shard, true, desk.directory) else { return request };
     if desk.router.post.is_me(peer) {
-        desk.router.post.local.push_back(Letter::FromGateway(shard, Message::Request(request.clone())));
+        desk.router.post.local.push_back(Letter::FromGateway(shard, FromGateway::Request(request.clone())));
         return request;
     }
-    let letter = Letter::FromGateway(shard, Message::Request(request));
+    let letter = Letter::FromGateway(shard, FromGateway::Request(request));
     desk.router.post.send_away(peer, &letter);
-    let Letter::FromGateway(_, Message::Request(request)) = letter else { unreachable!("it was made just above") };
+    let Letter::FromGateway(_, FromGateway::Request(request)) = letter else { unreachable!("it was made just above") };
     request
 }

@@ -31,11 +31,11 @@ fn request(seq: u64, to: &str) -> Request {
     let (to, args) = (to.parse().unwrap(), Payload::empty_object(Encoding::Binary));
     let call = Call { client: "client".into(), seq, at: 0, ack: 0, to, event: "event".into(), args };
     let caller = Caller { subject: "someone".into(), role: Role::Player };
-    Request { ticket: 0, purpose: Purpose::Event, caller, call, home: None, after: None, arrived_ms: 0 }
+    Request { id: RequestId::default(), purpose: Purpose::Event, caller, call, home: None, after: None, arrived_ms: 0 }
 }
 
 fn answer_first(calls: &mut Calls, desk: &mut Desk<'_>, outcome: Outcome) {
-    calls.handle_response(desk, SHARD, calls.open[0].request().ticket, Response::Done(outcome));
+    calls.handle_response(desk, SHARD, calls.open[0].request().id, Response::Done(outcome));
 }
 
 #[test]
@@ -187,8 +187,8 @@ fn ok() -> Outcome {
 
 fn answer_seq(calls: &mut Calls, desk: &mut Desk<'_>, seq: u64, outcome: Outcome) {
     let mut requests = calls.open.iter().map(|(_, open)| open.request());
-    let ticket = requests.find(|request| request.call.seq == seq).unwrap().ticket;
-    calls.handle_response(desk, SHARD, ticket, Response::Done(outcome));
+    let id = requests.find(|request| request.call.seq == seq).unwrap().id;
+    calls.handle_response(desk, SHARD, id, Response::Done(outcome));
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl Bench {
         let call_times = &mut CallTimes::new(Duration::ZERO);
         let desk = &mut Desk { now: Moment(0), router: &mut self.router, directory, to_clients, timing, call_times };
         self.subscriptions.poll(desk);
-        if let Some(Letter::FromGateway(_, Message::Watch(watch))) = desk.router.post.local.pop_front() {
+        if let Some(Letter::FromGateway(_, FromGateway::Watch(watch))) = desk.router.post.local.pop_front() {
             let (Watch { context, token, from, .. }, output) = (*watch, (Stamp::default(), Default::default()));
             let first = from.unwrap_or(NEXT);
             let outputs = vec![output; (NEXT - first).min(OUTPUTS_PER_FEED) as usize];

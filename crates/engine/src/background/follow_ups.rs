@@ -1,0 +1,426 @@
+//! Delivers follow-up events, as a transactional outbox does.
+//!
+//! A follow-up is a cell of its sender's page, in one queue for each receiver. The sender is then a client like any
+//! other: the cell's key gives the `seq`, retry records make it apply once, and each names the one before it. The cell
+//! is removed when the outcome is known, which for a rejection is in the event that tells the sender.
+//!
+//! A follow-up whose receiver has changed owner is [redirected](super::forwarding). Its cell keeps its place, and notes
+//! where it goes next. Only cells that go to the same place are in flight together, from the first on, and a receiver
+//! runs none whose predecessor it has redirected. So none is applied before all earlier ones have their final outcomes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use compact_str::CompactString;
+use loom_pages::Write;
+use loom_protocol::{Call, Caller, Encoding, Outcome, Path, Payload, Role};
+use loom_units::{HashMap, Moment, ShardId};
+
+use super::dead_letters::DeadLetters;
+use super::forwarding::Redirect;
+use super::pending::{FollowUp, Pending, Undelivered, queue_key, split_key};
+use super::postponed::{Postponed, Task};
+use super::timers::TimerEntry;
+use crate::core::Core;
+use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
+use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, decode, join, read_counter, write_counter};
+use crate::state::{Slot, State};
+
+/// Follow-ups in flight from one queue.
+const WINDOW: usize = 128;
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct FollowUps {
+    queues: BTreeMap<QueueId, Queue>,
+    /// Queues that have something to do now.
+    active: Vec<QueueId>,
+    /// Senders whose queues are not known yet.
+    unexamined: Vec<Path>,
+    in_flight: HashMap<RequestId, QueueId>,
+    /// A whole queue waits, since its follow-ups keep their order.
+    postponed: Postponed<QueueId>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct QueueId {
+    sender: Path,
+    key: Key,
+}
+
+impl QueueId {
+    fn of_cell(sender: &Path, cell: &[u8]) -> Self {
+        Self { sender: sender.clone(), key: split_key(cell).0.into() }
+    }
+
+    fn cell(&self, seq: u64) -> Key {
+        join(&[&self.key, &seq.to_be_bytes()])
+    }
+}
+
+impl Task for QueueId {
+    fn owner(&self) -> &Path {
+        &self.sender
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The first of the queue's cells, in order.
+    sent: VecDeque<Sent>,
+    /// The destination of all that is in flight, and where the calls went.
+    route: Option<(Destination, ShardId)>,
+    /// The destinations that have retry records to release, each with the last `seq` that went there.
+    unreleased: BTreeMap<Destination, u64>,
+    /// The sender is being told that the first was rejected.
+    is_reporting: bool,
+    /// When to start over, for want of an answer.
+    deadline: Moment,
+}
+
+struct Sent {
+    request: RequestId,
+    seq: u64,
+    outcome: Option<Outcome>,
+}
+
+/// Where a follow-up is sent, and the client's name under which its outcome is recorded there.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Destination {
+    address: Path,
+    client: CompactString,
+}
+
+impl Destination {
+    fn original(pending: &Pending) -> Self {
+        Self { address: pending.follow_up.to.clone(), client: CompactString::default() }
+    }
+
+    fn next(pending: &Pending, queue: &[u8]) -> Self {
+        match &pending.redirect {
+            Some(Redirect { to, journey }) => Self { address: to.clone(), client: journey.client_name(queue).into() },
+            None => Self::original(pending),
+        }
+    }
+}
+
+/// A rejection of which the sender is to be told. Its queue stands still until [that has ended](FollowUps::report_ended).
+pub(crate) struct Report {
+    pub(crate) sender: Path,
+    /// The follow-up's cell.
+    pub(crate) key: Key,
+    pub(crate) undelivered: Box<Undelivered>,
+}
+
+impl Queue {
+    fn note_record(&mut self, destination: Destination, seq: u64) {
+        let last = self.unreleased.entry(destination).or_default();
+        *last = seq.max(*last);
+    }
+
+    /// Tells the destinations at which every follow-up has a `seq` up to `settled` that their records can go.
+    ///
+    /// The record of a redirect stays until then too, since it is what keeps the next follow-up from overtaking.
+    fn release_records(&mut self, core: &mut Core, sender: &Path, settled: u64) {
+        for (Destination { address, client }, ack) in self.unreleased.extract_if(.., |_, last| *last <= settled) {
+            let shard = core.likely_owner(&address);
+            let release = Release { sender: sender.clone(), receiver: address, client, ack, at: core.now.unix_ms };
+            core.outbox.to_shard_after_commit(shard, BetweenShards::Release(Box::new(release)));
+        }
+    }
+
+    fn forget_sent(&mut self, in_flight: &mut HashMap<RequestId, QueueId>) {
+        for sent in self.sent.drain(..) {
+            in_flight.remove(&sent.request);
+        }
+    }
+}
+
+impl FollowUps {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queues.is_empty() && self.unexamined.is_empty()
+    }
+
+    pub(super) fn postponed(&self) -> &Postponed<QueueId> {
+        &self.postponed
+    }
+
+    /// Has the sender's page searched for follow-ups.
+    pub(crate) fn look_at(&mut self, sender: Path) {
+        self.unexamined.push(sender);
+    }
+
+    /// Has what went to `shard` sent again at the next tick.
+    pub(crate) fn hurry(&mut self, shard: ShardId) {
+        for queue in self.queues.values_mut() {
+            if queue.route.as_ref().is_some_and(|(_, sent_to)| *sent_to == shard) {
+                queue.deadline = Moment::default();
+            }
+        }
+    }
+
+    pub(crate) fn report_ended(&mut self, sender: &Path, cell: &[u8]) {
+        let id = QueueId::of_cell(sender, cell);
+        // The queue is gone if its sender has moved away meanwhile.
+        if let Some(queue) = self.queues.get_mut(&id) {
+            queue.is_reporting = false;
+            self.active.push(id);
+        }
+    }
+
+    fn activate(&mut self, id: QueueId) {
+        self.queues.entry(id.clone()).or_default();
+        self.active.push(id);
+    }
+
+    /// Puts a follow-up at the end of its queue. The clock only rises for an address, so it serves as the `seq`.
+    pub(super) fn enqueue(&mut self, core: &mut Core, slot: Slot, queue: &[u8], follow_up: &[u8]) {
+        let id = QueueId { sender: core.state.pages[slot].path.clone(), key: queue.into() };
+        if core.state.pages[slot].cells.scan(FOLLOW_UP).next().is_none() {
+            TimerEntry::of_sender(&id.sender).store(&mut core.state.log);
+        }
+        let key = id.cell(core.state.tick().clock);
+        core.state.write(slot, Write::Put(&key, follow_up));
+        self.activate(id);
+    }
+
+    /// The same for one that no handler has just counted.
+    pub(super) fn enqueue_again(&mut self, core: &mut Core, slot: Slot, pending: &Pending) {
+        change_count(&mut core.state, slot, 1);
+        self.enqueue(core, slot, &queue_key(&pending.follow_up.to), &pending.encode());
+    }
+
+    /// Removes a follow-up that needs nothing more.
+    pub(crate) fn remove(&mut self, core: &mut Core, slot: Slot, key: &[u8]) {
+        let state = &mut *core.state;
+        assert!(state.pages[slot].cells.get(key).is_some(), "a follow-up ends once");
+        state.write(slot, Write::Remove(key));
+        change_count(state, slot, -1);
+        if state.pages[slot].cells.scan(FOLLOW_UP).next().is_none() {
+            TimerEntry::of_sender(&state.pages[slot].path).erase(&mut state.log);
+        }
+    }
+
+    pub(super) fn deliver(&mut self, core: &mut Core, dead_letters: &mut DeadLetters) -> Vec<Report> {
+        for sender in std::mem::take(&mut self.unexamined) {
+            self.examine(&mut core.state, sender);
+        }
+        let mut active = std::mem::take(&mut self.active);
+        active.sort_unstable();
+        active.dedup();
+        let mut reports = Vec::new();
+        for id in active {
+            let Some(mut queue) = self.queues.remove(&id) else { continue };
+            let Some(slot) = core.state.open_unless_frozen(&id.sender) else {
+                queue.forget_sent(&mut self.in_flight);
+                self.unexamined.push(id.sender);
+                continue;
+            };
+            reports.extend(self.settle_outcomes(core, &id, slot, &mut queue));
+            if !queue.is_reporting
+                && !self.postponed.is_paused(&id)
+                && let Some((key, undecodable)) = self.fill_window(core, &id, slot, &mut queue)
+            {
+                dead_letters.keep(core, slot, &key, &undecodable, "it was never sent");
+                self.remove(core, slot, &key);
+                self.activate(id.clone());
+            }
+            if !queue.sent.is_empty() || queue.is_reporting {
+                self.queues.insert(id, queue);
+            }
+        }
+        reports
+    }
+
+    fn examine(&mut self, state: &mut State, sender: Path) {
+        if state.frozen_by(sender.as_str()).is_some() || state.arriving_by(&sender).is_some() {
+            return self.unexamined.push(sender);
+        }
+        let cells = state.open(&sender).map(|slot| &state.pages[slot].cells);
+        let cells = cells.filter(|cells| cells.get(DORMANT).is_none()).map(|cells| cells.scan(FOLLOW_UP));
+        let mut keys: Vec<Key> = cells.into_iter().flatten().map(|(key, _)| split_key(key).0.into()).collect();
+        keys.dedup();
+        if keys.is_empty() {
+            TimerEntry::of_sender(&sender).erase(&mut state.log);
+        }
+        for key in keys {
+            self.activate(QueueId { sender: sender.clone(), key });
+        }
+    }
+
+    /// Acts on the outcomes at the head of a queue, up to the first rejection.
+    fn settle_outcomes(&mut self, core: &mut Core, id: &QueueId, slot: Slot, queue: &mut Queue) -> Option<Report> {
+        while !queue.is_reporting
+            && let Some(Sent { request, seq, outcome: Some(outcome) }) =
+                queue.sent.pop_front_if(|sent| sent.outcome.is_some())
+        {
+            self.in_flight.remove(&request);
+            let key = id.cell(seq);
+            // The sender may have been on another shard meanwhile, which settled it.
+            let Some(cell) = core.state.pages[slot].cells.get(&key) else { continue };
+            let redirect = Redirect::from_outcome(&outcome);
+            let Outcome::Rejected(_, rejection) = outcome else {
+                self.remove(core, slot, &key);
+                continue;
+            };
+            // A cell that can't be decoded stays, and is dealt with when it is next to be sent.
+            let Ok(mut pending) = Pending::decode(cell) else { continue };
+            match redirect {
+                // The sender has been on another shard meanwhile, which took the follow-up further.
+                Some(new) if pending.redirect.as_ref().is_some_and(|known| !new.is_later_than(known)) => {}
+                Some(new) => {
+                    pending.redirect = Some(new);
+                    core.state.write(slot, Write::Put(&key, &pending.encode()));
+                }
+                None => {
+                    let FollowUp { to, method, args } = pending.follow_up;
+                    queue.is_reporting = true;
+                    let undelivered = Box::new(Undelivered { to, event: method, args, rejection: *rejection });
+                    return Some(Report { sender: id.sender.clone(), key, undelivered });
+                }
+            }
+        }
+        None
+    }
+
+    /// Sends more of a queue. Returns the cell at which it stopped, if that can't be decoded.
+    ///
+    /// Calls wait for a commit: the follow-up must not leave before it is safe, nor `ack` before the removals are.
+    fn fill_window(
+        &mut self,
+        core: &mut Core,
+        id: &QueueId,
+        slot: Slot,
+        queue: &mut Queue,
+    ) -> Option<(Key, Undelivered)> {
+        let (sender, at) = (&id.sender, core.now.unix_ms);
+        let first = core.state.pages[slot].cells.scan(&id.key).next().map(|(key, _)| split_key(key).1);
+        let Some(ack) = first.map(|first| first.saturating_sub(1)) else {
+            queue.release_records(core, sender, u64::MAX);
+            queue.forget_sent(&mut self.in_flight);
+            return None;
+        };
+        let sent_through = queue.sent.back().map(|sent| sent.seq);
+        let mut undecodable = None;
+        let cells = core.state.pages[slot].cells.scan(&id.key).take(WINDOW).map(|(key, cell)| (split_key(key).1, cell));
+        for (seq, cell) in cells.filter(|&(seq, _)| Some(seq) > sent_through) {
+            let Ok(pending) = Pending::decode(cell) else {
+                undecodable = Some((id.cell(seq), Undelivered::unreadable(sender, cell)));
+                break;
+            };
+            let destination = Destination::next(&pending, &id.key);
+            let shard = match &queue.route {
+                _ if queue.sent.is_empty() => core.likely_owner(&destination.address),
+                Some((current, shard)) if *current == destination => *shard,
+                _ => break,
+            };
+            if queue.sent.is_empty() {
+                queue.route = Some((destination.clone(), shard));
+                queue.deadline = core.now.moment + RESEND_AFTER;
+            }
+            if pending.redirect.is_some() {
+                // An earlier leader may have been the one to send it there.
+                queue.note_record(Destination::original(&pending), seq);
+            }
+            queue.note_record(destination.clone(), seq);
+            let request = Request {
+                id: RequestId(core.random.next_u64()),
+                purpose: Purpose::FollowUp,
+                caller: Caller { subject: sender.as_str().into(), role: Role::Server },
+                call: Call {
+                    client: destination.client,
+                    seq,
+                    at,
+                    ack,
+                    to: destination.address,
+                    event: pending.follow_up.method.into(),
+                    args: Payload { encoding: Encoding::Binary, ..pending.follow_up.args },
+                },
+                home: None,
+                after: queue.sent.back().map(|sent| Predecessor { seq: sent.seq, home: None }),
+                arrived_ms: core.now.unix_ms,
+            };
+            self.in_flight.insert(request.id, id.clone());
+            queue.sent.push_back(Sent { request: request.id, seq, outcome: None });
+            core.outbox.to_shard_after_commit(shard, BetweenShards::FollowUp(Box::new(request)));
+        }
+        queue.release_records(core, sender, ack);
+        undecodable
+    }
+
+    pub(crate) fn handle_response(&mut self, core: &mut Core, from: ShardId, request: RequestId, response: Response) {
+        // The queue may have started over since.
+        let Some(id) = self.in_flight.get(&request).cloned() else { return };
+        let queue = self.queues.get_mut(&id).expect("a queue is kept while it has anything in flight");
+        let sent = queue.sent.iter_mut().find(|sent| sent.request == request).expect("a queue knows what it has sent");
+        let now = core.now.moment;
+        match response {
+            Response::Done(outcome @ (Outcome::Ok(..) | Outcome::Rejected(..))) => {
+                sent.outcome = Some(outcome);
+                queue.deadline = now + RESEND_AFTER;
+                self.active.push(id);
+            }
+            Response::Postponed(reason) => {
+                let cell = id.cell(sent.seq);
+                self.stop_at(&id, &cell);
+                let follow_up = core.state.open(&id.sender).and_then(|slot| core.state.pages[slot].cells.get(&cell));
+                if let Some(Ok(FollowUp { to, method, .. })) = follow_up.map(decode) {
+                    let reason = format!("from {}: {reason}", id.sender);
+                    self.postponed.add(now, id, to, method, reason);
+                }
+            }
+            Response::NotOwner(hint) => {
+                if let Some((Destination { address, .. }, _)) = &queue.route {
+                    core.routes.borrow_mut().correct(from, address, hint.map(|hint| *hint));
+                }
+                queue.deadline = Moment::default();
+            }
+            Response::Done(Outcome::Error(_)) | Response::OutOfOrder => {
+                queue.deadline = queue.deadline.min(now + RETRY_AFTER);
+            }
+        }
+    }
+
+    /// This build can't tell `sender` that the follow-up in `cell` was rejected.
+    pub(crate) fn postpone_report(&mut self, now: Moment, sender: &Path, cell: &[u8], method: String, reason: String) {
+        let id = QueueId::of_cell(sender, cell);
+        self.stop_at(&id, cell);
+        self.postponed.add(now, id, sender.clone(), method, reason);
+    }
+
+    /// Leaves the follow-ups behind the one in `cell` unsettled, so that they are not reported before it is.
+    fn stop_at(&mut self, id: &QueueId, cell: &[u8]) {
+        let seq = split_key(cell).1;
+        if let Some(queue) = self.queues.get_mut(id) {
+            while let Some(sent) = queue.sent.pop_back_if(|sent| sent.seq >= seq) {
+                self.in_flight.remove(&sent.request);
+            }
+        }
+        self.active.push(id.clone());
+    }
+
+    pub(super) fn resume_postponed(&mut self, core: &Core) -> bool {
+        for id in self.postponed.take_due(core) {
+            self.activate(id);
+        }
+        core.now.moment >= self.postponed.deadline()
+    }
+
+    pub(super) fn time_out(&mut self, now: Moment) {
+        for (id, queue) in self.queues.iter_mut().filter(|(_, queue)| now >= queue.deadline) {
+            queue.forget_sent(&mut self.in_flight);
+            self.active.push(id.clone());
+        }
+    }
+}
+
+/// Changes how many follow-ups the sender at `slot` has pending.
+fn change_count(state: &mut State, slot: Slot, change: i128) {
+    let count = read_counter(state.pages[slot].cells.get(FOLLOW_UP_COUNT)).unwrap_or(0) + change;
+    if count > 0 {
+        state.write(slot, Write::Put(FOLLOW_UP_COUNT, &write_counter(count)));
+    } else {
+        state.write(slot, Write::Remove(FOLLOW_UP_COUNT));
+    }
+}

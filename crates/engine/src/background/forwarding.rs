@@ -1,0 +1,149 @@
+//! How a follow-up finds a context that has changed owner.
+//!
+//! A context that leaves an address leaves a forwarding address there. A follow-up that meets one is not run. Its
+//! outcome is a [`Redirect`], which is recorded like any other, and its sender sends it on. So the follow-up never
+//! leaves its sender's page, and has one outcome at each address that it visits.
+//!
+//! Contexts of one name may use an address one after another. A redirected follow-up therefore names the [`Journey`]
+//! of the context that it is after, and is applied to no other.
+
+use loom_pages::{Cells, Write};
+use loom_protocol::{Outcome, Path, Rejection};
+use loom_units::stable_hash;
+use serde::{Deserialize, Serialize};
+
+use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, decode, encode};
+use crate::state::{Slot, State};
+
+/// The code of the rejection that carries a [`Redirect`]. It passes only between engines.
+const REDIRECTED: &str = "loom.redirected";
+/// How many forwarding addresses an address keeps besides the latest, for contexts that were there before.
+const MAX_EARLIER: usize = 16;
+
+/// Where a context went when it changed owner.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Forwarding {
+    pub(crate) to: Path,
+    pub(crate) since_ms: u64,
+}
+
+/// Tells a context that has changed owner from others of its name, and counts its changes of owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Journey {
+    #[serde(with = "postcard::fixint::le")]
+    id: u64,
+    /// A follow-up is redirected only to a later leg, so it can't go round in a circle.
+    leg: u64,
+}
+
+impl Journey {
+    /// The journey of the context in `cells` once it has left `from`. `seed` is that of the event that takes it away.
+    pub(crate) fn on_leaving(cells: &Cells, from: &Path, seed: u64) -> Self {
+        match Self::of_resident(cells) {
+            Some(Self { id, leg }) => Self { id, leg: leg.saturating_add(1) },
+            None => Self { id: seed ^ stable_hash(from.as_str().as_bytes()), leg: 1 },
+        }
+    }
+
+    fn of_resident(cells: &Cells) -> Option<Self> {
+        decode(cells.get(JOURNEY)?).ok()
+    }
+
+    /// The client's name for the follow-ups that are after this leg and come from the sender's queue `queue`. Each
+    /// queue acknowledges at its own pace, and a follow-up may visit an address twice, so both are part of the name.
+    pub(super) fn client_name(self, queue: &[u8]) -> String {
+        let queue: String = queue.iter().map(|byte| format!("{byte:02x}")).collect();
+        format!("{:x}.{:x}.{queue}", self.id, self.leg)
+    }
+
+    /// Reads a [`Self::client_name`]. A follow-up that has not been redirected has an empty one.
+    pub(crate) fn from_client_name(name: &str) -> Option<Self> {
+        let mut numbers = name.split('.').map(|number| u64::from_str_radix(number, 16).ok());
+        Some(Self { id: numbers.next()??, leg: numbers.next()?? })
+    }
+}
+
+/// Where to send a follow-up next, and which context it is after.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Redirect {
+    pub(super) to: Path,
+    pub(super) journey: Journey,
+}
+
+impl Redirect {
+    pub(crate) fn from_outcome(outcome: &Outcome) -> Option<Self> {
+        match outcome {
+            Outcome::Rejected(_, rejection) if rejection.code == REDIRECTED => {
+                Some(Self { to: rejection.moved_to.clone()?, journey: Journey::from_client_name(&rejection.message)? })
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn into_rejection(self) -> Rejection {
+        Rejection { moved_to: Some(self.to), ..Rejection::new(REDIRECTED, self.journey.client_name(&[])) }
+    }
+
+    pub(super) fn is_later_than(&self, other: &Self) -> bool {
+        self.journey.leg > other.journey.leg
+    }
+}
+
+/// What a [`FORWARDING`] cell holds. One from an older backup lacks the journey, and is not followed.
+type Departure = (Forwarding, Journey);
+
+/// Where the receiver of a follow-up is, as far as one address knows.
+pub(crate) enum Receiver {
+    /// The follow-up is to be run at this address, which rejects it if no context is there.
+    Here,
+    Moved(Redirect),
+    /// The context that it is after is not here, and this address does not know where it went.
+    Unknown,
+}
+
+impl Receiver {
+    /// `sought` is the journey that the follow-up is after, if it has been redirected.
+    pub(crate) fn of(cells: &Cells, sought: Option<Journey>) -> Self {
+        let moved = |(forwarding, journey): Departure| Self::Moved(Redirect { to: forwarding.to, journey });
+        let Some(sought) = sought else {
+            let departure = if cells.get(EXISTS).is_some() { None } else { latest_departure(cells) };
+            return departure.map_or(Self::Here, moved);
+        };
+        if Journey::of_resident(cells).is_some_and(|resident| resident.id == sought.id) {
+            return Self::Here;
+        }
+        let mut departures = latest_departure(cells).into_iter().chain(earlier_departures(cells));
+        departures.find(|(_, journey)| journey.id == sought.id && journey.leg > sought.leg).map_or(Self::Unknown, moved)
+    }
+}
+
+fn latest_departure(cells: &Cells) -> Option<Departure> {
+    decode(cells.get(FORWARDING)?).ok()
+}
+
+/// The newest is first.
+fn earlier_departures(cells: &Cells) -> Vec<Departure> {
+    cells.get(EARLIER_FORWARDINGS).and_then(|cell| decode(cell).ok()).unwrap_or_default()
+}
+
+/// The new [`EARLIER_FORWARDINGS`] of an address to which a context has just come, if it displaces the forwarding
+/// address of another.
+pub(crate) fn displaced_forwardings(cells: &Cells) -> Option<Vec<u8>> {
+    let latest = latest_departure(cells)?;
+    if Journey::of_resident(cells).is_some_and(|resident| resident.id == latest.1.id) {
+        return None;
+    }
+    let mut departures = earlier_departures(cells);
+    departures.retain(|(_, journey)| journey.id != latest.1.id);
+    departures.insert(0, latest);
+    departures.truncate(MAX_EARLIER);
+    Some(encode(&departures).into_vec())
+}
+
+/// Drops an address's earlier forwarding addresses once all of them were left before `cutoff`.
+pub(super) fn forget_earlier(state: &mut State, slot: Slot, cutoff: u64) {
+    let departures = earlier_departures(&state.pages[slot].cells);
+    if departures.first().is_some_and(|(newest, _)| newest.since_ms < cutoff) {
+        state.write(slot, Write::Remove(EARLIER_FORWARDINGS));
+    }
+}

@@ -1,0 +1,217 @@
+//! What outlasts an event: outputs for subscribers, timers, follow-ups, dead letters, and forgetting what is old.
+//!
+//! Each is a part of its own. [`Background`] has the few steps that concern several of them, above all the commit of
+//! an event's writes, from which they all learn what they have to do.
+
+mod dead_letters;
+mod follow_ups;
+mod forwarding;
+mod incarnations;
+mod outputs;
+mod pending;
+mod postponed;
+mod sweep;
+mod timers;
+
+use loom_pages::Write;
+use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Path, Payload, Rejection, Stamp};
+use loom_units::Moment;
+
+pub use self::dead_letters::{DeadLetter, DeadLetterId, DeadLetterListing};
+pub(crate) use self::dead_letters::{DeadLetters, index_sender};
+pub(crate) use self::follow_ups::{FollowUps, Report};
+pub(crate) use self::forwarding::{Forwarding, Journey, Receiver, Redirect, displaced_forwardings};
+pub(crate) use self::incarnations::END_BYTES;
+pub(crate) use self::outputs::Outputs;
+pub(crate) use self::pending::{FollowUp, queue_key};
+pub use self::pending::{RETURNED, Undelivered};
+use self::sweep::Sweep;
+pub use self::timers::Timer;
+pub(crate) use self::timers::{Due, TimerEntry, Timers};
+use crate::core::Core;
+use crate::message::{Release, Remedy};
+use crate::records::{self, Effort, Reclaimer};
+use crate::state::layout::{DEAD_LETTER_TALLY, DORMANT, EXISTS, STATE, TIMER, puts};
+use crate::state::{Damaged, Effect, Kind, Slot};
+use crate::wait::Wait;
+
+pub(crate) struct Background {
+    pub(crate) outputs: Outputs,
+    pub(crate) timers: Timers,
+    pub(crate) follow_ups: FollowUps,
+    pub(crate) dead_letters: DeadLetters,
+    pub(crate) reclaimer: Reclaimer,
+    pub(crate) sweep: Sweep,
+    /// The contexts that have been created since they were last taken.
+    created: Vec<Path>,
+}
+
+impl Background {
+    pub(crate) fn load(core: &Core) -> Result<Self, Damaged> {
+        Ok(Self {
+            outputs: Outputs::new(core.now.moment),
+            timers: Timers::load(&core.state)?,
+            follow_ups: FollowUps::default(),
+            dead_letters: DeadLetters::load(&core.state)?,
+            reclaimer: Reclaimer::new(),
+            sweep: Sweep::load(&core.state, core.now.moment)?,
+            created: Vec::new(),
+        })
+    }
+
+    /// Logs the write set, which makes its effects final. With `may_be_early`, an event that this one follows may not
+    /// have been resolved on this shard yet.
+    pub(crate) fn commit_writes(&mut self, core: &mut Core, stamp: Stamp, may_be_early: bool) {
+        assert!(stamp.clock <= core.state.totals.clock, "a shard's clock passes each stamp that it commits");
+        let mut write_set = std::mem::take(&mut core.state.write_set);
+        for effect in write_set.since(0) {
+            let Effect { slot, key, value, old, .. } = effect;
+            match effect.kind {
+                Kind::Put => self.log_cell(core, slot, key, old, Some(value)),
+                Kind::Add => self.log_cell(core, slot, key, old, Some(effect.sum)),
+                Kind::Remove => self.log_cell(core, slot, key, old, None),
+                Kind::Fill => {
+                    for (key, value) in puts(value) {
+                        self.log_cell(core, slot, key, None, Some(value));
+                    }
+                }
+                Kind::Clear => {
+                    core.state.log_write(slot, Write::Clear(key));
+                    for (key, old) in puts(old.unwrap_or_default()) {
+                        self.note_change(core, slot, key, Some(old), None);
+                    }
+                }
+                Kind::Send => self.follow_ups.enqueue(core, slot, key, value),
+                Kind::Emit => self.outputs.emit(core, slot, stamp, value, may_be_early),
+                Kind::End => self.outputs.end_incarnation(core, slot, value),
+            }
+        }
+        write_set.truncate(0);
+        core.state.write_set = write_set;
+    }
+
+    #[inline]
+    fn log_cell(&mut self, core: &mut Core, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        if old != new {
+            core.state.log_write(slot, new.map_or(Write::Remove(key), |new| Write::Put(key, new)));
+            self.note_change(core, slot, key, old, new);
+        }
+    }
+
+    /// Keeps up what is derived from cells that are not fields.
+    #[inline]
+    fn note_change(&mut self, core: &mut Core, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        let state = &mut *core.state;
+        if key == DORMANT && new.is_none() {
+            return self.timers.wake(state, slot);
+        }
+        if key == DEAD_LETTER_TALLY {
+            return self.dead_letters.note_tally(&state.pages[slot].path, old, new, &mut state.log);
+        }
+        if !key.starts_with(STATE) || key.get(1).is_none_or(|&byte| byte >= 0x80) {
+            return;
+        }
+        let path = &state.pages[slot].path;
+        if key == EXISTS {
+            state.totals.contexts =
+                (state.totals.contexts + u64::from(new.is_some())).saturating_sub(old.is_some().into());
+            if new.is_some() {
+                self.created.push(path.clone());
+            }
+        } else if let Some(name) = key.strip_prefix(TIMER) {
+            self.timers.replace_timer(path, name, old, new, &mut state.log);
+        }
+    }
+
+    pub(crate) fn take_created(&mut self) -> impl Iterator<Item = Path> {
+        self.created.drain(..)
+    }
+
+    /// Sends the follow-ups that can leave. Returns the rejections of which their senders are to be told.
+    pub(crate) fn deliver_follow_ups(&mut self, core: &mut Core) -> Vec<Report> {
+        self.follow_ups.deliver(core, &mut self.dead_letters)
+    }
+
+    /// Turns the follow-up in the cell `key` into a dead letter. `why` tells why its sender did not take it back.
+    pub(crate) fn keep_dead_letter(
+        &mut self,
+        core: &mut Core,
+        slot: Slot,
+        key: &[u8],
+        undelivered: &Undelivered,
+        why: &str,
+    ) {
+        self.dead_letters.keep(core, slot, key, undelivered, why);
+        self.follow_ups.remove(core, slot, key);
+    }
+
+    /// Retries or discards dead letters of the address whose page is `slot`, where no context need exist.
+    pub(crate) fn apply_remedy(&mut self, core: &mut Core, slot: Slot, numbers: &[u64], remedy: &Remedy) -> Outcome {
+        if let Some(why) = dead_letters::objection(&core.state, slot, numbers, remedy) {
+            return Outcome::Rejected(core.state.tick(), Box::new(Rejection::new("bad_request", why)));
+        }
+        let mut found = 0;
+        for &number in numbers {
+            let mut pending = match self.dead_letters.take(&mut core.state, slot, number) {
+                Ok(Some(pending)) => pending,
+                Ok(None) => continue,
+                Err(why) => return CallError::new(ErrorCode::Unavailable, why).into(),
+            };
+            found += 1;
+            if let Remedy::Retry { to } = remedy {
+                if let Some(to) = to {
+                    pending.follow_up.to = to.clone();
+                    pending.redirect = None;
+                }
+                self.follow_ups.enqueue_again(core, slot, &pending);
+            }
+        }
+        let bytes = format!(r#"{{"found":{found}}}"#).into_bytes();
+        Outcome::Ok(core.state.tick(), Payload { encoding: Encoding::Json, bytes })
+    }
+
+    /// If this is lost, the last records stay until the sender's next follow-up acknowledges them.
+    pub(crate) fn handle_release(&mut self, core: &mut Core, release: &Release) {
+        let client = records::sender_key(release.sender.as_str(), &release.client);
+        if let Some(slot) = core.state.open_unless_frozen(&release.receiver) {
+            self.reclaimer.acknowledge(core, slot, &client, release.at, release.ack);
+        }
+    }
+
+    /// Has the timers and follow-ups tried again whose pause is over. Returns whether there are more.
+    pub(crate) fn resume_postponed(&mut self, core: &Core) -> bool {
+        self.timers.resume_postponed(core) | self.follow_ups.resume_postponed(core)
+    }
+
+    /// Does a turn's share of forgetting. Returns whether there is more to do at once.
+    pub(crate) fn collect_garbage(&mut self, core: &mut Core) -> bool {
+        let mut effort = Effort::of_turn(&mut core.state);
+        let has_more = self.reclaimer.reclaim_some(core, &mut effort);
+        has_more | self.sweep.sweep_some(core, &mut self.outputs, &mut self.reclaimer, effort)
+    }
+
+    /// Looks after timeouts. Returns whether a pass of the sweep is under way.
+    pub(crate) fn tick(&mut self, core: &mut Core) -> bool {
+        self.follow_ups.time_out(core.now.moment);
+        self.outputs.forget_watchers(core.now.moment);
+        self.reclaimer.forget_small_accounts(&mut core.state);
+        self.sweep.pace(core)
+    }
+
+    /// When the next timer or postponed follow-up is due.
+    pub(crate) fn deadline(&self, core: &Core) -> Moment {
+        self.timers.deadline(core).min(self.follow_ups.postponed().deadline())
+    }
+
+    /// How many timers, and queues of follow-ups, are waiting for a build that can run them.
+    pub(crate) fn postponed(&self) -> usize {
+        self.timers.postponed().len() + self.follow_ups.postponed().len()
+    }
+
+    /// The `limit` of each of those that have waited longest.
+    pub(crate) fn waits(&self, now: Moment, limit: usize) -> Vec<Wait> {
+        let mut waits = self.timers.postponed().waits(now, limit);
+        waits.extend(self.follow_ups.postponed().waits(now, limit));
+        waits
+    }
+}

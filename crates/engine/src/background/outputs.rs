@@ -1,0 +1,358 @@
+//! Numbers a context's outputs, keeps the recent ones, and feeds the gateways that watch it.
+//!
+//! Outputs are written to pages of their own, a chunk to a page, and never read back unless a subscriber is behind.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::{Path, Stamp};
+use loom_units::{HashMap, Moment};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::incarnations::Incarnations;
+use crate::core::Core;
+use crate::message::{Existence, Feed, GatewayId, Incarnation, ToGateway, Watch};
+use crate::outbox::Outbox;
+use crate::routes::Route;
+use crate::state::layout::{DELAYED_OUTPUT, EMIT_LOCK, EXISTS, Key, OUTPUTS, chunk_key, decode, encode, join};
+use crate::state::{Holder, Slot, Subtree, Usage, read_table};
+
+/// A quiet context keeps up to two chunks however old they are, and a busy one makes and erases a page for each.
+const CHUNK: u64 = 64;
+/// The promise is 10 s and 65,536 outputs.
+const KEPT: &[Retention] = &[Retention { time: Duration::from_secs(11), chunks: 1040 }];
+/// A context that has subscribers keeps what either of these asks for. The first lets one who keeps reading a flood
+/// outlast a failover or a partition. The second is for one on a starved network, whose 10 s begin when its connection
+/// breaks: outputs may have been stuck on their way for long by then, and no node knows of that.
+const KEPT_IF_WATCHED: &[Retention] = &[
+    Retention { time: Duration::from_secs(30), chunks: 16_384 },
+    Retention { time: Duration::from_secs(120), chunks: 1040 },
+];
+/// How long a context counts as having subscribers after the last has gone.
+const STILL_WATCHED: Duration = Duration::from_secs(30);
+/// A gateway that wants to go on watching says so more often than this.
+const LEASE: Duration = Duration::from_secs(4);
+const MAX_FEED_BYTES: usize = 256 << 10;
+
+/// Keeps a chunk for so long, if it is among so many latest.
+struct Retention {
+    time: Duration,
+    chunks: u64,
+}
+
+pub(crate) struct Outputs {
+    watched: HashMap<Path, Watched>,
+    /// The watched contexts that have emitted in the open batch.
+    fresh: Vec<Path>,
+    closed: HashMap<Path, Closed>,
+    next_cleaning: Moment,
+    scratch: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Watched {
+    /// Each with the end of its lease.
+    gateways: Vec<(GatewayId, Moment)>,
+    last_renewed: Moment,
+    /// The incarnation that emitted `fresh`, and the number of the first.
+    incarnation: u64,
+    first_fresh: u64,
+    fresh: Vec<(Stamp, ByteBuf)>,
+}
+
+impl Watched {
+    /// Queues the fresh outputs, once for each gateway. If `current` is a later incarnation, the gateways ask about it.
+    fn feed(&mut self, context: Path, current: u64, outbox: &mut Outbox) {
+        let (first, outputs) = (self.first_fresh, std::mem::take(&mut self.fresh));
+        let feed = Feed {
+            context,
+            token: 0,
+            current,
+            existence: Existence::Unknown,
+            incarnation: Incarnation { number: self.incarnation, first: 0, end: None },
+            oldest: 0,
+            next: first + outputs.len() as u64,
+            first,
+            outputs,
+        };
+        for &(gateway, _) in &self.gateways {
+            outbox.to_gateway_after_commit(gateway, ToGateway::Feed(Box::new(feed.clone())));
+        }
+    }
+}
+
+/// When a context's latest full chunks were filled. Any before them count as filled at `since`.
+struct Closed {
+    since: Moment,
+    times: VecDeque<Moment>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Counter {
+    emitted: u64,
+    oldest_chunk: u64,
+    delayed: u64,
+}
+
+impl Counter {
+    fn oldest(self) -> u64 {
+        (self.oldest_chunk * CHUNK).max(1)
+    }
+}
+
+impl Outputs {
+    pub(crate) fn new(now: Moment) -> Self {
+        Self {
+            watched: HashMap::default(),
+            fresh: Vec::new(),
+            closed: HashMap::default(),
+            next_cleaning: now,
+            scratch: Vec::new(),
+        }
+    }
+
+    pub(crate) fn forget_watchers(&mut self, now: Moment) {
+        if now >= self.next_cleaning {
+            self.next_cleaning = now + LEASE / 4;
+            self.watched.retain(|_, watched| {
+                watched.gateways.retain(|&(_, until)| now < until);
+                now - watched.last_renewed < STILL_WATCHED
+            });
+        }
+    }
+
+    /// The subtree has moved away.
+    pub(crate) fn send_watchers_on(&mut self, subtree: &Subtree, route: Option<Route>, outbox: &mut Outbox) {
+        self.closed.retain(|path, _| !subtree.covers(path.as_str()));
+        for (path, watched) in self.watched.extract_if(|path, _| subtree.covers(path.as_str())) {
+            for &(gateway, _) in &watched.gateways {
+                outbox.to_gateway(gateway, ToGateway::Redirect(path.clone(), route.clone()));
+            }
+        }
+    }
+
+    /// Numbers an output, or delays it.
+    ///
+    /// An event across shards may be resolved here before one that it follows elsewhere. So its outputs wait for
+    /// every open intent that may yet emit here with a lower stamp, and all later outputs wait behind them.
+    pub(crate) fn emit(&mut self, core: &mut Core, slot: Slot, stamp: Stamp, data: &[u8], may_be_early: bool) {
+        #[cfg(feature = "planted")]
+        let may_be_early = may_be_early && !crate::planted::is_planted(crate::planted::Bug::EarlyOutput);
+        let mut counter = output_counter(core, slot);
+        if counter.delayed > 0 || (may_be_early && earliest_emitter(core, slot) < stamp.clock) {
+            let key = join(&[DELAYED_OUTPUT, &stamp_bytes(stamp), &core.state.tick().clock.to_be_bytes()]);
+            core.state.write(slot, Write::Put(&key, data));
+            counter.delayed += 1;
+        } else {
+            self.publish(core, slot, &mut counter, stamp, data);
+        }
+        core.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+    }
+
+    /// Publishes the delayed outputs that no open intent can come before any more.
+    pub(crate) fn release_delayed(&mut self, core: &mut Core, slot: Slot) {
+        self.release_through(core, slot, earliest_emitter(core, slot));
+    }
+
+    fn release_through(&mut self, core: &mut Core, slot: Slot, clock: u64) {
+        let mut counter = output_counter(core, slot);
+        let delayed = core.state.pages[slot].cells.scan(DELAYED_OUTPUT);
+        let delayed = delayed.filter_map(|(key, data)| {
+            Some((split_stamp(&key[DELAYED_OUTPUT.len()..])?.0, Key::from(key), data.to_vec()))
+        });
+        let free: Vec<_> = delayed.take_while(|(stamp, ..)| stamp.clock <= clock).collect();
+        for (stamp, key, data) in &free {
+            core.state.write(slot, Write::Remove(key));
+            self.publish(core, slot, &mut counter, *stamp, data);
+            counter.delayed -= 1;
+        }
+        if !free.is_empty() {
+            core.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+        }
+    }
+
+    /// The context leaves its path, for `moved_to` unless that is empty.
+    ///
+    /// No output is still to come before this. Every intent that emits here has locked the context's existence or
+    /// its owner's list, so those of all other events were resolved before it could be removed. What is still delayed
+    /// was waiting for this event alone.
+    pub(crate) fn end_incarnation(&mut self, core: &mut Core, slot: Slot, moved_to: &[u8]) {
+        self.release_through(core, slot, u64::MAX);
+        let next = output_counter(core, slot).emitted + 1;
+        let moved_to = str::from_utf8(moved_to).ok().and_then(|path| path.parse().ok());
+        let incarnations = Incarnations::load(&mut core.state, slot);
+        let (ended, context) = (incarnations.current(), &core.state.pages[slot].path);
+        if let Some(watched) = self.watched.get_mut(context) {
+            watched.incarnation = ended;
+            watched.first_fresh = next - watched.fresh.len() as u64;
+            watched.feed(context.clone(), ended + 1, &mut core.outbox);
+        }
+        incarnations.end(&mut core.state, slot, next, moved_to, core.now.unix_ms);
+    }
+
+    fn publish(&mut self, core: &mut Core, slot: Slot, counter: &mut Counter, stamp: Stamp, data: &[u8]) {
+        counter.emitted += 1;
+        let (n, state) = (counter.emitted, &mut *core.state);
+        let page = &state.pages[slot];
+        self.scratch.clear();
+        self.scratch.extend_from_slice(&stamp_bytes(stamp));
+        self.scratch.extend_from_slice(data);
+        state.log.write_output(
+            page.path.as_str(),
+            &chunk_key(&page.path, n / CHUNK),
+            Write::Put(&[n as u8], &self.scratch),
+        );
+
+        let watched = if self.watched.is_empty() { None } else { self.watched.get_mut(&page.path) };
+        if let Some(watched) = watched.filter(|watched| !watched.gateways.is_empty()) {
+            if watched.fresh.is_empty() {
+                watched.first_fresh = n;
+                self.fresh.push(page.path.clone());
+                watched.incarnation = Incarnations::load(state, slot).current();
+            }
+            watched.fresh.push((stamp, ByteBuf::from(data)));
+        }
+        if n.is_multiple_of(CHUNK) {
+            self.trim(core, slot, counter, true);
+        }
+    }
+
+    /// Erases the chunks that are too old or too many. Times are the leader's own, so a new one starts them afresh.
+    fn trim(&mut self, core: &mut Core, slot: Slot, counter: &mut Counter, just_closed: bool) {
+        let (now, state) = (core.now.moment, &mut *core.state);
+        let page = &state.pages[slot];
+        let closed = self.closed.entry_ref(&page.path).or_insert_with(|| Closed { since: now, times: VecDeque::new() });
+        closed.times.extend(just_closed.then_some(now));
+        let may_be_watched = now - closed.since < LEASE || self.watched.contains_key(&page.path);
+        let retentions = if may_be_watched { KEPT_IF_WATCHED } else { KEPT };
+        loop {
+            let full = counter.emitted / CHUNK - counter.oldest_chunk;
+            let is_timed = closed.times.len() as u64 >= full;
+            let filled = closed.times.front().filter(|_| is_timed).map_or(closed.since, |&at| at);
+            if full == 0 || retentions.iter().any(|kept| full <= kept.chunks && now - filled < kept.time) {
+                break;
+            }
+            state.log.write_output(page.path.as_str(), &chunk_key(&page.path, counter.oldest_chunk), Write::ERASE);
+            counter.oldest_chunk += 1;
+            closed.times.drain(..usize::from(is_timed));
+        }
+        if counter.emitted / CHUNK == counter.oldest_chunk {
+            self.closed.remove(&page.path);
+        }
+    }
+
+    /// Trims a context that may have fallen silent, or erases its page `chunk` if a move brought that back.
+    pub(super) fn sweep(&mut self, core: &mut Core, slot: Slot, chunk: Option<u64>) {
+        let mut counter = output_counter(core, slot);
+        let oldest = counter.oldest_chunk;
+        if let Some(chunk) = chunk.filter(|&chunk| chunk < oldest) {
+            let state = &mut *core.state;
+            state.log.write_output(
+                state.pages[slot].path.as_str(),
+                &chunk_key(&state.pages[slot].path, chunk),
+                Write::ERASE,
+            );
+        } else if chunk.is_none() && oldest < counter.emitted / CHUNK {
+            self.trim(core, slot, &mut counter, false);
+            if counter.oldest_chunk > oldest {
+                core.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+            }
+        }
+    }
+
+    /// Queues the open batch's outputs, once for each gateway that watches.
+    pub(crate) fn feed_watchers(&mut self, core: &mut Core) {
+        for context in self.fresh.drain(..) {
+            if let Some(watched) = self.watched.get_mut(&context).filter(|watched| !watched.fresh.is_empty()) {
+                watched.feed(context, watched.incarnation, &mut core.outbox);
+            }
+        }
+    }
+
+    pub(crate) fn handle_watch(
+        &mut self,
+        core: &mut Core,
+        from: GatewayId,
+        Watch { context, token, from: wanted, incarnation }: Watch,
+    ) {
+        if core.state.frozen_by(context.as_str()).is_some() {
+            // No hint: the gateway is to ask again in a moment, when the move has ended one way or the other.
+            return core.outbox.to_gateway(from, ToGateway::Redirect(context, None));
+        }
+        let Some(slot) = core.state.open(&context) else {
+            let hint = core.state.redirect(&context).cloned();
+            return core.outbox.to_gateway(from, ToGateway::Redirect(context, hint));
+        };
+        let watched = self.watched.entry_ref(&context).or_default();
+        watched.gateways.retain(|&(gateway, _)| gateway != from);
+        watched.gateways.push((from, core.now.moment + LEASE));
+        watched.last_renewed = core.now.moment;
+
+        let (counter, incarnations) = (output_counter(core, slot), Incarnations::load(&mut core.state, slot));
+        let (current, next) = (incarnations.current(), counter.emitted + 1);
+        let number = match (incarnation, wanted) {
+            (Some(number), _) => number,
+            (None, Some(wanted)) => incarnations.containing(&mut core.state, slot, wanted),
+            (None, None) => current,
+        };
+        let incarnation = incarnations.describe(&mut core.state, slot, number);
+        let oldest = counter.oldest().max(incarnation.first);
+        let first = wanted.map_or(next, |wanted| wanted.max(oldest));
+        let outputs = read_outputs(core, slot, first, incarnation.end.as_ref().map_or(next, |end| end.next));
+        let existence = existence(core, slot, &incarnations);
+        let feed = Feed { context, token, current, existence, incarnation, oldest, next, first, outputs };
+        core.outbox.to_gateway_after_commit(from, ToGateway::Feed(Box::new(feed)));
+    }
+}
+
+/// A clock that the stamp of every open intent that would emit here will be above.
+fn earliest_emitter(core: &Core, slot: Slot) -> u64 {
+    let emitters = core.state.pages[slot].locks.conflicting(EMIT_LOCK, Usage::ReadAll);
+    let numbers = emitters.filter_map(|holder| if let Holder::Intent { id, .. } = holder { Some(id.0) } else { None });
+    numbers.min().unwrap_or(u64::MAX)
+}
+
+fn output_counter(core: &mut Core, slot: Slot) -> Counter {
+    let counter = core.state.pages[slot].cells.get(OUTPUTS).map(decode).transpose();
+    core.state.checked(counter).unwrap_or_default()
+}
+
+fn existence(core: &mut Core, slot: Slot, incarnations: &Incarnations) -> Existence {
+    let page = &core.state.pages[slot];
+    if page.locks.conflicting(EXISTS, Usage::Read).any(|holder| matches!(holder, Holder::Intent { .. })) {
+        Existence::Unknown
+    } else if page.path.is_root() || page.cells.get(EXISTS).is_some() {
+        Existence::Exists
+    } else {
+        Existence::Missing(incarnations.last_moved_to(&mut core.state, slot))
+    }
+}
+
+/// Committed outputs from `first` on, as many as fit in a feed.
+fn read_outputs(core: &mut Core, slot: Slot, first: u64, next: u64) -> Vec<(Stamp, ByteBuf)> {
+    let (mut outputs, mut bytes, mut cells) = (Vec::new(), 0, loom_pages::Cells::default());
+    for n in first..next {
+        if n == first || n.is_multiple_of(CHUNK) {
+            let chunk = read_table(&*core.state.committed, &chunk_key(&core.state.pages[slot].path, n / CHUNK));
+            cells = core.state.checked(chunk);
+        }
+        let Some((stamp, data)) = cells.get(&[n as u8]).and_then(split_stamp).filter(|_| bytes < MAX_FEED_BYTES) else {
+            break;
+        };
+        bytes += data.len() + size_of::<Stamp>();
+        outputs.push((stamp, ByteBuf::from(data)));
+    }
+    outputs
+}
+
+fn stamp_bytes(stamp: Stamp) -> [u8; 16] {
+    (u128::from(stamp.clock) << 64 | u128::from(stamp.shard)).to_be_bytes()
+}
+
+fn split_stamp(bytes: &[u8]) -> Option<(Stamp, &[u8])> {
+    let (stamp, rest) = bytes.split_first_chunk()?;
+    let stamp = u128::from_be_bytes(*stamp);
+    Some((Stamp { clock: (stamp >> 64) as u64, shard: stamp as u64 }, rest))
+}

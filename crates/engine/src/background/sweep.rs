@@ -1,0 +1,185 @@
+//! Walks slowly over all pages and forgets what is old: retry records, forwarding addresses, outputs of contexts that
+//! fell silent, and pages that a move left behind. This is what bounds the disk under endless load.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::Path;
+use loom_units::Moment;
+use serde::{Deserialize, Serialize};
+
+use super::forwarding::{Forwarding, forget_earlier};
+use super::incarnations::Incarnations;
+use super::outputs::Outputs;
+use crate::core::Core;
+use crate::records::{Effort, Reclaimer};
+use crate::state::layout::{FORWARDING, SWEEP_PAGE, decode, encode, is_record_page, page_key, parse_page_key};
+use crate::state::{Damaged, Scan, State, read_table};
+
+/// At least this many pages fall due in one tick.
+const MIN_PAGES: u64 = 32;
+/// How often a busy shard logs the sweep's progress.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Sweep {
+    progress: Progress,
+    pass: Option<Scan>,
+    /// How many more pages the pass should have looked at by now.
+    pages_due: u64,
+    /// What is older than this Unix ms is forgotten.
+    cutoff: u64,
+    /// When `progress.led` was last brought up to date.
+    swept_at: Moment,
+    saved_at: Moment,
+}
+
+/// What one leader leaves to the next, so that the sweep goes on however short their terms are. Its clock is the time
+/// for which the shard has been led: that never jumps, and never runs ahead of real time.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    led: Duration,
+    pass_began: Duration,
+    /// The last page that was looked at, while a pass is under way.
+    place: Option<Vec<u8>>,
+    /// How many pages the last pass met, and this one so far. Addresses where no context lives have pages too.
+    met: (u64, u64),
+    /// Readings of that clock and of Unix ms over the last window, so that a wall clock that jumps ahead forgets
+    /// nothing early.
+    readings: VecDeque<(Duration, u64)>,
+}
+
+impl Progress {
+    /// Takes a reading, and returns the Unix ms before which both clocks say that a window has passed.
+    fn cutoff(&mut self, unix_ms: u64, window: Duration) -> u64 {
+        let age = |&(then, _): &(Duration, u64)| self.led.saturating_sub(then);
+        if self.readings.back().is_none_or(|last| age(last) >= window / 16) {
+            self.readings.push_back((self.led, unix_ms));
+        }
+        while self.readings.get(1).is_some_and(|second| age(second) >= window) {
+            self.readings.pop_front();
+        }
+        let old_enough = self.readings.front().filter(|first| age(first) >= window);
+        old_enough.map_or(0, |&(_, then_ms)| then_ms.min(unix_ms.saturating_sub(window.as_millis() as u64)))
+    }
+}
+
+impl Sweep {
+    pub(crate) fn load(state: &State, now: Moment) -> Result<Self, Damaged> {
+        let saved = read_table(&*state.committed, SWEEP_PAGE)?;
+        let progress: Progress = saved.get(&[]).map(decode).transpose()?.unwrap_or_default();
+        let pass = progress.place.clone().map(|place| Scan::new(state, page_key(&Path::root())).after(place));
+        Ok(Self { progress, pass, pages_due: 0, cutoff: 0, swept_at: now, saved_at: now })
+    }
+
+    /// Whether a call that was first sent at this Unix ms is older than the window, both by the wall clock and by the
+    /// time for which the shard has been led. Calling it `expired` is logged, so a jump ahead must not be enough.
+    #[inline]
+    pub(crate) fn is_past_window(&self, core: &Core, at: u64) -> bool {
+        let end = at.saturating_add(core.retry_window.as_millis() as u64);
+        if end >= core.earliest_ms() {
+            return false;
+        }
+        let Sweep { progress, swept_at, .. } = self;
+        let led = progress.led + (core.now.moment - *swept_at);
+        let mut readings = progress.readings.iter();
+        readings.all(|&(then, then_ms)| end < then_ms.saturating_add(led.saturating_sub(then).as_millis() as u64))
+    }
+
+    /// Looks at the pages that are due, as far as one turn may. Returns whether more are due.
+    pub(crate) fn sweep_some(
+        &mut self,
+        core: &mut Core,
+        outputs: &mut Outputs,
+        reclaimer: &mut Reclaimer,
+        effort: Effort,
+    ) -> bool {
+        self.sweep_due_pages(core, outputs, reclaimer, effort);
+        let now = core.now;
+        // An idle shard writes nothing. It does not grow either.
+        if core.last_activity > self.saved_at && now.moment - self.saved_at >= SAVE_INTERVAL {
+            self.saved_at = now.moment;
+            core.state.log.write_table(SWEEP_PAGE, Write::Put(&[], &encode(&self.progress)));
+        }
+        self.pages_due > 0
+    }
+
+    /// Lets more pages fall due, and returns whether a pass is under way. One starts every half window, until the
+    /// shard has long been idle.
+    pub(super) fn pace(&mut self, core: &mut Core) -> bool {
+        let earliest_ms = core.earliest_ms();
+        let (now, window) = (core.now, core.retry_window);
+        let (progress, elapsed) = (&mut self.progress, now.moment - std::mem::replace(&mut self.swept_at, now.moment));
+        progress.led += elapsed;
+        self.cutoff = progress.cutoff(earliest_ms, window);
+        let since_pass_began = progress.led.saturating_sub(progress.pass_began);
+        if self.pass.is_none()
+            && since_pass_began >= window / 2
+            && now.moment - core.last_activity < since_pass_began + window * 2
+        {
+            self.pass = Some(Scan::new(&core.state, page_key(&Path::root())));
+            (progress.pass_began, progress.met) = (progress.led, (progress.met.1, 0));
+        }
+        if self.pass.is_none() {
+            return false;
+        }
+        let share = 4.0 * elapsed.as_secs_f64() / window.as_secs_f64();
+        let pages = core.state.totals.contexts.max(progress.met.0).max(progress.met.1);
+        self.pages_due = self.pages_due.saturating_add(((pages as f64 * share) as u64).max(MIN_PAGES));
+        true
+    }
+
+    fn sweep_due_pages(
+        &mut self,
+        core: &mut Core,
+        outputs: &mut Outputs,
+        reclaimer: &mut Reclaimer,
+        mut effort: Effort,
+    ) {
+        while self.pages_due > 0 && !effort.is_spent() {
+            let Some(key) = self.pass.as_mut().and_then(|pass| pass.next(&mut core.state)) else {
+                self.pass = None;
+                self.pages_due = 0;
+                self.progress.place = None;
+                break;
+            };
+            effort.spend(Effort::PAGE);
+            sweep_page(core, outputs, reclaimer, &key, self.cutoff, &mut effort);
+            self.pages_due -= 1;
+            self.progress.met.1 += 1;
+            self.progress.place = Some(key);
+        }
+    }
+}
+
+fn sweep_page(
+    core: &mut Core,
+    outputs: &mut Outputs,
+    reclaimer: &mut Reclaimer,
+    key: &[u8],
+    cutoff: u64,
+    effort: &mut Effort,
+) {
+    let Some((path, chunk)) = parse_page_key(key) else { return };
+    let was_used = core.state.was_used(&path);
+    let Some(slot) = core.state.open_unless_frozen(&path) else { return core.state.erase_if_stray(&path, key) };
+    if let Some(number) = chunk.filter(|&number| is_record_page(number)) {
+        let was_used = core.state.was_record_page_used(&path, number);
+        let page = core.state.open_record_page(slot, number);
+        reclaimer.forget_records(core, slot, page, cutoff, effort);
+        core.state.set_aside(page, was_used, true);
+    } else {
+        outputs.sweep(core, slot, chunk);
+    }
+    if chunk.is_none() {
+        Incarnations::load(&mut core.state, slot).sweep(&mut core.state, slot, cutoff);
+        reclaimer.forget_records(core, slot, slot, cutoff, effort);
+        let forwarding = core.state.pages[slot].cells.get(FORWARDING).and_then(|cell| decode::<Forwarding>(cell).ok());
+        if forwarding.is_some_and(|forwarding| forwarding.since_ms < cutoff) {
+            core.state.write(slot, Write::Remove(FORWARDING));
+        }
+        forget_earlier(&mut core.state, slot, cutoff);
+    }
+    // A context that nobody has used since the last pass leaves memory, even if there is room.
+    core.state.set_aside(slot, was_used, chunk.is_none());
+}

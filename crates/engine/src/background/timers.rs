@@ -1,0 +1,292 @@
+//! Finds the contexts that have something due, without keeping them in memory.
+//!
+//! A timer is a cell of its context. The shard's index of them is stored by the second, and only the next few seconds
+//! of it are in memory. Its entries are only hints: one that no longer matches its cell is dropped. An entry for
+//! time zero says that the context has follow-ups to deliver.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::{Path, Payload};
+use loom_units::Moment;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::postponed::{Postponed, Task};
+use crate::core::Core;
+use crate::message::EventFacts;
+use crate::state::layout::{DORMANT, FOLLOW_UP, Key, TIMER, TIMER_INDEX_PAGES, decode, join};
+use crate::state::{Damaged, Log, Slot, State, read_table};
+
+const BUCKET_MS: u64 = 1024;
+const BUCKETS_AHEAD: u64 = 2;
+/// Clocks that differ by no more than this may be the same one, heard late. A timer simply goes by the later.
+const SLIGHT_MS: u64 = 2000;
+
+/// A durable timer of a context.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Timer {
+    /// When it fires next, in Unix ms.
+    pub due: u64,
+    /// If it repeats, after how many ms.
+    pub every: Option<u64>,
+    /// The context's method to run.
+    pub method: String,
+    /// Its arguments.
+    pub args: Payload,
+    /// If it was set to wait while another clock was far ahead of the event's: the start and the end of that wait by
+    /// the other clock. Should that one prove right, the time will jump to the start, and the timer must wait on.
+    #[serde(deserialize_with = "none_if_absent")]
+    pub by_later_clock: Option<Range<u64>>,
+}
+
+/// Timers that were stored before they had their last field end without it.
+fn none_if_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Range<u64>>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or(None))
+}
+
+impl Timer {
+    /// Makes it due `wait_ms` after the event, whichever clock is right.
+    pub(crate) fn wait(&mut self, event: &EventFacts, wait_ms: u64) {
+        let later = event.time_ms.saturating_add(event.maybe_later_ms);
+        if event.maybe_later_ms <= SLIGHT_MS {
+            self.due = later.saturating_add(wait_ms);
+        } else {
+            self.due = event.time_ms.saturating_add(wait_ms);
+            self.by_later_clock = Some(later..later.saturating_add(wait_ms));
+        }
+    }
+
+    /// Whether it has come due at this event only because the clock that it was set by was behind. If so, it is
+    /// corrected.
+    pub(crate) fn correct(&mut self, event: &EventFacts) -> bool {
+        let has_caught_up = |wait: &mut Range<u64>| event.time_ms.saturating_add(SLIGHT_MS) >= wait.start;
+        let Some(wait) = self.by_later_clock.take_if(has_caught_up) else { return false };
+        self.due = wait.end;
+        true
+    }
+
+    /// What is left of it once it has fired at this event.
+    pub(crate) fn next(self, event: &EventFacts) -> Option<Self> {
+        let every = self.every?.max(1);
+        let wait = self.by_later_clock.filter(|_| event.maybe_later_ms > SLIGHT_MS);
+        let by_later_clock = wait.map(|wait| wait.end..wait.end.saturating_add(every));
+        Some(Self { due: self.due.saturating_add(every), by_later_clock, ..self })
+    }
+}
+
+/// An entry of the timer index.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TimerEntry {
+    due: u64,
+    path: Path,
+    name: String,
+}
+
+impl TimerEntry {
+    fn of_timer(path: &Path, name: &[u8], timer: &[u8]) -> Option<Self> {
+        let due = decode::<Timer>(timer).ok()?.due.max(1);
+        Some(Self { due, path: path.clone(), name: String::from_utf8_lossy(name).into_owned() })
+    }
+
+    pub(super) fn of_sender(path: &Path) -> Self {
+        Self { due: 0, path: path.clone(), name: String::new() }
+    }
+
+    pub(crate) fn due(&self) -> u64 {
+        self.due
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The timer in the page at `slot`, if it is still set for this time. If not, the entry is erased.
+    pub(crate) fn read_timer(&self, state: &mut State, slot: Slot) -> Option<Timer> {
+        let cells = &state.pages[slot].cells;
+        let cell = cells.get(&join(&[TIMER, self.name.as_bytes()])).filter(|_| cells.get(DORMANT).is_none());
+        let timer = cell.and_then(|timer| decode::<Timer>(timer).ok()).filter(|timer| timer.due.max(1) == self.due);
+        if timer.is_none() {
+            self.erase(&mut state.log);
+        }
+        timer
+    }
+
+    fn key(&self) -> Key {
+        join(&[&self.due.to_be_bytes(), self.path.as_str().as_bytes(), b" ", self.name.as_bytes()])
+    }
+
+    fn parse(key: &[u8]) -> Option<Self> {
+        let (due, rest) = key.split_first_chunk()?;
+        let (path, name) = std::str::from_utf8(rest).ok()?.split_once(' ')?;
+        Some(Self { due: u64::from_be_bytes(*due), path: path.parse().ok()?, name: name.into() })
+    }
+
+    pub(super) fn store(&self, log: &mut Log) {
+        log.write_table(&bucket_page(self.due / BUCKET_MS), Write::Put(&self.key(), &[]));
+    }
+
+    pub(crate) fn erase(&self, log: &mut Log) {
+        log.write_table(&bucket_page(self.due / BUCKET_MS), Write::Remove(&self.key()));
+    }
+}
+
+impl Task for TimerEntry {
+    fn owner(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// What an entry of the index stands for.
+pub(crate) enum Due {
+    Timer(TimerEntry),
+    /// This sender may have follow-ups to deliver.
+    FollowUps(Path),
+}
+
+/// The Unix ms up to which timers fire.
+fn reached_ms(core: &Core) -> u64 {
+    #[cfg(feature = "planted")]
+    let early_ms = crate::planted::timers_early_by_ms();
+    #[cfg(not(feature = "planted"))]
+    let early_ms = 0;
+    core.earliest_ms().saturating_add(early_ms)
+}
+
+fn bucket_page(bucket: u64) -> Key {
+    join(&[TIMER_INDEX_PAGES, &bucket.to_be_bytes()])
+}
+
+pub(crate) struct Timers {
+    near: BTreeSet<TimerEntry>,
+    /// The buckets that are still to be loaded, each with the last batch that added to it.
+    far: BTreeMap<u64, u64>,
+    /// New entries up to this bucket go straight into `near`.
+    horizon: u64,
+    /// How many more entries may be acted on. Only a standalone world limits that, to put all shards' timers in one order.
+    allowed: usize,
+    postponed: Postponed<TimerEntry>,
+}
+
+impl Timers {
+    pub(crate) fn load(state: &State) -> Result<Self, Damaged> {
+        let pages = state.committed.keys(TIMER_INDEX_PAGES, None, usize::MAX)?;
+        let buckets = pages.iter().filter_map(|page| Some((u64::from_be_bytes(*page.last_chunk()?), 0)));
+        Ok(Self {
+            near: BTreeSet::new(),
+            far: buckets.collect(),
+            horizon: 0,
+            allowed: usize::MAX,
+            postponed: Postponed::default(),
+        })
+    }
+
+    pub(crate) fn pause(&mut self) {
+        self.allowed = 0;
+    }
+
+    /// Lets a paused index act on what [`Self::earliest`] gave. A bucket is loaded in any case.
+    pub(crate) fn allow_next(&mut self, earliest: &TimerEntry) {
+        self.allowed = usize::from(self.near.first() == Some(earliest));
+    }
+
+    /// The next entry, or one that stands for the start of a bucket that must be loaded first.
+    pub(crate) fn earliest(&self) -> Option<TimerEntry> {
+        let start = |bucket| TimerEntry { due: bucket * BUCKET_MS, path: Path::root(), name: String::new() };
+        self.far.keys().next().map(start).into_iter().chain(self.near.first().cloned()).min()
+    }
+
+    pub(super) fn deadline(&self, core: &Core) -> Moment {
+        let wait = |entry: &TimerEntry| Duration::from_millis(entry.due.saturating_sub(core.earliest_ms()).max(1));
+        let next = self.near.first().map_or(Moment::NEVER, |entry| core.now.moment + wait(entry));
+        next.min(self.postponed.deadline())
+    }
+
+    pub(crate) fn replace_timer(
+        &mut self,
+        path: &Path,
+        name: &[u8],
+        old: Option<&[u8]>,
+        new: Option<&[u8]>,
+        log: &mut Log,
+    ) {
+        if let Some(entry) = old.and_then(|timer| TimerEntry::of_timer(path, name, timer)) {
+            entry.erase(log);
+            self.near.remove(&entry);
+        }
+        if let Some(entry) = new.and_then(|timer| TimerEntry::of_timer(path, name, timer)) {
+            self.add(entry, log);
+        }
+    }
+
+    /// Looks at a cell that a move has brought.
+    pub(crate) fn note_arrival(&mut self, path: &Path, cell: &[u8], value: &[u8], log: &mut Log) {
+        if let Some(name) = cell.strip_prefix(TIMER) {
+            self.replace_timer(path, name, None, Some(value), log);
+        } else if cell.starts_with(FOLLOW_UP) {
+            self.add(TimerEntry::of_sender(path), log);
+        }
+    }
+
+    /// Looks at a page whose restore has ended.
+    pub(crate) fn wake(&mut self, state: &mut State, slot: Slot) {
+        let page = &state.pages[slot];
+        for (cell, value) in page.cells.scan(TIMER).chain(page.cells.scan(FOLLOW_UP).take(1)) {
+            self.note_arrival(&page.path, cell, value, &mut state.log);
+        }
+    }
+
+    /// Loads the next bucket of the index, if its time is near. Returns whether it did.
+    pub(crate) fn load_next_bucket(&mut self, core: &mut Core) -> bool {
+        self.horizon = reached_ms(core) / BUCKET_MS + BUCKETS_AHEAD;
+        let loadable = self.far.range(..=self.horizon).find(|&(_, &batch)| batch <= core.state.log.committed);
+        let Some((&bucket, _)) = loadable else { return false };
+        self.far.remove(&bucket);
+        let cells = read_table(&*core.state.committed, &bucket_page(bucket));
+        self.near.extend(core.state.checked(cells).scan(&[]).filter_map(|(key, _)| TimerEntry::parse(key)));
+        true
+    }
+
+    pub(crate) fn take_due(&mut self, core: &Core) -> Option<Due> {
+        if self.allowed == 0 || self.near.first()?.due > reached_ms(core) {
+            return None;
+        }
+        self.allowed -= 1;
+        let entry = self.near.pop_first()?;
+        Some(if entry.due == 0 { Due::FollowUps(entry.path) } else { Due::Timer(entry) })
+    }
+
+    /// This build can't run the timer's method. The timer has not been spent.
+    pub(crate) fn postpone(&mut self, now: Moment, entry: &TimerEntry, method: String, reason: String) {
+        self.postponed.add(now, entry.clone(), entry.path.clone(), method, reason);
+    }
+
+    pub(super) fn resume_postponed(&mut self, core: &Core) -> bool {
+        self.near.extend(self.postponed.take_due(core));
+        core.now.moment >= self.postponed.deadline()
+    }
+
+    pub(super) fn postponed(&self) -> &Postponed<TimerEntry> {
+        &self.postponed
+    }
+
+    fn add(&mut self, entry: TimerEntry, log: &mut Log) {
+        entry.store(log);
+        if entry.due / BUCKET_MS <= self.horizon {
+            self.near.insert(entry);
+        } else {
+            self.far.insert(entry.due / BUCKET_MS, log.open());
+        }
+    }
+}
+
+#[test]
+fn a_timer_that_was_stored_without_its_last_field_is_read() {
+    let timer: Timer = decode(&[7, 1, 8, 1, b'm', 1, 1, 0x80]).unwrap();
+    assert_eq!((timer.due, timer.every, timer.method.as_str(), timer.by_later_clock), (7, Some(8), "m", None));
+}

@@ -1,0 +1,41 @@
+//! How long an event across shards may take before it is thought to need a silent shard.
+//!
+//! Such an event takes a few commits. In a saturated cluster those are ten times slower than usual, and a fixed limit
+//! would abort most attempts just when there is no time for doing things twice. So the limit follows this shard's own
+//! commits, which no single failure slows down for long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use loom_units::Moment;
+
+const LEAST_ALLOWANCE: Duration = Duration::from_millis(100);
+const MAX_ALLOWANCE: Duration = Duration::from_millis(3200);
+const COMMITS_ALLOWED: u32 = 6;
+
+#[derive(Default)]
+pub(crate) struct CommitLatency {
+    /// When each batch that has yet to commit was sealed.
+    sealed: VecDeque<Moment>,
+    /// A running average.
+    usual_commit: Duration,
+}
+
+impl CommitLatency {
+    pub(crate) fn note_seal(&mut self, now: Moment) {
+        self.sealed.push_back(now);
+    }
+
+    pub(crate) fn note_commit(&mut self, now: Moment) {
+        let Some(sealed) = self.sealed.pop_front() else { return };
+        // Capped, so that one stall counts for little.
+        let taken = (now - sealed).min(self.usual_commit * 2 + Duration::from_millis(5));
+        self.usual_commit = (self.usual_commit * 15 + taken) / 16;
+    }
+
+    /// The limit, for an event that has run out of time this often.
+    pub(crate) fn allowance(&self, setbacks: u32) -> Duration {
+        let first = LEAST_ALLOWANCE.max(self.usual_commit * COMMITS_ALLOWED);
+        first.saturating_mul(2_u32.saturating_pow(setbacks)).min(MAX_ALLOWANCE)
+    }
+}

@@ -1,0 +1,127 @@
+//! What every part of an engine works with: the shard's state, the time, and the outbox.
+//!
+//! Each part keeps its own data private, and is handed the core when it has something to do. No part calls back into
+//! the executor. One that lifts a blocker only [says so](Core::release), and the executor wakes the jobs afterwards.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use loom_protocol::{Caller, Path};
+use loom_units::{Moment, Now, Random, ShardId, Term};
+
+use crate::commit_latency::CommitLatency;
+use crate::lent::Lent;
+use crate::message::{AttemptId, EventFacts};
+use crate::outbox::Outbox;
+use crate::routes::Routes;
+use crate::state::{Blocker, State};
+use crate::time_slice::{Stopwatch, TimeSlice};
+
+pub(crate) struct Core {
+    pub(crate) shard: ShardId,
+    pub(crate) term: Term,
+    pub(crate) retry_window: Duration,
+    pub(crate) stopwatch: Stopwatch,
+    pub(crate) routes: Rc<RefCell<Routes>>,
+
+    pub(crate) now: Now,
+    pub(crate) uncertainty: Uncertainty,
+    pub(crate) random: Random,
+    /// A standalone world says which seed an event gets, so that it is the same on whichever shard the event runs.
+    pub(crate) fixed_seed: Option<u64>,
+
+    pub(crate) state: Lent<State>,
+    pub(crate) outbox: Outbox,
+    pub(crate) commit_latency: CommitLatency,
+    pub(crate) counts: Counts,
+    /// When the shard last did something that the sweep may have to clear up after.
+    pub(crate) last_activity: Moment,
+    /// The blockers that have gone since the executor last looked.
+    pub(crate) released: Vec<Blocker>,
+    #[cfg(feature = "planted")]
+    pub(crate) opening_clock: u64,
+}
+
+/// How far the true time may be from the time that an engine is given, when the cluster's clocks disagree.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uncertainty {
+    /// It may be this much earlier.
+    pub earlier_ms: u64,
+    /// It may be this much later.
+    pub later_ms: u64,
+}
+
+/// What has happened since they were last taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    /// Events run to their end.
+    pub events: u64,
+    /// Of those, the ones that spanned shards.
+    pub cross_shard_events: u64,
+    /// Calls answered `overloaded`.
+    pub overloaded: u64,
+    /// Timers whose events were rejected.
+    pub timers_rejected: u64,
+}
+
+impl Core {
+    #[inline]
+    pub(crate) fn set_time(&mut self, now: Now) {
+        self.state.totals.clock += now.moment.0.saturating_sub(self.now.moment.0);
+        self.now = Now { moment: now.moment.max(self.now.moment), ..now };
+    }
+
+    /// The Unix ms that has certainly been reached. Timers fire and ids expire by this, since neither can be undone.
+    #[inline]
+    pub(crate) fn earliest_ms(&self) -> u64 {
+        self.now.unix_ms.saturating_sub(self.uncertainty.earlier_ms)
+    }
+
+    pub(crate) fn time_slice(&self, length: Duration) -> TimeSlice {
+        TimeSlice::begin(self.stopwatch, length)
+    }
+
+    #[inline]
+    pub(crate) fn note_activity(&mut self) {
+        self.last_activity = self.now.moment;
+    }
+
+    /// Has the jobs that wait for `blocker` run again. A needless run does no harm.
+    pub(crate) fn release(&mut self, blocker: Blocker) {
+        self.released.push(blocker);
+    }
+
+    pub(crate) fn lift_barrier(&mut self, owner: AttemptId) {
+        self.state.barriers.retain(|barrier| barrier.owner != owner);
+        self.release(Blocker::Barrier(owner));
+    }
+
+    pub(crate) fn new_attempt(&mut self) -> AttemptId {
+        AttemptId { shard: self.shard, term: self.term, number: self.state.tick().clock }
+    }
+
+    /// The facts of an event that starts here.
+    #[inline]
+    pub(crate) fn new_facts(&mut self, caller: Caller, client_hash: u64) -> EventFacts {
+        EventFacts {
+            caller,
+            time_ms: self.now.unix_ms,
+            maybe_later_ms: self.uncertainty.later_ms,
+            seed: self.fixed_seed.unwrap_or_else(|| self.random.next_u64()),
+            client_hash,
+            upgrades: false,
+        }
+    }
+
+    /// Where to send something for `path`.
+    pub(crate) fn likely_owner(&self, path: &Path) -> ShardId {
+        let me = self.shard;
+        match (self.state.redirect(path), self.routes.borrow().owner(path)) {
+            (Some(own), _) if own.shard == me => me,
+            (_, Some(guess)) if guess != me => guess,
+            (Some(own), _) => own.shard,
+            (None, _) => self.routes.borrow().root.unwrap_or(me),
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! The jobs' side of events across shards: beginning, deciding and aborting attempts, and the messages about them.
+
+use loom_protocol::Stamp;
+use loom_units::{Moment, ShardId};
+
+use super::Executor;
+use crate::core::Core;
+use crate::job::{BranchOrigin, Breadth, DRY_RUN_PERIOD, Job, Origin, Round};
+use crate::lent::Lent;
+use crate::message::{
+    Answer, AttemptId, BarrierRaised, JobId, Mode, Prepare, PrepareResult, RaiseBarrier, Resolution, Returned, Spent,
+    Step,
+};
+use crate::parts::Parts;
+use crate::run::handler_failed;
+use crate::txn::{Cut, CutProgress, abort_at, barrier_limit};
+
+impl Executor {
+    /// Sends the calls that the job's last run added, as its attempt's first if it has none.
+    pub(super) fn send_round(&mut self, core: &mut Core, job: &mut Job, round: &Round) {
+        if job.attempt.is_none() {
+            if self.runner.footprint.wide && job.history.breadth == Breadth::Narrow {
+                job.widen(Breadth::Wide);
+            }
+            let (attempt, deadline) = (core.new_attempt(), core.now.moment + job.allowance(core));
+            self.jobs.join_attempt(core.now.moment, job, attempt, deadline);
+        }
+        job.send_round(core, round);
+    }
+
+    /// Commits the attempt of a job that has just finished, in the batch that has the job's own writes.
+    pub(super) fn decide(&mut self, parts: &mut Parts, job: &mut Job, stamp: Stamp) {
+        let intents = self.runner.footprint.used.intents(&job.calls);
+        #[cfg(feature = "planted")]
+        let intents = crate::planted::intents_to_commit(&job.method, intents);
+        let involved = job.involved_shards();
+        let attempt = self.jobs.leave_attempt(&mut parts.core, job).expect("only an attempt is decided");
+        parts.coordinator.commit(&mut parts.core, attempt, stamp, &intents, &involved);
+    }
+
+    /// Takes a job out of its attempt. If the job coordinates it, that aborts it.
+    pub(super) fn abandon_attempt(&mut self, core: &mut Core, job: &mut Job) {
+        let involved = job.involved_shards();
+        if let Some(attempt) = self.jobs.leave_attempt(core, job)
+            && !job.is_branch()
+        {
+            abort_at(core, attempt, involved);
+        }
+    }
+
+    /// Aborts the attempt of a job that is coordinated here, and has the job start over.
+    pub(super) fn restart(&mut self, parts: &mut Parts, mut job: Lent<Job>, mode: Mode) {
+        assert!(!job.is_branch(), "only an event's coordinator can start it over");
+        self.abandon_attempt(&mut parts.core, &mut job);
+        job.mode = mode;
+        job.history.began = parts.core.state.tick().clock;
+        let id = job.id;
+        self.park(parts, job, None);
+        self.jobs.wake(id);
+    }
+
+    /// The job has run out of time, or relies on a snapshot or on intents that are gone.
+    ///
+    /// The event lets go of everything, and locks nothing again until a dry run has got through. So waiting for a
+    /// silent shard holds nobody else up.
+    pub(super) fn lose(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        if let Some(branch) = job.branch() {
+            branch.answer(&mut parts.core, PrepareResult::Lost);
+            self.retire(parts, job);
+        } else {
+            job.history.timeouts = job.history.timeouts.saturating_add(1);
+            self.restart(parts, job, Mode::DryRun);
+        }
+    }
+
+    /// Ends a dry run that has had to start over, because what it read has changed. It protects no reads, so that could
+    /// go on for ever, and it has met no silent shard. Only a locking attempt can get further.
+    pub(super) fn end_dry_run(&mut self, parts: &mut Parts, job: Lent<Job>) {
+        let Some(branch) = job.branch() else { return self.restart(parts, job, Mode::Locking) };
+        // Any failure ends the caller's dry run too, and no client sees it.
+        let returned = Returned {
+            result: Err(handler_failed("the dry run was cut short")),
+            intents: Vec::new(),
+            clock: parts.core.state.totals.clock,
+            draws: Vec::new(),
+            spent: Spent::default(),
+        };
+        branch.answer(&mut parts.core, PrepareResult::Returned(returned));
+        self.retire(parts, job);
+    }
+
+    /// Starts a branch of another shard's event.
+    pub(crate) fn handle_prepare(&mut self, parts: &mut Parts, from: ShardId, prepare: Prepare) {
+        let (core, call) = (&mut parts.core, prepare.call);
+        let same = self.jobs.of_attempt(call.attempt).find(|job| job.branch().is_some_and(|other| other.call == call));
+        if let Some(job) = same.map(|job| job.id).and_then(|id| self.jobs.get_mut(id)) {
+            return job.renew_branch(core);
+        }
+        let Prepare { read_only, earlier, draws, wants_provisional, event, to, method, args, .. } = prepare;
+        parts.heat.note_call(&to, core.random.next_u64());
+        let origin = Origin::Branch(BranchOrigin { from, call, read_only, earlier, draws, wants_provisional });
+        let mut job = self.jobs.create(core, origin, event, to, method, args);
+        job.mode = prepare.mode;
+        job.priority = prepare.priority;
+        job.history.timeouts = prepare.timeouts;
+        job.renew_branch(core);
+        let deadline = if job.mode == Mode::DryRun { core.now.moment + DRY_RUN_PERIOD } else { Moment::NEVER };
+        self.jobs.join_attempt(core.now.moment, &mut job, call.attempt, deadline);
+        self.advance(parts, job);
+    }
+
+    pub(crate) fn handle_answer(&mut self, parts: &mut Parts, from: ShardId, Answer { call, result }: Answer) {
+        let Some(job) = self.jobs.get_mut(call.job) else { return };
+        if !job.awaits(call) {
+            return;
+        }
+        let mut should_run = false;
+        let core = &mut parts.core;
+        match result {
+            PrepareResult::Returned(returned) => should_run = job.handle_result(core, call.index, returned, true),
+            PrepareResult::Provisional(returned) => should_run = job.handle_result(core, call.index, returned, false),
+            PrepareResult::Working => job.note_progress(core),
+            PrepareResult::NotOwner(hint) => job.handle_redirect(core, call.index, from, hint),
+            PrepareResult::Lost => {
+                let job = self.jobs.take(call.job);
+                self.lose(parts, job);
+            }
+        }
+        if should_run {
+            self.jobs.wake(call.job);
+        }
+    }
+
+    /// Ends this shard's part in an attempt, be that an event's, a snapshot read's or a move's.
+    pub(crate) fn handle_resolution(&mut self, parts: &mut Parts, resolution: &Resolution) {
+        if parts.participant.put_off_if_batch_is_full(&parts.core, resolution) {
+            return;
+        }
+        let Resolution { attempt, stamp, .. } = *resolution;
+        let mut called = Vec::new();
+        let branches = self.jobs.of_attempt(attempt).filter(|job| job.is_branch());
+        for id in branches.map(|job| job.id).collect::<Vec<JobId>>() {
+            let job = self.jobs.take(id);
+            called.extend(job.calls.shards());
+            self.retire(parts, job);
+        }
+        let Parts { core, background, participant, snapshot_reads, incoming_moves, .. } = parts;
+        called.extend(participant.resolve(core, background, resolution));
+        snapshot_reads.end(core, attempt);
+        incoming_moves.resolve(core, background, snapshot_reads, attempt, stamp);
+        participant.confirm(core, resolution, called);
+    }
+
+    /// A participant asks what became of an attempt. With `wound`, an older event is waiting for it.
+    pub(crate) fn handle_status_query(&mut self, parts: &mut Parts, from: ShardId, attempt: AttemptId, wound: bool) {
+        // A later term's attempt means that this leader is deposed, and knows nothing of it.
+        if attempt.shard != parts.core.shard || attempt.term > parts.core.term {
+            return;
+        }
+        if parts.coordinator.repeat_decision(&mut parts.core, attempt, from) {
+            return;
+        }
+        if let Some(id) = self.jobs.coordinator_of(attempt) {
+            if wound && self.jobs.get_mut(id).is_some_and(|job| job.mode == Mode::Locking) {
+                let job = self.jobs.take(id);
+                self.restart(parts, job, Mode::Locking);
+                abort_at(&mut parts.core, attempt, [from]);
+            }
+        } else if !parts.outgoing_moves.contains(attempt) {
+            // This is the presumed abort. The decision may also have come and gone. Then every participant has its
+            // resolution, and this drops only intents that the decision did not list.
+            abort_at(&mut parts.core, attempt, [from]);
+        }
+    }
+
+    pub(crate) fn resend_calls_to(&mut self, core: &mut Core, shard: ShardId) {
+        for job in self.jobs.iter_mut().filter(|job| job.attempt.is_some()) {
+            job.resend(core, Some(shard));
+        }
+    }
+
+    pub(crate) fn reroute_calls_to(&mut self, core: &mut Core, shard: ShardId) {
+        for job in self.jobs.iter_mut().filter(|job| job.attempt.is_some()) {
+            job.reroute(core, shard);
+        }
+    }
+
+    /// Has a job start over as a snapshot read.
+    pub(super) fn start_snapshot_read(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        assert!(!job.is_branch(), "only an event's coordinator can have a snapshot cut");
+        self.abandon_attempt(&mut parts.core, &mut job);
+        job.widen(Breadth::SnapshotRead);
+        self.await_cut(parts, job);
+    }
+
+    /// Asks the shards of a snapshot read for their barriers, unless they have been asked.
+    pub(super) fn await_cut(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        if job.attempt.is_none() {
+            let (core, timeouts) = (&mut parts.core, job.history.timeouts);
+            let attempt = core.new_attempt();
+            let deadline = core.now.moment + job.allowance(core).min(barrier_limit(core, timeouts));
+            self.jobs.join_attempt(core.now.moment, &mut job, attempt, deadline);
+            let step = if job.mode == Mode::DryRun { Step::DryRun } else { Step::Drain };
+            let request = RaiseBarrier { attempt, priority: job.priority, timeouts, prefix: job.to.clone(), step };
+            let cut = Cut::begin(core, request, job.home().clone());
+            job.attempt.as_mut().expect("the job has just joined one").cut = Some(Box::new(cut));
+        }
+        self.park(parts, job, None);
+    }
+
+    pub(crate) fn handle_barrier_raised(&mut self, parts: &mut Parts, from: ShardId, reply: Box<BarrierRaised>) {
+        // The attempt may have ended since.
+        let Some(id) = self.jobs.coordinator_of(reply.attempt) else { return };
+        let cut = self.jobs.get_mut(id).and_then(|job| job.attempt.as_mut()?.cut.as_mut());
+        let Some(cut) = cut else { return };
+        match cut.handle_reply(&mut parts.core, from, reply) {
+            CutProgress::Waiting => {}
+            CutProgress::DryRunPassed => {
+                let job = self.jobs.take(id);
+                self.restart(parts, job, Mode::Locking);
+            }
+            CutProgress::Cut(stamp) => {
+                let mut job = self.jobs.take(id);
+                job.begin_reading(&parts.core, stamp);
+                self.advance(parts, job);
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! What is checked before each run of a job: that its home is here and open, that it has not run before, and that its
+//! client's previous call has.
+
+use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
+
+use crate::background::{Receiver, Redirect};
+use crate::core::Core;
+use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
+use crate::message::{Mode, PrepareResult, Response};
+use crate::parts::Parts;
+use crate::records::{self, Known};
+use crate::state::{Blocker, Slot, Stops};
+use crate::txn::SnapshotStatus;
+
+/// Why a job is not run.
+pub(super) enum Stop {
+    Wait(Blocker),
+    /// It has been answered, or nobody needs it any more.
+    Over,
+    /// Its attempt can't go on.
+    Lost,
+}
+
+/// The page of the job's home, if the job may run now.
+#[inline]
+pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Result<Slot, Stop> {
+    let state = &mut parts.core.state;
+    if state.log.is_full() {
+        return Err(Stop::Wait(Blocker::Batch));
+    }
+    if let Some(mover) = state.frozen_by(job.home().as_str()) {
+        return Err(Stop::Wait(Blocker::Barrier(mover)));
+    }
+    // Even an event that writes nothing here leaves a retry record, and a backup must have both or neither.
+    if let Some(reader) = state.stopped_by(job.home().as_str(), Stops::Writes)
+        && job.mode == Mode::Locking
+        && !job.is_branch()
+        && job.history.breadth != Breadth::SnapshotRead
+    {
+        return Err(Stop::Wait(Blocker::Barrier(reader)));
+    }
+    let Some(slot) = state.open(job.home()) else { return Err(redirect(&mut parts.core, job)) };
+    match &job.origin {
+        Origin::Call(_) => check_call(parts, jobs, job, slot)?,
+        Origin::Timer(entry) => {
+            let timer = entry.read_timer(state, slot).ok_or(Stop::Over)?;
+            job.method = timer.method.into();
+            job.args = timer.args;
+        }
+        Origin::Report { key, .. } if state.pages[slot].cells.get(key).is_none() => return Err(Stop::Over),
+        Origin::Report { .. } | Origin::Branch(_) | Origin::Admin { .. } => {}
+    }
+    if matches!(job.mode, Mode::Snapshot(_)) {
+        let attempt = job.attempt_id().expect("a job reads a snapshot only within its attempt");
+        match parts.snapshot_reads.status(attempt) {
+            SnapshotStatus::Readable => {}
+            SnapshotStatus::AwaitingCut => return Err(Stop::Wait(Blocker::Barrier(attempt))),
+            SnapshotStatus::Missing => return Err(Stop::Lost),
+        }
+    }
+    Ok(slot)
+}
+
+/// This shard does not own the job's home.
+#[cold]
+fn redirect(core: &mut Core, job: &Job) -> Stop {
+    let hint = core.state.redirect(job.home()).cloned();
+    match &job.origin {
+        Origin::Call(_) | Origin::Admin { .. } => job.respond_now(core, &Response::NotOwner(hint.map(Box::new))),
+        Origin::Branch(branch) => branch.answer(core, PrepareResult::NotOwner(hint)),
+        Origin::Timer(entry) => match core.state.arriving_by(&job.to) {
+            Some(mover) => return Stop::Wait(Blocker::Barrier(mover)),
+            None => entry.erase(&mut core.state.log),
+        },
+        Origin::Report { .. } => {}
+    }
+    Stop::Over
+}
+
+fn call_of(job: &Job) -> &CallOrigin {
+    let Origin::Call(call) = &job.origin else { unreachable!("only a call has a retry record") };
+    call
+}
+
+/// Stops a call that has been applied before, may have been, or must not be yet.
+#[inline]
+fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Result<(), Stop> {
+    let Parts { core, background, .. } = parts;
+    let call = &call_of(job).id;
+    let expired = |why| Outcome::from(CallError::new(ErrorCode::Expired, why));
+    let Ok(known) = records::look_up(&mut core.state, slot, &call.client, call.seq) else {
+        core.state.damaged = true;
+        return Err(Stop::Over);
+    };
+    let window_ms = core.retry_window.as_millis() as u64;
+    let outcome = match known {
+        #[cfg(feature = "planted")]
+        Known::Outcome(outcome) if crate::planted::hides_record(core, &outcome) => return Ok(()),
+        Known::Outcome(outcome) => {
+            // A retry needs no room, but its `ack` may be what frees the subject.
+            background.reclaimer.make_room_for_record(core, slot, call);
+            outcome
+        }
+        // Only a restored sender awaits the answer: it was backed up just before it learnt the outcome.
+        Known::GivenUp if records::is_follow_up(&call.client) => {
+            Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
+        }
+        Known::GivenUp => expired("the client has acknowledged this event"),
+        Known::Nothing
+            if call.at < core.state.totals.expired_before || background.sweep.is_past_window(core, call.at) =>
+        {
+            // Logged, so that no leader with a slower clock applies a late duplicate after the client has moved on.
+            core.state.totals.expired_before = core.state.totals.expired_before.max(call.at.saturating_add(1));
+            expired("the event was first sent longer ago than the retry window")
+        }
+        Known::Nothing
+            if call.at > core.now.unix_ms.saturating_add(core.uncertainty.later_ms).saturating_add(window_ms) =>
+        {
+            CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
+        }
+        Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
+            background.reclaimer.refuse_at_bound(core).into()
+        }
+        Known::Nothing => return check_predecessor(core, jobs, job, slot),
+    };
+    job.respond_after_commit(core, outcome);
+    Err(Stop::Over)
+}
+
+/// Stops a call whose client's previous call has not taken effect.
+#[inline]
+fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) -> Result<(), Stop> {
+    let call = call_of(job);
+    let Some(after) = &call.after else { return Ok(()) };
+    let its_home = core.state.open(after.home.as_ref().unwrap_or(job.home()));
+    let known = its_home.map(|slot| records::look_up(&mut core.state, slot, &call.id.client, after.seq));
+    match known {
+        Some(Ok(Known::Outcome(outcome))) if Redirect::from_outcome(&outcome).is_some() => {
+            // The predecessor is still on its way, so this follow-up may go after it, and must not end here.
+            if let Receiver::Moved(_) = Receiver::of(&core.state.pages[slot].cells, call.sought) {
+                return Ok(());
+            }
+        }
+        Some(Ok(Known::Outcome(_) | Known::GivenUp)) => {
+            if let Origin::Call(call) = &mut job.origin {
+                call.after = None;
+            }
+            return Ok(());
+        }
+        _ => {
+            if let Some(open) = jobs.of_call(&call.id.client, after.seq).filter(|_| after.seq < call.id.seq) {
+                return Err(Stop::Wait(Blocker::Predecessor(open)));
+            }
+        }
+    }
+    job.respond_now(core, &Response::OutOfOrder);
+    Err(Stop::Over)
+}

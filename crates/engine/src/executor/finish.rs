@@ -1,0 +1,180 @@
+//! How jobs end. An event's stamp, its effects, its decision and its retry record all go into one batch.
+
+use loom_protocol::backup::{self, Opened};
+use loom_protocol::{Encoding, Outcome, Payload, Rejection};
+use loom_units::Moment;
+use serde_bytes::ByteBuf;
+
+use super::Executor;
+use crate::backup::{LAYOUT, LEASE, arguments, attempt_of, lost, read_chunk, result, snapshot_id};
+use crate::job::{Job, Origin};
+use crate::lent::Lent;
+use crate::message::{AdminOp, Failure, Mode, PrepareResult, Response, Returned};
+use crate::parts::Parts;
+use crate::state::Slot;
+use crate::state::layout::EXISTS;
+
+impl Executor {
+    pub(super) fn finish_event(
+        &mut self,
+        parts: &mut Parts,
+        mut job: Lent<Job>,
+        slot: Slot,
+        result: Result<Vec<u8>, Failure>,
+    ) {
+        let result = match result {
+            Ok(result) => Ok(result),
+            Err(Failure::Rejected(rejection)) => Err(rejection),
+            Err(Failure::Outdated) => unreachable!("the event is run again instead"),
+            Err(Failure::Unable(reason)) => Err(Rejection::new("handler_failed", reason)),
+            Err(Failure::Refused(error)) => {
+                job.respond_now(&mut parts.core, &Response::Done(error.into()));
+                return self.retire(parts, job);
+            }
+        };
+        let stamp = match job.mode {
+            Mode::Locking => parts.core.state.tick(),
+            Mode::Snapshot(stamp) => {
+                assert!(parts.core.state.write_set.is_empty(), "a snapshot is only read");
+                stamp
+            }
+            Mode::DryRun => unreachable!("a dry run never commits"),
+        };
+        let spans_shards = job.attempt.is_some();
+        parts.background.commit_writes(&mut parts.core, stamp, spans_shards);
+        if spans_shards {
+            self.decide(parts, &mut job, stamp);
+            parts.core.counts.cross_shard_events += 1;
+        } else {
+            assert!(self.runner.footprint.used.len() == 0, "an event that relies on other shards needs a decision");
+        }
+
+        let is_admin = job.admin_op().is_some();
+        let encoding = if is_admin { Encoding::Json } else { Encoding::Binary };
+        let outcome = match result {
+            Ok(bytes) => Outcome::Ok(stamp, Payload { encoding, bytes }),
+            Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
+        };
+        let Parts { core, background, outgoing_moves, .. } = parts;
+        match (&job.origin, &outcome) {
+            (Origin::Call(call), _) => background.reclaimer.remember(core, slot, &call.id, &outcome),
+            (Origin::Admin { reply_to, operation }, Outcome::Ok(..)) => {
+                if let AdminOp::Move { to, why } = &**operation {
+                    outgoing_moves.start_for_operator(core, job.to.clone(), *to, why.clone(), *reply_to);
+                    return self.retire(parts, job);
+                }
+            }
+            (Origin::Report { key, undelivered }, Outcome::Rejected(_, why)) => {
+                background.keep_dead_letter(core, slot, key, undelivered, &why.message);
+            }
+            (Origin::Report { key, .. }, _) => background.follow_ups.remove(core, slot, key),
+            (Origin::Timer(timer), Outcome::Rejected(_, why)) => {
+                tracing::warn!(context = %job.to, timer = timer.name(), method = %job.method, code = %why.code, why.message, "a timer's event was rejected");
+                core.counts.timers_rejected += 1;
+            }
+            (Origin::Timer(_) | Origin::Admin { .. }, _) => {}
+            (Origin::Branch(_), _) => unreachable!("a branch ends with an intent"),
+        }
+        core.counts.events += u64::from(!is_admin);
+        core.note_activity();
+        #[cfg(feature = "planted")]
+        if crate::planted::answers_early(self.runner.footprint.read_only && self.runner.footprint.used.len() == 0) {
+            job.respond_now(core, &Response::Done(outcome.clone()));
+        }
+        job.respond_after_commit(core, outcome);
+        self.retire(parts, job);
+    }
+
+    /// Answers a branch, whose own effects are those of the write set from `mark` on.
+    pub(super) fn finish_branch(
+        &mut self,
+        parts: &mut Parts,
+        job: Lent<Job>,
+        mark: usize,
+        result: Result<Vec<u8>, Failure>,
+    ) {
+        let (core, footprint) = (&mut parts.core, &mut self.runner.footprint);
+        let branch = job.branch().expect("only a branch leaves an intent");
+        let mut intents = footprint.used.intents(&job.calls);
+        if job.mode == Mode::Locking {
+            let (attempt, accesses) = (branch.call.attempt, &mut footprint.accesses);
+            intents.push(parts.participant.prepare(core, attempt, job.priority, accesses, mark, job.calls.shards()));
+        }
+        core.state.roll_back(0);
+        let returned = Returned {
+            result: result.map(ByteBuf::from),
+            intents,
+            clock: core.state.totals.clock,
+            draws: footprint.draws.risen(),
+            spent: footprint.spent,
+        };
+        if branch.wants_provisional {
+            branch.answer(core, PrepareResult::Provisional(returned.clone()));
+        }
+        branch.answer(core, PrepareResult::Returned(returned));
+        self.retire(parts, job);
+    }
+
+    /// Ends a job that has no client, and whose run has been undone, so that it is run again later.
+    pub(super) fn postpone(&mut self, parts: &mut Parts, job: Lent<Job>, reason: String) {
+        let (now, background) = (parts.core.now.moment, &mut parts.background);
+        match &job.origin {
+            Origin::Timer(entry) => background.timers.postpone(now, entry, job.method.to_string(), reason),
+            Origin::Report { key, .. } => {
+                background.follow_ups.postpone_report(now, &job.to, key, job.method.to_string(), reason);
+            }
+            // This goes at once, so that it comes before the answers to the follow-ups behind it.
+            Origin::Call(_) => job.respond_now(&mut parts.core, &Response::Postponed(reason.into())),
+            Origin::Admin { .. } | Origin::Branch(_) => unreachable!("these have somebody to tell of a failure"),
+        }
+        self.retire(parts, job);
+    }
+
+    /// Takes the place of a handler's run, for the events that read a backup.
+    pub(super) fn serve_backup(&mut self, parts: &mut Parts, job: Lent<Job>, slot: Slot) {
+        let answer = match job.method.as_str() {
+            backup::OPEN => return self.open_backup(parts, job, slot),
+            backup::READ => read_chunk(&mut parts.core.state, &parts.snapshot_reads, &job.to, &job.args),
+            backup::KEEP => self.keep_backup_until(&job.args, parts.core.now.moment + LEASE),
+            backup::CLOSE => self.keep_backup_until(&job.args, parts.core.now.moment),
+            _ => Err(Rejection::new("handler_failed", "there is no such event")),
+        };
+        answer_backup(parts, &job, answer);
+        self.retire(parts, job);
+    }
+
+    /// The job then stays parked, so that the shards which ask hear that its attempt is alive.
+    fn open_backup(&mut self, parts: &mut Parts, mut job: Lent<Job>, slot: Slot) {
+        let Mode::Snapshot(stamp) = job.mode else { return self.start_snapshot_read(parts, job) };
+        let attempt = job.attempt.as_mut().expect("a job reads a snapshot only within its attempt");
+        attempt.deadline = Moment::NEVER;
+        let attempt = attempt.id;
+        if !job.to.is_root() && parts.core.state.cells_at_cut(attempt, slot).get(EXISTS).is_none() {
+            answer_backup(
+                parts,
+                &job,
+                Err(Rejection::new("no_such_context", format!("there is no context {}", job.to))),
+            );
+            return self.retire(parts, job);
+        }
+        answer_backup(parts, &job, Ok(result(&Opened { snapshot: snapshot_id(attempt), stamp, layout: LAYOUT })));
+        job.expires = parts.core.now.moment + LEASE;
+        self.park(parts, job, None);
+    }
+
+    fn keep_backup_until(&mut self, args: &Payload, until: Moment) -> Result<Payload, Rejection> {
+        let opener = self.jobs.coordinator_of(attempt_of(&arguments(args)?)?).and_then(|id| self.jobs.get_mut(id));
+        opener.filter(|opener| opener.admin_op() == Some(&AdminOp::Backup)).ok_or_else(lost)?.expires = until;
+        Ok(result(&()))
+    }
+}
+
+/// The commit proves that this engine still led its shard when it read.
+fn answer_backup(parts: &mut Parts, job: &Job, answer: Result<Payload, Rejection>) {
+    let stamp = parts.core.state.tick();
+    let outcome = match answer {
+        Ok(result) => Outcome::Ok(stamp, result),
+        Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
+    };
+    job.respond_after_commit(&mut parts.core, outcome);
+}

@@ -1,0 +1,278 @@
+//! Takes each job as far as it can go: it is checked, run, and then finished or made to wait.
+//!
+//! Every check is made again before every run. Whatever happened while the job waited, be it a move away and back or
+//! a duplicate of the same call, the run that finishes has just seen that it may.
+
+mod attempts;
+mod checks;
+mod finish;
+mod waiting;
+
+use std::sync::Arc;
+
+use loom_protocol::{CallError, Caller, Encoding, Path, Payload, Role};
+use loom_units::{HashMap, Moment};
+use smallvec::smallvec;
+
+use self::checks::Stop;
+use crate::background::{Due, Journey, Report};
+use crate::core::Core;
+use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
+use crate::lent::Lent;
+use crate::message::{Address, AdminOp, EventFacts, Failure, Mode, Purpose, ReplyTo, Request};
+use crate::parts::Parts;
+use crate::probe::{HandlerProbe, Quarantine};
+use crate::records::{self, CallId};
+use crate::run::{Application, Conditions, Ending, Runner};
+use crate::state::{Blocker, Slot};
+use crate::time_slice::TimeSlice;
+
+/// Jobs that have waited for a lock or an answer, run in one turn. Others may be waiting for them, so they go first.
+const READY_PER_TURN: usize = 1024;
+/// Jobs that have waited for their clients' previous events, run in one turn.
+const SUCCESSORS_PER_TURN: usize = 96;
+const TIMERS_PER_TURN: usize = 512;
+/// No more timers fire while so many jobs are waiting.
+const MAX_WAITING_FOR_TIMERS: usize = 65_536;
+/// Of the duplicates of a call that is still open, only this many of the latest are answered.
+const MAX_REPLY_ADDRESSES: usize = 4;
+/// A gateway has answered `unavailable` well before this.
+const CALL_LIFETIME: std::time::Duration = std::time::Duration::from_secs(6);
+
+pub(crate) struct Executor {
+    application: Arc<dyn Application>,
+    probe: Arc<HandlerProbe>,
+    runner: Runner,
+    jobs: Jobs,
+    /// By the calls' fingerprint, each with its end.
+    quarantines: HashMap<u64, (Quarantine, Moment)>,
+}
+
+impl Executor {
+    pub(crate) fn new(core: &mut Core, application: Arc<dyn Application>, probe: Arc<HandlerProbe>) -> Self {
+        let jobs = Jobs::new(&mut core.random);
+        Self { application, probe, runner: Runner::new(), jobs, quarantines: HashMap::default() }
+    }
+
+    pub(crate) fn jobs(&self) -> &Jobs {
+        &self.jobs
+    }
+
+    #[cfg(test)]
+    pub(crate) fn jobs_mut(&mut self) -> &mut Jobs {
+        &mut self.jobs
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.jobs.len() == 0
+    }
+
+    pub(crate) fn has_events(&self) -> bool {
+        self.jobs.iter().any(|job| !job.is_open_backup())
+    }
+
+    pub(crate) fn has_ready_jobs(&self) -> bool {
+        self.jobs.any_ready()
+    }
+
+    /// Wakes the jobs whose blockers have gone, when no job is being worked on.
+    #[inline]
+    pub(crate) fn end_step(&mut self, core: &mut Core) {
+        self.jobs.assert_none_taken();
+        self.jobs.wake_released(core);
+    }
+
+    pub(crate) fn handle_quarantine(&mut self, fingerprint: u64, quarantine: Quarantine, until: Moment) {
+        if self.quarantines.get(&fingerprint).is_none_or(|&(known, _)| known != Quarantine::Poisoned) {
+            self.quarantines.insert(fingerprint, (quarantine, until));
+            self.jobs.wake_blocked_by(Blocker::Quarantine);
+        }
+    }
+
+    /// Starts a call, a follow-up or an operator's request. A duplicate of an open call joins that call's job instead,
+    /// and then this returns false.
+    #[inline]
+    pub(crate) fn start(&mut self, parts: &mut Parts, from: Address, request: Request) -> bool {
+        let Request { id, purpose, caller, call, home, after, .. } = request;
+        let reply_to = ReplyTo { address: from, request: id };
+        let expires = parts.core.now.moment + CALL_LIFETIME;
+        let is_follow_up = purpose == Purpose::FollowUp;
+        let client = if is_follow_up {
+            records::sender_key(&caller.subject, &call.client)
+        } else {
+            records::client_key(&caller, &call.client)
+        };
+        // Every shard must give a client the same hash, so it can't depend on this node's secret.
+        let client_hash = loom_units::stable_digest(&client);
+        let origin = if let Purpose::Admin(operation) = purpose {
+            Origin::Admin { reply_to, operation }
+        } else if let Some(open) = self.jobs.of_call(&client, call.seq) {
+            let job = self.jobs.get_mut(open).expect("a call is indexed while its job waits");
+            let Origin::Call(origin) = &mut job.origin else { unreachable!("only calls are in that index") };
+            origin.reply_to.retain(|earlier| *earlier != reply_to);
+            origin.reply_to.insert(0, reply_to);
+            origin.reply_to.truncate(MAX_REPLY_ADDRESSES);
+            job.expires = expires;
+            return false;
+        } else {
+            let sought = if is_follow_up { Journey::from_client_name(&call.client) } else { None };
+            let id = CallId { client, seq: call.seq, at: call.at, ack: call.ack };
+            Origin::Call(CallOrigin { reply_to: smallvec![reply_to], id, after, sought })
+        };
+        let facts = parts.core.new_facts(caller, client_hash);
+        let mut job = self.jobs.create(&mut parts.core, origin, facts, call.to, call.event, call.args);
+        job.home = home;
+        job.expires = expires;
+        parts.heat.note_call(job.home(), job.facts.seed);
+        self.advance(parts, job);
+        true
+    }
+
+    /// Returns whether more are due.
+    pub(crate) fn fire_timers(&mut self, parts: &mut Parts) -> bool {
+        let has_loaded = parts.background.timers.load_next_bucket(&mut parts.core);
+        let slice = parts.core.time_slice(TimeSlice::LONG);
+        for _ in (0..TIMERS_PER_TURN).take_while(|_| !slice.is_over()) {
+            if self.jobs.len() >= MAX_WAITING_FOR_TIMERS {
+                return has_loaded;
+            }
+            match parts.background.timers.take_due(&parts.core) {
+                Some(Due::FollowUps(sender)) => parts.background.follow_ups.look_at(sender),
+                Some(Due::Timer(entry)) => {
+                    let to = entry.path().clone();
+                    let facts = facts_of_own_event(&mut parts.core, &to);
+                    // The method and its arguments are read from the timer's cell before each run.
+                    let args = Payload { encoding: Encoding::Binary, bytes: Vec::new() };
+                    let job = self.jobs.create(&mut parts.core, Origin::Timer(entry), facts, to, "".into(), args);
+                    self.advance(parts, job);
+                }
+                None => return has_loaded,
+            }
+        }
+        true
+    }
+
+    /// Sends the follow-ups that can leave, and tells senders of those that were rejected.
+    pub(crate) fn deliver_follow_ups(&mut self, parts: &mut Parts) {
+        for Report { sender, key, undelivered } in parts.background.deliver_follow_ups(&mut parts.core) {
+            let facts = facts_of_own_event(&mut parts.core, &sender);
+            let method = format!("the rejection of {}", undelivered.event).into();
+            let args = undelivered.args.clone();
+            let job =
+                self.jobs.create(&mut parts.core, Origin::Report { key, undelivered }, facts, sender, method, args);
+            self.advance(parts, job);
+        }
+    }
+
+    pub(crate) fn run_ready_jobs(&mut self, parts: &mut Parts) {
+        self.end_step(&mut parts.core);
+        let slice = parts.core.time_slice(TimeSlice::LONG);
+        for _ in (0..READY_PER_TURN).take_while(|_| !slice.is_over()) {
+            let Some(job) = self.jobs.next_ready() else { break };
+            self.advance(parts, job);
+        }
+        let slice = parts.core.time_slice(TimeSlice::SHORT);
+        for _ in (0..SUCCESSORS_PER_TURN).take_while(|_| !slice.is_over()) {
+            let Some(job) = self.jobs.next_successor() else { break };
+            self.advance(parts, job);
+        }
+    }
+
+    /// Takes a job as far as it can go now. It ends up parked or retired.
+    fn advance(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        match checks::clear_to_run(parts, &self.jobs, &mut job) {
+            Err(Stop::Wait(blocker)) => self.park(parts, job, Some(blocker)),
+            Err(Stop::Over) => self.retire(parts, job),
+            Err(Stop::Lost) => self.lose(parts, job),
+            Ok(_) if job.history.breadth == Breadth::SnapshotRead && !matches!(job.mode, Mode::Snapshot(_)) => {
+                self.await_cut(parts, job);
+            }
+            Ok(slot) => match job.admin_op() {
+                Some(AdminOp::Backup) => self.serve_backup(parts, job, slot),
+                Some(AdminOp::DeadLetters { numbers, remedy }) => {
+                    let outcome = parts.background.apply_remedy(&mut parts.core, slot, numbers, remedy);
+                    job.respond_after_commit(&mut parts.core, outcome);
+                    self.retire(parts, job);
+                }
+                _ => self.run(parts, job, slot),
+            },
+        }
+        self.end_step(&mut parts.core);
+    }
+
+    /// Runs the job's handler, whose home is `slot`.
+    fn run(&mut self, parts: &mut Parts, mut job: Lent<Job>, slot: Slot) {
+        assert!(parts.core.state.write_set.is_empty(), "a run starts from the shard's own state");
+        let quarantine = self.quarantine_of(&job);
+        if quarantine == Some(Quarantine::Suspected) {
+            return self.park(parts, job, Some(Blocker::Quarantine));
+        }
+        let mut has_intent_here = false;
+        if let Some(branch) = job.branch() {
+            let attempt = branch.call.attempt;
+            if !parts.participant.replay_earlier_intents(&mut parts.core, attempt, &branch.earlier, &job.to) {
+                return self.lose(parts, job);
+            }
+            has_intent_here = parts.participant.has_intents_of(attempt);
+        }
+
+        let mark = parts.core.state.write_set.mark();
+        let conditions = Conditions { is_poisoned: quarantine.is_some(), has_intent_here };
+        self.probe.enter(&job.identity());
+        let ending = self.runner.run(&mut parts.core.state, &mut job, slot, &*self.application, conditions);
+        self.probe.leave();
+        match ending {
+            Ending::Finished(result) if job.is_branch() => self.finish_branch(parts, job, mark, result),
+            Ending::Finished(Err(Failure::Outdated)) => {
+                parts.core.state.roll_back(0);
+                job.facts.upgrades = true;
+                if job.history.breadth == Breadth::SnapshotRead {
+                    job.widen(Breadth::Wide);
+                }
+                self.restart(parts, job, Mode::Locking);
+            }
+            Ending::Finished(Err(Failure::Unable(reason) | Failure::Refused(CallError { message: reason, .. })))
+                if !job.has_client() =>
+            {
+                parts.core.state.roll_back(0);
+                self.postpone(parts, job, reason);
+            }
+            Ending::Finished(_) if job.mode == Mode::DryRun => {
+                parts.core.state.roll_back(0);
+                self.restart(parts, job, Mode::Locking);
+            }
+            Ending::Finished(result) => self.finish_event(parts, job, slot, result),
+            Ending::Suspended(blocker) => {
+                parts.core.state.roll_back(0);
+                self.suspend(parts, job, blocker);
+            }
+            Ending::NeedsSnapshot => self.start_snapshot_read(parts, job),
+        }
+    }
+
+    #[inline]
+    fn quarantine_of(&self, job: &Job) -> Option<Quarantine> {
+        if self.quarantines.is_empty() {
+            return None;
+        }
+        self.quarantines.get(&job.identity().fingerprint()).map(|&(quarantine, _)| quarantine)
+    }
+
+    /// Drops a job, with all that it holds.
+    #[inline]
+    fn retire(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        if job.attempt.is_some() {
+            self.abandon_attempt(&mut parts.core, &mut job);
+        }
+        if let Origin::Report { key, .. } = &job.origin {
+            parts.background.follow_ups.report_ended(&job.to, key);
+        }
+        self.jobs.retire(&mut parts.core, job);
+    }
+}
+
+/// The facts of an event that no client has sent, and that comes from the context itself.
+fn facts_of_own_event(core: &mut Core, context: &Path) -> EventFacts {
+    let client_hash = core.random.next_u64();
+    core.new_facts(Caller { subject: context.as_str().into(), role: Role::Server }, client_hash)
+}

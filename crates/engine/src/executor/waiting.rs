@@ -1,0 +1,128 @@
+//! Jobs that must wait: whom they may wound, and their timeouts.
+//!
+//! Deadlock is avoided by wound-wait. A job that waits for a younger event has that event aborted, and one that waits
+//! for an older event only waits.
+
+use std::time::Duration;
+
+use loom_units::Moment;
+
+use super::Executor;
+use crate::job::Job;
+use crate::lent::Lent;
+use crate::message::{Mode, Priority};
+use crate::parts::Parts;
+use crate::state::Blocker;
+use crate::wait::Wait;
+
+/// A job that holds nothing can't be part of a deadlock by itself, so it first gives the holder time to finish.
+const WOUND_AFTER: Duration = Duration::from_millis(20);
+
+impl Executor {
+    /// The job's run has been undone, because it met `blocker` or needs answers from other shards, or both.
+    pub(super) fn suspend(&mut self, parts: &mut Parts, mut job: Lent<Job>, blocker: Option<Blocker>) {
+        match job.calls.begin_round(self.runner.footprint.used.answered_in_a_row()) {
+            Some(round) if job.mode == Mode::DryRun && round.is_setback() => return self.end_dry_run(parts, job),
+            Some(round) => self.send_round(&mut parts.core, &mut job, &round),
+            None => assert!(blocker.is_some() || job.calls.open().next().is_some(), "nothing would wake this job"),
+        }
+        job.stake_claims(&mut parts.core, &parts.participant, blocker, &mut self.runner.footprint.accesses);
+        self.park(parts, job, blocker);
+    }
+
+    /// Puts a job in the table, until `blocker` goes or its calls are answered.
+    pub(super) fn park(&mut self, parts: &mut Parts, job: Lent<Job>, blocker: Option<Blocker>) {
+        if let Some(blocker) = blocker
+            && job.attempt.is_some()
+            && job.mode == Mode::Locking
+        {
+            wound(parts, blocker, job.priority);
+        }
+        self.jobs.park(parts.core.now.moment, job, blocker);
+    }
+
+    /// `can_run` says whether the jobs that are ready will be run in this turn.
+    pub(crate) fn time_out_jobs(&mut self, parts: &mut Parts, can_run: bool) {
+        let now = parts.core.now.moment;
+        let quarantines = self.quarantines.len();
+        self.quarantines.retain(|_, &mut (_, until)| now < until);
+        if self.quarantines.len() < quarantines {
+            self.jobs.wake_blocked_by(Blocker::Quarantine);
+        }
+
+        let is_late = |job: &Job| {
+            // One that has all its answers, and is about to run, would be sooner done than undone.
+            let is_about_to_run = job.is_ready() && can_run && job.calls.are_all_answered();
+            job.attempt.as_ref().is_some_and(|attempt| now >= attempt.deadline) && !is_about_to_run
+        };
+        let usual = parts.core.commit_latency.allowance(0);
+        let may_wound = |job: &Job| match job.blocked() {
+            Some((Blocker::Intent(_) | Blocker::Barrier(_), since)) => {
+                now - since >= WOUND_AFTER && (now - since < usual || job.has_claims())
+            }
+            _ => false,
+        };
+        let due = self.jobs.iter().filter(|job| now >= job.expires || is_late(job) || may_wound(job));
+        let mut due: Vec<_> = due.map(|job| (job.priority, job.id)).collect();
+        due.sort_unstable();
+        for (_, id) in due {
+            let mut job = self.jobs.take(id);
+            if now >= job.expires {
+                self.retire(parts, job);
+            } else if !is_late(&job) {
+                press_holder(parts, &mut job);
+                self.jobs.put_back(job);
+            } else if job.wait_on(&mut parts.core) {
+                self.jobs.stop_counting_attempt(&mut job);
+                self.jobs.put_back(job);
+            } else {
+                self.lose(parts, job);
+            }
+            self.end_step(&mut parts.core);
+        }
+    }
+
+    /// The `limit` jobs that have waited longest.
+    pub(crate) fn waits(&self, now: Moment, limit: usize) -> Vec<Wait> {
+        let mut jobs: Vec<&Job> = self.jobs.iter().filter(|job| !job.is_open_backup()).collect();
+        jobs.sort_unstable_by_key(|job| (job.arrived, job.priority));
+        jobs.into_iter().take(limit).map(|job| describe(now, job)).collect()
+    }
+}
+
+/// Wounds the holder that a job has been waiting for, and lets others pass the job if that holder is stuck.
+fn press_holder(parts: &mut Parts, job: &mut Job) {
+    let Some((blocker, _)) = job.blocked().filter(|_| job.mode == Mode::Locking) else { return };
+    wound(parts, blocker, job.priority);
+    if let Blocker::Intent(holder) = blocker {
+        job.let_claims_lapse(&mut parts.core, &parts.participant, holder);
+    }
+}
+
+/// Asks that the holder of `blocker` be aborted, if it is younger than an event of this priority.
+fn wound(parts: &mut Parts, blocker: Blocker, priority: Priority) {
+    match blocker {
+        Blocker::Intent(attempt) => parts.participant.wound(&mut parts.core, attempt, priority),
+        Blocker::Barrier(attempt) => parts.snapshot_reads.wound(&mut parts.core, attempt, priority),
+        Blocker::Claim(_) | Blocker::Predecessor(_) | Blocker::Quarantine | Blocker::Batch => {}
+    }
+}
+
+fn describe(now: Moment, job: &Job) -> Wait {
+    let (behind, shard) = match job.blocked() {
+        Some((Blocker::Intent(holder), _)) => ("a lock of an unfinished event", Some(holder.shard)),
+        Some((Blocker::Claim(_), _)) => ("an older event that is waiting too", None),
+        Some((Blocker::Barrier(owner), _)) => ("a move or a snapshot read", Some(owner.shard)),
+        Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
+        Some((Blocker::Batch, _)) => ("room in the log", None),
+        Some((Blocker::Quarantine, _)) => ("a handler that may never return", None),
+        None => ("another shard's answer", job.awaited_shard()),
+    };
+    Wait {
+        context: job.to.clone(),
+        event: job.method.to_string(),
+        waited: now - job.arrived,
+        behind: behind.into(),
+        shard,
+    }
+}

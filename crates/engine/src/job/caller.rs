@@ -1,0 +1,209 @@
+//! A job's calls to other shards: sending them, taking their answers, and knowing when to give up.
+//!
+//! The calls that one run adds are a *round*. An attempt's deadline is there to find a silent shard, so it counts from
+//! the attempt's latest progress: a long sequence of rounds takes as long as it needs.
+
+use std::time::Duration;
+
+use loom_protocol::{Encoding, Payload, Stamp};
+use loom_units::{Moment, ShardId};
+
+use super::calls::Round;
+use super::{Attempt, Breadth, Job};
+use crate::core::Core;
+use crate::message::{BetweenShards, CallRef, Mode, Prepare, PrepareResult, Returned};
+use crate::routes::Route;
+use crate::txn::IDLE_PATIENCE;
+
+/// How long an attempt that holds nothing waits for its first answer, unless commits are slow.
+const MAX_SILENCE: Duration = Duration::from_secs(1);
+/// How often a dry run repeats its unanswered calls.
+pub(crate) const DRY_RUN_PERIOD: Duration = Duration::from_millis(150);
+/// A wide event counts as this much older, since it has more to lose than the narrow ones that it meets.
+const WIDE_HEAD_START_NS: u64 = 100_000_000;
+/// Redirects that a call follows at once. More mean that the map is changing, and a timeout will try again.
+const MAX_REDIRECTS: u32 = 16;
+
+impl Job {
+    fn attempt_mut(&mut self) -> &mut Attempt {
+        self.attempt.as_mut().expect("a job that calls other shards has an attempt")
+    }
+
+    /// Notes that the event calls many contexts on other shards at once.
+    pub(crate) fn widen(&mut self, breadth: Breadth) {
+        assert!(breadth != Breadth::Narrow, "an event keeps its head start");
+        if std::mem::replace(&mut self.history.breadth, breadth) == Breadth::Narrow {
+            self.priority.clock = self.priority.clock.saturating_sub(WIDE_HEAD_START_NS);
+        }
+    }
+
+    /// How long the job waits for an answer, in its present mode.
+    pub(crate) fn allowance(&self, core: &Core) -> Duration {
+        match self.mode {
+            Mode::Locking => core.commit_latency.allowance(self.history.timeouts),
+            Mode::DryRun => DRY_RUN_PERIOD,
+            // Reading a snapshot stops nobody, so this can be long.
+            Mode::Snapshot(_) => IDLE_PATIENCE / 4 * (1 << self.history.timeouts.min(5)),
+        }
+    }
+
+    /// The snapshot has been cut at `stamp`, and the handler can now read it.
+    pub(crate) fn begin_reading(&mut self, core: &Core, stamp: Stamp) {
+        self.mode = Mode::Snapshot(stamp);
+        self.attempt_mut().deadline = core.now.moment + self.allowance(core);
+    }
+
+    /// Keeps a branch for a while longer, since it is getting on or its caller has been heard from.
+    pub(crate) fn renew_branch(&mut self, core: &Core) {
+        self.expires = core.now.moment + IDLE_PATIENCE.max(2 * core.commit_latency.allowance(self.history.timeouts));
+    }
+
+    /// Sends the calls that the job's last run added.
+    pub(crate) fn send_round(&mut self, core: &mut Core, round: &Round) {
+        // A branch has no deadline until it makes calls of its own.
+        if self.mode == Mode::Locking && self.attempt_mut().deadline == Moment::NEVER {
+            self.attempt_mut().deadline = core.now.moment + self.allowance(core);
+        }
+        if round.has_diverged && !self.history.protects_reads {
+            // Only from here on are its reads protected, so it must be given the time to make its calls again.
+            self.history.protects_reads = true;
+            self.calls.count_progress_afresh();
+        }
+        if round.is_progress {
+            self.note_progress(core);
+        }
+        for index in self.calls.take_unsent() {
+            self.send_call(core, index);
+        }
+    }
+
+    /// Gives a job that is getting on its time afresh, and has its caller do the same.
+    pub(crate) fn note_progress(&mut self, core: &mut Core) {
+        // A dry run never gives up, and its repeats keep its branches alive.
+        if self.mode == Mode::DryRun {
+            return;
+        }
+        let deadline = core.now.moment + self.allowance(core);
+        let attempt = self.attempt_mut();
+        attempt.deadline = attempt.deadline.max(deadline);
+        if let Some(branch) = self.branch() {
+            branch.answer(core, PrepareResult::Working);
+            self.renew_branch(core);
+        }
+    }
+
+    fn send_call(&mut self, core: &mut Core, index: usize) {
+        let attempt = self.attempt_mut().id;
+        let call = self.calls.open_mut(index).expect("only an open call is sent");
+        let shard = core.likely_owner(&call.key.to);
+        call.sent_to = Some(shard);
+        let prepare = Prepare {
+            call: CallRef { attempt, job: self.id, index },
+            mode: self.mode,
+            priority: self.priority,
+            timeouts: self.history.timeouts,
+            read_only: call.key.read_only,
+            event: self.facts.clone(),
+            to: call.key.to.clone(),
+            method: call.key.method.clone(),
+            args: Payload { encoding: Encoding::Binary, bytes: call.key.args.clone() },
+            earlier: call.prelude.intents.clone(),
+            draws: call.prelude.draws.clone(),
+            wants_provisional: call.wants_provisional,
+        };
+        core.outbox.to_shard(shard, BetweenShards::Prepare(Box::new(prepare)));
+    }
+
+    /// Whether the job still awaits a final answer to this call. Answers may be late, or repeated.
+    pub(crate) fn awaits(&mut self, call: CallRef) -> bool {
+        self.attempt_id() == Some(call.attempt) && self.calls.open_mut(call.index).is_some()
+    }
+
+    /// Takes in the result of an open call, and returns whether the job should now run again.
+    pub(crate) fn handle_result(&mut self, core: &mut Core, index: usize, returned: Returned, is_final: bool) -> bool {
+        core.state.advance_clock(returned.clock);
+        // Until now it held nothing, and could wait for as long as it liked.
+        if self.mode == Mode::Locking && self.calls.is_none_answered() && !self.history.protects_reads {
+            self.attempt_mut().deadline = core.now.moment + self.allowance(core);
+        }
+        let should_run = self.calls.set_answer(index, returned, is_final, &mut core.random);
+        for index in self.calls.take_unsent() {
+            self.send_call(core, index);
+            self.note_progress(core);
+        }
+        should_run
+    }
+
+    /// The shard `from` does not own the target of an open call.
+    pub(crate) fn handle_redirect(&mut self, core: &mut Core, index: usize, from: ShardId, hint: Option<Route>) {
+        let call = self.calls.open_mut(index).expect("only an open call is redirected");
+        core.routes.borrow_mut().correct(from, &call.key.to, hint);
+        call.redirects += 1;
+        if call.redirects <= MAX_REDIRECTS {
+            self.send_call(core, index);
+        }
+    }
+
+    /// Sends again what has no final answer. That is safe: if a call makes two intents, only the one that the job
+    /// hears of is applied.
+    pub(crate) fn resend(&mut self, core: &mut Core, only_to: Option<ShardId>) {
+        if let Some(cut) = self.attempt.as_ref().and_then(|attempt| attempt.cut.as_ref()) {
+            cut.resend(core, only_to);
+        }
+        let lost = self.calls.open().filter(|(_, call)| only_to.is_none_or(|shard| call.sent_to == Some(shard)));
+        for index in lost.map(|(index, _)| index).collect::<Vec<_>>() {
+            self.send_call(core, index);
+        }
+    }
+
+    /// Sends those calls again that went to `shard` only because of a stale route.
+    pub(crate) fn reroute(&mut self, core: &mut Core, shard: ShardId) {
+        let sent_there = self.calls.open().filter(|(_, call)| call.sent_to == Some(shard));
+        let misrouted = sent_there.filter(|(_, call)| core.likely_owner(&call.key.to) != shard);
+        for index in misrouted.map(|(index, _)| index).collect::<Vec<_>>() {
+            self.send_call(core, index);
+        }
+    }
+
+    /// The attempt's deadline has passed. Gives it another and returns true, if it holds nobody up by waiting on.
+    ///
+    /// An attempt that has had no answer holds nothing, and under overload starting over would only add to the load.
+    /// It repeats its calls ever more rarely, since an answer is lost if it is sent to a leader that has just stopped.
+    pub(crate) fn wait_on(&mut self, core: &mut Core) -> bool {
+        let now = core.now.moment;
+        if self.mode == Mode::DryRun {
+            self.attempt_mut().deadline = now + DRY_RUN_PERIOD;
+            self.resend(core, None);
+            return true;
+        }
+        let usual = core.commit_latency.allowance(0);
+        let max_silence = MAX_SILENCE.max(3 * usual);
+        let began = self.attempt_mut().began;
+        let waited = now - began;
+        let holds_nothing =
+            self.calls.is_none_answered() && !self.has_claims() && self.history.breadth != Breadth::SnapshotRead;
+        if self.mode != Mode::Locking || !holds_nothing || waited >= max_silence {
+            return false;
+        }
+        self.attempt_mut().deadline = (now + waited).min(began + max_silence);
+        if waited >= 2 * usual {
+            self.resend(core, None);
+        }
+        true
+    }
+
+    /// The shards that may hold intents, waiting branches or barriers because of the job's attempt.
+    pub(crate) fn involved_shards(&self) -> Vec<ShardId> {
+        let mut shards = self.calls.shards();
+        if let Some(cut) = self.attempt.as_ref().and_then(|attempt| attempt.cut.as_ref()) {
+            shards.extend(cut.shards());
+        }
+        shards
+    }
+
+    /// A shard whose answer it is waiting for.
+    pub(crate) fn awaited_shard(&self) -> Option<ShardId> {
+        let called = self.calls.open().find_map(|(_, call)| call.sent_to);
+        called.or_else(|| self.attempt.as_ref()?.cut.as_ref()?.awaited().next())
+    }
+}

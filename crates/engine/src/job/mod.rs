@@ -1,0 +1,246 @@
+//! A job is a method that this shard has to run: a whole event, or a branch of one that is coordinated elsewhere.
+//!
+//! Most jobs finish in their first run. One that can't goes into the [table](Jobs), and round these states:
+//!
+//! ```text
+//! New ──► Waiting ──► Ready ──► Running ──► (retired)
+//!            ▲                     │
+//!            └─────────────────────┘
+//! ```
+//!
+//! A job that calls other shards also has an [`Attempt`], from its first call until it commits or starts over.
+
+mod caller;
+mod calls;
+mod claims;
+mod table;
+
+use compact_str::CompactString;
+use loom_protocol::{Outcome, Path, Payload};
+use loom_units::{Moment, ShardId};
+use smallvec::SmallVec;
+
+pub(crate) use self::caller::DRY_RUN_PERIOD;
+pub(crate) use self::calls::{Answered, CallKey, Calls, Digest, Prelude, Round};
+pub(crate) use self::table::Jobs;
+use crate::background::{Journey, TimerEntry, Undelivered};
+use crate::core::Core;
+use crate::message::{
+    AdminOp, Answer, AttemptId, BetweenShards, CallRef, DrawCounts, EventFacts, IntentRef, JobId, Mode, Predecessor,
+    PrepareResult, Priority, ReplyTo, Response,
+};
+use crate::probe::CallIdentity;
+use crate::records::{self, CallId};
+use crate::state::layout::Key;
+use crate::state::{Access, Blocker, Holder, Slot};
+use crate::txn::Cut;
+
+pub(crate) struct Job {
+    pub(crate) id: JobId,
+    pub(crate) origin: Origin,
+    pub(crate) facts: EventFacts,
+    pub(crate) to: Path,
+    pub(crate) home: Option<Path>,
+    pub(crate) method: CompactString,
+    pub(crate) args: Payload,
+    pub(crate) priority: Priority,
+    pub(crate) arrived: Moment,
+    /// When it is dropped, because whoever asked for it has stopped waiting.
+    pub(crate) expires: Moment,
+
+    pub(crate) mode: Mode,
+    pub(crate) calls: Calls,
+    pub(crate) attempt: Option<Attempt>,
+    pub(crate) history: History,
+    claims: Vec<(Slot, Access, Holder)>,
+    state: JobState,
+}
+
+/// Each state but the first has what the job last waited for.
+#[derive(Clone, Copy)]
+enum JobState {
+    /// It has never waited, and is in none of the table's indexes but that of attempts.
+    New,
+    Waiting(Awaited),
+    /// It has been woken, and is queued to run.
+    Ready(Awaited),
+    Running(Awaited),
+}
+
+#[derive(Clone, Copy)]
+enum Awaited {
+    /// The end of this blocker. It has been blocked, by one thing or another, since then.
+    Blocker(Blocker, Moment),
+    /// The answers of other shards.
+    Answers,
+}
+
+/// A job's part in one try at an event across shards.
+pub(crate) struct Attempt {
+    pub(crate) id: AttemptId,
+    began: Moment,
+    /// When a locking attempt gives up, if it holds anything, and when a dry run repeats its calls.
+    pub(crate) deadline: Moment,
+    /// For a snapshot read that is coordinated here.
+    pub(crate) cut: Option<Box<Cut>>,
+    /// Whether it counts against its home's limit of attempts.
+    is_counted: bool,
+}
+
+/// What a job has learnt from its earlier runs and attempts.
+#[derive(Default)]
+pub(crate) struct History {
+    /// This shard's clock when the job last started afresh.
+    pub(crate) began: u64,
+    /// How many of the event's attempts ran out of time.
+    pub(crate) timeouts: u32,
+    /// How often it has had to wait without claims, because the holder was taking too long.
+    lapses: u32,
+    pub(crate) breadth: Breadth,
+    /// What it read here changed while it waited for another shard, so its claims now keep younger writers out.
+    protects_reads: bool,
+    /// Subtrees that it reaches only by calls, even where this shard owns them.
+    pub(crate) remote_only: Vec<Path>,
+}
+
+/// How much of the cluster an event has turned out to need.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Breadth {
+    #[default]
+    Narrow,
+    /// It calls many contexts on other shards at once.
+    Wide,
+    /// It does that and only reads, so it reads a snapshot.
+    SnapshotRead,
+}
+
+pub(crate) enum Origin {
+    Call(CallOrigin),
+    Branch(BranchOrigin),
+    Timer(TimerEntry),
+    /// The follow-up in the cell `key` was rejected, and its sender is to be told.
+    Report {
+        key: Key,
+        undelivered: Box<Undelivered>,
+    },
+    Admin {
+        reply_to: ReplyTo,
+        operation: Box<AdminOp>,
+    },
+}
+
+pub(crate) struct CallOrigin {
+    /// Everyone who sent the call while it was open.
+    pub(crate) reply_to: SmallVec<[ReplyTo; 1]>,
+    pub(crate) id: CallId,
+    /// The client's previous call, until that has been seen to have taken effect.
+    pub(crate) after: Option<Predecessor>,
+    /// For a follow-up that has been redirected: the context that it is after.
+    pub(crate) sought: Option<Journey>,
+}
+
+pub(crate) struct BranchOrigin {
+    pub(crate) from: ShardId,
+    pub(crate) call: CallRef,
+    pub(crate) read_only: bool,
+    pub(crate) earlier: Vec<IntentRef>,
+    pub(crate) draws: DrawCounts,
+    pub(crate) wants_provisional: bool,
+}
+
+impl Job {
+    pub(crate) fn home(&self) -> &Path {
+        self.home.as_ref().unwrap_or(&self.to)
+    }
+
+    pub(crate) fn branch(&self) -> Option<&BranchOrigin> {
+        if let Origin::Branch(branch) = &self.origin { Some(branch) } else { None }
+    }
+
+    pub(crate) fn is_branch(&self) -> bool {
+        self.branch().is_some()
+    }
+
+    #[inline]
+    pub(crate) fn admin_op(&self) -> Option<&AdminOp> {
+        if let Origin::Admin { operation, .. } = &self.origin { Some(operation) } else { None }
+    }
+
+    /// Whether it only keeps a backup's snapshot alive.
+    pub(crate) fn is_open_backup(&self) -> bool {
+        self.admin_op() == Some(&AdminOp::Backup) && matches!(self.mode, Mode::Snapshot(_))
+    }
+
+    /// Whether a client or an operator awaits the outcome, and so can act on a failure.
+    pub(crate) fn has_client(&self) -> bool {
+        match &self.origin {
+            Origin::Call(call) => !records::is_follow_up(&call.id.client),
+            Origin::Admin { .. } | Origin::Branch(_) => true,
+            Origin::Timer(_) | Origin::Report { .. } => false,
+        }
+    }
+
+    pub(crate) fn attempt_id(&self) -> Option<AttemptId> {
+        self.attempt.as_ref().map(|attempt| attempt.id)
+    }
+
+    pub(crate) fn has_waited(&self) -> bool {
+        !matches!(self.state, JobState::New)
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        matches!(self.state, JobState::Ready(_))
+    }
+
+    /// What last blocked it, and since when it has been blocked.
+    pub(crate) fn blocked(&self) -> Option<(Blocker, Moment)> {
+        match self.state {
+            JobState::Waiting(Awaited::Blocker(blocker, since))
+            | JobState::Ready(Awaited::Blocker(blocker, since))
+            | JobState::Running(Awaited::Blocker(blocker, since)) => Some((blocker, since)),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn identity(&self) -> CallIdentity<'_> {
+        CallIdentity { caller: &self.facts.caller, to: &self.to, method: &self.method, args: &self.args.bytes }
+    }
+
+    /// Tells whoever sent the call something that says nothing about the state.
+    pub(crate) fn respond_now(&self, core: &mut Core, response: &Response) {
+        for &reply_to in self.reply_to() {
+            core.outbox.respond(reply_to, response.clone());
+        }
+    }
+
+    #[inline]
+    pub(crate) fn respond_after_commit(&self, core: &mut Core, outcome: Outcome) {
+        let Some((&last, others)) = self.reply_to().split_last() else { return };
+        for &reply_to in others {
+            core.outbox.respond_after_commit(reply_to, Response::Done(outcome.clone()));
+        }
+        core.outbox.respond_after_commit(last, Response::Done(outcome));
+    }
+
+    fn reply_to(&self) -> &[ReplyTo] {
+        match &self.origin {
+            Origin::Call(call) => &call.reply_to,
+            Origin::Admin { reply_to, .. } => std::slice::from_ref(reply_to),
+            Origin::Branch(_) | Origin::Timer(_) | Origin::Report { .. } => &[],
+        }
+    }
+}
+
+impl BranchOrigin {
+    /// Answers the branch's caller. Only a final result needs to wait for a commit.
+    pub(crate) fn answer(&self, core: &mut Core, result: PrepareResult) {
+        let is_final = matches!(result, PrepareResult::Returned(_));
+        let answer = BetweenShards::Answer(Box::new(Answer { call: self.call, result }));
+        if is_final {
+            core.outbox.to_shard_after_commit(self.from, answer);
+        } else {
+            core.outbox.to_shard(self.from, answer);
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! The table of the jobs that wait, with its indexes.
+//!
+//! A job is taken out while it is worked on, and stays in the indexes meanwhile. It must then be parked, put back or
+//! retired, since dropping it would leave its claims and counts behind. The table checks that.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use compact_str::CompactString;
+use loom_protocol::{Path, Payload};
+use loom_units::{HashMap, Moment, Random};
+
+use super::calls::Calls;
+use super::{Attempt, Awaited, History, Job, JobState, Origin};
+use crate::core::Core;
+use crate::lent::Lent;
+use crate::message::{AttemptId, EventFacts, JobId, Mode, Priority};
+use crate::state::Blocker;
+use crate::state::layout::Key;
+
+pub(crate) struct Jobs {
+    parked: HashMap<JobId, Lent<Job>>,
+    /// How many are out of the table, and not retired.
+    taken: usize,
+    /// By client and `seq`.
+    by_call: HashMap<(Key, u64), JobId>,
+    /// An attempt's own job, if it is coordinated here, and its branches.
+    by_attempt: HashMap<AttemptId, Vec<JobId>>,
+    by_blocker: HashMap<Blocker, Vec<JobId>>,
+    /// Only homes that have jobs under way.
+    by_home: HashMap<Path, HomeLoad>,
+    ready: VecDeque<JobId>,
+    /// Woken by the end of their clients' previous events. They hold nothing yet, and can be very many.
+    successors: BinaryHeap<Reverse<(Priority, JobId)>>,
+    last_id: u64,
+}
+
+/// What one home has under way.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct HomeLoad {
+    pub(crate) waiting: u32,
+    /// Locking attempts across shards.
+    pub(crate) attempts: u32,
+}
+
+impl Jobs {
+    /// Ids start anywhere, so that an answer to an earlier leader's job finds none.
+    pub(crate) fn new(random: &mut Random) -> Self {
+        Self {
+            parked: HashMap::default(),
+            taken: 0,
+            by_call: HashMap::default(),
+            by_attempt: HashMap::default(),
+            by_blocker: HashMap::default(),
+            by_home: HashMap::default(),
+            ready: VecDeque::new(),
+            successors: BinaryHeap::new(),
+            last_id: random.next_u64(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn create(
+        &mut self,
+        core: &mut Core,
+        origin: Origin,
+        facts: EventFacts,
+        to: Path,
+        method: CompactString,
+        args: Payload,
+    ) -> Lent<Job> {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.taken += 1;
+        let priority = core.state.tick();
+        Lent::new(Job {
+            id: JobId(self.last_id),
+            origin,
+            facts,
+            to,
+            home: None,
+            method,
+            args,
+            priority,
+            arrived: core.now.moment,
+            expires: Moment::NEVER,
+            mode: Mode::Locking,
+            calls: Calls::default(),
+            attempt: None,
+            history: History { began: priority.clock, ..History::default() },
+            claims: Vec::new(),
+            state: JobState::New,
+        })
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.parked.len()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Job> {
+        self.parked.values().map(|job| &**job)
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Job> {
+        self.parked.values_mut().map(|job| &mut **job)
+    }
+
+    pub(crate) fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.parked.get_mut(&id).map(|job| &mut **job)
+    }
+
+    /// The job of a call that is still open.
+    #[inline]
+    pub(crate) fn of_call(&self, client: &Key, seq: u64) -> Option<JobId> {
+        if self.by_call.is_empty() { None } else { self.by_call.get(&(client.clone(), seq)).copied() }
+    }
+
+    pub(crate) fn of_attempt(&self, attempt: AttemptId) -> impl Iterator<Item = &Job> {
+        self.by_attempt.get(&attempt).into_iter().flatten().filter_map(|id| self.parked.get(id)).map(|job| &**job)
+    }
+
+    /// The job that coordinates `attempt`, if that is still alive.
+    pub(crate) fn coordinator_of(&self, attempt: AttemptId) -> Option<JobId> {
+        self.of_attempt(attempt).find(|job| !job.is_branch()).map(|job| job.id)
+    }
+
+    #[inline]
+    pub(crate) fn load_of(&self, home: &Path) -> HomeLoad {
+        if self.by_home.is_empty() { HomeLoad::default() } else { self.by_home.get(home).copied().unwrap_or_default() }
+    }
+
+    pub(crate) fn change_load(&mut self, home: &Path, change: impl FnOnce(&mut HomeLoad)) {
+        let load = self.by_home.entry_ref(home).or_default();
+        change(load);
+        if *load == HomeLoad::default() {
+            self.by_home.remove(home);
+        }
+    }
+
+    /// Takes out a job that is known to be in the table.
+    pub(crate) fn take(&mut self, id: JobId) -> Lent<Job> {
+        self.taken += 1;
+        self.parked.remove(&id).expect("only a job in the table is taken out")
+    }
+
+    /// Returns a job to the table in the state in which it was taken out.
+    pub(crate) fn put_back(&mut self, job: Lent<Job>) {
+        assert!(matches!(job.state, JobState::Waiting(_) | JobState::Ready(_)), "nothing would wake this job");
+        self.taken -= 1;
+        let replaced = self.parked.insert(job.id, job);
+        assert!(replaced.is_none(), "two jobs have one id");
+    }
+
+    /// Puts a job in the table, until `blocker` goes or its calls are answered.
+    pub(crate) fn park(&mut self, now: Moment, mut job: Lent<Job>, blocker: Option<Blocker>) {
+        if !job.has_waited() {
+            self.change_load(job.home(), |load| load.waiting += 1);
+            if let Origin::Call(call) = &job.origin {
+                let other = self.by_call.insert((call.id.client.clone(), call.id.seq), job.id);
+                assert!(other.is_none(), "a duplicate of an open call joins that call's job");
+            }
+        }
+        let earlier = job.blocked().filter(|(blocker, _)| !matches!(blocker, Blocker::Predecessor(_)));
+        let since = earlier.map_or(now, |(_, since)| since);
+        let awaited = blocker.map_or(Awaited::Answers, |blocker| Awaited::Blocker(blocker, since));
+        // A job that starts over may have been woken already, and is then still queued.
+        job.state = if job.is_ready() { JobState::Ready(awaited) } else { JobState::Waiting(awaited) };
+        if let Some(blocker) = blocker {
+            self.by_blocker.entry(blocker).or_default().push(job.id);
+        }
+        self.put_back(job);
+    }
+
+    /// Forgets a job that has no attempt any more.
+    #[inline]
+    pub(crate) fn retire(&mut self, core: &mut Core, mut job: Lent<Job>) {
+        assert!(job.attempt.is_none(), "an attempt is decided or aborted before its job ends");
+        self.taken -= 1;
+        if !job.has_waited() {
+            return assert!(!job.has_claims(), "only a job that waits has claims");
+        }
+        job.drop_claims(core);
+        self.change_load(job.home(), |load| load.waiting -= 1);
+        if let Origin::Call(call) = &mut job.origin {
+            let indexed = self.by_call.remove(&(std::mem::take(&mut call.id.client), call.id.seq));
+            assert!(indexed == Some(job.id), "a call that has waited is in the index");
+            core.release(Blocker::Predecessor(job.id));
+        }
+    }
+
+    /// Wakes the jobs whose blockers have gone.
+    #[inline]
+    pub(crate) fn wake_released(&mut self, core: &mut Core) {
+        for blocker in core.released.drain(..) {
+            self.wake_blocked_by(blocker);
+        }
+    }
+
+    pub(crate) fn wake_blocked_by(&mut self, blocker: Blocker) {
+        for id in self.by_blocker.remove(&blocker).into_iter().flatten() {
+            self.wake(id);
+        }
+    }
+
+    /// Queues a job to run again, unless it has ended or is queued already.
+    pub(crate) fn wake(&mut self, id: JobId) {
+        let Some(job) = self.parked.get_mut(&id) else { return };
+        let JobState::Waiting(awaited) = job.state else { return };
+        job.state = JobState::Ready(awaited);
+        match awaited {
+            Awaited::Blocker(Blocker::Predecessor(_), _) => self.successors.push(Reverse((job.priority, id))),
+            _ => self.ready.push_back(id),
+        }
+    }
+
+    pub(crate) fn any_ready(&self) -> bool {
+        !self.ready.is_empty() || !self.successors.is_empty()
+    }
+
+    /// The next job that has waited for a lock or an answer.
+    pub(crate) fn next_ready(&mut self) -> Option<Lent<Job>> {
+        loop {
+            let id = self.ready.pop_front()?;
+            if let Some(job) = self.take_to_run(id) {
+                return Some(job);
+            }
+        }
+    }
+
+    /// The oldest job that has waited for its client's previous event.
+    pub(crate) fn next_successor(&mut self) -> Option<Lent<Job>> {
+        loop {
+            let Reverse((_, id)) = self.successors.pop()?;
+            if let Some(job) = self.take_to_run(id) {
+                return Some(job);
+            }
+        }
+    }
+
+    /// None if the job has ended since it was queued.
+    fn take_to_run(&mut self, id: JobId) -> Option<Lent<Job>> {
+        let mut job = self.parked.remove(&id)?;
+        self.taken += 1;
+        let JobState::Ready(awaited) = job.state else { unreachable!("a job is ready for as long as it is queued") };
+        job.state = JobState::Running(awaited);
+        Some(job)
+    }
+
+    /// Makes the job part of an attempt. A locking attempt that is coordinated here counts against its home's limit.
+    pub(crate) fn join_attempt(&mut self, now: Moment, job: &mut Job, id: AttemptId, deadline: Moment) {
+        assert!(job.attempt.is_none(), "a job is in one attempt at a time");
+        let is_counted = job.mode == Mode::Locking && !job.is_branch();
+        if is_counted {
+            self.change_load(job.home(), |load| load.attempts += 1);
+        }
+        job.attempt = Some(Attempt { id, began: now, deadline, cut: None, is_counted });
+        self.by_attempt.entry(id).or_default().push(job.id);
+    }
+
+    /// Calls that wait for a dead shard must not use up the attempts that their home may have under way.
+    pub(crate) fn stop_counting_attempt(&mut self, job: &mut Job) {
+        if job.attempt.as_mut().is_some_and(|attempt| std::mem::take(&mut attempt.is_counted)) {
+            self.change_load(job.home(), |load| load.attempts -= 1);
+        }
+    }
+
+    /// Takes a job out of its attempt, if it has one. Its calls and its claims go in either case.
+    pub(crate) fn leave_attempt(&mut self, core: &mut Core, job: &mut Job) -> Option<AttemptId> {
+        self.stop_counting_attempt(job);
+        job.calls = Calls::default();
+        job.drop_claims(core);
+        let id = job.attempt.take()?.id;
+        let members = self.by_attempt.get_mut(&id).expect("an attempt with a job is in the index");
+        members.retain(|&member| member != job.id);
+        if members.is_empty() {
+            self.by_attempt.remove(&id);
+        }
+        Some(id)
+    }
+
+    #[inline]
+    pub(crate) fn assert_none_taken(&self) {
+        assert!(self.taken == 0, "a job was dropped without being retired");
+    }
+}

@@ -1,0 +1,435 @@
+//! The source's side of a move.
+
+mod copying;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_pages::Batch;
+use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Path, Payload, Rejection};
+use loom_units::{HashMap, Moment, ShardId};
+
+use super::ERASE_BUDGET;
+use crate::background::{Background, Outputs};
+use crate::core::Core;
+use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, ReplyTo, Response, Seal};
+use crate::routes::Route;
+use crate::state::layout::{Key, page_key, parse_page_key};
+use crate::state::{Barrier, Capture, Scan, Share, Stops, Subtree};
+use crate::txn::{Coordinator, Participant, SnapshotReads, abort_at};
+
+const MAX_DEPARTURES: usize = 48;
+/// The fewest and the most chunks copied in one turn, over all departures. Between them, it is one for each stretch of
+/// this length that a turn takes: a saturated lane has few turns, and moves are its only way out.
+const CHUNKS_PER_TURN: (usize, usize) = (2, 16);
+const CHUNK_EVERY: Duration = Duration::from_millis(3);
+const CHUNK_BYTES: usize = 128 << 10;
+/// Chunks that the target has not committed yet. This paces the copy.
+const CHUNKS_IN_FLIGHT: u64 = 8;
+/// Live writes are sent on at least this often, so that few are left for the pause.
+const FORWARD_EVERY: Duration = Duration::from_millis(5);
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+/// How long new intents are kept out while the open ones finish, and then how long they are let in again. An intent
+/// takes some turns to finish, so on a saturated lane they are kept out for that many more.
+const MAX_DRAIN: Duration = Duration::from_millis(100);
+const TURNS_OF_AN_INTENT: u32 = 6;
+const MAX_DRAINS: u32 = 10;
+/// The pause is about three round trips to the target's log, so the subtree is frozen only after a quick one. Each
+/// slow one lets the next take a little longer. The source's own turns are not counted: if those are long, it is saturated,
+/// and the pause is the lesser evil.
+const QUICK_TRIP: Duration = Duration::from_millis(50);
+const SLOWER_TRIP: Duration = Duration::from_millis(15);
+const MAX_SLOW_TRIPS: u32 = 14;
+const MAX_FREEZE: Duration = Duration::from_millis(250);
+/// A longer gap between turns is a stall, and says nothing of the next.
+const LONGEST_TURN: Duration = Duration::from_millis(60);
+
+/// The moves from this shard.
+#[derive(Default)]
+pub(crate) struct OutgoingMoves {
+    departures: BTreeMap<AttemptId, Departure>,
+    /// Pages that have moved away. If this list is lost with its leader, the sweep finds them.
+    litter: Vec<Key>,
+    handed_over: Vec<Subtree>,
+    ended: Vec<Moved>,
+    /// How far apart the lane's turns have lately been while moves were under way, and when the last one was.
+    turn_length: Duration,
+    last_turn: Option<Moment>,
+}
+
+/// A move from this shard that has ended.
+#[derive(Clone, Debug)]
+pub struct Moved {
+    /// What was to move.
+    pub context: Path,
+    /// The target.
+    pub to: ShardId,
+    /// The reason that was given for it.
+    pub why: String,
+    /// From the freeze until the target had committed its takeover; or why nothing moved.
+    pub pause: Result<Duration, MoveError>,
+}
+
+struct Departure {
+    attempt: AttemptId,
+    subtree: Subtree,
+    to: ShardId,
+    why: String,
+    reply_to: Option<ReplyTo>,
+    phase: Phase,
+    acceptance: u64,
+    sent: u64,
+    stored: u64,
+    last_sent: Moment,
+    last_heard: Moment,
+    drains: u32,
+    slow_trips: u32,
+}
+
+#[expect(clippy::large_enum_variant, reason = "a shard has only a few moves at once")]
+enum Phase {
+    Offered,
+    /// With the page that is partly copied, and its first cell that is not.
+    Copying(Scan, Option<(Path, Key)>),
+    /// Until the target has this many chunks, and it is this late. A round trip is timed from then.
+    CatchingUp(u64, Moment),
+    Draining(Moment),
+    Frozen(Moment),
+    /// The decision is in this batch. Calls are sent on only once it has committed.
+    Decided(Moment, u64),
+    HandedOver(Moment),
+}
+
+impl Departure {
+    fn is_handed_over(&self) -> bool {
+        matches!(self.phase, Phase::HandedOver(_))
+    }
+
+    /// Takes the move a step further, and returns whether there is more to do at once. `copies` is how many more
+    /// chunks this turn may copy. `is_in_use` says whether a lock or a snapshot keeps a subtree from being frozen.
+    fn advance(
+        &mut self,
+        core: &mut Core,
+        turn_length: Duration,
+        copies: &mut usize,
+        is_in_use: impl Fn(&Subtree) -> bool,
+    ) -> bool {
+        let now = core.now.moment;
+        let has_window = self.sent - self.stored < CHUNKS_IN_FLIGHT;
+        let mut more = false;
+        match self.phase {
+            Phase::Copying(ref scan, _) if has_window && scan.is_ready(&core.state) => {
+                more = *copies == 0 || self.copy_some(core);
+                *copies = copies.saturating_sub(1);
+            }
+            Phase::Copying(..) => {}
+            Phase::CatchingUp(chunks, from) if self.stored < chunks || now < from => {}
+            Phase::CatchingUp(_, from) if now - from > QUICK_TRIP + SLOWER_TRIP * self.slow_trips + 2 * turn_length => {
+                self.send_chunk(core, None);
+                self.phase = Phase::CatchingUp(self.sent, now);
+                self.slow_trips += 1;
+            }
+            Phase::CatchingUp(..) => {
+                let (subtree, priority) = (self.subtree.clone(), Priority::default());
+                core.state.barriers.push(Barrier { owner: self.attempt, subtree, priority, stops: Stops::NewIntents });
+                self.phase = Phase::Draining(now);
+                more = true;
+            }
+            Phase::Draining(_) if !is_in_use(&self.subtree) => {
+                self.freeze(core);
+                return false;
+            }
+            Phase::Draining(since) => {
+                if now - since > MAX_DRAIN + TURNS_OF_AN_INTENT * turn_length {
+                    core.lift_barrier(self.attempt);
+                    self.phase = Phase::CatchingUp(0, now + MAX_DRAIN);
+                    self.drains += 1;
+                }
+            }
+            Phase::Offered | Phase::Frozen(_) | Phase::Decided(..) | Phase::HandedOver(_) => return false,
+        }
+        let gathered = core.state.log.capture_of(self.attempt).batch.len();
+        if gathered >= CHUNK_BYTES || (gathered > 0 && now - self.last_sent >= FORWARD_EVERY) {
+            self.send_chunk(core, None);
+        }
+        more
+    }
+
+    fn freeze(&mut self, core: &mut Core) {
+        core.state.tighten_barrier(self.attempt, Stops::Everything);
+        let expired_before = core.state.totals.expired_before;
+        let capture = core.state.log.capture_of(self.attempt);
+        let seal = Seal {
+            expired_before,
+            contexts: contexts(capture),
+            dead_letters: capture.dead_letters.values().sum(),
+            charges: capture.share.charges().map(|(account, bytes)| (account.to_vec().into(), bytes)).collect(),
+        };
+        self.send_chunk(core, Some(seal));
+        self.phase = Phase::Frozen(core.now.moment);
+    }
+
+    /// Chunks run ahead of the source's commits, which is safe: the decision comes later in the same log.
+    fn send_chunk(&mut self, core: &mut Core, seal: Option<Seal>) {
+        let batch = core.state.log.capture_of(self.attempt).batch.take().into();
+        let chunk = Chunk { attempt: self.attempt, acceptance: self.acceptance, number: self.sent, batch, seal };
+        core.outbox.to_shard(self.to, BetweenShards::Chunk(Box::new(chunk)));
+        if self.sent == self.stored {
+            self.last_heard = core.now.moment;
+        }
+        self.sent += 1;
+        self.last_sent = core.now.moment;
+    }
+}
+
+impl OutgoingMoves {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.departures.is_empty() && self.litter.is_empty()
+    }
+
+    pub(crate) fn contains(&self, attempt: AttemptId) -> bool {
+        self.departures.contains_key(&attempt)
+    }
+
+    /// Moves that overlap would change each other's holes, so a shard takes part in only one of them at a time.
+    pub(crate) fn overlap(&self, prefix: &Path) -> bool {
+        self.departures.values().any(|departure| !departure.is_handed_over() && departure.subtree.overlaps(prefix))
+    }
+
+    pub(crate) fn take_ended(&mut self) -> Vec<Moved> {
+        std::mem::take(&mut self.ended)
+    }
+
+    /// The subtrees whose pauses have ended since the last call. Calls that are queued for them are to be sent on.
+    pub(crate) fn take_handed_over(&mut self) -> Vec<Subtree> {
+        std::mem::take(&mut self.handed_over)
+    }
+
+    pub(crate) fn start_for_operator(
+        &mut self,
+        core: &mut Core,
+        prefix: Path,
+        to: ShardId,
+        why: String,
+        reply_to: ReplyTo,
+    ) {
+        let mut departures = self.departures.values_mut();
+        if let Some(same) = departures.find(|it| it.subtree.prefix == prefix && it.to == to && !it.is_handed_over()) {
+            same.reply_to = Some(reply_to);
+        } else if to == core.shard {
+            tell_operator(core, reply_to, &Ok(Duration::ZERO));
+        } else if let Err(error) = self.start(core, prefix, to, why, Vec::new(), Some(reply_to)) {
+            tell_operator(core, reply_to, &Err(error));
+        }
+    }
+
+    /// Starts moving the subtree at `prefix` to the shard `to`, with `terms` for the [`Offer`].
+    pub(crate) fn start(
+        &mut self,
+        core: &mut Core,
+        prefix: Path,
+        to: ShardId,
+        why: String,
+        terms: Vec<u8>,
+        reply_to: Option<ReplyTo>,
+    ) -> Result<(), MoveError> {
+        let is_arriving = core.state.arriving.values().any(|subtree| subtree.overlaps(&prefix));
+        let busy = is_arriving || self.overlap(&prefix) || self.departures.len() >= MAX_DEPARTURES;
+        // The prefix becomes a cell's key in the map, and the balancer may pick any address that is called a lot.
+        let fits = prefix.as_str().len() <= crate::limits::PATH_BYTES;
+        if busy || !fits || to == core.shard || !core.state.map.owns(&prefix) {
+            return Err(MoveError::Busy);
+        }
+        let (attempt, subtree, now) = (core.new_attempt(), core.state.map.subtree(&prefix), core.now.moment);
+        let offer = Offer { attempt, prefix, terms, holes: subtree.holes.clone() };
+        core.outbox.to_shard(to, BetweenShards::Offer(Box::new(offer)));
+        let phase = Phase::Offered;
+        let departure = Departure {
+            attempt,
+            subtree,
+            to,
+            why,
+            reply_to,
+            phase,
+            acceptance: 0,
+            sent: 0,
+            stored: 0,
+            last_sent: now,
+            last_heard: now,
+            drains: 0,
+            slow_trips: 0,
+        };
+        self.departures.insert(attempt, departure);
+        Ok(())
+    }
+
+    pub(crate) fn handle_accept(&mut self, core: &mut Core, attempt: AttemptId, acceptance: Result<u64, MoveError>) {
+        let departure = self.departures.get_mut(&attempt);
+        let Some(departure) = departure.filter(|departure| matches!(departure.phase, Phase::Offered)) else { return };
+        match acceptance {
+            Ok(number) => departure.acceptance = number,
+            Err(error) => return self.call_off(core, attempt, error),
+        }
+        departure.last_heard = core.now.moment;
+        departure.phase = Phase::Copying(Scan::new(&core.state, page_key(&departure.subtree.prefix)), None);
+        let subtree = departure.subtree.clone();
+        let capture = Capture {
+            attempt,
+            subtree,
+            batch: Batch::default(),
+            pages: HashMap::default(),
+            dead_letters: HashMap::default(),
+            share: Share::default(),
+        };
+        core.state.log.captures.push(capture);
+    }
+
+    pub(crate) fn handle_stored(
+        &mut self,
+        core: &mut Core,
+        background: &mut Background,
+        coordinator: &mut Coordinator,
+        snapshot_reads: &SnapshotReads,
+        attempt: AttemptId,
+        chunks: u64,
+    ) {
+        let Some(departure) = self.departures.get_mut(&attempt) else { return };
+        departure.stored = departure.stored.max(chunks);
+        departure.last_heard = core.now.moment;
+        assert!(departure.stored <= departure.sent, "the target stores only what was sent");
+        let Phase::Frozen(since) = departure.phase else { return };
+        if departure.stored < departure.sent {
+            return;
+        }
+        departure.phase = Phase::Decided(since, core.state.log.open());
+        let (prefix, shard) = (departure.subtree.prefix.clone(), departure.to);
+        let (stamp, state) = (core.state.tick(), &mut *core.state);
+        let capture = state
+            .log
+            .captures
+            .extract_if(.., |capture| capture.attempt == attempt)
+            .next()
+            .expect("a frozen move has its capture");
+        assert!(capture.batch.is_empty(), "{prefix} was written to while it was frozen");
+        state.totals.contexts = state.totals.contexts.saturating_sub(contexts(&capture));
+        background.dead_letters.change(capture.dead_letters.values().sum(), 0, &mut state.log);
+        for (account, bytes) in capture.share.charges() {
+            state.change_balance(account, bytes, 0);
+        }
+        state.map.give(Route { prefix: prefix.clone(), shard, epoch: stamp.clock }, &mut state.log);
+        self.litter.extend(capture.pages.into_keys());
+        assert!(!snapshot_reads.pin(&prefix), "a snapshot of {prefix} began while it was frozen");
+        coordinator.commit_move(core, attempt, stamp, shard);
+    }
+
+    /// The target has committed its takeover.
+    pub(crate) fn finish(&mut self, core: &mut Core, outputs: &mut Outputs, attempt: AttemptId) {
+        self.hand_over(core, outputs, attempt);
+        if let Some(departure @ Departure { phase: Phase::HandedOver(since), .. }) = self.departures.remove(&attempt) {
+            self.report(core, departure, Ok(core.now.moment - since));
+        }
+    }
+
+    /// Returns whether there is more to do at once.
+    pub(crate) fn advance(
+        &mut self,
+        core: &mut Core,
+        participant: &Participant,
+        snapshot_reads: &SnapshotReads,
+    ) -> bool {
+        if self.is_empty() && core.state.arriving.is_empty() {
+            self.turn_length = Duration::ZERO;
+            self.last_turn = None;
+            return false;
+        }
+        let since = self.last_turn.replace(core.now.moment).map_or(Duration::ZERO, |last| core.now.moment - last);
+        self.turn_length = (self.turn_length + since.min(LONGEST_TURN)) / 2;
+        for key in self.litter.split_off(self.litter.len().saturating_sub(ERASE_BUDGET)) {
+            if let Some((path, _)) = parse_page_key(&key) {
+                core.state.erase_if_stray(&path, &key);
+            }
+        }
+
+        let earned = self.turn_length.div_duration_f32(CHUNK_EVERY) as usize;
+        let (mut more, mut copies) = (false, earned.clamp(CHUNKS_PER_TURN.0, CHUNKS_PER_TURN.1));
+        for departure in self.departures.values_mut() {
+            let is_in_use =
+                |subtree: &Subtree| participant.has_locks_in(subtree) || snapshot_reads.pin(&subtree.prefix);
+            more |= departure.advance(core, self.turn_length, &mut copies, is_in_use);
+        }
+        more || !self.litter.is_empty()
+    }
+
+    /// Ends the pauses of the moves whose decisions have committed. That needs no room in the log.
+    pub(crate) fn hand_over_decided(&mut self, core: &mut Core, outputs: &mut Outputs) {
+        let is_committed =
+            |it: &Departure| matches!(it.phase, Phase::Decided(_, batch) if batch <= core.state.log.committed);
+        let decided = self.departures.iter().filter(|(_, departure)| is_committed(departure));
+        for attempt in decided.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+            self.hand_over(core, outputs, attempt);
+        }
+    }
+
+    fn hand_over(&mut self, core: &mut Core, outputs: &mut Outputs, attempt: AttemptId) {
+        let Some(departure) = self.departures.get_mut(&attempt) else { return };
+        let Phase::Decided(since, _) = departure.phase else { return };
+        departure.phase = Phase::HandedOver(since);
+        let subtree = departure.subtree.clone();
+        let route = core.state.map.route(&subtree.prefix).cloned();
+        if let Some(route) = &route {
+            core.routes.borrow_mut().learn(route.clone());
+        }
+        outputs.send_watchers_on(&subtree, route, &mut core.outbox);
+        core.lift_barrier(attempt);
+        self.handed_over.push(subtree);
+    }
+
+    pub(crate) fn time_out(&mut self, core: &mut Core) {
+        let now = core.now.moment;
+        let has_failed = |departure: &Departure| match departure.phase {
+            Phase::Decided(..) | Phase::HandedOver(_) => false,
+            Phase::Frozen(since) => now - since > MAX_FREEZE,
+            Phase::Offered => now - departure.last_heard > MAX_SILENCE,
+            _ => {
+                departure.drains >= MAX_DRAINS
+                    || departure.slow_trips > MAX_SLOW_TRIPS
+                    || (departure.stored < departure.sent && now - departure.last_heard > MAX_SILENCE)
+            }
+        };
+        let failed = self.departures.iter().filter(|(_, departure)| has_failed(departure));
+        for attempt in failed.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+            self.call_off(core, attempt, MoveError::Busy);
+        }
+    }
+
+    fn call_off(&mut self, core: &mut Core, attempt: AttemptId, error: MoveError) {
+        let Some(departure) = self.departures.remove(&attempt) else { return };
+        core.state.log.captures.retain(|capture| capture.attempt != attempt);
+        core.lift_barrier(attempt);
+        abort_at(core, attempt, [departure.to]);
+        self.report(core, departure, Err(error));
+    }
+
+    fn report(&mut self, core: &mut Core, departure: Departure, pause: Result<Duration, MoveError>) {
+        if let Some(reply_to) = departure.reply_to {
+            tell_operator(core, reply_to, &pause);
+        }
+        self.ended.push(Moved { context: departure.subtree.prefix, to: departure.to, why: departure.why, pause });
+    }
+}
+
+fn tell_operator(core: &mut Core, reply_to: ReplyTo, pause: &Result<Duration, MoveError>) {
+    let outcome = match pause {
+        Ok(pause) => {
+            let bytes = format!(r#"{{"pause_ms":{:.2}}}"#, pause.as_secs_f64() * 1e3).into_bytes();
+            Outcome::Ok(core.state.tick(), Payload { encoding: Encoding::Json, bytes })
+        }
+        Err(MoveError::Full(why)) => Outcome::Rejected(core.state.tick(), Box::new(Rejection::new("refused", why))),
+        Err(busy) => CallError::new(ErrorCode::Unavailable, busy.to_string()).into(),
+    };
+    core.outbox.respond_after_commit(reply_to, Response::Done(outcome));
+}
+
+fn contexts(capture: &Capture) -> u64 {
+    capture.pages.values().filter(|&&exists| exists).count() as u64 + u64::from(capture.subtree.prefix.is_root())
+}

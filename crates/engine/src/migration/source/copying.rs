@@ -1,0 +1,96 @@
+//! Reads a departing subtree's pages into chunks, a few in each turn.
+
+use loom_pages::{Write, writes};
+use loom_protocol::Path;
+
+use super::{CHUNK_BYTES, Departure, Phase};
+use crate::core::Core;
+use crate::message::AttemptId;
+use crate::state::layout::{CLIENT, Key, is_record_page, page_key, parse_page_key, puts};
+use crate::state::{Damaged, State};
+
+/// Bounds a turn in which few pages have anything to copy.
+const PAGES_PER_TURN: usize = 512;
+
+impl Departure {
+    /// Copies about a chunk's worth of pages, and returns whether any are left.
+    ///
+    /// A page's copy needs no care for the writes to it that went before: it includes them all, or, for a page of
+    /// outputs that is read from the committed store, it holds only cells that are never written again.
+    pub(super) fn copy_some(&mut self, core: &mut Core) -> bool {
+        let first = self.sent;
+        for _ in 0..PAGES_PER_TURN {
+            let Phase::Copying(scan, unfinished) = &mut self.phase else { return false };
+            if self.sent > first {
+                break;
+            } else if let Some((path, from)) = unfinished.take() {
+                *unfinished = copy_cells(&mut core.state, self.attempt, &path, &from).map(|next| (path, next));
+                self.send_full_chunk(core);
+                continue;
+            }
+            let Some(key) = scan.next(&mut core.state) else {
+                self.send_chunk(core, None);
+                self.phase = Phase::CatchingUp(self.sent, core.now.moment);
+                return false;
+            };
+            let page = parse_page_key(&key).filter(|(path, _)| self.subtree.covers(path.as_str()));
+            let Some((path, chunk)) = page else { continue };
+            let mut run = Vec::new();
+            let resident = match chunk {
+                None => core.state.resident(path.as_str()),
+                Some(number) if is_record_page(number) => core.state.find_record_page(&path, number),
+                Some(_) => None,
+            };
+            if let Some(slot) = resident {
+                let state = &mut *core.state;
+                state.log.capture_of(self.attempt).share.include(&path, &key, state.pages[slot].cells.scan(CLIENT));
+            }
+            match resident {
+                Some(slot) if chunk.is_none() && core.state.pages[slot].cells.bytes() > CHUNK_BYTES => {
+                    *unfinished = Some((path, Key::new()));
+                    continue;
+                }
+                Some(slot) => core.state.pages[slot].cells.encode(&[], &mut run),
+                None => {
+                    let read = core.state.committed.read(&key);
+                    let folded = read.and_then(|run| loom_pages::fold(&[&run]).map_err(|_| Damaged));
+                    run = core.state.checked(folded);
+                    if chunk.is_none_or(is_record_page) {
+                        core.state.log.capture_of(self.attempt).share.include(&path, &key, puts(&run));
+                    }
+                }
+            }
+            // Only a long page is taken apart, so that no chunk is much larger than the others.
+            if run.len() <= CHUNK_BYTES {
+                core.state.log.capture_of(self.attempt).copy(&key, &run);
+            } else {
+                for write in writes(&run).flatten() {
+                    self.send_full_chunk(core);
+                    core.state.log.capture_of(self.attempt).write(&key, write);
+                }
+            }
+            self.send_full_chunk(core);
+        }
+        true
+    }
+
+    fn send_full_chunk(&mut self, core: &mut Core) {
+        if core.state.log.capture_of(self.attempt).batch.len() >= CHUNK_BYTES {
+            self.send_chunk(core, None);
+        }
+    }
+}
+
+/// Copies a context's cells until the chunk is full, and returns the key to go on from. Each is copied as it is by
+/// then, so a long page can take many turns.
+fn copy_cells(state: &mut State, attempt: AttemptId, path: &Path, from: &[u8]) -> Option<Key> {
+    let (slot, page) = (state.open(path)?, page_key(path));
+    let capture = state.log.capture_of(attempt);
+    for (key, value) in state.pages[slot].cells.scan_from(from) {
+        if capture.batch.len() >= CHUNK_BYTES {
+            return Some(key.into());
+        }
+        capture.write(&page, Write::Put(key, value));
+    }
+    None
+}

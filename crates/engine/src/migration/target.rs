@@ -1,0 +1,257 @@
+//! The target's side of a move. Pages go straight into the log. Those of a subtree that is not large are also built
+//! as they come, since the calls that waited out the pause would else have to load them all at once. Of a large one, the
+//! rest is loaded like any other page.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_pages::{Cells, Write, runs, writes};
+use loom_protocol::{Path, Stamp};
+use loom_units::{HashMap, Moment};
+
+use super::ERASE_BUDGET;
+use crate::background::{Background, Timers, index_sender};
+use crate::core::Core;
+use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Seal};
+use crate::routes::Route;
+use crate::state::layout::{ARRIVALS_PAGE, DEAD_LETTER_TALLY, decode, encode, page_key, parse_page_key};
+use crate::state::{Barrier, Damaged, Scan, Stops, Subtree, read_table};
+use crate::txn::SnapshotReads;
+
+const MAX_ARRIVALS: usize = 32;
+/// So many arrivals are copied at once, not counting those that have taken this long. When a festival ends, dozens of shards send
+/// their rooms back at once, and together they would fill the log that the shard's own events need.
+const STARTS: (usize, Duration) = (3, Duration::from_millis(100));
+/// One source paces its own copies, and is in a hurry if it sends many.
+const STARTS_FROM_ONE_SOURCE: usize = 8;
+/// Bounds the pages that are built for one arrival, and so the turn that makes them resident.
+const MAX_BUILT_PAGES: usize = 4096;
+const MAX_BUILT_BYTES: usize = 8 << 20;
+const MAX_EARLY_CHUNKS: usize = 64;
+const QUERY_EVERY: Duration = Duration::from_millis(100);
+
+/// The moves to this shard.
+pub(crate) struct IncomingMoves {
+    arrivals: BTreeMap<AttemptId, Arrival>,
+}
+
+struct Arrival {
+    subtree: Subtree,
+    phase: Phase,
+    built: Built,
+    query_at: Moment,
+}
+
+/// Pages as far as they have come. A later leader has none.
+#[derive(Default)]
+struct Built {
+    pages: HashMap<Path, Cells>,
+    /// All that was applied to them. It never falls, so no page is begun after its first writes were passed over.
+    bytes: usize,
+}
+
+impl Built {
+    /// The top page is built whatever the size: it lists every child and nearly every event needs it.
+    fn apply(&mut self, path: &Path, is_top: bool, run: &[u8]) -> Option<()> {
+        let has_room = self.pages.len() < MAX_BUILT_PAGES && self.bytes < MAX_BUILT_BYTES;
+        if is_top || has_room || self.pages.contains_key(path) {
+            self.bytes += run.len();
+            self.pages.entry_ref(path).or_default().apply_run(run).ok()?;
+        }
+        Some(())
+    }
+}
+
+enum Phase {
+    /// Erasing what an earlier stay, or a move that failed, has left of the subtree.
+    Clearing(Scan),
+    Receiving {
+        since: Moment,
+        acceptance: u64,
+        next: u64,
+        early: BTreeMap<u64, Chunk>,
+    },
+    /// Logged, so that a later leader waits for the decision too.
+    Sealed(Seal),
+}
+
+/// Calls that the source sends on may get here before its decision does.
+fn barrier(owner: AttemptId, subtree: &Subtree) -> Barrier {
+    Barrier { owner, subtree: subtree.clone(), priority: Priority::default(), stops: Stops::Everything }
+}
+
+impl IncomingMoves {
+    pub(crate) fn load(core: &mut Core) -> Result<Self, Damaged> {
+        let mut moves = Self { arrivals: BTreeMap::new() };
+        for (key, value) in read_table(&*core.state.committed, ARRIVALS_PAGE)?.scan(&[]) {
+            let (attempt, (subtree, seal)): (AttemptId, (Subtree, Seal)) = (decode(key)?, decode(value)?);
+            core.state.barriers.push(barrier(attempt, &subtree));
+            moves.add(core, attempt, subtree, Phase::Sealed(seal), core.now.moment);
+        }
+        Ok(moves)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.arrivals.is_empty()
+    }
+
+    fn add(&mut self, core: &mut Core, attempt: AttemptId, subtree: Subtree, phase: Phase, query_at: Moment) {
+        core.state.arriving.insert(attempt, subtree.clone());
+        self.arrivals.insert(attempt, Arrival { subtree, phase, built: Built::default(), query_at });
+    }
+
+    /// Ends a move here, with its barrier.
+    fn remove(&mut self, core: &mut Core, attempt: AttemptId) -> Option<Arrival> {
+        let arrival = self.arrivals.remove(&attempt)?;
+        core.state.arriving.remove(&attempt);
+        core.lift_barrier(attempt);
+        Some(arrival)
+    }
+
+    /// `is_leaving` says that a move from this shard overlaps the offered subtree.
+    pub(crate) fn handle_offer(&mut self, core: &mut Core, offer: Offer, is_leaving: bool) {
+        if self.arrivals.contains_key(&offer.attempt) {
+            return;
+        }
+        let is_arriving = self.arrivals.values().any(|arrival| arrival.subtree.overlaps(&offer.prefix));
+        if is_leaving || is_arriving || self.arrivals.len() >= MAX_ARRIVALS || core.state.map.owns(&offer.prefix) {
+            return core
+                .outbox
+                .to_shard(offer.attempt.shard, BetweenShards::Accept(offer.attempt, Err(MoveError::Busy)));
+        }
+        let phase = Phase::Clearing(Scan::new(&core.state, page_key(&offer.prefix)));
+        let subtree = Subtree { prefix: offer.prefix, holes: offer.holes };
+        self.add(core, offer.attempt, subtree, phase, core.now.moment + QUERY_EVERY);
+    }
+
+    /// Returns whether there is more to clear at once.
+    pub(crate) fn advance(&mut self, core: &mut Core) -> bool {
+        let (now, mut more) = (core.now.moment, false);
+        let is_new = |it: &&Arrival| matches!(it.phase, Phase::Receiving { since, .. } if now - since < STARTS.1);
+        let mut starting = self.arrivals.values().filter(is_new).count();
+        let mut sources = self.arrivals.keys().map(|attempt| attempt.shard);
+        let first = sources.next();
+        let most = if sources.all(|source| Some(source) == first) { STARTS_FROM_ONE_SOURCE } else { STARTS.0 };
+        for (&attempt, arrival) in &mut self.arrivals {
+            let Phase::Clearing(scan) = &mut arrival.phase else { continue };
+            if !scan.is_ready(&core.state) || starting >= most {
+                continue;
+            }
+            starting += 1;
+            let keys: Vec<_> = std::iter::from_fn(|| scan.next(&mut core.state)).take(ERASE_BUDGET).collect();
+            for (key, (path, _)) in keys.iter().filter_map(|key| Some((key, parse_page_key(key)?))) {
+                if !core.state.map.owns(&path) {
+                    core.state.erase_unowned(&path, key);
+                }
+            }
+            if keys.len() == ERASE_BUDGET {
+                more = true;
+            } else {
+                let acceptance = core.random.next_u64();
+                arrival.phase = Phase::Receiving { since: now, acceptance, next: 0, early: BTreeMap::new() };
+                core.outbox.to_shard(attempt.shard, BetweenShards::Accept(attempt, Ok(acceptance)));
+            }
+        }
+        more
+    }
+
+    pub(crate) fn handle_chunk(&mut self, core: &mut Core, timers: &mut Timers, chunk: Chunk) {
+        let attempt = chunk.attempt;
+        // The move may have been called off.
+        let Some(arrival) = self.arrivals.get_mut(&attempt) else { return };
+        if let Phase::Receiving { acceptance, next, early, .. } = &mut arrival.phase
+            && chunk.acceptance == *acceptance
+            && chunk.number >= *next
+        {
+            early.insert(chunk.number, chunk);
+            let mut seal = None;
+            while let Some(chunk) = early.remove(next) {
+                if log_chunk(core, timers, &arrival.subtree, &mut arrival.built, &chunk.batch).is_none() {
+                    self.remove(core, attempt);
+                    return;
+                }
+                *next += 1;
+                seal = chunk.seal;
+            }
+            while early.len() > MAX_EARLY_CHUNKS {
+                early.pop_last();
+            }
+            core.outbox.to_shard_after_commit(attempt.shard, BetweenShards::Stored(attempt, *next));
+            if let Some(seal) = seal {
+                let record = encode(&(&arrival.subtree, &seal));
+                core.state.log.write_table(ARRIVALS_PAGE, Write::Put(&encode(&attempt), &record));
+                core.state.barriers.push(barrier(attempt, &arrival.subtree));
+                arrival.phase = Phase::Sealed(seal);
+            }
+        }
+    }
+
+    /// Takes the subtree over if the move has a `stamp`, and otherwise forgets the move. The attempt need be no move.
+    pub(crate) fn resolve(
+        &mut self,
+        core: &mut Core,
+        background: &mut Background,
+        snapshot_reads: &mut SnapshotReads,
+        attempt: AttemptId,
+        stamp: Option<Stamp>,
+    ) {
+        let Some(Arrival { subtree, phase, built, .. }) = self.remove(core, attempt) else { return };
+        core.note_activity();
+        let Phase::Sealed(seal) = phase else { return };
+        let state = &mut *core.state;
+        state.log.write_table(ARRIVALS_PAGE, Write::Remove(&encode(&attempt)));
+        let Some(stamp) = stamp else { return };
+        state.map.take(&subtree, stamp.clock, &mut state.log);
+        for (path, cells) in built.pages {
+            if state.resident(path.as_str()).is_none() {
+                state.admit(&path, cells);
+            }
+        }
+        state.totals.expired_before = state.totals.expired_before.max(seal.expired_before);
+        state.totals.contexts += seal.contexts;
+        background.dead_letters.change(0, seal.dead_letters, &mut state.log);
+        for (account, bytes) in &seal.charges {
+            state.change_balance(account, 0, *bytes);
+        }
+        background.reclaimer.note_arrival(&subtree.prefix);
+        snapshot_reads.spoil_snapshots(core, &subtree.prefix);
+
+        let route = Route { prefix: subtree.prefix, shard: core.shard, epoch: stamp.clock };
+        core.routes.borrow_mut().learn(route.clone());
+        if let Some(parent) = route.prefix.parent() {
+            let owner = core.likely_owner(&parent);
+            core.outbox.to_shard(owner, BetweenShards::Relocated(Box::new(route)));
+        }
+    }
+
+    pub(crate) fn query_sources(&mut self, core: &mut Core) {
+        for (&attempt, arrival) in self.arrivals.iter_mut().filter(|(_, it)| core.now.moment >= it.query_at) {
+            arrival.query_at = core.now.moment + QUERY_EVERY;
+            core.outbox.to_shard(attempt.shard, BetweenShards::QueryStatus { attempt, wound: false });
+        }
+    }
+}
+
+/// None if the chunk is malformed, or has a page that this shard owns, as one from a deposed leader may.
+fn log_chunk(core: &mut Core, timers: &mut Timers, subtree: &Subtree, built: &mut Built, batch: &[u8]) -> Option<()> {
+    for run in runs(batch) {
+        let (key, run) = run.ok()?;
+        let (path, chunk) = parse_page_key(key)?;
+        if !subtree.covers(path.as_str()) || core.state.map.owns(&path) {
+            return None;
+        }
+        for write in writes(run) {
+            if let (Write::Put(cell, value), None) = (write.ok()?, chunk) {
+                timers.note_arrival(&path, cell, value, &mut core.state.log);
+                if cell == DEAD_LETTER_TALLY {
+                    index_sender(&path, &mut core.state.log);
+                }
+            }
+        }
+        if chunk.is_none() {
+            built.apply(&path, path == subtree.prefix, run)?;
+        }
+        core.state.write_unowned(&path, key, run);
+    }
+    Some(())
+}

@@ -1,0 +1,74 @@
+//! The engine's outgoing messages. Those that tell of a batch's writes wait here until it has committed.
+
+use std::collections::VecDeque;
+
+use loom_units::ShardId;
+
+use crate::message::{BetweenShards, GatewayId, Outgoing, ReplyTo, Response, ToGateway};
+
+/// Emptied lists that are kept for their capacity.
+const MAX_SPARE_LISTS: usize = 4;
+
+/// Messages on their way out.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    ready: Vec<Outgoing>,
+    for_open_batch: Vec<Outgoing>,
+    /// For each batch that is sealed and not yet committed.
+    for_sealed_batches: VecDeque<Vec<Outgoing>>,
+    spare: Vec<Vec<Outgoing>>,
+}
+
+#[expect(clippy::wrong_self_convention, reason = "`to` names the receiver, and converts nothing")]
+impl Outbox {
+    pub(crate) fn to_shard(&mut self, shard: ShardId, message: BetweenShards) {
+        self.ready.push(Outgoing::Shard(shard, message));
+    }
+
+    pub(crate) fn to_shard_after_commit(&mut self, shard: ShardId, message: BetweenShards) {
+        self.for_open_batch.push(Outgoing::Shard(shard, message));
+    }
+
+    pub(crate) fn to_gateway(&mut self, gateway: GatewayId, message: ToGateway) {
+        self.ready.push(Outgoing::Gateway(gateway, message));
+    }
+
+    pub(crate) fn to_gateway_after_commit(&mut self, gateway: GatewayId, message: ToGateway) {
+        self.for_open_batch.push(Outgoing::Gateway(gateway, message));
+    }
+
+    pub(crate) fn respond(&mut self, reply_to: ReplyTo, response: Response) {
+        self.ready.push(reply_to.response(response));
+    }
+
+    #[inline]
+    pub(crate) fn respond_after_commit(&mut self, reply_to: ReplyTo, response: Response) {
+        self.for_open_batch.push(reply_to.response(response));
+    }
+
+    pub(crate) fn waits_for_open_batch(&self) -> bool {
+        !self.for_open_batch.is_empty()
+    }
+
+    /// The open batch has been sealed.
+    pub(crate) fn seal(&mut self) {
+        let fresh = self.spare.pop().unwrap_or_default();
+        self.for_sealed_batches.push_back(std::mem::replace(&mut self.for_open_batch, fresh));
+    }
+
+    /// The oldest sealed batch has committed.
+    pub(crate) fn release(&mut self) {
+        let mut messages = self.for_sealed_batches.pop_front().expect("only a sealed batch can commit");
+        if self.ready.is_empty() {
+            std::mem::swap(&mut self.ready, &mut messages);
+        }
+        self.ready.append(&mut messages);
+        if self.spare.len() < MAX_SPARE_LISTS {
+            self.spare.push(messages);
+        }
+    }
+
+    pub(crate) fn ready(&mut self) -> &mut Vec<Outgoing> {
+        &mut self.ready
+    }
+}

@@ -1,0 +1,47 @@
+//! The parts of an engine that the executor works through. Each has private state, and knows only of those above it.
+
+use std::sync::Arc;
+
+use crate::background::Background;
+use crate::core::Core;
+use crate::heat::Heat;
+use crate::migration::{IncomingMoves, OutgoingMoves};
+use crate::run::Application;
+use crate::state::Damaged;
+use crate::txn::{Coordinator, Participant, SnapshotReads};
+
+pub(crate) struct Parts {
+    pub(crate) core: Core,
+    pub(crate) background: Background,
+    pub(crate) coordinator: Coordinator,
+    pub(crate) participant: Participant,
+    pub(crate) snapshot_reads: SnapshotReads,
+    pub(crate) incoming_moves: IncomingMoves,
+    pub(crate) outgoing_moves: OutgoingMoves,
+    pub(crate) heat: Heat,
+}
+
+impl Parts {
+    /// Restores locks, unfinished commits and moves from the committed pages.
+    pub(crate) fn load(mut core: Core, application: Arc<dyn Application>) -> Result<Self, Damaged> {
+        Ok(Self {
+            participant: Participant::load(&mut core)?,
+            coordinator: Coordinator::load(&core)?,
+            incoming_moves: IncomingMoves::load(&mut core)?,
+            background: Background::load(&core)?,
+            snapshot_reads: SnapshotReads::default(),
+            outgoing_moves: OutgoingMoves::default(),
+            heat: Heat::new(core.now.moment, application),
+            core,
+        })
+    }
+
+    /// Whether no cross-shard event or move is under way here.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.participant.is_empty()
+            && self.coordinator.is_empty()
+            && self.snapshot_reads.is_empty()
+            && self.incoming_moves.is_empty()
+            && self.outgoing_moves.is_empty()
+    }
+}

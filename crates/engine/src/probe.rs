@@ -1,0 +1,134 @@
+//! What a watchdog on another thread needs from the engine, and what it tells it.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use loom_protocol::{Caller, Path};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+/// Shows a watchdog on another thread which handler a lane is in, so that one that never returns can be named.
+#[derive(Debug, Default)]
+pub struct HandlerProbe {
+    /// Odd while a handler runs.
+    runs: AtomicU64,
+    is_loading: AtomicBool,
+    call: Mutex<ShownCall>,
+}
+
+#[derive(Debug, Default)]
+struct ShownCall {
+    /// What [`CallIdentity::write`] gives, which starts with the label.
+    identity: Vec<u8>,
+    label_bytes: usize,
+}
+
+/// What a [`HandlerProbe`] shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProbeSample {
+    /// Differs from one run of a handler to the next.
+    pub run: u64,
+    /// The run is waiting for a page from the disk, which is not the handler's doing.
+    pub is_loading: bool,
+}
+
+/// The call that a handler runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Culprit {
+    /// The same for every call with this caller, target, method and arguments, on every node and in every build.
+    pub fingerprint: u64,
+    /// The method and the context.
+    pub label: String,
+}
+
+/// A probe lets go of the memory that a longer call took.
+const KEPT_IDENTITY_BYTES: usize = 64 << 10;
+
+impl HandlerProbe {
+    /// The run that is under way, if any.
+    pub fn look(&self) -> Option<ProbeSample> {
+        let run = self.runs.load(Ordering::Acquire);
+        (run % 2 == 1).then(|| ProbeSample { run, is_loading: self.is_loading.load(Ordering::Relaxed) })
+    }
+
+    /// The call of this run, unless the run has ended.
+    pub fn culprit(&self, run: u64) -> Option<Culprit> {
+        let call = self.call();
+        if self.runs.load(Ordering::Acquire) != run {
+            return None;
+        }
+        let label = String::from_utf8_lossy(&call.identity[..call.label_bytes]).into_owned();
+        Some(Culprit { fingerprint: shorten(Sha256::new_with_prefix(&call.identity)), label })
+    }
+
+    /// Copies the call and does not hash it, since hardly any is ever asked for.
+    pub(crate) fn enter(&self, identity: &CallIdentity<'_>) {
+        let mut call = self.call();
+        call.identity.clear();
+        call.identity.shrink_to(KEPT_IDENTITY_BYTES);
+        call.label_bytes = identity.write(|bytes| call.identity.extend_from_slice(bytes));
+        self.step();
+    }
+
+    pub(crate) fn leave(&self) {
+        self.step();
+    }
+
+    pub(crate) fn set_loading(&self, is_loading: bool) {
+        self.is_loading.store(is_loading, Ordering::Relaxed);
+    }
+
+    fn step(&self) {
+        self.runs.store(self.runs.load(Ordering::Relaxed) + 1, Ordering::Release);
+    }
+
+    fn call(&self) -> MutexGuard<'_, ShownCall> {
+        self.call.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// What tells one call from every other.
+pub(crate) struct CallIdentity<'a> {
+    pub(crate) caller: &'a Caller,
+    pub(crate) to: &'a Path,
+    pub(crate) method: &'a str,
+    pub(crate) args: &'a [u8],
+}
+
+impl CallIdentity<'_> {
+    /// Writes bytes that no other call gives. Returns how many of the first are its label.
+    fn write(&self, mut write: impl FnMut(&[u8])) -> usize {
+        /// Never part of UTF-8, so it can end a name.
+        const END: u8 = 0xff;
+        let label = [self.method, " at ", self.to.as_str()];
+        for part in label {
+            write(part.as_bytes());
+        }
+        write(&[END, self.caller.role as u8]);
+        write(self.caller.subject.as_bytes());
+        write(&[END]);
+        write(self.args);
+        label.iter().map(|part| part.len()).sum()
+    }
+
+    /// See [`Culprit::fingerprint`]. The hash is cryptographic, or a caller who can make a handler hang could choose
+    /// arguments that get somebody else's call quarantined.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        let mut hash = Sha256::new();
+        self.write(|bytes| hash.update(bytes));
+        shorten(hash)
+    }
+}
+
+fn shorten(hash: Sha256) -> u64 {
+    u64::from_le_bytes(*hash.finalize().first_chunk().expect("a digest is longer than that"))
+}
+
+/// What a watchdog concluded about a call's fingerprint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Quarantine {
+    /// It has run for long somewhere. For a few seconds, it is answered `unavailable` instead of being run.
+    Suspected,
+    /// It never returned. For the length of the retry window, it fails with [`Failure::Unable`](crate::Failure::Unable).
+    Poisoned,
+}

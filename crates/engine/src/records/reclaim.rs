@@ -1,0 +1,279 @@
+//! Keeps each subject's retry records within its bound, and removes those that have been acknowledged.
+//!
+//! An `ack` usually frees only the records at its own call's home. That would lock out a subject whose records lie at
+//! other homes. So the leader notes where the records of large accounts are, and at the bound it takes the `ack` there
+//! too. These notes are not logged. A new leader, or the destination of a move, searches its pages when it first needs them.
+
+use std::collections::BTreeMap;
+
+use loom_protocol::{CallError, ErrorCode, Outcome, Path};
+
+use super::{CallId, Head, REMOVED_AT_ONCE, Record, Remainder, add, forget, give_up, parse, records_in};
+use crate::core::Core;
+use crate::state::layout::{self, Key, is_record_page, page_key, parse_page_key};
+use crate::state::record_key::{account_of, head_of};
+use crate::state::{Scan, Slot, State, charge};
+
+/// An account is large from this fraction of its bound on.
+const LARGE_FRACTION: u64 = 16;
+const MAX_PLACES: usize = 65_536;
+/// For one call at the bound: how many of its client's places are looked at, and how often records are removed.
+const PLACES_PER_CALL: usize = 1024;
+const REMOVALS_PER_CALL: usize = 32;
+/// With more subtrees than this to search, the whole shard is searched.
+const MAX_UNSEARCHED: usize = 64;
+/// A refused client is asked to wait this long. An `ack` that has not freed it at once will usually have by then.
+const COME_BACK_AFTER_MS: u32 = 200;
+
+/// How much background work a turn may still do, in the unit of a record's charge.
+pub(crate) struct Effort(u64);
+
+impl Effort {
+    /// Looking at a page costs this, besides its records.
+    pub(crate) const PAGE: u64 = 1024;
+    const LEAST: u64 = 512 << 10;
+    /// A turn may go through this many times what the last one wrote, so background work outruns any rate of calls.
+    const PER_BYTE_WRITTEN: u64 = 8;
+
+    pub(crate) fn of_turn(state: &mut State) -> Self {
+        Self(Self::LEAST + Self::PER_BYTE_WRITTEN * state.accounts.take_written())
+    }
+
+    /// Takes half of what is left, for a task that must not starve the next.
+    fn half(&mut self) -> Self {
+        self.0 /= 2;
+        Self(self.0)
+    }
+
+    pub(crate) fn spend(&mut self, cost: u64) {
+        self.0 = self.0.saturating_sub(cost);
+    }
+
+    pub(crate) fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+}
+
+/// The key of a client's head, and its home.
+type Place = (Key, Path);
+
+pub(crate) struct Reclaimer {
+    /// For each large account: where it has records, and the lowest `ack` that may free one there.
+    places: BTreeMap<Key, BTreeMap<Place, u64>>,
+    /// Where records up to an `ack` are to be removed. What a leader leaves undone, the next one's sweep finds.
+    acknowledged: BTreeMap<Place, Ack>,
+    /// The subtrees whose records `places` may lack.
+    unsearched: Vec<Path>,
+    searches: Vec<Scan>,
+}
+
+/// An `ack`, with the `at` of the call that carried it.
+#[derive(Clone, Copy, Default)]
+struct Ack {
+    seq: u64,
+    at: u64,
+}
+
+impl Reclaimer {
+    pub(crate) fn new() -> Self {
+        let unsearched = vec![Path::root()];
+        Self { places: BTreeMap::new(), acknowledged: BTreeMap::new(), unsearched, searches: Vec::new() }
+    }
+
+    pub(crate) fn note_arrival(&mut self, prefix: &Path) {
+        if self.unsearched.len() >= MAX_UNSEARCHED {
+            self.unsearched = vec![Path::root()];
+        } else if !self.unsearched.iter().any(|known| known.contains(prefix)) {
+            self.unsearched.push(prefix.clone());
+        }
+    }
+
+    pub(crate) fn forget_small_accounts(&mut self, state: &mut State) {
+        self.places.retain(|account, _| is_large(state, account));
+    }
+
+    /// Notes that the client has a record of the call `seq` at `home`.
+    #[inline]
+    fn note_record(&mut self, state: &mut State, home: Slot, client: &[u8], seq: u64) {
+        let Some(account) = account_of(client).filter(|account| is_large(state, account)) else { return };
+        let places = self.places.entry(Key::from_slice(account)).or_default();
+        if places.len() >= MAX_PLACES {
+            places.pop_first();
+        }
+        let lowest = places.entry((Key::from_slice(client), state.pages[home].path.clone())).or_insert(seq);
+        *lowest = seq.min(*lowest);
+    }
+
+    fn forget_place(&mut self, place: &Place) {
+        if let Some(places) = account_of(&place.0).and_then(|account| self.places.get_mut(account)) {
+            places.remove(place);
+        }
+    }
+
+    fn remove_later(&mut self, place: Place, ack: Ack) {
+        let known = self.acknowledged.entry(place).or_default();
+        if ack.seq > known.seq {
+            *known = ack;
+        }
+    }
+
+    /// Makes the retry record of a call that has taken effect.
+    #[inline]
+    pub(crate) fn remember(&mut self, core: &mut Core, home: Slot, call: &CallId, outcome: &Outcome) {
+        let rejection;
+        let (stamp, rejected, bytes) = match outcome {
+            Outcome::Ok(stamp, result) => (*stamp, false, &result.bytes[..]),
+            Outcome::Rejected(stamp, why) => {
+                rejection = layout::encode(why);
+                (*stamp, true, &rejection[..])
+            }
+            Outcome::Error(_) => unreachable!("a call that gets an error has not taken effect"),
+        };
+        let record = Record { seq: call.seq, at: call.at, stamp, rejected, bytes };
+        let remainder = add(&mut core.state, home, &call.client, call.valid_ack(), record);
+        let remainder = core.state.checked(remainder);
+        self.finish_later(core, home, &call.client, remainder);
+        self.note_record(&mut core.state, home, &call.client, call.seq);
+    }
+
+    /// The client gives up its records at `home` up to `ack`.
+    pub(crate) fn acknowledge(&mut self, core: &mut Core, home: Slot, client: &[u8], at: u64, ack: u64) {
+        let remainder = give_up(&mut core.state, home, client, at, ack);
+        let remainder = core.state.checked(remainder);
+        self.finish_later(core, home, client, remainder);
+        if !self.places.is_empty() {
+            self.forget_place(&(Key::from_slice(client), core.state.pages[home].path.clone()));
+        }
+        if let Some(lowest) = remainder.lowest {
+            self.note_record(&mut core.state, home, client, lowest);
+        }
+    }
+
+    #[inline]
+    fn finish_later(&mut self, core: &mut Core, home: Slot, client: &[u8], remainder: Remainder) {
+        if remainder.is_unfinished() {
+            self.remove_later((Key::from_slice(client), core.state.pages[home].path.clone()), Ack::default());
+        }
+    }
+
+    /// Whether the call's subject is below its bound, if need be once the call's `ack` has freed what it can.
+    #[inline]
+    pub(crate) fn make_room_for_record(&mut self, core: &mut Core, home: Slot, call: &CallId) -> bool {
+        let Some(account) = account_of(&call.client) else { return true };
+        self.has_room_for_record(core, account) || self.reclaim(core, home, call, account)
+    }
+
+    #[inline]
+    fn has_room_for_record(&mut self, core: &mut Core, account: &[u8]) -> bool {
+        core.state.balance(account) < core.state.accounts.bound(account)
+    }
+
+    #[cold]
+    fn reclaim(&mut self, core: &mut Core, home: Slot, call: &CallId, account: &[u8]) -> bool {
+        // If the shard fell idle, its sweep would stop, and the subject would never be freed by time.
+        core.note_activity();
+        let ack = Ack { seq: call.valid_ack(), at: call.at };
+        if ack.seq == 0 {
+            return false;
+        }
+        self.acknowledge(core, home, &call.client, ack.at, ack.seq);
+        let first = (call.client.clone(), Path::root());
+        let places = self.places.get(account).into_iter().flat_map(|places| places.range(&first..));
+        let places = places.take_while(|(place, _)| place.0 == call.client).take(PLACES_PER_CALL);
+        let covered: Vec<_> =
+            places.filter(|&(_, &lowest)| lowest <= ack.seq).map(|(place, _)| place.clone()).collect();
+        for place in covered {
+            self.remove_later(place, ack);
+        }
+        for _ in 0..REMOVALS_PER_CALL {
+            if self.has_room_for_record(core, account) {
+                return true;
+            }
+            let next = self.acknowledged.range(&first..).next();
+            let Some((place, _)) = next.filter(|(place, _)| place.0 == call.client) else { break };
+            self.remove_acknowledged(core, &place.clone());
+        }
+        if self.searches.is_empty() {
+            let prefixes = self.unsearched.drain(..);
+            self.searches.extend(prefixes.map(|prefix| Scan::new(&core.state, page_key(&prefix))));
+        }
+        self.has_room_for_record(core, account)
+    }
+
+    /// The answer to a new call whose subject is at its bound.
+    pub(crate) fn refuse_at_bound(&mut self, core: &mut Core) -> CallError {
+        core.counts.overloaded += 1;
+        let why =
+            "this subject has too many results that it has not acknowledged: send `ack`, or wait until they expire";
+        CallError { after_ms: Some(COME_BACK_AFTER_MS), ..CallError::new(ErrorCode::Overloaded, why) }
+    }
+
+    fn remove_acknowledged(&mut self, core: &mut Core, place: &Place) {
+        let (Some(ack), (client, path)) = (self.acknowledged.remove(place), place) else { return };
+        match core.state.open_unless_frozen(path) {
+            Some(home) => self.acknowledge(core, home, client, ack.at, ack.seq),
+            None if core.state.map.owns(path) => {}
+            None => self.forget_place(place),
+        }
+    }
+
+    /// Removes some acknowledged records, and searches some pages. Returns whether there is more to do at once.
+    pub(crate) fn reclaim_some(&mut self, core: &mut Core, effort: &mut Effort) -> bool {
+        if !self.acknowledged.is_empty() {
+            let mut effort = effort.half();
+            while !effort.is_spent()
+                && let Some(place) = self.acknowledged.keys().next()
+            {
+                let place = place.clone();
+                self.remove_acknowledged(core, &place);
+                effort.spend(REMOVED_AT_ONCE);
+            }
+        }
+        if !self.searches.is_empty() {
+            self.search_some(core, effort.half());
+        }
+        let is_searching = self.searches.last().is_some_and(|scan| scan.is_ready(&core.state));
+        is_searching || !self.acknowledged.is_empty()
+    }
+
+    fn search_some(&mut self, core: &mut Core, mut effort: Effort) {
+        while !effort.is_spent()
+            && let Some(scan) = self.searches.last_mut().filter(|scan| scan.is_ready(&core.state))
+        {
+            effort.spend(Effort::PAGE);
+            let Some(key) = scan.next(&mut core.state) else {
+                self.searches.pop();
+                continue;
+            };
+            let page = parse_page_key(&key).filter(|(_, number)| number.is_none_or(is_record_page));
+            let Some((path, number)) = page else { continue };
+            let Some(home) = core.state.open(&path) else { continue };
+            let page = number.map_or(home, |number| core.state.open_record_page(home, number));
+            let mut found = Vec::new();
+            for (key, value) in records_in(&core.state, page) {
+                effort.spend(charge(&path, key, value));
+                if head_of(key) == Some(key)
+                    && let Ok(head) = parse::<Head<'_>>(value)
+                    && (head.spilled || head.last.is_some())
+                {
+                    found.push((Key::from_slice(key), head.floor));
+                }
+            }
+            for (client, floor) in found {
+                self.note_record(&mut core.state, home, &client, floor);
+            }
+        }
+    }
+
+    /// Forgets what one page of an address's tree has of calls first sent before `cutoff`.
+    pub(crate) fn forget_records(&mut self, core: &mut Core, home: Slot, page: Slot, cutoff: u64, effort: &mut Effort) {
+        for client in forget(&mut core.state, home, page, cutoff, effort) {
+            self.remove_later((client, core.state.pages[home].path.clone()), Ack::default());
+        }
+    }
+}
+
+#[inline]
+fn is_large(state: &mut State, account: &[u8]) -> bool {
+    state.balance(account) >= state.accounts.bound(account) / LARGE_FRACTION
+}

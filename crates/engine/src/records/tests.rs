@@ -1,0 +1,519 @@
+//! Drives one engine through its messages, and looks only at its replies, its batches and what it reads.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_protocol::backup::{self, Chunk, Import, Opened, Part, Read};
+use loom_protocol::{Call, CallError, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role, Stamp};
+use loom_units::{LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
+use serde::Serialize;
+
+use crate::{
+    Application, Committed, Damaged, Engine, Failure, FromGateway, GatewayId, Incoming, Outgoing, Placement, Purpose,
+    RecordLimits, Request, RequestId, Response, Routes, Scope, Settings, ToGateway, Undelivered, admit_backup_event,
+    find_wrong_account,
+};
+
+const SHARD: ShardId = ShardId(0x100);
+const WINDOW: Duration = Duration::from_secs(20);
+const START_MS: u64 = 1_000_000;
+
+/// Answers every call, at any address, with as many bytes as it asks for.
+struct Obliging;
+
+impl Application for Obliging {
+    fn admit(&self, _: &Caller, _: &Path, _: &str, _: &Payload) -> Result<Option<Path>, CallError> {
+        Ok(None)
+    }
+
+    fn may_subscribe(&self, _: &Caller, _: &Path) -> bool {
+        false
+    }
+
+    fn invoke(&self, _: Scope, _: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
+        Ok(vec![7; args.to_value().unwrap()])
+    }
+
+    fn report(&self, _: Scope, _: &Undelivered) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    fn placement(&self, _: &str) -> Placement {
+        Placement::Free
+    }
+
+    fn schema(&self) -> String {
+        String::new()
+    }
+
+    fn inspect(&self, _: Scope) -> String {
+        String::new()
+    }
+}
+
+#[derive(Clone, Default)]
+struct Store {
+    pages: Rc<RefCell<BTreeMap<Vec<u8>, loom_pages::Cells>>>,
+    bytes_read: Rc<Cell<usize>>,
+}
+
+impl Committed for Store {
+    fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
+        let mut run = Vec::new();
+        if let Some(cells) = self.pages.borrow().get(page) {
+            cells.encode(&[], &mut run);
+        }
+        self.bytes_read.set(self.bytes_read.get() + run.len());
+        Ok(run)
+    }
+
+    fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
+        let pages = self.pages.borrow();
+        let keys = pages.range::<[u8], _>((after.map_or(Bound::Included(prefix), Bound::Excluded), Bound::Unbounded));
+        Ok(keys.map(|(key, _)| key).take_while(|key| key.starts_with(prefix)).take(limit).cloned().collect())
+    }
+}
+
+/// A call. Without `at`, it is first sent now.
+#[derive(Clone)]
+struct Sent {
+    caller: Caller,
+    client: String,
+    seq: u64,
+    ack: u64,
+    at: Option<u64>,
+    to: Path,
+    event: &'static str,
+    args: Payload,
+}
+
+fn call(client: &str, seq: u64, ack: u64, result_bytes: usize) -> Sent {
+    let caller = Caller { subject: "someone".into(), role: Role::Player };
+    let args = Payload::from_value(Encoding::Binary, &result_bytes).unwrap();
+    Sent { caller, client: client.into(), seq, ack, at: None, to: Path::root(), event: "read", args }
+}
+
+impl Sent {
+    fn by(self, subject: &str, role: Role) -> Self {
+        Self { caller: Caller { subject: subject.into(), role }, ..self }
+    }
+
+    fn to(self, home: u64) -> Self {
+        Self { to: format!("/room:{home}").parse().unwrap(), ..self }
+    }
+
+    fn at(self, at: u64) -> Self {
+        Self { at: Some(at), ..self }
+    }
+}
+
+struct Shard {
+    engine: Engine,
+    store: Store,
+    now: Now,
+    limits: RecordLimits,
+    window: Duration,
+    operator_seq: u64,
+    /// The most that one turn has read, and the most cells that one has written.
+    most_read: usize,
+    most_writes: usize,
+}
+
+impl Shard {
+    fn new(limits: RecordLimits, window: Duration) -> Self {
+        let (store, now) = (Store::default(), Now { moment: Moment(0), unix_ms: START_MS });
+        let engine = open(now, Term(1), limits, window, &store);
+        let mut shard = Self { engine, store, now, limits, window, operator_seq: 0, most_read: 0, most_writes: 0 };
+        shard.settle();
+        shard
+    }
+
+    fn fail_over(&mut self) {
+        self.engine = open(self.now, Term(self.engine.parts.core.term.0 + 1), self.limits, self.window, &self.store);
+    }
+
+    fn send(&mut self, sent: Sent) {
+        let Sent { caller, client, seq, ack, at, to, event, args } = sent;
+        let purpose = admit_backup_event(&caller, event).map_or(Purpose::Event, Result::unwrap);
+        let at = at.unwrap_or(self.now.unix_ms);
+        let call = Call { client: client.into(), seq, at, ack, to, event: event.into(), args };
+        let request = Request { id: RequestId(seq), purpose, caller, call, home: None, after: None, arrived_ms: at };
+        self.engine.handle(
+            self.now,
+            Incoming::Gateway(GatewayId(NodeId(1), LaneKey::FIRST), FromGateway::Request(Box::new(request))),
+        );
+    }
+
+    fn call(&mut self, sent: Sent) -> Outcome {
+        self.send(sent);
+        self.settle().pop().expect("every call is answered")
+    }
+
+    /// Sends calls a few hundred to a turn, and demands that all are applied.
+    fn pile_up(&mut self, calls: impl Iterator<Item = Sent>) {
+        for (number, sent) in calls.enumerate() {
+            self.send(sent);
+            if number % 256 == 255 {
+                assert!(self.settle().iter().all(is_ok));
+            }
+        }
+        assert!(self.settle().iter().all(is_ok));
+    }
+
+    fn operate(&mut self, event: &'static str, args: &impl Serialize) -> Payload {
+        self.operator_seq += 1;
+        let sent = call("loom", self.operator_seq, self.operator_seq - 1, 0).by("admin", Role::Operator);
+        match self.call(Sent { event, args: Payload::from_value(Encoding::Binary, args).unwrap(), ..sent }) {
+            Outcome::Ok(_, result) => result,
+            outcome => panic!("{event} gave {outcome:?}"),
+        }
+    }
+
+    /// Returns whether there is more to do at once.
+    fn turn(&mut self, outcomes: &mut Vec<Outcome>) -> bool {
+        let mut is_busy = self.engine.work(self.now, true) <= self.now.moment;
+        self.most_read = self.most_read.max(self.store.bytes_read.take());
+        if self.engine.unsealed().is_some() {
+            let (batch, mut writes) = (self.engine.seal(), 0);
+            let mut pages = self.store.pages.borrow_mut();
+            for (key, run) in loom_pages::runs(&batch).flatten() {
+                let page = pages.entry(key.to_vec()).or_default();
+                for write in loom_pages::writes(run).flatten() {
+                    page.apply(write);
+                    writes += 1;
+                }
+                if page.is_empty() {
+                    pages.remove(key);
+                }
+            }
+            self.most_writes = self.most_writes.max(writes);
+            self.engine.handle_commit();
+            is_busy = true;
+        }
+        for outgoing in std::mem::take(self.engine.outbox()) {
+            match outgoing {
+                Outgoing::Shard(_, message) => {
+                    self.engine.handle(self.now, Incoming::Shard(SHARD, message));
+                    is_busy = true;
+                }
+                Outgoing::Gateway(_, ToGateway::Response(_, Response::Done(outcome))) => outcomes.push(outcome),
+                _ => {}
+            }
+        }
+        is_busy
+    }
+
+    fn settle(&mut self) -> Vec<Outcome> {
+        let mut outcomes = Vec::new();
+        while self.turn(&mut outcomes) {}
+        outcomes
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.now = Now { moment: self.now.moment + time, unix_ms: self.now.unix_ms + time.as_millis() as u64 };
+    }
+
+    fn wait(&mut self, time: Duration) {
+        let step = Duration::from_millis(50);
+        for _ in 0..time.div_duration_f64(step) as u32 {
+            self.pass(step);
+            self.settle();
+        }
+    }
+
+    /// The bytes of each address's pages.
+    fn page_sizes(&self) -> Vec<usize> {
+        let pages = self.store.pages.borrow();
+        pages.iter().filter(|(key, _)| key.starts_with(b"/")).map(|(_, cells)| cells.bytes()).collect()
+    }
+
+    fn stored_bytes(&self) -> usize {
+        self.page_sizes().iter().sum()
+    }
+
+    #[track_caller]
+    fn check_steps_and_accounts(&self) {
+        assert!(self.most_read < 3 << 20, "one turn read {} bytes", self.most_read);
+        assert!(self.most_writes < 10_000, "one turn made {} writes", self.most_writes);
+        assert!(self.page_sizes().iter().all(|&bytes| bytes < 256 << 10));
+        assert_eq!(find_wrong_account(SHARD, &self.store), Ok(None));
+        self.store.bytes_read.take();
+    }
+
+    /// Takes a backup, and runs `meanwhile` after each chunk.
+    fn back_up(&mut self, mut meanwhile: impl FnMut(&mut Self)) -> Vec<Import> {
+        let Opened { snapshot, stamp, .. } = self.operate(backup::OPEN, &()).to_value().unwrap();
+        let (mut read, mut imports) = (Read { snapshot, from: None }, Vec::new());
+        loop {
+            let Chunk { parts, next, .. } = self.operate(backup::READ, &read).to_value().unwrap();
+            imports.push(Import { stamp, parts });
+            if next.is_none() {
+                return imports;
+            }
+            read.from = next;
+            meanwhile(self);
+        }
+    }
+
+    fn restore(&mut self, layout: u32, imports: &[Import]) {
+        self.operate(backup::CHECK, &layout);
+        for import in imports {
+            self.operate(backup::IMPORT, import);
+        }
+    }
+}
+
+fn open(now: Now, term: Term, records: RecordLimits, retry_window: Duration, store: &Store) -> Engine {
+    let mut routes = Routes::default();
+    routes.root = Some(SHARD);
+    let settings = Settings {
+        shard: SHARD,
+        term,
+        application: Arc::new(Obliging),
+        probe: Arc::default(),
+        stopwatch: None,
+        routes: Rc::new(RefCell::new(routes)),
+        retry_window,
+        records,
+        resident_bytes: 4 << 20,
+        seed: term.0,
+    };
+    Engine::open(now, settings, Box::new(store.clone())).unwrap()
+}
+
+fn roomy() -> Shard {
+    Shard::new(RecordLimits { player_bytes: u64::MAX, ..RecordLimits::default() }, WINDOW)
+}
+
+/// A player may have a hundred records of a kilobyte.
+fn cramped() -> Shard {
+    Shard::new(RecordLimits { player_bytes: 100 << 10, ..RecordLimits::default() }, WINDOW)
+}
+
+fn is_ok(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Ok(..))
+}
+
+fn has_code(outcome: &Outcome, code: ErrorCode) -> bool {
+    matches!(outcome, Outcome::Error(error) if error.code == code)
+}
+
+/// Sends calls without `ack` until one is refused, and returns its `seq`.
+fn fill(shard: &mut Shard, make: impl Fn(u64) -> Sent) -> u64 {
+    let refused = (1..1000).find(|&seq| has_code(&shard.call(make(seq)), ErrorCode::Overloaded));
+    refused.expect("the subject has a bound")
+}
+
+#[test]
+fn a_pile_of_one_client_or_of_a_crowd_is_loaded_and_forgotten_in_small_steps() {
+    let piles: [fn(u64) -> Sent; 2] = [|seq| call("one", seq, 0, 300), |n| call(&format!("visitor{n}"), 1, 0, 300)];
+    for make in piles {
+        let mut shard = roomy();
+        let first = shard.call(make(1));
+        shard.pile_up((2..=40_000).map(make));
+        (shard.most_read, shard.most_writes) = (0, 0);
+        shard.fail_over();
+        shard.wait(WINDOW - Duration::from_secs(1));
+        assert_eq!(shard.call(make(1).at(START_MS)), first);
+        shard.check_steps_and_accounts();
+        shard.wait(2 * WINDOW);
+        shard.check_steps_and_accounts();
+        assert_eq!(shard.stored_bytes(), 0);
+        assert!(shard.engine.resident_bytes() < 10_000);
+        assert!(has_code(&shard.call(make(1).at(START_MS)), ErrorCode::Expired));
+    }
+}
+
+#[test]
+fn one_ack_frees_a_pile_in_small_steps_even_if_its_leader_fails() {
+    for fails in [false, true] {
+        let mut shard = Shard::new(RecordLimits::default(), 5 * WINDOW);
+        shard.pile_up((1..=40_000).map(|seq| call("one", seq, 0, 300)));
+        shard.send(call("one", 40_001, 40_000, 0));
+        if fails {
+            shard.turn(&mut Vec::new());
+            shard.fail_over();
+            shard.wait(3 * WINDOW);
+        }
+        shard.settle();
+        shard.check_steps_and_accounts();
+        assert!(shard.stored_bytes() < 1000);
+        assert!(has_code(&shard.call(call("one", 20_000, 0, 300)), ErrorCode::Expired));
+    }
+}
+
+/// The shard is saturated: it never has a turn without a full load of calls.
+#[test]
+fn forgetting_keeps_up_with_a_shard_that_has_no_turn_to_spare() {
+    let floods: [fn(u64) -> Sent; 2] = [|seq| call("one", seq, 0, 2000), |seq| call("one", seq, 0, 0).to(seq)];
+    for make in floods {
+        let mut shard = Shard::new(roomy().limits, Duration::from_secs(1));
+        let (mut seqs, mut after_one_window) = (1.., 0);
+        for turn in 1..=160 {
+            for seq in seqs.by_ref().take(500) {
+                shard.send(make(seq));
+            }
+            shard.turn(&mut Vec::new());
+            shard.pass(Duration::from_millis(50));
+            if turn == 20 {
+                after_one_window = shard.stored_bytes();
+            }
+        }
+        assert!(shard.stored_bytes() < 3 * after_one_window, "{} of {after_one_window}", shard.stored_bytes());
+    }
+}
+
+#[test]
+fn at_its_bound_a_subject_gets_retries_answered_and_is_freed_by_its_ack() {
+    let mut shard = cramped();
+    let first = shard.call(call("c", 1, 0, 900));
+    let refused = fill(&mut shard, |seq| call("c", seq, 0, 900));
+    assert_eq!(refused, 101);
+    shard.fail_over();
+    assert!(has_code(&shard.call(call("c", refused, 0, 900)), ErrorCode::Overloaded));
+    assert!(has_code(&shard.call(call("fresh name", 1, 0, 0).to(1)), ErrorCode::Overloaded));
+    assert_eq!(shard.call(call("c", 1, 0, 900)), first);
+    assert!(is_ok(&shard.call(call("c", 1, 0, 900).by("another", Role::Player))));
+    shard.pile_up((1..1000).map(|seq| call("c", seq, 0, 900).by("someone", Role::Server)));
+
+    assert!(is_ok(&shard.call(call("c", refused, 50, 900))));
+    assert!(has_code(&shard.call(call("c", 50, 0, 900)), ErrorCode::Expired));
+    assert!(is_ok(&shard.call(call("c", 51, 0, 900))));
+    shard.check_steps_and_accounts();
+}
+
+#[test]
+fn a_client_that_acknowledges_is_not_refused_for_what_it_left_at_other_homes() {
+    let mut shard = cramped();
+    shard.pile_up((1..=200).map(|seq| call("c", seq, seq - 1, 20_000).to(seq)));
+    shard.check_steps_and_accounts();
+}
+
+#[test]
+fn a_new_leader_finds_the_records_that_an_ack_frees_at_other_homes() {
+    let mut shard = cramped();
+    let refused = fill(&mut shard, |seq| call("c", seq, 0, 900).to(seq % 3));
+    shard.fail_over();
+    shard.call(call("c", refused, refused - 1, 900).to(9));
+    assert!(is_ok(&shard.call(call("c", refused, refused - 1, 900).to(9))));
+    assert!(shard.stored_bytes() < 2000);
+}
+
+#[test]
+fn a_subject_that_never_acknowledges_is_freed_by_time_and_no_sooner() {
+    let mut shard = cramped();
+    fill(&mut shard, |n| call(&format!("visitor{n}"), 1, 0, 900).to(n));
+    shard.wait(WINDOW - Duration::from_secs(1));
+    assert!(has_code(&shard.call(call("late", 1, 0, 0)), ErrorCode::Overloaded));
+    shard.wait(WINDOW);
+    assert!(is_ok(&shard.call(call("late", 1, 0, 0))));
+}
+
+#[test]
+fn namesakes_in_other_roles_share_no_record() {
+    let mut shard = roomy();
+    let server = |seq| call("shop", seq, 0, 1).by("game", Role::Server);
+    let first = shard.call(server(1));
+    for role in [Role::Player, Role::Operator] {
+        assert_ne!(shard.call(call("shop", 1, 0, 1).by("game", role)), first);
+        let taken = shard.call(call("shop", 2, 0, 1).by("game", role));
+        assert_ne!(shard.call(server(2)), taken);
+        shard.call(call("shop", 1001, 1000, 1).by("game", role));
+    }
+    assert_eq!(shard.call(server(1)), first);
+    assert!(is_ok(&shard.call(server(3))));
+}
+
+/// Tiny pages make the tree deep, and have it split and shrink all the time.
+#[test]
+fn any_calls_acks_and_failovers_leave_exactly_the_records_that_are_wanted() {
+    for seed in 0..30 {
+        let mut random = Random(seed);
+        let page_bytes = [100, 400, 3000][seed as usize % 3];
+        let mut shard = Shard::new(RecordLimits { page_bytes, ..RecordLimits::default() }, WINDOW);
+        let mut outcomes = BTreeMap::new();
+        let mut floors = [0; 12];
+        for step in 0..1500 {
+            let client = random.below(12) as usize;
+            let seq = floors[client] + 1 + random.below(120);
+            let ack = if random.below(40) == 0 { random.below(seq) } else { 0 };
+            let size = if random.below(20) == 0 { 5000 } else { random.below(40) as usize };
+            let outcome = shard.call(call(&client.to_string(), seq, ack, size));
+            assert!(is_ok(&outcome));
+            assert_eq!(*outcomes.entry((client, seq)).or_insert_with(|| outcome.clone()), outcome, "seed {seed}");
+            floors[client] = floors[client].max(ack);
+            if step % 200 == 0 {
+                shard.fail_over();
+            }
+        }
+        for ((client, seq), outcome) in outcomes {
+            let again = shard.call(call(&client.to_string(), seq, 0, 0));
+            assert!(again == outcome || (seq <= floors[client] && has_code(&again, ErrorCode::Expired)), "seed {seed}");
+        }
+        assert_eq!(find_wrong_account(SHARD, &shard.store), Ok(None));
+        shard.wait(3 * WINDOW);
+        assert_eq!(shard.stored_bytes(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_backup_has_every_record_of_its_cut_though_they_are_acknowledged_meanwhile() {
+    let mut shard = roomy();
+    let make = |seq| call("c", seq, 0, if seq == 700 { 300_000 } else { 900 });
+    let outcomes: Vec<_> = (1..=1000).map(|seq| shard.call(make(seq))).collect();
+    let imports = shard.back_up(|shard| _ = shard.call(call("c", 1001, 1000, 0)));
+    assert!(shard.stored_bytes() < 1000);
+
+    let mut restored = roomy();
+    restored.restore(crate::backup::LAYOUT, &imports);
+    assert!((1..=1000).map(|seq| restored.call(make(seq))).eq(outcomes));
+    assert_eq!(find_wrong_account(SHARD, &restored.store), Ok(None));
+}
+
+#[test]
+fn a_forgotten_call_stays_expired_after_a_restore_with_a_longer_window() {
+    let mut shard = roomy();
+    shard.call(call("c", 1, 0, 1));
+    shard.wait(2 * WINDOW);
+    let imports = shard.back_up(|_| {});
+
+    let mut restored = Shard::new(shard.limits, 100 * WINDOW);
+    restored.wait(2 * WINDOW);
+    restored.restore(crate::backup::LAYOUT, &imports);
+    assert!(has_code(&restored.call(call("c", 1, 0, 1).at(START_MS)), ErrorCode::Expired));
+    assert!(is_ok(&restored.call(call("c", 2, 0, 1))));
+}
+
+/// The cells are as a release of layout 1 backed them up, after the calls 5, 6 and 38 of the client `c` of the subject
+/// `s`. The first acknowledged all before it.
+#[test]
+fn the_records_of_a_backup_without_roles_serve_every_role() {
+    let record = |seq: u8| [seq, 0xc0, 0x84, 0x3d, seq, 1, 0, 1, seq];
+    let head = [&[4, 0xc0, 0x84, 0x3d, 1, 1][..], &record(5)].concat();
+    let cells: [(&[u8], &[u8]); 3] = [
+        (b"\x10??s\xffc", &head),
+        (b"\x12\x10??s\xffc\xff\0\0\0\0\0\0\0\x26", &record(38)),
+        (b"\x12\x10??s\xffc\xff\x06", &record(6)),
+    ];
+    let cells = cells.map(|(key, value)| [&[key.len() as u8], key, &[value.len() as u8], value, &[1]].concat());
+    let part = Part { context: Path::root(), exists: false, sleeps: false, cells: cells.concat().into() };
+    let mut shard = roomy();
+    shard.restore(1, &[Import { stamp: Stamp::default(), parts: vec![part] }]);
+
+    for role in [Role::Player, Role::Server, Role::Operator] {
+        for seq in [5, 6, 38] {
+            let result = Payload { encoding: Encoding::Binary, bytes: vec![seq as u8] };
+            assert_eq!(
+                shard.call(call("c", seq, 0, 0).by("s", role)),
+                Outcome::Ok(Stamp { clock: seq, shard: 1 }, result)
+            );
+        }
+        assert!(has_code(&shard.call(call("c", 4, 0, 0).by("s", role)), ErrorCode::Expired));
+        assert!(is_ok(&shard.call(call("c", 39, 38, 0).by("s", role))));
+    }
+    shard.check_steps_and_accounts();
+}

@@ -1,0 +1,53 @@
+//! What the runtime needs from an application. The authoring API implements this; authors never see it.
+
+use loom_protocol::{CallError, Caller, Path, Payload};
+use serde::{Deserialize, Serialize};
+
+use super::scope::Scope;
+use crate::background::Undelivered;
+use crate::message::Failure;
+
+/// An application's code, shared by all lanes of a node.
+pub trait Application: Send + Sync {
+    /// Checks a client's call from the call alone (`unknown_event`, `forbidden`, perhaps `bad_request`), at the node
+    /// that holds the connection. Returns the call's home if that is not `to`: a path beneath `to`, where it will run.
+    fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Result<Option<Path>, CallError>;
+
+    /// Whether `caller` may subscribe to `context`.
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool;
+
+    /// Runs a method of the context that `scope` stands for, whose kind is that of its path's last segment. The method
+    /// may be a client's event, an owner's call from another shard, a follow-up or a timer.
+    ///
+    /// Arguments are decoded first, so that a bad request is one whether or not the context exists. Then this calls
+    /// [`Scope::begin`], and runs the method. It returns the result as MessagePack.
+    fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure>;
+
+    /// Tells the sender's handler that one of its follow-ups was rejected. Called like [`Self::invoke`].
+    ///
+    /// After a rejection the follow-up is kept as a dead letter, with the rejection's message as the reason.
+    fn report(&self, scope: Scope, undelivered: &Undelivered) -> Result<(), Failure>;
+
+    /// Where the author wants contexts of this kind.
+    fn placement(&self, kind: &str) -> Placement;
+
+    /// The answer to `GET /v1/schema`, as JSON text.
+    fn schema(&self) -> String;
+
+    /// A context's fields for people to read, as JSON text.
+    fn inspect(&self, scope: Scope) -> String;
+}
+
+/// Where a context should live.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    /// With its owner, unless load calls for a move.
+    #[default]
+    Free,
+    /// With its owner. Only an operator moves it alone.
+    WithOwner,
+    /// Away from its owner and its siblings, wherever there is room, from its creation on.
+    Apart,
+    /// On the node with this name, while that node is up.
+    Pinned(String),
+}

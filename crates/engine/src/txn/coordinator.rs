@@ -1,0 +1,141 @@
+//! The coordinator's decisions: the one record that commits an event across shards, or a move.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::Stamp;
+use loom_units::{Moment, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::core::Core;
+use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef, Resolution};
+use crate::state::layout::{DECISIONS_PAGE, decode, encode};
+use crate::state::{Damaged, read_table};
+
+const RESEND_AFTER: Duration = Duration::from_millis(250);
+
+pub(crate) struct Coordinator {
+    /// The decisions that some participant may not have committed yet.
+    decisions: BTreeMap<AttemptId, Decision>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Decision {
+    stamp: Stamp,
+    /// Each participant that has not confirmed, with the intents that it is to apply.
+    unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
+    #[serde(skip)]
+    resend_at: Moment,
+}
+
+impl Decision {
+    fn send(&self, core: &mut Core, attempt: AttemptId, to: ShardId) {
+        let apply = self.unconfirmed.get(&to).cloned().unwrap_or_default();
+        let resolution = Resolution { attempt, stamp: Some(self.stamp), apply };
+        core.outbox.to_shard_after_commit(to, BetweenShards::Resolve(Box::new(resolution)));
+    }
+
+    fn send_to_unconfirmed(&mut self, core: &mut Core, attempt: AttemptId) {
+        self.resend_at = core.now.moment + RESEND_AFTER;
+        for &shard in self.unconfirmed.keys() {
+            self.send(core, attempt, shard);
+        }
+    }
+}
+
+impl Coordinator {
+    pub(crate) fn load(core: &Core) -> Result<Self, Damaged> {
+        let mut decisions = BTreeMap::new();
+        for (key, value) in read_table(&*core.state.committed, DECISIONS_PAGE)?.scan(&[]) {
+            decisions.insert(decode(key)?, decode(value)?);
+        }
+        Ok(Self { decisions })
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.decisions.is_empty()
+    }
+
+    /// Commits an event that relies on `intents`. The other `involved` shards are told to drop what they have of it.
+    pub(crate) fn commit(
+        &mut self,
+        core: &mut Core,
+        attempt: AttemptId,
+        stamp: Stamp,
+        intents: &[IntentRef],
+        involved: &[ShardId],
+    ) {
+        let mut participants: BTreeMap<ShardId, Vec<IntentId>> = BTreeMap::new();
+        for intent in intents {
+            assert!(intent.id.0 < stamp.clock, "an event's stamp is above the clock of each of its intents");
+            let apply = participants.entry(intent.shard).or_default();
+            if intent.applies {
+                apply.push(intent.id);
+            }
+        }
+        // This is not an abort, which a shard would pass on to others that may be participants.
+        for &shard in involved.iter().filter(|shard| !participants.contains_key(shard)) {
+            let resolution = Resolution { attempt, stamp: Some(stamp), apply: Vec::new() };
+            core.outbox.to_shard_after_commit(shard, BetweenShards::Resolve(Box::new(resolution)));
+        }
+        if !participants.is_empty() {
+            self.log_decision(core, attempt, stamp, participants);
+        }
+    }
+
+    /// Commits a move to the shard `target`.
+    pub(crate) fn commit_move(&mut self, core: &mut Core, attempt: AttemptId, stamp: Stamp, target: ShardId) {
+        self.log_decision(core, attempt, stamp, BTreeMap::from([(target, Vec::new())]));
+    }
+
+    fn log_decision(
+        &mut self,
+        core: &mut Core,
+        attempt: AttemptId,
+        stamp: Stamp,
+        unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
+    ) {
+        assert!((attempt.shard, attempt.term) == (core.shard, core.term), "only its own leader decides an attempt");
+        let mut decision = Decision { stamp, unconfirmed, resend_at: Moment::NEVER };
+        core.state.log.write_table(DECISIONS_PAGE, Write::Put(&encode(&attempt), &encode(&decision)));
+        decision.send_to_unconfirmed(core, attempt);
+        let earlier = self.decisions.insert(attempt, decision);
+        assert!(earlier.is_none(), "an attempt is decided once");
+    }
+
+    /// A participant has committed its resolution. Returns whether it was the last, so that the decision is forgotten.
+    pub(crate) fn handle_resolved(&mut self, core: &mut Core, from: ShardId, attempt: AttemptId) -> bool {
+        // A repeated confirmation, or one from a shard that was no participant, finds no decision.
+        let Some(decision) = self.decisions.get_mut(&attempt) else { return false };
+        decision.unconfirmed.remove(&from);
+        if !decision.unconfirmed.is_empty() {
+            return false;
+        }
+        self.decisions.remove(&attempt);
+        core.state.log.write_table(DECISIONS_PAGE, Write::Remove(&encode(&attempt)));
+        true
+    }
+
+    /// Tells `shard` of the attempt's decision, and returns whether there is one.
+    pub(crate) fn repeat_decision(&self, core: &mut Core, attempt: AttemptId, shard: ShardId) -> bool {
+        let Some(decision) = self.decisions.get(&attempt) else { return false };
+        decision.send(core, attempt, shard);
+        true
+    }
+
+    /// Has the decisions that `shard` has not confirmed sent again at the next tick.
+    pub(crate) fn hurry(&mut self, shard: ShardId) {
+        for decision in self.decisions.values_mut().filter(|decision| decision.unconfirmed.contains_key(&shard)) {
+            decision.resend_at = Moment::default();
+        }
+    }
+
+    pub(crate) fn resend_decisions(&mut self, core: &mut Core) {
+        for (&attempt, decision) in &mut self.decisions {
+            if core.now.moment >= decision.resend_at {
+                decision.send_to_unconfirmed(core, attempt);
+            }
+        }
+    }
+}

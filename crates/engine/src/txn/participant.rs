@@ -1,0 +1,288 @@
+//! The intents that branches leave here, from their prepare to their resolution.
+//!
+//! A participant never drops an intent on its own. It asks the coordinator about any that lingers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::Path;
+use loom_units::{HashMap, Moment, ShardId};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::abort_at;
+use crate::background::Background;
+use crate::core::Core;
+use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef, Priority, Resolution};
+use crate::state::layout::{EMIT_LOCK, INTENTS_PAGE, Key, decode, encode};
+use crate::state::{Access, Blocker, Damaged, Holder, Kind, Slot, State, Subtree, read_table};
+
+const QUERY_AFTER: Duration = Duration::from_millis(100);
+/// A wound can be lost like any message.
+const WOUND_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
+pub(crate) struct Participant {
+    attempts: BTreeMap<AttemptId, Prepared>,
+}
+
+/// One attempt's intents on this shard.
+struct Prepared {
+    priority: Priority,
+    /// In the order of their ids.
+    intents: Vec<Intent>,
+    since: Moment,
+    last_active: Moment,
+    query_at: Moment,
+    wound_at: Moment,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Intent {
+    attempt: AttemptId,
+    id: IntentId,
+    priority: Priority,
+    /// `locks` and `effects` name pages by their place here.
+    pages: Vec<Path>,
+    locks: Vec<(usize, Access)>,
+    effects: Vec<(usize, Kind, Key, ByteBuf)>,
+    /// The shards that the branch called in turn, to pass an abort on to.
+    called: Vec<ShardId>,
+    #[serde(skip)]
+    slots: Vec<Slot>,
+}
+
+impl Intent {
+    /// Adds those of its effects that lie in `subtree` to the write set.
+    fn replay(&self, subtree: &Path, state: &mut State) {
+        for (page, kind, key, value) in &self.effects {
+            if subtree.contains(&self.pages[*page]) {
+                state.apply(self.slots[*page], *kind, key, value);
+            }
+        }
+    }
+
+    fn holder(&self) -> Holder {
+        Holder::Intent { id: self.id, attempt: self.attempt }
+    }
+}
+
+impl Prepared {
+    fn find(&self, id: IntentId) -> Option<&Intent> {
+        self.intents.binary_search_by_key(&id, |intent| intent.id).ok().map(|place| &self.intents[place])
+    }
+}
+
+impl Participant {
+    pub(crate) fn load(core: &mut Core) -> Result<Self, Damaged> {
+        let mut participant = Self { attempts: BTreeMap::new() };
+        for (_, value) in read_table(&*core.state.committed, INTENTS_PAGE)?.scan(&[]) {
+            let mut intent: Intent = decode(value)?;
+            for path in &intent.pages {
+                intent.slots.push(core.state.open(path).ok_or(Damaged)?);
+            }
+            participant.add(core, intent).query_at = core.now.moment;
+        }
+        Ok(participant)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    pub(crate) fn has_intents_of(&self, attempt: AttemptId) -> bool {
+        self.attempts.contains_key(&attempt)
+    }
+
+    /// When the attempt made its latest intent here.
+    pub(crate) fn last_active(&self, attempt: AttemptId) -> Moment {
+        self.attempts.get(&attempt).map_or(Moment::NEVER, |prepared| prepared.last_active)
+    }
+
+    /// Whether any intent has a lock in `subtree`.
+    pub(crate) fn has_locks_in(&self, subtree: &Subtree) -> bool {
+        let mut intents = self.attempts.values().flat_map(|prepared| &prepared.intents);
+        intents.any(|intent| intent.pages.iter().any(|path| subtree.covers(path.as_str())))
+    }
+
+    /// The attempts that will change something in `subtree`, each with when it made its first intent here.
+    pub(super) fn writers_in(&self, subtree: &Subtree) -> Vec<(AttemptId, Moment)> {
+        let writes =
+            |intent: &Intent| intent.effects.iter().any(|(page, ..)| subtree.covers(intent.pages[*page].as_str()));
+        let writers = self.attempts.iter().filter(|(_, prepared)| prepared.intents.iter().any(writes));
+        writers.map(|(&attempt, prepared)| (attempt, prepared.since)).collect()
+    }
+
+    /// Sets the state up as a branch in `subtree` must see it. False if one of the `earlier` intents is gone.
+    ///
+    /// An earlier call may also have had effects outside that subtree. They are left out: they may rest on intents
+    /// that the branch has not been told of, and could then not be undone.
+    pub(crate) fn replay_earlier_intents(
+        &self,
+        core: &mut Core,
+        attempt: AttemptId,
+        earlier: &[IntentRef],
+        subtree: &Path,
+    ) -> bool {
+        let prepared = self.attempts.get(&attempt);
+        for earlier in earlier.iter().filter(|earlier| earlier.shard == core.shard) {
+            let Some(intent) = prepared.and_then(|prepared| prepared.find(earlier.id)) else {
+                core.state.roll_back(0);
+                return false;
+            };
+            intent.replay(subtree, &mut core.state);
+        }
+        true
+    }
+
+    /// Logs a branch's intent: locks on its `accesses`, and the effects of the write set from `mark` on.
+    pub(crate) fn prepare(
+        &mut self,
+        core: &mut Core,
+        attempt: AttemptId,
+        priority: Priority,
+        accesses: &mut Vec<(Slot, Access)>,
+        mark: usize,
+        called: Vec<ShardId>,
+    ) -> IntentRef {
+        let id = IntentId(core.state.tick().clock);
+        accesses.sort_unstable();
+        accesses.dedup();
+        let mut slots: Vec<Slot> = accesses.iter().map(|&(slot, _)| slot).collect();
+        slots.dedup();
+        let places: HashMap<Slot, usize> = slots.iter().copied().zip(0..).collect();
+        let place_of = |slot| *places.get(&slot).expect("a branch locks every page that it writes");
+        let effects = core.state.write_set.since(mark);
+        let intent = Intent {
+            attempt,
+            id,
+            priority,
+            pages: slots.iter().map(|&slot| core.state.pages[slot].path.clone()).collect(),
+            locks: accesses.drain(..).map(|(slot, access)| (place_of(slot), access)).collect(),
+            effects: effects.map(|it| (place_of(it.slot), it.kind, it.key.into(), ByteBuf::from(it.value))).collect(),
+            called,
+            slots,
+        };
+        let applies = !intent.effects.is_empty();
+        core.state.log.write_table(INTENTS_PAGE, Write::Put(&id.0.to_be_bytes(), &encode(&intent)));
+        self.add(core, intent);
+        IntentRef { shard: core.shard, id, applies }
+    }
+
+    fn add(&mut self, core: &mut Core, intent: Intent) -> &mut Prepared {
+        for (page, access) in &intent.locks {
+            core.state.pages[intent.slots[*page]].locks.add(access, intent.holder());
+        }
+        let now = core.now.moment;
+        let prepared = self.attempts.entry(intent.attempt).or_insert(Prepared {
+            priority: intent.priority,
+            intents: Vec::new(),
+            since: now,
+            last_active: now,
+            query_at: now + QUERY_AFTER,
+            wound_at: now,
+        });
+        assert!(prepared.intents.last().is_none_or(|last| last.id < intent.id), "the clock only rises");
+        prepared.last_active = now;
+        prepared.intents.push(intent);
+        prepared
+    }
+
+    /// Whether a resolution's writes must wait for another entry. The coordinator keeps its decision, and is asked again.
+    pub(crate) fn put_off_if_batch_is_full(&mut self, core: &Core, resolution: &Resolution) -> bool {
+        if !resolution.apply.is_empty()
+            && core.state.log.is_full()
+            && let Some(prepared) = self.attempts.get_mut(&resolution.attempt)
+        {
+            prepared.query_at = core.now.moment;
+            return true;
+        }
+        false
+    }
+
+    /// Applies or drops an attempt's intents, and frees their locks. Returns the shards that their branches called.
+    pub(crate) fn resolve(
+        &mut self,
+        core: &mut Core,
+        background: &mut Background,
+        resolution: &Resolution,
+    ) -> Vec<ShardId> {
+        // The clock passes the stamp in the same batch that frees the locks, shared ones too.
+        core.state.advance_clock(resolution.stamp.map_or(0, |stamp| stamp.clock));
+        // A resolution may be repeated, or be for a move or a snapshot read.
+        let Some(prepared) = self.attempts.remove(&resolution.attempt) else { return Vec::new() };
+        let emitting = unlock(&mut core.state, &prepared.intents);
+        if let Some(stamp) = resolution.stamp {
+            assert!(core.state.write_set.is_empty(), "intents are applied to the shard's own state");
+            // A listed intent is missing if it has been applied before, and a late prepare has made another since. It
+            // may also be missing at a deposed leader, none of whose writes will commit.
+            for intent in resolution.apply.iter().filter_map(|&id| prepared.find(id)) {
+                assert!(intent.id.0 < stamp.clock, "an event's stamp is above the clock of each of its intents");
+                assert!(intent.pages.iter().all(|page| core.state.map.owns(page)), "a locked page never moves");
+                intent.replay(&Path::root(), &mut core.state);
+            }
+            background.commit_writes(core, stamp, true);
+            core.note_activity();
+        }
+        for slot in emitting {
+            background.outputs.release_delayed(core, slot);
+        }
+        core.release(Blocker::Intent(resolution.attempt));
+        prepared.intents.into_iter().flat_map(|intent| intent.called).collect()
+    }
+
+    /// Confirms a commit to its coordinator, or passes an abort on to the shards that this one has `called`.
+    pub(crate) fn confirm(&self, core: &mut Core, resolution: &Resolution, mut called: Vec<ShardId>) {
+        let attempt = resolution.attempt;
+        assert!(!self.has_intents_of(attempt), "a resolution is confirmed only once it has been applied");
+        if resolution.stamp.is_some() {
+            core.outbox.to_shard_after_commit(attempt.shard, BetweenShards::Resolved(attempt));
+        } else {
+            called.sort_unstable();
+            called.dedup();
+            abort_at(core, attempt, called);
+        }
+    }
+
+    /// Asks that `attempt` be aborted, if it is younger than an event of this priority.
+    pub(crate) fn wound(&mut self, core: &mut Core, attempt: AttemptId, priority: Priority) {
+        let Some(prepared) = self.attempts.get_mut(&attempt) else { return };
+        if prepared.priority > priority && core.now.moment >= prepared.wound_at {
+            prepared.wound_at = core.now.moment + WOUND_AGAIN_AFTER;
+            core.outbox.to_shard(attempt.shard, BetweenShards::QueryStatus { attempt, wound: true });
+        }
+    }
+
+    /// Has `coordinator` asked about its attempts at the next tick.
+    pub(crate) fn hurry(&mut self, coordinator: ShardId) {
+        for (_, prepared) in self.attempts.iter_mut().filter(|(attempt, _)| attempt.shard == coordinator) {
+            prepared.query_at = Moment::default();
+        }
+    }
+
+    pub(crate) fn query_lingering(&mut self, core: &mut Core) {
+        for (&attempt, prepared) in &mut self.attempts {
+            if core.now.moment >= prepared.query_at {
+                prepared.query_at = core.now.moment + QUERY_AFTER;
+                core.outbox.to_shard(attempt.shard, BetweenShards::QueryStatus { attempt, wound: false });
+            }
+        }
+    }
+}
+
+/// Removes the intents' records and locks. Returns the pages at which they would emit.
+fn unlock(state: &mut State, intents: &[Intent]) -> Vec<Slot> {
+    let mut emitting = Vec::new();
+    for intent in intents {
+        state.log.write_table(INTENTS_PAGE, Write::Remove(&intent.id.0.to_be_bytes()));
+        for (page, access) in &intent.locks {
+            let slot = intent.slots[*page];
+            assert!(state.pages[slot].path == intent.pages[*page], "a locked page stays in memory");
+            state.pages[slot].locks.remove(access, intent.holder());
+            if access.key.starts_with(EMIT_LOCK) {
+                emitting.push(slot);
+            }
+        }
+    }
+    emitting
+}

@@ -1,0 +1,336 @@
+//! Read-only events over many shards, which read a snapshot instead of locking all that they read.
+//!
+//! The coordinator has every shard of the subtree raise a *barrier*, in two steps. First each finishes the intents that
+//! write there, which takes a commit or two and stops no local event. Only when all have does each stop writes. When
+//! all do so at the same time the coordinator draws the stamp, and each shard *cuts*: it raises its clock to the stamp,
+//! and lets writes go on, copying pages before they change. The handler then runs at leisure.
+//!
+//! Finding the shards is only a guess. What makes the read right is that a branch is refused by any shard that did
+//! not cut, whose barrier lapsed first, or whose share of the subtree has changed since; and that its answer waits for
+//! a commit, like any other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_protocol::{Path, Stamp};
+use loom_units::{Moment, ShardId};
+
+use super::IDLE_PATIENCE;
+use super::participant::Participant;
+use crate::core::Core;
+use crate::message::{AttemptId, BarrierRaised, BetweenShards, Priority, RaiseBarrier, Step};
+use crate::state::{Barrier, Stops, Subtree};
+
+/// The longest that a barrier stops anybody, whatever happens to its coordinator. See [`barrier_limit`].
+const USUAL_BARRIER: Duration = Duration::from_millis(200);
+const LONGEST_BARRIER: Duration = Duration::from_millis(1600);
+const QUERY_AFTER: Duration = Duration::from_millis(250);
+/// A snapshot that has had to copy more than this is given up.
+const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
+
+/// A read that runs out of time although its dry runs get through has shards that are alive and slow, as on a link that
+/// loses packets. It would starve unless it were given longer. A silent shard never lets a dry run through.
+pub(crate) fn barrier_limit(core: &Core, timeouts: u32) -> Duration {
+    core.commit_latency.allowance(timeouts).clamp(USUAL_BARRIER, LONGEST_BARRIER)
+}
+
+/// The coordinator's side of one snapshot read.
+pub(crate) struct Cut {
+    /// What each shard is asked, in the present step.
+    request: RaiseBarrier,
+    shards: BTreeMap<ShardId, Asked>,
+}
+
+#[derive(Default)]
+struct Asked {
+    /// The subtrees that the shard is thought to own.
+    sought: Vec<Path>,
+    reply: Option<Box<BarrierRaised>>,
+}
+
+/// How far a [`Cut`] has come.
+pub(crate) enum CutProgress {
+    Waiting,
+    /// Every shard is alive, and no older writer is in the way.
+    DryRunPassed,
+    /// The shards have been told to cut at this stamp.
+    Cut(Stamp),
+}
+
+impl Cut {
+    pub(crate) fn begin(core: &mut Core, request: RaiseBarrier, home: Path) -> Self {
+        // The target may be above the home, and so on another shard.
+        let leads = vec![(core.likely_owner(&request.prefix), request.prefix.clone()), (core.shard, home)];
+        let mut cut = Self { request, shards: BTreeMap::new() };
+        cut.seek(core, leads);
+        cut
+    }
+
+    /// Every shard that has been asked.
+    pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.keys().copied()
+    }
+
+    pub(crate) fn awaited(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().filter(|(_, asked)| asked.reply.is_none()).map(|(&shard, _)| shard)
+    }
+
+    pub(crate) fn resend(&self, core: &mut Core, only_to: Option<ShardId>) {
+        for shard in self.awaited().filter(|&shard| only_to.is_none_or(|only| only == shard)) {
+            self.ask(core, shard);
+        }
+    }
+
+    fn ask(&self, core: &mut Core, shard: ShardId) {
+        core.outbox.to_shard(shard, BetweenShards::RaiseBarrier(Box::new(self.request.clone())));
+    }
+
+    /// Follows each lead until it ends at a shard that has answered and owns the subtree, or at one that has yet to
+    /// answer. Shards that merely once had a part are left out: a read must not wait for a machine that it does not need.
+    fn seek(&mut self, core: &mut Core, mut leads: Vec<(ShardId, Path)>) {
+        while let Some((shard, prefix)) = leads.pop() {
+            let asked = self.shards.entry(shard).or_default();
+            if asked.sought.contains(&prefix) {
+                continue;
+            }
+            leads.extend(asked.reply.iter().filter_map(|reply| onward(reply, shard, &prefix)));
+            asked.sought.push(prefix);
+            if asked.sought.len() == 1 {
+                self.ask(core, shard);
+            }
+        }
+    }
+
+    pub(crate) fn handle_reply(&mut self, core: &mut Core, from: ShardId, reply: Box<BarrierRaised>) -> CutProgress {
+        assert!(reply.attempt == self.request.attempt, "a reply is given to the read that it is for");
+        // It may be repeated, or answer the step before.
+        let asked = self.shards.get_mut(&from).filter(|asked| asked.reply.is_none() && reply.step == self.request.step);
+        let Some(asked) = asked else { return CutProgress::Waiting };
+        core.state.advance_clock(reply.clock);
+        let boundaries = reply.routes.iter().filter(|(_, is_boundary)| *is_boundary);
+        let mut leads: Vec<_> = boundaries.map(|(route, _)| (route.shard, route.prefix.clone())).collect();
+        leads.extend(asked.sought.iter().filter_map(|prefix| onward(&reply, from, prefix)));
+        asked.reply = Some(reply);
+        self.seek(core, leads);
+        if self.awaited().next().is_some() {
+            return CutProgress::Waiting;
+        }
+        match self.request.step {
+            Step::DryRun => CutProgress::DryRunPassed,
+            Step::Drain => {
+                self.request.step = Step::Stop;
+                for asked in self.shards.values_mut() {
+                    asked.reply = None;
+                }
+                self.resend(core, None);
+                CutProgress::Waiting
+            }
+            Step::Stop => {
+                let stamp = core.state.tick();
+                for (&shard, asked) in &self.shards {
+                    let reply = asked.reply.as_ref().expect("no shard is awaited");
+                    assert!(reply.clock < stamp.clock, "a cut comes after all that its shards have run");
+                    core.outbox.to_shard(shard, BetweenShards::Cut(self.request.attempt, reply.clock, stamp));
+                }
+                CutProgress::Cut(stamp)
+            }
+        }
+    }
+}
+
+/// Where to look next for `prefix`, unless the `shard` that replied owns it.
+fn onward(reply: &BarrierRaised, shard: ShardId, prefix: &Path) -> Option<(ShardId, Path)> {
+    // The routes are sorted, so the last that contains it is the longest.
+    let (route, _) = reply.routes.iter().rfind(|(route, _)| route.prefix.contains(prefix))?;
+    (route.shard != shard).then(|| (route.shard, prefix.clone()))
+}
+
+/// This shard's side of the snapshot reads that it takes part in.
+#[derive(Default)]
+pub(crate) struct SnapshotReads {
+    reads: BTreeMap<AttemptId, Read>,
+}
+
+struct Read {
+    subtree: Subtree,
+    priority: Priority,
+    since: Moment,
+    limit: Duration,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// This step has yet to be answered.
+    Waiting(Step),
+    Drained,
+    /// Writes are stopped. The clock at which that began tells this barrier from one that a repeated message raises
+    /// after it has lapsed.
+    Stopped(u64),
+    Cut {
+        query_at: Moment,
+    },
+}
+
+/// Whether a job can read its attempt's snapshot here.
+#[derive(PartialEq, Eq)]
+pub(crate) enum SnapshotStatus {
+    Readable,
+    AwaitingCut,
+    Missing,
+}
+
+impl Read {
+    fn has_snapshot_of(&self, prefix: &Path) -> bool {
+        matches!(self.phase, Phase::Stopped(_) | Phase::Cut { .. }) && self.subtree.overlaps(prefix)
+    }
+}
+
+impl SnapshotReads {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    pub(crate) fn status(&self, attempt: AttemptId) -> SnapshotStatus {
+        match self.reads.get(&attempt).map(|read| read.phase) {
+            Some(Phase::Cut { .. }) => SnapshotStatus::Readable,
+            Some(Phase::Stopped(_)) => SnapshotStatus::AwaitingCut,
+            Some(Phase::Waiting(_) | Phase::Drained) | None => SnapshotStatus::Missing,
+        }
+    }
+
+    /// Whether a read relies on this shard keeping its share of `prefix`.
+    pub(crate) fn pin(&self, prefix: &Path) -> bool {
+        self.reads.values().any(|read| read.has_snapshot_of(prefix))
+    }
+
+    /// Asks that `attempt` be aborted, if it is a read that is younger than an event of this priority.
+    pub(crate) fn wound(&self, core: &mut Core, attempt: AttemptId, priority: Priority) {
+        if self.reads.get(&attempt).is_some_and(|read| read.priority > priority) {
+            core.outbox.to_shard(attempt.shard, BetweenShards::QueryStatus { attempt, wound: true });
+        }
+    }
+
+    pub(crate) fn handle_raise_barrier(&mut self, core: &mut Core, request: RaiseBarrier) {
+        let RaiseBarrier { attempt, priority, timeouts, prefix, step } = request;
+        if let Some(read) = self.reads.get_mut(&attempt) {
+            if step == Step::Stop && matches!(read.phase, Phase::Waiting(Step::Drain) | Phase::Drained) {
+                read.phase = Phase::Waiting(step);
+            }
+            return;
+        }
+        let subtree = Subtree::whole(prefix);
+        if step != Step::DryRun {
+            let barrier = Barrier { owner: attempt, subtree: subtree.clone(), priority, stops: Stops::NewIntents };
+            core.state.barriers.push(barrier);
+        }
+        let limit = barrier_limit(core, timeouts);
+        self.reads
+            .insert(attempt, Read { subtree, priority, since: core.now.moment, limit, phase: Phase::Waiting(step) });
+    }
+
+    /// Answers the steps that no writer and no move stands in the way of any more.
+    pub(crate) fn raise_barriers(&mut self, core: &mut Core, participant: &mut Participant) {
+        self.reads.retain(|&attempt, read| {
+            let Phase::Waiting(step) = read.phase else { return true };
+            if !is_clear(core, participant, read, step) {
+                return true;
+            }
+            let (map, prefix) = (&core.state.map, &read.subtree.prefix);
+            let above = map.route(prefix).map(|route| (route.clone(), false));
+            let beneath = map.beneath(prefix).map(|route| (route.clone(), map.is_boundary(route)));
+            let routes = above.into_iter().chain(beneath).collect();
+            let clock = core.state.tick().clock;
+            let reply = BetweenShards::BarrierRaised(Box::new(BarrierRaised { attempt, step, clock, routes }));
+            match step {
+                Step::DryRun => {
+                    core.outbox.to_shard_after_commit(attempt.shard, reply);
+                    return false;
+                }
+                Step::Drain => read.phase = Phase::Drained,
+                Step::Stop => {
+                    // Copying starts now and not at the cut, because background work goes on meanwhile. It might strike
+                    // off a follow-up that a shard which was cut sooner has applied only after its cut.
+                    core.state.start_snapshot(attempt, read.subtree.prefix.clone());
+                    core.state.tighten_barrier(attempt, Stops::Writes);
+                    read.phase = Phase::Stopped(clock);
+                }
+            }
+            core.outbox.to_shard(attempt.shard, reply);
+            true
+        });
+    }
+
+    /// `barrier` is the clock with which this shard said that it had stopped writes.
+    pub(crate) fn handle_cut(&mut self, core: &mut Core, attempt: AttemptId, barrier: u64, stamp: Stamp) {
+        // The barrier may have lapsed.
+        let Some(read) = self.reads.get_mut(&attempt).filter(|read| read.phase == Phase::Stopped(barrier)) else {
+            return;
+        };
+        read.phase = Phase::Cut { query_at: core.now.moment + QUERY_AFTER };
+        core.state.advance_clock(stamp.clock);
+        core.lift_barrier(attempt);
+    }
+
+    /// Drops the attempt's barrier or snapshot, if it has one here.
+    pub(crate) fn end(&mut self, core: &mut Core, attempt: AttemptId) {
+        if self.reads.remove(&attempt).is_some() {
+            core.state.snapshots.retain(|snapshot| snapshot.attempt != attempt);
+            core.lift_barrier(attempt);
+        }
+    }
+
+    /// A subtree has arrived at `prefix`, perhaps with writes from after a cut, so no snapshot that overlaps it can be
+    /// read any more. One that leaves needs no such rule: it waits for the snapshots to end, and none begins until it has.
+    pub(crate) fn spoil_snapshots(&mut self, core: &mut Core, prefix: &Path) {
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::SnapshotOutlivesArrival) {
+            return;
+        }
+        let spoilt = self.reads.iter().filter(|(_, read)| read.has_snapshot_of(prefix));
+        for attempt in spoilt.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+            self.end(core, attempt);
+        }
+    }
+
+    pub(crate) fn time_out(&mut self, core: &mut Core) {
+        let now = core.now.moment;
+        let too_big = core.state.snapshots.iter().filter(|snapshot| snapshot.bytes > MAX_SNAPSHOT_BYTES);
+        let mut lapsed: Vec<_> = too_big.map(|snapshot| snapshot.attempt).collect();
+        for (&attempt, read) in &mut self.reads {
+            let limit = match &mut read.phase {
+                Phase::Waiting(Step::DryRun) => IDLE_PATIENCE,
+                Phase::Waiting(Step::Drain | Step::Stop) | Phase::Drained | Phase::Stopped(_) => read.limit,
+                Phase::Cut { query_at } => {
+                    if now >= *query_at {
+                        *query_at = now + QUERY_AFTER;
+                        core.outbox.to_shard(attempt.shard, BetweenShards::QueryStatus { attempt, wound: false });
+                    }
+                    continue;
+                }
+            };
+            if now - read.since > limit {
+                lapsed.push(attempt);
+            }
+        }
+        for attempt in lapsed {
+            self.end(core, attempt);
+        }
+    }
+}
+
+/// Whether nothing is in the way of a read's step. The younger writers that are in its way are wounded.
+fn is_clear(core: &mut Core, participant: &mut Participant, read: &Read, step: Step) -> bool {
+    let mut writers = participant.writers_in(&read.subtree);
+    if step == Step::DryRun {
+        // A dry run keeps no later writer out, so it would starve if it waited for those too.
+        writers.retain(|&(_, since)| since <= read.since);
+    } else {
+        for &(writer, _) in &writers {
+            participant.wound(core, writer, read.priority);
+        }
+    }
+    let is_frozen =
+        |barrier: &Barrier| barrier.stops == Stops::Everything && barrier.subtree.overlaps(&read.subtree.prefix);
+    writers.is_empty() && !core.state.barriers.iter().any(is_frozen)
+}
