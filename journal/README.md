@@ -15,6 +15,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Slow and lossy links](slow-and-lossy-links.md): timeouts that were too short and too long, TCP's own, and stale routes through a dead node.
 - [Bounding retry records](bounding-retry-records.md): a pile that froze every leader, small pages, and accounts that survive moves.
 - [Backups](backups.md): a wide read that stays open.
+- [The parts of the engine](parts-of-the-engine.md): one cause for a cycle through 18 files, and a job's states.
 
 ## Replication and disks
 - [Copies store pages](copies-store-pages.md): why the log holds only blind writes.

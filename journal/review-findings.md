@@ -63,9 +63,12 @@ test shows the limit passed; the packet that no link carries follows by reading,
 
 It also found that the scrub could stop a shard that had a bare quorum. [It now waits](scrubbing.md#waiting-for-a-spare-copy).
 
-Not fixed:
-- A deletion copies what it clears in order to undo it, so for a moment it doubles its subtree's memory.
-- `MAX_BUILT_BYTES` stops an arrival from beginning pages, but not those that it has begun from growing.
+Settled later:
+- `MAX_BUILT_BYTES` stopped an arrival from beginning pages, but not those that it had begun from growing. Such a page is now given up, and
+  loaded when it is needed.
+- A deletion copies what it clears in order to undo it, so for the length of its run it doubles its subtree's memory. That stays. The copy is
+  never larger than pages that are resident already, and a lane makes one at a time. Counting it against a limit would make a context
+  that has grown large impossible to delete. [`limits.md`](../docs/limits.md) says so.
 
 **Changed tests.** All are as strict as before, or stricter.
 - The checker's indexed judgement has a test only against its own plain pass, which shares its rules. So it was run once beside

@@ -167,7 +167,7 @@ fn sweep_page(
         let was_used = core.state.was_record_page_used(&path, number);
         let page = core.state.open_record_page(slot, number);
         reclaimer.forget_records(core, slot, page, cutoff, effort);
-        core.state.set_aside(page, was_used, true);
+        core.state.end_look(page, was_used, true);
     } else {
         outputs.sweep(core, slot, chunk);
     }
@@ -181,5 +181,5 @@ fn sweep_page(
         forget_earlier(&mut core.state, slot, cutoff);
     }
     // A context that nobody has used since the last pass leaves memory, even if there is room.
-    core.state.set_aside(slot, was_used, chunk.is_none());
+    core.state.end_look(slot, was_used, chunk.is_none());
 }

@@ -225,7 +225,7 @@ impl Timers {
     }
 
     /// Looks at a cell that a move has brought.
-    pub(crate) fn note_arrival(&mut self, path: &Path, cell: &[u8], value: &[u8], log: &mut Log) {
+    pub(crate) fn note_moved_in(&mut self, path: &Path, cell: &[u8], value: &[u8], log: &mut Log) {
         if let Some(name) = cell.strip_prefix(TIMER) {
             self.replace_timer(path, name, None, Some(value), log);
         } else if cell.starts_with(FOLLOW_UP) {
@@ -237,7 +237,7 @@ impl Timers {
     pub(crate) fn wake(&mut self, state: &mut State, slot: Slot) {
         let page = &state.pages[slot];
         for (cell, value) in page.cells.scan(TIMER).chain(page.cells.scan(FOLLOW_UP).take(1)) {
-            self.note_arrival(&page.path, cell, value, &mut state.log);
+            self.note_moved_in(&page.path, cell, value, &mut state.log);
         }
     }
 

@@ -118,7 +118,7 @@ fn read_page(
     let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
     cursor.unfinished = copy_cells(state.cells_at_cut(*attempt, slot), prefix, from, room, &mut part);
     // A backup must not push the pages that are in use out of memory.
-    state.set_aside(slot, was_used, !was_used && cursor.unfinished.is_none());
+    state.end_look(slot, was_used, !was_used && cursor.unfinished.is_none());
     Some(part).filter(|part| !part.cells.is_empty())
 }
 

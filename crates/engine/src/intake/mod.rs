@@ -9,7 +9,7 @@
 //! previous call has done its waiting, and would otherwise do it again. Its `at` does not count, since its client chooses that.
 //!
 //! A call that follows a queued call of its client joins the same queue, behind it. Anywhere else it might come up
-//! first, and would have to be bounced.
+//! first, and would be answered as out of order.
 //!
 //! Queues are kept short by the gateways, which are told of a [backlog](backlog). The refusals here are a last resort.
 

@@ -18,8 +18,8 @@ use crate::state::layout::{Key, page_key, parse_page_key};
 use crate::state::{Barrier, Capture, Scan, Share, Stops, Subtree};
 use crate::txn::{Coordinator, Participant, SnapshotReads, abort_at};
 
-const MAX_DEPARTURES: usize = 48;
-/// The fewest and the most chunks copied in one turn, over all departures. Between them, it is one for each stretch of
+const MAX_MOVES: usize = 48;
+/// The fewest and the most chunks copied in one turn, over all moves. Between them, it is one for each stretch of
 /// this length that a turn takes: a saturated lane has few turns, and moves are its only way out.
 const CHUNKS_PER_TURN: (usize, usize) = (2, 16);
 const CHUNK_EVERY: Duration = Duration::from_millis(3);
@@ -47,7 +47,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(60);
 /// The moves from this shard.
 #[derive(Default)]
 pub(crate) struct OutgoingMoves {
-    departures: BTreeMap<AttemptId, Departure>,
+    moves: BTreeMap<AttemptId, OutgoingMove>,
     /// Pages that have moved away. If this list is lost with its leader, the sweep finds them.
     litter: Vec<Key>,
     handed_over: Vec<Subtree>,
@@ -70,7 +70,7 @@ pub struct Moved {
     pub pause: Result<Duration, MoveError>,
 }
 
-struct Departure {
+struct OutgoingMove {
     attempt: AttemptId,
     subtree: Subtree,
     to: ShardId,
@@ -100,7 +100,7 @@ enum Phase {
     HandedOver(Moment),
 }
 
-impl Departure {
+impl OutgoingMove {
     fn is_handed_over(&self) -> bool {
         matches!(self.phase, Phase::HandedOver(_))
     }
@@ -184,16 +184,16 @@ impl Departure {
 
 impl OutgoingMoves {
     pub(crate) fn is_empty(&self) -> bool {
-        self.departures.is_empty() && self.litter.is_empty()
+        self.moves.is_empty() && self.litter.is_empty()
     }
 
     pub(crate) fn contains(&self, attempt: AttemptId) -> bool {
-        self.departures.contains_key(&attempt)
+        self.moves.contains_key(&attempt)
     }
 
     /// Moves that overlap would change each other's holes, so a shard takes part in only one of them at a time.
     pub(crate) fn overlap(&self, prefix: &Path) -> bool {
-        self.departures.values().any(|departure| !departure.is_handed_over() && departure.subtree.overlaps(prefix))
+        self.moves.values().any(|outgoing| !outgoing.is_handed_over() && outgoing.subtree.overlaps(prefix))
     }
 
     pub(crate) fn take_ended(&mut self) -> Vec<Moved> {
@@ -213,8 +213,8 @@ impl OutgoingMoves {
         why: String,
         reply_to: ReplyTo,
     ) {
-        let mut departures = self.departures.values_mut();
-        if let Some(same) = departures.find(|it| it.subtree.prefix == prefix && it.to == to && !it.is_handed_over()) {
+        let mut moves = self.moves.values_mut();
+        if let Some(same) = moves.find(|it| it.subtree.prefix == prefix && it.to == to && !it.is_handed_over()) {
             same.reply_to = Some(reply_to);
         } else if to == core.shard {
             tell_operator(core, reply_to, &Ok(Duration::ZERO));
@@ -234,7 +234,7 @@ impl OutgoingMoves {
         reply_to: Option<ReplyTo>,
     ) -> Result<(), MoveError> {
         let is_arriving = core.state.arriving.values().any(|subtree| subtree.overlaps(&prefix));
-        let busy = is_arriving || self.overlap(&prefix) || self.departures.len() >= MAX_DEPARTURES;
+        let busy = is_arriving || self.overlap(&prefix) || self.moves.len() >= MAX_MOVES;
         // The prefix becomes a cell's key in the map, and the balancer may pick any address that is called a lot.
         let fits = prefix.as_str().len() <= crate::limits::PATH_BYTES;
         if busy || !fits || to == core.shard || !core.state.map.owns(&prefix) {
@@ -244,7 +244,7 @@ impl OutgoingMoves {
         let offer = Offer { attempt, prefix, terms, holes: subtree.holes.clone() };
         core.outbox.to_shard(to, BetweenShards::Offer(Box::new(offer)));
         let phase = Phase::Offered;
-        let departure = Departure {
+        let outgoing = OutgoingMove {
             attempt,
             subtree,
             to,
@@ -259,20 +259,20 @@ impl OutgoingMoves {
             drains: 0,
             slow_trips: 0,
         };
-        self.departures.insert(attempt, departure);
+        self.moves.insert(attempt, outgoing);
         Ok(())
     }
 
     pub(crate) fn handle_accept(&mut self, core: &mut Core, attempt: AttemptId, acceptance: Result<u64, MoveError>) {
-        let departure = self.departures.get_mut(&attempt);
-        let Some(departure) = departure.filter(|departure| matches!(departure.phase, Phase::Offered)) else { return };
+        let outgoing = self.moves.get_mut(&attempt);
+        let Some(outgoing) = outgoing.filter(|outgoing| matches!(outgoing.phase, Phase::Offered)) else { return };
         match acceptance {
-            Ok(number) => departure.acceptance = number,
+            Ok(number) => outgoing.acceptance = number,
             Err(error) => return self.call_off(core, attempt, error),
         }
-        departure.last_heard = core.now.moment;
-        departure.phase = Phase::Copying(Scan::new(&core.state, page_key(&departure.subtree.prefix)), None);
-        let subtree = departure.subtree.clone();
+        outgoing.last_heard = core.now.moment;
+        outgoing.phase = Phase::Copying(Scan::new(&core.state, page_key(&outgoing.subtree.prefix)), None);
+        let subtree = outgoing.subtree.clone();
         let capture = Capture {
             attempt,
             subtree,
@@ -293,16 +293,16 @@ impl OutgoingMoves {
         attempt: AttemptId,
         chunks: u64,
     ) {
-        let Some(departure) = self.departures.get_mut(&attempt) else { return };
-        departure.stored = departure.stored.max(chunks);
-        departure.last_heard = core.now.moment;
-        assert!(departure.stored <= departure.sent, "the target stores only what was sent");
-        let Phase::Frozen(since) = departure.phase else { return };
-        if departure.stored < departure.sent {
+        let Some(outgoing) = self.moves.get_mut(&attempt) else { return };
+        outgoing.stored = outgoing.stored.max(chunks);
+        outgoing.last_heard = core.now.moment;
+        assert!(outgoing.stored <= outgoing.sent, "the target stores only what was sent");
+        let Phase::Frozen(since) = outgoing.phase else { return };
+        if outgoing.stored < outgoing.sent {
             return;
         }
-        departure.phase = Phase::Decided(since, core.state.log.open());
-        let (prefix, shard) = (departure.subtree.prefix.clone(), departure.to);
+        outgoing.phase = Phase::Decided(since, core.state.log.open());
+        let (prefix, shard) = (outgoing.subtree.prefix.clone(), outgoing.to);
         let (stamp, state) = (core.state.tick(), &mut *core.state);
         let capture = state
             .log
@@ -325,8 +325,8 @@ impl OutgoingMoves {
     /// The target has committed its takeover.
     pub(crate) fn finish(&mut self, core: &mut Core, outputs: &mut Outputs, attempt: AttemptId) {
         self.hand_over(core, outputs, attempt);
-        if let Some(departure @ Departure { phase: Phase::HandedOver(since), .. }) = self.departures.remove(&attempt) {
-            self.report(core, departure, Ok(core.now.moment - since));
+        if let Some(outgoing @ OutgoingMove { phase: Phase::HandedOver(since), .. }) = self.moves.remove(&attempt) {
+            self.report(core, outgoing, Ok(core.now.moment - since));
         }
     }
 
@@ -352,10 +352,10 @@ impl OutgoingMoves {
 
         let earned = self.turn_length.div_duration_f32(CHUNK_EVERY) as usize;
         let (mut more, mut copies) = (false, earned.clamp(CHUNKS_PER_TURN.0, CHUNKS_PER_TURN.1));
-        for departure in self.departures.values_mut() {
+        for outgoing in self.moves.values_mut() {
             let is_in_use =
                 |subtree: &Subtree| participant.has_locks_in(subtree) || snapshot_reads.pin(&subtree.prefix);
-            more |= departure.advance(core, self.turn_length, &mut copies, is_in_use);
+            more |= outgoing.advance(core, self.turn_length, &mut copies, is_in_use);
         }
         more || !self.litter.is_empty()
     }
@@ -363,18 +363,18 @@ impl OutgoingMoves {
     /// Ends the pauses of the moves whose decisions have committed. That needs no room in the log.
     pub(crate) fn hand_over_decided(&mut self, core: &mut Core, outputs: &mut Outputs) {
         let is_committed =
-            |it: &Departure| matches!(it.phase, Phase::Decided(_, batch) if batch <= core.state.log.committed);
-        let decided = self.departures.iter().filter(|(_, departure)| is_committed(departure));
+            |it: &OutgoingMove| matches!(it.phase, Phase::Decided(_, batch) if batch <= core.state.log.committed);
+        let decided = self.moves.iter().filter(|(_, outgoing)| is_committed(outgoing));
         for attempt in decided.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
             self.hand_over(core, outputs, attempt);
         }
     }
 
     fn hand_over(&mut self, core: &mut Core, outputs: &mut Outputs, attempt: AttemptId) {
-        let Some(departure) = self.departures.get_mut(&attempt) else { return };
-        let Phase::Decided(since, _) = departure.phase else { return };
-        departure.phase = Phase::HandedOver(since);
-        let subtree = departure.subtree.clone();
+        let Some(outgoing) = self.moves.get_mut(&attempt) else { return };
+        let Phase::Decided(since, _) = outgoing.phase else { return };
+        outgoing.phase = Phase::HandedOver(since);
+        let subtree = outgoing.subtree.clone();
         let route = core.state.map.route(&subtree.prefix).cloned();
         if let Some(route) = &route {
             core.routes.borrow_mut().learn(route.clone());
@@ -386,35 +386,35 @@ impl OutgoingMoves {
 
     pub(crate) fn time_out(&mut self, core: &mut Core) {
         let now = core.now.moment;
-        let has_failed = |departure: &Departure| match departure.phase {
+        let has_failed = |outgoing: &OutgoingMove| match outgoing.phase {
             Phase::Decided(..) | Phase::HandedOver(_) => false,
             Phase::Frozen(since) => now - since > MAX_FREEZE,
-            Phase::Offered => now - departure.last_heard > MAX_SILENCE,
+            Phase::Offered => now - outgoing.last_heard > MAX_SILENCE,
             _ => {
-                departure.drains >= MAX_DRAINS
-                    || departure.slow_trips > MAX_SLOW_TRIPS
-                    || (departure.stored < departure.sent && now - departure.last_heard > MAX_SILENCE)
+                outgoing.drains >= MAX_DRAINS
+                    || outgoing.slow_trips > MAX_SLOW_TRIPS
+                    || (outgoing.stored < outgoing.sent && now - outgoing.last_heard > MAX_SILENCE)
             }
         };
-        let failed = self.departures.iter().filter(|(_, departure)| has_failed(departure));
+        let failed = self.moves.iter().filter(|(_, outgoing)| has_failed(outgoing));
         for attempt in failed.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
             self.call_off(core, attempt, MoveError::Busy);
         }
     }
 
     fn call_off(&mut self, core: &mut Core, attempt: AttemptId, error: MoveError) {
-        let Some(departure) = self.departures.remove(&attempt) else { return };
+        let Some(outgoing) = self.moves.remove(&attempt) else { return };
         core.state.log.captures.retain(|capture| capture.attempt != attempt);
         core.lift_barrier(attempt);
-        abort_at(core, attempt, [departure.to]);
-        self.report(core, departure, Err(error));
+        abort_at(core, attempt, [outgoing.to]);
+        self.report(core, outgoing, Err(error));
     }
 
-    fn report(&mut self, core: &mut Core, departure: Departure, pause: Result<Duration, MoveError>) {
-        if let Some(reply_to) = departure.reply_to {
+    fn report(&mut self, core: &mut Core, outgoing: OutgoingMove, pause: Result<Duration, MoveError>) {
+        if let Some(reply_to) = outgoing.reply_to {
             tell_operator(core, reply_to, &pause);
         }
-        self.ended.push(Moved { context: departure.subtree.prefix, to: departure.to, why: departure.why, pause });
+        self.ended.push(Moved { context: outgoing.subtree.prefix, to: outgoing.to, why: outgoing.why, pause });
     }
 }
 

@@ -14,17 +14,17 @@ use crate::background::{Background, Timers, index_sender};
 use crate::core::Core;
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Seal};
 use crate::routes::Route;
-use crate::state::layout::{ARRIVALS_PAGE, DEAD_LETTER_TALLY, decode, encode, page_key, parse_page_key};
+use crate::state::layout::{DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, page_key, parse_page_key};
 use crate::state::{Barrier, Damaged, Scan, Stops, Subtree, read_table};
 use crate::txn::SnapshotReads;
 
-const MAX_ARRIVALS: usize = 32;
-/// So many arrivals are copied at once, not counting those that have taken this long. When a festival ends, dozens of shards send
+const MAX_MOVES: usize = 32;
+/// So many moves are copied at once, not counting those that have taken this long. When a festival ends, dozens of shards send
 /// their rooms back at once, and together they would fill the log that the shard's own events need.
 const STARTS: (usize, Duration) = (3, Duration::from_millis(100));
 /// One source paces its own copies, and is in a hurry if it sends many.
 const STARTS_FROM_ONE_SOURCE: usize = 8;
-/// Bounds the pages that are built for one arrival, and so the turn that makes them resident.
+/// Bounds the pages that are built for one move, and so the turn that makes them resident.
 const MAX_BUILT_PAGES: usize = 4096;
 const MAX_BUILT_BYTES: usize = 8 << 20;
 const MAX_EARLY_CHUNKS: usize = 64;
@@ -32,10 +32,10 @@ const QUERY_EVERY: Duration = Duration::from_millis(100);
 
 /// The moves to this shard.
 pub(crate) struct IncomingMoves {
-    arrivals: BTreeMap<AttemptId, Arrival>,
+    moves: BTreeMap<AttemptId, IncomingMove>,
 }
 
-struct Arrival {
+struct IncomingMove {
     subtree: Subtree,
     phase: Phase,
     built: Built,
@@ -54,9 +54,13 @@ impl Built {
     /// The top page is built whatever the size: it lists every child and nearly every event needs it.
     fn apply(&mut self, path: &Path, is_top: bool, run: &[u8]) -> Option<()> {
         let has_room = self.pages.len() < MAX_BUILT_PAGES && self.bytes < MAX_BUILT_BYTES;
-        if is_top || has_room || self.pages.contains_key(path) {
+        let may_grow = self.bytes < MAX_BUILT_BYTES && self.pages.contains_key(path);
+        if is_top || has_room || may_grow {
             self.bytes += run.len();
             self.pages.entry_ref(path).or_default().apply_run(run).ok()?;
+        } else {
+            // It would lack this write, so it is left to be loaded like any other page.
+            self.pages.remove(path);
         }
         Some(())
     }
@@ -82,8 +86,8 @@ fn barrier(owner: AttemptId, subtree: &Subtree) -> Barrier {
 
 impl IncomingMoves {
     pub(crate) fn load(core: &mut Core) -> Result<Self, Damaged> {
-        let mut moves = Self { arrivals: BTreeMap::new() };
-        for (key, value) in read_table(&*core.state.committed, ARRIVALS_PAGE)?.scan(&[]) {
+        let mut moves = Self { moves: BTreeMap::new() };
+        for (key, value) in read_table(&*core.state.committed, INCOMING_MOVES_PAGE)?.scan(&[]) {
             let (attempt, (subtree, seal)): (AttemptId, (Subtree, Seal)) = (decode(key)?, decode(value)?);
             core.state.barriers.push(barrier(attempt, &subtree));
             moves.add(core, attempt, subtree, Phase::Sealed(seal), core.now.moment);
@@ -92,29 +96,29 @@ impl IncomingMoves {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.arrivals.is_empty()
+        self.moves.is_empty()
     }
 
     fn add(&mut self, core: &mut Core, attempt: AttemptId, subtree: Subtree, phase: Phase, query_at: Moment) {
         core.state.arriving.insert(attempt, subtree.clone());
-        self.arrivals.insert(attempt, Arrival { subtree, phase, built: Built::default(), query_at });
+        self.moves.insert(attempt, IncomingMove { subtree, phase, built: Built::default(), query_at });
     }
 
     /// Ends a move here, with its barrier.
-    fn remove(&mut self, core: &mut Core, attempt: AttemptId) -> Option<Arrival> {
-        let arrival = self.arrivals.remove(&attempt)?;
+    fn remove(&mut self, core: &mut Core, attempt: AttemptId) -> Option<IncomingMove> {
+        let incoming = self.moves.remove(&attempt)?;
         core.state.arriving.remove(&attempt);
         core.lift_barrier(attempt);
-        Some(arrival)
+        Some(incoming)
     }
 
     /// `is_leaving` says that a move from this shard overlaps the offered subtree.
     pub(crate) fn handle_offer(&mut self, core: &mut Core, offer: Offer, is_leaving: bool) {
-        if self.arrivals.contains_key(&offer.attempt) {
+        if self.moves.contains_key(&offer.attempt) {
             return;
         }
-        let is_arriving = self.arrivals.values().any(|arrival| arrival.subtree.overlaps(&offer.prefix));
-        if is_leaving || is_arriving || self.arrivals.len() >= MAX_ARRIVALS || core.state.map.owns(&offer.prefix) {
+        let is_arriving = self.moves.values().any(|incoming| incoming.subtree.overlaps(&offer.prefix));
+        if is_leaving || is_arriving || self.moves.len() >= MAX_MOVES || core.state.map.owns(&offer.prefix) {
             return core
                 .outbox
                 .to_shard(offer.attempt.shard, BetweenShards::Accept(offer.attempt, Err(MoveError::Busy)));
@@ -127,13 +131,13 @@ impl IncomingMoves {
     /// Returns whether there is more to clear at once.
     pub(crate) fn advance(&mut self, core: &mut Core) -> bool {
         let (now, mut more) = (core.now.moment, false);
-        let is_new = |it: &&Arrival| matches!(it.phase, Phase::Receiving { since, .. } if now - since < STARTS.1);
-        let mut starting = self.arrivals.values().filter(is_new).count();
-        let mut sources = self.arrivals.keys().map(|attempt| attempt.shard);
+        let is_new = |it: &&IncomingMove| matches!(it.phase, Phase::Receiving { since, .. } if now - since < STARTS.1);
+        let mut starting = self.moves.values().filter(is_new).count();
+        let mut sources = self.moves.keys().map(|attempt| attempt.shard);
         let first = sources.next();
         let most = if sources.all(|source| Some(source) == first) { STARTS_FROM_ONE_SOURCE } else { STARTS.0 };
-        for (&attempt, arrival) in &mut self.arrivals {
-            let Phase::Clearing(scan) = &mut arrival.phase else { continue };
+        for (&attempt, incoming) in &mut self.moves {
+            let Phase::Clearing(scan) = &mut incoming.phase else { continue };
             if !scan.is_ready(&core.state) || starting >= most {
                 continue;
             }
@@ -148,7 +152,7 @@ impl IncomingMoves {
                 more = true;
             } else {
                 let acceptance = core.random.next_u64();
-                arrival.phase = Phase::Receiving { since: now, acceptance, next: 0, early: BTreeMap::new() };
+                incoming.phase = Phase::Receiving { since: now, acceptance, next: 0, early: BTreeMap::new() };
                 core.outbox.to_shard(attempt.shard, BetweenShards::Accept(attempt, Ok(acceptance)));
             }
         }
@@ -158,15 +162,15 @@ impl IncomingMoves {
     pub(crate) fn handle_chunk(&mut self, core: &mut Core, timers: &mut Timers, chunk: Chunk) {
         let attempt = chunk.attempt;
         // The move may have been called off.
-        let Some(arrival) = self.arrivals.get_mut(&attempt) else { return };
-        if let Phase::Receiving { acceptance, next, early, .. } = &mut arrival.phase
+        let Some(incoming) = self.moves.get_mut(&attempt) else { return };
+        if let Phase::Receiving { acceptance, next, early, .. } = &mut incoming.phase
             && chunk.acceptance == *acceptance
             && chunk.number >= *next
         {
             early.insert(chunk.number, chunk);
             let mut seal = None;
             while let Some(chunk) = early.remove(next) {
-                if log_chunk(core, timers, &arrival.subtree, &mut arrival.built, &chunk.batch).is_none() {
+                if log_chunk(core, timers, &incoming.subtree, &mut incoming.built, &chunk.batch).is_none() {
                     self.remove(core, attempt);
                     return;
                 }
@@ -178,10 +182,10 @@ impl IncomingMoves {
             }
             core.outbox.to_shard_after_commit(attempt.shard, BetweenShards::Stored(attempt, *next));
             if let Some(seal) = seal {
-                let record = encode(&(&arrival.subtree, &seal));
-                core.state.log.write_table(ARRIVALS_PAGE, Write::Put(&encode(&attempt), &record));
-                core.state.barriers.push(barrier(attempt, &arrival.subtree));
-                arrival.phase = Phase::Sealed(seal);
+                let record = encode(&(&incoming.subtree, &seal));
+                core.state.log.write_table(INCOMING_MOVES_PAGE, Write::Put(&encode(&attempt), &record));
+                core.state.barriers.push(barrier(attempt, &incoming.subtree));
+                incoming.phase = Phase::Sealed(seal);
             }
         }
     }
@@ -195,11 +199,11 @@ impl IncomingMoves {
         attempt: AttemptId,
         stamp: Option<Stamp>,
     ) {
-        let Some(Arrival { subtree, phase, built, .. }) = self.remove(core, attempt) else { return };
+        let Some(IncomingMove { subtree, phase, built, .. }) = self.remove(core, attempt) else { return };
         core.note_activity();
         let Phase::Sealed(seal) = phase else { return };
         let state = &mut *core.state;
-        state.log.write_table(ARRIVALS_PAGE, Write::Remove(&encode(&attempt)));
+        state.log.write_table(INCOMING_MOVES_PAGE, Write::Remove(&encode(&attempt)));
         let Some(stamp) = stamp else { return };
         state.map.take(&subtree, stamp.clock, &mut state.log);
         for (path, cells) in built.pages {
@@ -213,7 +217,7 @@ impl IncomingMoves {
         for (account, bytes) in &seal.charges {
             state.change_balance(account, 0, *bytes);
         }
-        background.reclaimer.note_arrival(&subtree.prefix);
+        background.reclaimer.note_moved_in(&subtree.prefix);
         snapshot_reads.spoil_snapshots(core, &subtree.prefix);
 
         let route = Route { prefix: subtree.prefix, shard: core.shard, epoch: stamp.clock };
@@ -225,8 +229,8 @@ impl IncomingMoves {
     }
 
     pub(crate) fn query_sources(&mut self, core: &mut Core) {
-        for (&attempt, arrival) in self.arrivals.iter_mut().filter(|(_, it)| core.now.moment >= it.query_at) {
-            arrival.query_at = core.now.moment + QUERY_EVERY;
+        for (&attempt, incoming) in self.moves.iter_mut().filter(|(_, it)| core.now.moment >= it.query_at) {
+            incoming.query_at = core.now.moment + QUERY_EVERY;
             core.outbox.to_shard(attempt.shard, BetweenShards::QueryStatus { attempt, wound: false });
         }
     }
@@ -242,7 +246,7 @@ fn log_chunk(core: &mut Core, timers: &mut Timers, subtree: &Subtree, built: &mu
         }
         for write in writes(run) {
             if let (Write::Put(cell, value), None) = (write.ok()?, chunk) {
-                timers.note_arrival(&path, cell, value, &mut core.state.log);
+                timers.note_moved_in(&path, cell, value, &mut core.state.log);
                 if cell == DEAD_LETTER_TALLY {
                     index_sender(&path, &mut core.state.log);
                 }
@@ -254,4 +258,20 @@ fn log_chunk(core: &mut Core, timers: &mut Timers, subtree: &Subtree, built: &mu
         core.state.write_unowned(&path, key, run);
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_built_page_is_given_up_when_it_outgrows_the_bound_and_never_begun_again() {
+        let (mut built, path) = (Built::default(), "/room:a/player:b".parse().unwrap());
+        for megabytes in 1..=2 * (MAX_BUILT_BYTES >> 20) {
+            let mut run = Vec::new();
+            Write::Put(&megabytes.to_be_bytes(), &vec![0; 1 << 20]).encode(&mut run);
+            built.apply(&path, false, &run).unwrap();
+            assert_eq!(built.pages.contains_key(&path), megabytes <= MAX_BUILT_BYTES >> 20);
+        }
+    }
 }

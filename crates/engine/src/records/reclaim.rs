@@ -80,7 +80,7 @@ impl Reclaimer {
         Self { places: BTreeMap::new(), acknowledged: BTreeMap::new(), unsearched, searches: Vec::new() }
     }
 
-    pub(crate) fn note_arrival(&mut self, prefix: &Path) {
+    pub(crate) fn note_moved_in(&mut self, prefix: &Path) {
         if self.unsearched.len() >= MAX_UNSEARCHED {
             self.unsearched = vec![Path::root()];
         } else if !self.unsearched.iter().any(|known| known.contains(prefix)) {

@@ -102,7 +102,7 @@ impl Run {
         }
     }
 
-    /// The call's place in the job's memo. None if it can't be made yet, because it must see the effects of a call
+    /// The call's place among the job's calls. None if it can't be made yet, because it must see the effects of a call
     /// that has no answer.
     fn find_or_add_call(&mut self, to: &Path, method: &str, args: Vec<u8>) -> Option<usize> {
         let follows = self.footprint.used.digest_for(to)?;

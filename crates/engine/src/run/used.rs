@@ -24,7 +24,7 @@ pub(crate) struct Used {
 }
 
 struct Use {
-    /// The call's place in the job's memo.
+    /// The call's place among the job's calls.
     index: usize,
     /// Its target and its token, while it has effects that stand.
     effects: Option<(Path, u128)>,

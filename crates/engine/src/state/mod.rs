@@ -436,7 +436,7 @@ impl State {
     }
 
     /// Ends a look at a page that is not to count as a use of it. With `age`, an earlier use is forgotten too.
-    pub(crate) fn set_aside(&mut self, slot: Slot, was_used: bool, age: bool) {
+    pub(crate) fn end_look(&mut self, slot: Slot, was_used: bool, age: bool) {
         self.pages[slot].recently_used = was_used && !age;
         if !was_used && age {
             self.try_evict(slot);

@@ -15,7 +15,9 @@ use super::frame::{self, Frame, HEADER_BYTES};
 const MAGIC: [u8; 4] = *b"LOOM";
 /// The version of all that nodes say to each other. A release that raises it must still understand, and be understood
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
-pub(crate) const VERSION: u16 = 1;
+///
+/// There was no version 2. Skipping it keeps out version 1, whose packets this build can't read.
+pub(crate) const VERSION: u16 = 3;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,7 +100,7 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let header = [9, 0, 0, 0, 25, 105, 151, 245, 0, 0];
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x01\0"[..], &header, b"\x02n1\x09\x03a:1\x01"].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x03\0"[..], &header, b"\x02n1\x09\x03a:1\x01"].concat());
     }
 
     #[tokio::test]

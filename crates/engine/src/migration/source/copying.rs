@@ -3,7 +3,7 @@
 use loom_pages::{Write, writes};
 use loom_protocol::Path;
 
-use super::{CHUNK_BYTES, Departure, Phase};
+use super::{CHUNK_BYTES, OutgoingMove, Phase};
 use crate::core::Core;
 use crate::message::AttemptId;
 use crate::state::layout::{CLIENT, Key, is_record_page, page_key, parse_page_key, puts};
@@ -12,7 +12,7 @@ use crate::state::{Damaged, State};
 /// Bounds a turn in which few pages have anything to copy.
 const PAGES_PER_TURN: usize = 512;
 
-impl Departure {
+impl OutgoingMove {
     /// Copies about a chunk's worth of pages, and returns whether any are left.
     ///
     /// A page's copy needs no care for the writes to it that went before: it includes them all, or, for a page of
