@@ -39,4 +39,4 @@ possible one.
 
 - The routes are still an `Rc<RefCell<_>>` that a lane shares with its engines, beside the messages.
 - `State` keeps public fields, and its `impl` spans the files of `state/`. It goes with the page store, which is about to be replaced.
-- `Executor` is one type over five files, since it is one flow: checks, runs, waiting, attempts and finishing.
+- `Executor` is one type over four files, since it is one flow: runs, waiting, attempts and finishing.

@@ -38,7 +38,7 @@ pub fn peer_frames(mut bytes: &[u8]) {
 
 /// What a node sends first: as it is, and as the body of a hello with the right checksum.
 pub fn peer_handshake(bytes: &[u8]) {
-    let mut framed = b"LOOM\x01\x00".to_vec();
+    let mut framed = b"LOOM\x03\x00".to_vec();
     Frame::Hello(bytes).encode(&mut framed);
     for mut input in [bytes, &framed] {
         assert!(pin!(Hello::read(&mut input)).poll(&mut Context::from_waker(Waker::noop())).is_ready());

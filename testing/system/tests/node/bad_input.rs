@@ -71,7 +71,7 @@ fn garbage_on_both_ports_is_shrugged_off() {
             exchange(connect(&fixture.cluster.address(0), None), &noise);
             exchange(fixture.connect(0), &noise);
             exchange(connect(&fixture.cluster.peer_address(0), None), &noise);
-            exchange(connect(&fixture.cluster.peer_address(0), None), &[b"LOOM\x01\x00", &noise[..]].concat());
+            exchange(connect(&fixture.cluster.peer_address(0), None), &[b"LOOM\x03\x00", &noise[..]].concat());
             let _closed_early = fixture.socket(0, "c").raw.get_mut().write_all(&noise);
             assert_eq!(bystander.count(), seed as i64 + 1);
         }
