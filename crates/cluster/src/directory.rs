@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use loom_units::{Moment, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, NodeRecord, Record, RuleRecord, ShardRecord};
+use crate::{ClusterConfig, NodeRecord, Record, RuleRecord, ShardRecord};
 
 /// The newest known record of each node and shard. Merging is commutative and idempotent, so records may arrive in
 /// any order, any number of times.
 #[derive(Clone, Debug, Default)]
 pub struct Directory {
-    charter: Option<Charter>,
+    config: Option<ClusterConfig>,
     nodes: BTreeMap<NodeId, NodeEntry>,
     shards: BTreeMap<ShardId, ShardEntry>,
     rules: BTreeMap<String, (RuleRecord, Cursor)>,
@@ -25,11 +25,11 @@ pub struct Directory {
 
 /// How much a change matters, least first. Whatever follows one kind also follows those after it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Import {
+enum Importance {
     Load,
-    /// Which copies are healthy.
+    /// Which replicas are healthy.
     News,
-    /// Who holds, leads and is home to a shard; and the rules.
+    /// A shard's members, leader and preferred leader; and the rules.
     Shape,
     /// Which nodes there are, and how they are.
     Roster,
@@ -41,7 +41,7 @@ pub struct Cursor(u64);
 
 #[derive(Clone, Debug)]
 enum Key {
-    Charter,
+    Config,
     Node(NodeId),
     Shard(ShardId),
     Rule(String),
@@ -63,13 +63,13 @@ struct ShardEntry {
 
 impl Directory {
     /// What `init` decided, once this node has heard of it.
-    pub fn charter(&self) -> Option<Charter> {
-        self.charter
+    pub fn config(&self) -> Option<ClusterConfig> {
+        self.config
     }
 
     /// The shard where every lookup can begin.
     pub fn root_shard(&self) -> Option<ShardId> {
-        self.charter.map(|charter| charter.root_shard)
+        self.config.map(|config| config.root_shard)
     }
 
     /// A node's record.
@@ -112,8 +112,8 @@ impl Directory {
         self.node(id).is_some_and(NodeRecord::is_up)
     }
 
-    /// The copies that a shard's leader vouched for, and whose nodes have neither gone down nor restarted since.
-    pub fn healthy_copies(&self, shard: &ShardRecord) -> impl Iterator<Item = NodeId> {
+    /// The replicas that a shard's leader vouched for, and whose nodes have neither gone down nor restarted since.
+    pub fn healthy_replicas(&self, shard: &ShardRecord) -> impl Iterator<Item = NodeId> {
         let is_unchanged =
             |id, generation| self.node(id).is_some_and(|node| node.is_up() && node.generation == generation);
         shard.healthy.iter().filter(move |&&(id, generation)| is_unchanged(id, generation)).map(|&(id, _)| id)
@@ -129,7 +129,7 @@ impl Directory {
         self.shards.get(&id).map(|entry| entry.known_since)
     }
 
-    /// A number that grows with every change other than one of load, or of which copies are healthy. Those come all
+    /// A number that grows with every change other than one of load, or of which replicas are healthy. Those come all
     /// the time in a large cluster, and what is derived from the directory need not be worked out again for them.
     pub fn shape(&self) -> u64 {
         self.shape
@@ -148,7 +148,7 @@ impl Directory {
     /// Takes in a record, and returns whether it was news.
     pub fn merge(&mut self, now: Moment, record: Record) -> bool {
         match record {
-            Record::Charter(charter) => self.merge_charter(charter),
+            Record::Config(config) => self.merge_config(config),
             Record::Node(node) => self.merge_node(now, node),
             Record::Shard(shard) => self.merge_shard(now, shard),
             Record::Rule(rule) => self.merge_rule(rule),
@@ -164,7 +164,7 @@ impl Directory {
     pub fn changes_since(&self, cursor: Cursor) -> impl Iterator<Item = (Cursor, Record)> {
         self.changes.range(Cursor(cursor.0 + 1)..).filter_map(|(&changed, key)| {
             let record = match key {
-                Key::Charter => Record::Charter(self.charter?),
+                Key::Config => Record::Config(self.config?),
                 Key::Node(id) => Record::Node(self.node(*id)?.clone()),
                 Key::Shard(id) => Record::Shard(self.shard(*id)?.clone()),
                 Key::Rule(target) => Record::Rule(self.rule(target)?.clone()),
@@ -173,12 +173,12 @@ impl Directory {
         })
     }
 
-    fn merge_charter(&mut self, charter: Charter) -> bool {
-        if self.charter.is_some() {
+    fn merge_config(&mut self, config: ClusterConfig) -> bool {
+        if self.config.is_some() {
             return false;
         }
-        self.charter = Some(charter);
-        self.note_change(Key::Charter, None, Import::Roster);
+        self.config = Some(config);
+        self.log_change(Key::Config, None, Importance::Roster);
         true
     }
 
@@ -192,8 +192,8 @@ impl Directory {
         let same_shape =
             steady.is_some_and(|old| old.record.draining == record.draining && old.record.adopting == record.adopting);
         let steady_since = steady.map_or(now, |old| old.steady_since);
-        let import = if same_shape { Import::Load } else { Import::Roster };
-        let changed = self.note_change(Key::Node(id), old.map(|old| old.changed), import);
+        let importance = if same_shape { Importance::Load } else { Importance::Roster };
+        let changed = self.log_change(Key::Node(id), old.map(|old| old.changed), importance);
         self.nodes.insert(id, NodeEntry { record, changed, steady_since });
         true
     }
@@ -204,16 +204,16 @@ impl Directory {
             return false;
         }
         let same_shape = old.map(|old| &old.record).filter(|old| {
-            (old.term, old.home, old.orphaned, old.learner, &old.members)
-                == (record.term, record.home, record.orphaned, record.learner, &record.members)
+            (old.term, old.preferred_leader, old.orphaned, old.learner, &old.members)
+                == (record.term, record.preferred_leader, record.orphaned, record.learner, &record.members)
         });
-        let import = match same_shape {
-            None => Import::Shape,
-            Some(old) if old.healthy != record.healthy => Import::News,
-            Some(_) => Import::Load,
+        let importance = match same_shape {
+            None => Importance::Shape,
+            Some(old) if old.healthy != record.healthy => Importance::News,
+            Some(_) => Importance::Load,
         };
         let known_since = old.map_or(now, |old| old.known_since);
-        let changed = self.note_change(Key::Shard(record.id), old.map(|old| old.changed), import);
+        let changed = self.log_change(Key::Shard(record.id), old.map(|old| old.changed), importance);
         self.shards.insert(record.id, ShardEntry { record, changed, known_since });
         true
     }
@@ -224,18 +224,18 @@ impl Directory {
             return false;
         }
         let changed =
-            self.note_change(Key::Rule(record.target.clone()), old.map(|&(_, changed)| changed), Import::Shape);
+            self.log_change(Key::Rule(record.target.clone()), old.map(|&(_, changed)| changed), Importance::Shape);
         self.rules.insert(record.target.clone(), (record, changed));
         true
     }
 
-    fn note_change(&mut self, key: Key, previous: Option<Cursor>, import: Import) -> Cursor {
+    fn log_change(&mut self, key: Key, previous: Option<Cursor>, importance: Importance) -> Cursor {
         if let Some(previous) = previous {
             self.changes.remove(&previous);
         }
-        self.news += u64::from(import >= Import::News);
-        self.shape += u64::from(import >= Import::Shape);
-        self.roster += u64::from(import >= Import::Roster);
+        self.news += u64::from(importance >= Importance::News);
+        self.shape += u64::from(importance >= Importance::Shape);
+        self.roster += u64::from(importance >= Importance::Roster);
         self.cursor.0 += 1;
         self.changes.insert(self.cursor, key);
         self.cursor

@@ -1,10 +1,10 @@
-//! Who is in the cluster, and where copies and contexts should live.
+//! Who is in the cluster, and where replicas and contexts should live.
 //!
-//! There is no registry and no master. Every node holds a [`Directory`] of what the others have said about
+//! There is no registry and no master. Every node keeps a [`Directory`] of what the others have said about
 //! themselves, and decides from that alone. The directory is only ever a hint: a wrong one costs time, never data.
 //!
 //! - [`Membership`] keeps a lane's directory current, founds the cluster, and gives each lane a shard.
-//! - A [`Steward`] at each shard's leader decides where its copies and its leadership should be.
+//! - A [`ReplicaPlacer`] at each shard's leader decides where its replicas and its leadership should be.
 //! - A [`Balancer`] beside it decides which of its contexts should move to which other shard.
 //! - [`Overview`] is what a directory says about the health of the whole.
 
@@ -12,13 +12,13 @@ mod balancer;
 mod directory;
 mod membership;
 mod overview;
+mod placer;
 mod record;
 mod ring;
-mod steward;
 
 pub use balancer::{Balancer, Decline, Heat, Holdings, Move, Offer, Sample, Why};
 pub use directory::{Cursor, Directory};
 pub use membership::{Action, FormerCluster, Identity, InitError, Membership, Message};
 pub use overview::{Advice, Capacity, NodeSummary, Overview, ShardState, ShardSummary};
+pub use placer::{ReplicaPlacer, Step};
 pub use record::*;
-pub use steward::{Order, Steward};

@@ -22,7 +22,7 @@ pub struct Overview<'a> {
     pub shards: Vec<ShardSummary<'a>>,
     /// The work of every node.
     pub nodes: BTreeMap<NodeId, NodeSummary>,
-    /// The nodes that are down, and have a copy of a shard that is not served.
+    /// The nodes that are down, and have a replica of a shard that is not served.
     pub awaited: BTreeSet<NodeId>,
     /// Whether there are enough machines.
     pub capacity: Capacity,
@@ -31,20 +31,20 @@ pub struct Overview<'a> {
 /// How a shard is doing.
 #[derive(Debug)]
 pub struct ShardSummary<'a> {
-    /// Its leader's last word.
+    /// Its leader's latest record.
     pub record: &'a ShardRecord,
-    /// In a word.
+    /// Whether it is served, and by all its replicas.
     pub state: ShardState,
-    /// The copies that the leader vouched for, and that have neither gone down nor restarted since.
+    /// The replicas that the leader vouched for, and that have neither gone down nor restarted since.
     pub healthy: Vec<NodeId>,
 }
 
-/// How a shard is doing, in a word.
+/// Whether a shard is served, and by all its replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ShardState {
-    /// All its copies are healthy.
+    /// All its replicas are healthy.
     Serving,
-    /// It serves, with some copies missing.
+    /// It serves, with some replicas missing.
     Degraded,
     /// It has never had a leader.
     Founding,
@@ -57,8 +57,8 @@ pub enum ShardState {
 pub struct NodeSummary {
     /// Shards that it leads.
     pub leads: usize,
-    /// Copies that it holds.
-    pub copies: usize,
+    /// Replicas that it has.
+    pub replicas: usize,
     /// Contexts that it serves.
     pub contexts: u64,
     /// Events that it runs each second.
@@ -87,7 +87,7 @@ pub struct Capacity {
 /// Whether to add machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Advice {
-    /// Cores or memory are short, or there are too few machines for every copy.
+    /// Cores or memory are short, or there are too few machines for every replica.
     NeedsMore,
     /// Neither.
     Enough,
@@ -98,9 +98,9 @@ pub enum Advice {
 impl<'a> Overview<'a> {
     /// Sums up a directory.
     pub fn of(directory: &'a Directory) -> Self {
-        let wanted = directory.charter().map_or(0, |charter| charter.copies());
+        let wanted = directory.config().map_or(0, |config| config.replicas());
         let may_be_founded =
-            |shard: &ShardRecord| directory.is_up(shard.home) || Some(shard.id) == directory.root_shard();
+            |shard: &ShardRecord| directory.is_up(shard.preferred_leader) || Some(shard.id) == directory.root_shard();
         let shards =
             directory.shards().filter(|shard| shard.is_founded() || (!shard.is_abandoned() && may_be_founded(shard)));
         let shards: Vec<_> = shards.map(|shard| ShardSummary::of(directory, shard, wanted)).collect();
@@ -122,7 +122,7 @@ impl<'a> Overview<'a> {
 
 impl<'a> ShardSummary<'a> {
     fn of(directory: &Directory, record: &'a ShardRecord, wanted: usize) -> Self {
-        let healthy: Vec<_> = directory.healthy_copies(record).collect();
+        let healthy: Vec<_> = directory.healthy_replicas(record).collect();
         let state = if !record.is_founded() {
             ShardState::Founding
         } else if !healthy.contains(&record.leader) || healthy.len() * 2 <= record.members.len() {
@@ -140,8 +140,8 @@ impl<'a> ShardSummary<'a> {
         matches!(self.state, ShardState::Serving | ShardState::Degraded)
     }
 
-    /// How many machines may be lost, those with most copies first, before it has no quorum. With fewer members than
-    /// the charter asks for, that is less than it promised.
+    /// How many machines may be lost, those with most replicas first, before it has no quorum. With fewer members than
+    /// the cluster config asks for, that is less than it promised.
     fn spare_machines(&self, directory: &Directory) -> usize {
         let nodes = self.healthy.iter().filter_map(|&id| directory.node(id));
         let machines: BTreeSet<_> = nodes.map(|node| &node.machine).collect();
@@ -154,7 +154,7 @@ fn summarize_nodes(directory: &Directory, shards: &[ShardSummary]) -> BTreeMap<N
     let mut lanes_counted = BTreeSet::new();
     for ShardSummary { record, healthy, .. } in shards {
         for member in &record.members {
-            nodes.entry(*member).and_modify(|node| node.copies += 1);
+            nodes.entry(*member).and_modify(|node| node.replicas += 1);
         }
         let Some((leader, node)) = directory.node(record.leader).zip(nodes.get_mut(&record.leader)) else { continue };
         node.leads += usize::from(record.is_founded());
@@ -173,7 +173,7 @@ fn summarize_nodes(directory: &Directory, shards: &[ShardSummary]) -> BTreeMap<N
 }
 
 impl Capacity {
-    fn of(directory: &Directory, nodes: &BTreeMap<NodeId, NodeSummary>, copies: usize) -> Self {
+    fn of(directory: &Directory, nodes: &BTreeMap<NodeId, NodeSummary>, replicas: usize) -> Self {
         let (mut cores, mut cores_used, mut memory_used, mut smallest) = (0, 0.0, 0.0, usize::MAX);
         let mut machines = BTreeSet::new();
         for (id, node) in directory.nodes() {
@@ -186,8 +186,8 @@ impl Capacity {
             }
         }
         let for_load = f32::max(cores_used / COMFORTABLE_CPU, memory_used / COMFORTABLE_MEMORY).ceil() as usize;
-        let cores_wanted = for_load.max(copies * if cores == 0 { 1 } else { smallest });
-        let advice = if cores_wanted > cores || machines.len() < copies {
+        let cores_wanted = for_load.max(replicas * if cores == 0 { 1 } else { smallest });
+        let advice = if cores_wanted > cores || machines.len() < replicas {
             Advice::NeedsMore
         } else if cores - cores_wanted >= smallest.max(cores / 4) {
             Advice::CouldShrink

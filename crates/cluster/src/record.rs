@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 /// One entry of the directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
-    /// The founding of the cluster.
-    Charter(Charter),
+    /// What the cluster was founded with.
+    Config(ClusterConfig),
     /// A node.
     Node(NodeRecord),
     /// A shard.
@@ -16,25 +16,35 @@ pub enum Record {
     Rule(RuleRecord),
 }
 
+/// Tells a cluster from every other. It is drawn at random by the node that founds the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ClusterId(pub u64);
+
+impl ClusterId {
+    /// No cluster has this id.
+    pub const NONE: Self = Self(0);
+}
+
 /// What `init` decided. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
-    /// Tells this cluster from every other. Never zero.
-    pub cluster: u64,
+pub struct ClusterConfig {
+    /// Never [`ClusterId::NONE`].
+    pub cluster: ClusterId,
     /// The shard that starts out owning `/`, where every lookup can begin.
     pub root_shard: ShardId,
     /// How many machines may be lost at once.
     pub tolerate: u8,
 }
 
-impl Charter {
-    /// How many copies each shard should have.
-    pub fn copies(&self) -> usize {
+impl ClusterConfig {
+    /// How many replicas each shard should have.
+    pub fn replicas(&self) -> usize {
         usize::from(self.tolerate) * 2 + 1
     }
 }
 
-/// A node's word about itself. Others change only its `health`.
+/// What a node says about itself. Others change only its `health`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeRecord {
     /// Unique in the cluster.
@@ -58,7 +68,7 @@ pub struct NodeRecord {
     pub lanes: usize,
     /// Whether it is giving up its work, because it was drained or is stopping.
     pub draining: bool,
-    /// The orphaned shards whose home it offers to become.
+    /// The orphaned shards whose preferred leader it offers to become.
     pub adopting: Vec<ShardId>,
 }
 
@@ -96,7 +106,7 @@ pub enum Health {
     Lost,
 }
 
-/// A leader's word about its shard.
+/// What a leader says about its shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShardRecord {
     /// The shard.
@@ -105,20 +115,21 @@ pub struct ShardRecord {
     pub term: Term,
     /// Orders the records of one term, from 1. A record read back from disk has 0, and yields to any other.
     pub counter: u64,
-    /// The nodes that hold a voting copy.
+    /// The nodes that have a voting replica.
     pub members: Vec<NodeId>,
-    /// The node whose new copy is catching up.
+    /// The node whose new replica is catching up.
     pub learner: Option<NodeId>,
     /// The author: who leads in `term`, or is about to try if that is 0.
     pub leader: NodeId,
     /// The node that leads the shard whenever it is well.
-    pub home: NodeId,
-    /// Whether the home has been away so long that another node may adopt the shard.
+    pub preferred_leader: NodeId,
+    /// Whether the preferred leader has been away so long that another node may adopt the shard.
     pub orphaned: bool,
-    /// How often in a row the home has lost the lead soon after taking it. Each time doubles its wait for the next.
+    /// How often in a row the preferred leader has lost the lead soon after taking it. Each time doubles
+    /// its wait for the next.
     pub strikes: u8,
-    /// The members that vote and keep up, each with the generation id of its process. A member that has since restarted no
-    /// longer matches, so a stale record can't vouch for it.
+    /// The members that vote and keep up, each with its node's generation. A member that has since restarted no longer
+    /// matches, so a stale record can't vouch for it.
     pub healthy: Vec<(NodeId, GenerationId)>,
     /// Its load, with the `cpu` of the leader's whole lane.
     pub load: Load,
@@ -130,21 +141,21 @@ impl ShardRecord {
         self.term > Term::NONE
     }
 
-    /// Whether its home gave up founding it.
+    /// Whether its preferred leader gave up founding it.
     pub fn is_abandoned(&self) -> bool {
         self.members.is_empty()
     }
 
     /// The record that founds a shard.
-    pub(crate) fn founding(id: ShardId, home: NodeId, members: Vec<NodeId>) -> Self {
+    pub(crate) fn founding(id: ShardId, preferred_leader: NodeId, members: Vec<NodeId>) -> Self {
         let (learner, orphaned, strikes, healthy, load) = Default::default();
         Self {
             id,
             term: Term::NONE,
             counter: 1,
             members,
-            leader: home,
-            home,
+            leader: preferred_leader,
+            preferred_leader,
             learner,
             orphaned,
             strikes,
@@ -177,7 +188,7 @@ pub struct Load {
     pub dead_letters: u64,
 }
 
-/// An operator's word on where some contexts should live.
+/// An operator's rule on where some contexts should live.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RuleRecord {
     /// A path, or a kind.
@@ -231,7 +242,7 @@ fn the_format_is_pinned() {
         ShardRecord { leader: NodeId(5), strikes: 6, healthy: vec![(NodeId(7), GenerationId(8))], load, ..founding };
     let rule = RuleRecord { target: "t".into(), version: 2, place: Some(Place::Pinned("n".into())) };
     let cases: [(Record, &[u8]); _] = [
-        (Record::Charter(Charter { cluster: 4, root_shard: ShardId(3), tolerate: 2 }), &[0, 4, 3, 2]),
+        (Record::Config(ClusterConfig { cluster: ClusterId(4), root_shard: ShardId(3), tolerate: 2 }), &[0, 4, 3, 2]),
         (Record::Node(node), &[1, 1, b'n', 2, 3, 2, 1, b'c', 1, b'p', 1, b'm', 0, 4, 1, 1, 5]),
         (
             Record::Shard(shard),

@@ -1,8 +1,9 @@
-//! The rings that nodes stand on, from which both gossip's neighbours and a shard's copies are chosen.
+//! The rings that nodes stand on, from which both gossip's neighbours and a shard's replicas are chosen.
 //!
-//! A shard's copies go to its home and the nodes that follow it. So every node holds as many copies as every other,
-//! it talks to the same few peers however large the cluster is, and a node that comes or goes changes one copy in each
-//! of five shards. Every node works this out alone and gets the same answer, so repair needs no coordinator.
+//! This is consistent hashing: a shard's replicas go to its preferred leader and the nodes that follow that one. So
+//! every node has as many replicas as every other, it talks to the same few peers however large the cluster is, and a
+//! node that comes or goes changes one replica in each of five shards. Every node works this out alone and gets the
+//! same answer, so repair needs no master.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use loom_units::{NodeId, Random};
 
 use crate::{Directory, Health, NodeRecord};
 
-/// Gossip runs along this many rings. The first is the ring of copies, whose connections are open anyway. The second
+/// Gossip runs along this many rings. The first is the ring of replicas, whose connections are open anyway. The second
 /// is an unrelated shuffle, which makes the distance between any two nodes logarithmic.
 const GOSSIP_RINGS: u64 = 2;
 /// How many nodes that are down are tried in each direction, so that the sides of a partition find each other again.
@@ -43,14 +44,14 @@ pub(crate) fn surroundings(directory: &Directory, me: NodeId) -> Surroundings {
     Surroundings { neighbours, passed_over }
 }
 
-/// The rules that a set of copies must keep: one to a machine, and few enough in a zone that it may be lost.
+/// The rules that a set of replicas must keep: one to a machine, and few enough in a zone that it may be lost.
 pub(crate) struct Spread<'a> {
     directory: &'a Directory,
-    copies: usize,
+    replicas: usize,
     per_zone: usize,
 }
 
-/// How many copies a zone may hold, as of one [`Directory::roster`].
+/// How many replicas a zone may have, as of one [`Directory::roster`].
 #[derive(Debug, Default)]
 pub(crate) struct ZoneLimit {
     roster: u64,
@@ -58,33 +59,33 @@ pub(crate) struct ZoneLimit {
 }
 
 impl<'a> Spread<'a> {
-    /// The rules for a shard of `copies` copies.
-    pub(crate) fn new(directory: &'a Directory, copies: usize) -> Self {
-        Self::remembering(directory, copies, &mut ZoneLimit::default())
+    /// The rules for a shard of `replicas` replicas.
+    pub(crate) fn new(directory: &'a Directory, replicas: usize) -> Self {
+        Self::remembering(directory, replicas, &mut ZoneLimit::default())
     }
 
     /// The same, for a caller that asks often. Working the limit out means looking at every node.
-    pub(crate) fn remembering(directory: &'a Directory, copies: usize, limit: &mut ZoneLimit) -> Self {
+    pub(crate) fn remembering(directory: &'a Directory, replicas: usize, limit: &mut ZoneLimit) -> Self {
         if limit.roster != directory.roster() {
-            *limit = ZoneLimit { roster: directory.roster(), per_zone: Self::per_zone(directory, copies) };
+            *limit = ZoneLimit { roster: directory.roster(), per_zone: Self::per_zone(directory, replicas) };
         }
-        Self { directory, copies, per_zone: limit.per_zone.unwrap_or(copies) }
+        Self { directory, replicas, per_zone: limit.per_zone.unwrap_or(replicas) }
     }
 
-    fn per_zone(directory: &Directory, copies: usize) -> Option<usize> {
-        // Nodes that are down count: a zone's outage must not push its copies into the zones that remain.
+    fn per_zone(directory: &Directory, replicas: usize) -> Option<usize> {
+        // Nodes that are down count: a zone's outage must not push its replicas into the zones that remain.
         let mut zones: BTreeMap<Option<&str>, Vec<&str>> = BTreeMap::new();
         for (_, node) in directory.nodes().filter(|(_, node)| node.health != Health::Lost) {
             let machines = zones.entry(node.zone.as_deref()).or_default();
-            if machines.len() < copies && !machines.contains(&node.machine.as_str()) {
+            if machines.len() < replicas && !machines.contains(&node.machine.as_str()) {
                 machines.push(&node.machine);
             }
         }
-        let has_room = |cap: &usize| zones.values().map(|machines| machines.len().min(*cap)).sum::<usize>() >= copies;
-        if zones.len() < 3 { None } else { ((copies / 2).max(1)..copies).find(has_room) }
+        let has_room = |cap: &usize| zones.values().map(|machines| machines.len().min(*cap)).sum::<usize>() >= replicas;
+        if zones.len() < 3 { None } else { ((replicas / 2).max(1)..replicas).find(has_room) }
     }
 
-    /// Whether `node` may hold a copy beside `others`.
+    /// Whether `node` may have a replica beside `others`.
     pub(crate) fn admits(&self, others: impl Iterator<Item = NodeId>, node: &NodeRecord) -> bool {
         let mut in_zone = 0;
         for other in others.filter_map(|other| self.directory.node(other)) {
@@ -96,12 +97,12 @@ impl<'a> Spread<'a> {
         in_zone < self.per_zone
     }
 
-    /// Where the copies of a shard with this home belong: on the first nodes from there on that are `usable`. There
+    /// Where the replicas of a shard belong: on the first nodes that are `usable`, from its preferred leader on. There
     /// are fewer than the shard needs if machines are lacking.
-    pub(crate) fn choose(&self, home: NodeId, usable: impl Fn(NodeId, &NodeRecord) -> bool) -> Vec<NodeId> {
-        let mut chosen = Vec::with_capacity(self.copies);
-        for (id, node) in self.directory.nodes_from(home) {
-            if chosen.len() == self.copies {
+    pub(crate) fn choose(&self, preferred_leader: NodeId, usable: impl Fn(NodeId, &NodeRecord) -> bool) -> Vec<NodeId> {
+        let mut chosen = Vec::with_capacity(self.replicas);
+        for (id, node) in self.directory.nodes_from(preferred_leader) {
+            if chosen.len() == self.replicas {
                 break;
             }
             if usable(id, node) && self.admits(chosen.iter().copied(), node) {

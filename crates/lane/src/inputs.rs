@@ -140,7 +140,7 @@ impl Lane {
             copy.log_times.note_flush(copy.replica.flushed(), self.timing.flush);
             copy.shard_times.note_flush(&self.timing, copy.replica.flushed());
         } else if let Completion::Metadata(name, Outcome::Done) = &completion {
-            self.control.handle_note_saved(name, &*self.host.disk);
+            self.control.handle_metadata_saved(name, &*self.host.disk);
         }
     }
 
@@ -209,7 +209,7 @@ impl Lane {
             self.timing.ledger.switch_to(letter.activity());
             let (shard, message) = match letter {
                 Letter::Control(message) => {
-                    self.take_control(now, from, is_ours, *message);
+                    self.handle_control(now, from, is_ours, *message);
                     continue;
                 }
                 Letter::Clocks(readings) => {

@@ -3,6 +3,7 @@
 
 mod clocks;
 mod control;
+mod control_message;
 mod copy;
 mod driver;
 mod gateway;

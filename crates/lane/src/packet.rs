@@ -38,7 +38,7 @@ pub(crate) enum Letter {
     /// What a copy knows of its shard. It answers a lookup, or a letter for an engine that is not here.
     Whereabouts(Box<Whereabouts>),
     /// Gossip, and operators' business.
-    Control(Box<crate::control::Message>),
+    Control(Box<crate::control_message::Message>),
     /// Peers' wall clocks in Unix ms, from a node's first lane to its others.
     Clocks(Vec<(NodeId, u64)>),
     /// Goes with a follower's acknowledgement: it has flushed the entries up to `index`, and that took these stages.
@@ -124,7 +124,7 @@ impl PeerMessage {
     /// The records that it spreads, if it is gossip.
     pub fn gossip(&self) -> Option<&[loom_cluster::Record]> {
         let Letter::Control(control) = &self.0 else { return None };
-        if let crate::control::Message::Membership(message) = &**control { message.gossip() } else { None }
+        if let crate::control_message::Message::Membership(message) = &**control { message.gossip() } else { None }
     }
 }
 
@@ -186,7 +186,7 @@ mod tests {
             (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9]),
             (Letter::Lookup { shard, with_map: true }, &[4, 5, 1]),
             (Letter::Whereabouts(Box::new(whereabouts)), &[5, 5, 6, 1, 1, 7, 0]),
-            (Letter::Control(Box::new(crate::control::Message::Salvage(shard))), &[6, 4, 5]),
+            (Letter::Control(Box::new(crate::control_message::Message::Salvage(shard))), &[6, 4, 5]),
             (Letter::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
             (Letter::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),
             (Letter::Served(Served::default()), &[9, 0]),

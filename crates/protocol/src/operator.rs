@@ -49,7 +49,7 @@ pub struct NodeStatus {
     /// How many shards it leads.
     #[serde(default)]
     pub leads: u64,
-    /// How many shards it has a copy of.
+    /// How many shards it has a replica of.
     #[serde(default)]
     pub copies: u64,
     /// Whether it has been given up for good.

@@ -43,7 +43,10 @@ impl Neighbourhood {
         let lanes = directory.node(own.1).map_or(1, |node| node.lanes);
         directory.shards().filter(move |shard| {
             let shares_lane = shard.leader == own.1 && shard.id.lane().index(lanes) == own.0.lane().index(lanes);
-            shard.id != own.0 && shard.leader == shard.home && !shares_lane && self.is_open(shard, directory)
+            shard.id != own.0
+                && shard.leader == shard.preferred_leader
+                && !shares_lane
+                && self.is_open(shard, directory)
         })
     }
 
@@ -75,7 +78,7 @@ impl Neighbourhood {
 
 /// The CPU and the events of the cluster's average lane.
 pub(super) fn mean_load(directory: &Directory) -> Load {
-    let at_home = || directory.shards().filter(|shard| shard.leader == shard.home).map(|shard| shard.load);
+    let at_home = || directory.shards().filter(|shard| shard.leader == shard.preferred_leader).map(|shard| shard.load);
     let count = at_home().count().max(1) as f32;
     let mean = |figure: fn(Load) -> f32| at_home().map(figure).sum::<f32>() / count;
     Load { cpu: mean(|load| load.cpu), events_per_s: mean(|load| load.events_per_s), ..Load::default() }

@@ -59,7 +59,7 @@ impl Balancer {
 
     /// The least busy shard that is led on `node`, unless ours is led there, or will be again when its home is back.
     fn shard_on(&self, scene: &Scene, node: NodeId) -> Option<ShardId> {
-        if self.node == node || scene.directory.shard(self.shard)?.home == node {
+        if self.node == node || scene.directory.shard(self.shard)?.preferred_leader == node {
             return None;
         }
         let there =

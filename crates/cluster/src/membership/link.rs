@@ -10,11 +10,11 @@ use loom_units::{GenerationId, Moment};
 use super::message::Delta;
 use crate::{Cursor, Directory};
 
-/// News of nodes, leaders and copies waits this long to share a message.
+/// News of nodes, leaders and replicas waits this long to share a message.
 const NEWS_INTERVAL: Duration = Duration::from_millis(15);
-/// While such news keeps coming the wait doubles, up to this much for each node of the cluster. A storm of news, as
+/// While such news keeps coming the wait doubles, up to this much for each node of the cluster. A burst of news, as
 /// when hundreds of nodes start at once, then costs a few large messages.
-const STORM_INTERVAL_PER_NODE: Duration = Duration::from_micros(600);
+const BURST_INTERVAL_PER_NODE: Duration = Duration::from_micros(600);
 /// News of load alone waits this long.
 const LOAD_INTERVAL: Duration = Duration::from_millis(150);
 /// A peer that has been silent this long gets heartbeats only.
@@ -41,7 +41,7 @@ pub(super) struct Link {
     owes_answer: bool,
     told_complete: bool,
     last_sent: Option<Moment>,
-    /// What the storm, if there is one, has made of the wait between news.
+    /// What the burst, if there is one, has made of the wait between news.
     news_interval: Duration,
 }
 
@@ -50,7 +50,7 @@ impl Link {
         self.heard
     }
 
-    /// Takes note of a delta whose records were merged as the stretch `merged` of our own history. Returns whether we
+    /// Handles a delta whose records were merged as the stretch `merged` of our own history. Returns whether we
     /// now have everything that the peer had.
     pub(super) fn receive(
         &mut self,
@@ -127,10 +127,10 @@ impl Link {
                 return None;
             }
         }
-        let is_storm = has_news && self.last_sent.is_some_and(|last| now - last < self.news_interval * 2);
-        let longest = (STORM_INTERVAL_PER_NODE * directory.nodes().len() as u32).min(heartbeat);
+        let is_burst = has_news && self.last_sent.is_some_and(|last| now - last < self.news_interval * 2);
+        let longest = (BURST_INTERVAL_PER_NODE * directory.nodes().len() as u32).min(heartbeat);
         self.news_interval =
-            if is_storm { (self.news_interval * 2).min(longest) } else { Duration::ZERO }.max(NEWS_INTERVAL);
+            if is_burst { (self.news_interval * 2).min(longest) } else { Duration::ZERO }.max(NEWS_INTERVAL);
         let delta = Delta {
             from: std::mem::replace(&mut self.told, self.scanned),
             to: self.scanned,

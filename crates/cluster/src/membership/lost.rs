@@ -1,11 +1,12 @@
-//! Upholds an operator's word that a node is lost, until it has reached that node's last record or proved wrong.
+//! Upholds an operator's declaration that a node is lost, until it has reached that node's last record or proved wrong.
 //!
-//! The word goes on the record that this node has, which may be of an earlier life of the lost one. So for a while it is
-//! put on newer records too, as gossip brings them and finds their processes down. That must end if the node really
-//! comes back: it may then hold writes that only it can vouch for.
+//! The declaration marks the record that this node has, which may be of an earlier generation of the lost one. So for a
+//! while it marks newer records too, as gossip brings them and finds their processes down. That must end if the node
+//! really comes back: it may then have writes that only it can vouch for.
 //!
-//! Neither a record nor a message shows that it has, since both may be late words of a dead process. Only an answer
-//! does. So the node is sent a rumour of itself with a version far above any that it has used, which it refutes if it lives.
+//! Neither a record nor a message shows that it has, since both may come late from a dead process. Only an answer does.
+//! So the node is sent a *challenge*: a record that says it is down, with a version far above any that it has used. If it
+//! lives, it refutes that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use super::message::{Body, Delta};
 use super::state::State;
 use crate::{Health, NodeRecord, Record};
 
-const WORD_LASTS: Duration = Duration::from_secs(30);
+const DECLARATION_LASTS: Duration = Duration::from_secs(30);
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(50);
 /// More versions than a node publishes while a packet is on its way.
 const LEAP: u64 = 1 << 20;
@@ -28,7 +29,7 @@ pub(super) struct Declarations(BTreeMap<NodeId, Declaration>);
 #[derive(Debug)]
 struct Declaration {
     until: Moment,
-    /// The version of the rumour. It stays out of the directory, where the word on it would outrank a later life.
+    /// The challenge's version. It stays out of the directory, where, marked lost, it would outrank a later generation.
     challenge: Option<u64>,
     next_challenge: Moment,
 }
@@ -36,7 +37,7 @@ struct Declaration {
 impl Declarations {
     pub(super) fn add(&mut self, now: Moment, node: NodeId, state: &mut State) {
         state.accuse(now, node, Health::Lost);
-        self.0.insert(node, Declaration { until: now + WORD_LASTS, challenge: None, next_challenge: now });
+        self.0.insert(node, Declaration { until: now + DECLARATION_LASTS, challenge: None, next_challenge: now });
     }
 
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {

@@ -3,14 +3,14 @@
 use loom_units::{GenerationId, LaneKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Record};
+use crate::{ClusterId, Cursor, Record};
 
 /// A message from one [`Membership`](super::Membership) to another. It may be lost, repeated or delayed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     /// The sender's cluster, unless it knows of none.
-    pub(super) cluster: Option<u64>,
-    /// The generation id of the sender's process.
+    pub(super) cluster: Option<ClusterId>,
+    /// The sender's generation.
     pub(super) generation: GenerationId,
     pub(super) lane: LaneKey,
     pub(super) body: Body,
@@ -26,7 +26,7 @@ impl Message {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Gossip(Delta),
-    Pledge(Pledge),
+    Vote(FoundingVote),
     /// The answer to a message from another cluster.
     Foreign {
         /// Whether the sender has heard from its own cluster since it started.
@@ -49,13 +49,15 @@ pub(super) struct Delta {
     pub(super) listening: bool,
 }
 
-/// The exchange that lets only one `init` succeed. Each names an attempt.
+/// The exchange that lets only one `init` succeed. Each message names a proposal, by the id that its cluster would have.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum Pledge {
-    Ask(u64),
-    Give(u64),
-    /// The sender is pledged to this other attempt, or with zero, is founded already.
-    Taken(u64),
-    /// The attempt has failed for good.
-    Release(u64),
+pub(super) enum FoundingVote {
+    /// The founder asks for a vote.
+    Request(ClusterId),
+    /// The sender votes for the proposal. It repeats this until it is released.
+    Grant(ClusterId),
+    /// The sender has voted for this other proposal, or with [`ClusterId::NONE`], is founded already.
+    Taken(ClusterId),
+    /// The proposal has failed for good.
+    Release(ClusterId),
 }

@@ -4,12 +4,12 @@
 //! with the first, in just the same way. So what a node sends and receives does not grow with the cluster.
 
 mod founding;
-mod homes;
 mod link;
 mod lost;
 mod message;
 mod neighbours;
-mod note;
+mod own_shards;
+mod saved;
 mod seeds;
 mod state;
 
@@ -21,21 +21,21 @@ use loom_units::{GenerationId, LaneKey, Moment, NodeId};
 pub use founding::InitError;
 pub use message::Message;
 
-use crate::{Directory, Health, Place, Record, RuleRecord, ShardRecord};
+use crate::{ClusterId, Directory, Health, Place, Record, RuleRecord, ShardRecord};
 use founding::Founding;
-use homes::Homes;
 use link::Link;
 use lost::Declarations;
-use message::{Body, Delta, Pledge};
+use message::{Body, Delta, FoundingVote};
 use neighbours::Neighbours;
-use note::Scribe;
+use own_shards::OwnShards;
+use saved::Saver;
 use seeds::Seeds;
 use state::State;
 
 /// Between the lanes of a node, heartbeats only mend a lost packet.
 const LANE_HEARTBEAT: Duration = Duration::from_secs(1);
-/// A node that has heard nothing newer for this long after its start goes by its own note.
-const NOTE_SUFFICES_AFTER: Duration = Duration::from_millis(300);
+/// A node that has heard nothing newer for this long after its start goes by the directory that it saved.
+const SAVED_SUFFICES_AFTER: Duration = Duration::from_millis(300);
 
 /// Who a node is, from its command line.
 #[derive(Clone, Debug, Default)]
@@ -61,8 +61,8 @@ pub struct Identity {
 /// The cluster that a node belonged to before this start. Its disk remembers that even when the log is lost.
 #[derive(Clone, Copy, Debug)]
 pub struct FormerCluster {
-    /// Its [`Charter::cluster`](crate::Charter::cluster), unless that is lost too.
-    pub id: Option<u64>,
+    /// Its id, unless that is lost too.
+    pub id: Option<ClusterId>,
 }
 
 /// What a [`Membership`] asks of its lane.
@@ -108,36 +108,36 @@ struct Speaker {
     neighbours: Neighbours,
     seeds: Seeds,
     founding: Founding,
-    homes: Homes,
-    scribe: Scribe,
-    has_note: bool,
+    own_shards: OwnShards,
+    saver: Saver,
+    was_restored: bool,
 }
 
 impl Membership {
     /// Starts the membership of lane `lane`, from what it last asked to [`Action::Save`].
-    pub fn new(now: Moment, identity: &Identity, lane: usize, note: Option<&[u8]>) -> Self {
+    pub fn new(now: Moment, identity: &Identity, lane: usize, saved: Option<&[u8]>) -> Self {
         let mut state = State::new(now, identity, LaneKey(lane as u8));
         let linked = if lane == 0 { 1..identity.lanes } else { 0..1 };
         let lanes = linked.map(|lane| (LaneKey(lane as u8), Link::default())).collect();
         let speaker = (lane == 0).then(|| {
-            if let Some(Err(advice)) = note.map(|note| note::restore(now, note, &mut state)) {
+            if let Some(Err(advice)) = saved.map(|bytes| saved::restore(now, bytes, &mut state)) {
                 state.actions.push_back(Action::Halt(advice));
                 return None;
             }
             state.publish_own(now);
-            let (neighbours, founding, homes, scribe) = Default::default();
+            let (neighbours, founding, own_shards, saver) = Default::default();
             let seeds = Seeds::new(&identity.seeds, &mut state);
-            Some(Speaker { neighbours, seeds, founding, homes, scribe, has_note: note.is_some() })
+            Some(Speaker { neighbours, seeds, founding, own_shards, saver, was_restored: saved.is_some() })
         });
         Self { state, lanes, speaker: speaker.flatten(), declared_lost: Declarations::default() }
     }
 
     /// Call this before the first turn. The node will never help to found a cluster, nor join another.
-    pub fn recall(&mut self, former: FormerCluster) {
+    pub fn set_former_cluster(&mut self, former: FormerCluster) {
         self.state.former = Some(former);
     }
 
-    /// Whether the node has lost its note of a cluster that it belongs to, and no other node has told it all again.
+    /// Whether the node belongs to a cluster but has lost its saved directory, and no other node has told it all again.
     pub fn has_lost_log(&self) -> bool {
         self.state.has_lost_log()
     }
@@ -238,12 +238,12 @@ impl Membership {
                 state.settled |= is_current && delta.complete;
                 speaker.seeds.heard(from, cluster.is_some() && !state.has_lost_log());
             }
-            Body::Pledge(Pledge::Ask(_)) if state.is_founded() => {
-                state.send(from, lane, Body::Pledge(Pledge::Taken(0)));
+            Body::Vote(FoundingVote::Request(_)) if state.is_founded() => {
+                state.send(from, lane, Body::Vote(FoundingVote::Taken(ClusterId::NONE)));
             }
-            // Once either side is founded, a pledge is never released: the charter is on its way.
-            Body::Pledge(_) if cluster.is_some() || state.is_founded() => {}
-            Body::Pledge(pledge) => speaker.founding.receive(now, from, pledge, state),
+            // Once either side is founded, a vote is never released: the cluster config is on its way.
+            Body::Vote(_) if cluster.is_some() || state.is_founded() => {}
+            Body::Vote(vote) => speaker.founding.receive(now, from, vote, state),
         }
     }
 
@@ -252,8 +252,8 @@ impl Membership {
         let state = &mut self.state;
         let mut deadline = self.declared_lost.turn(now, state);
         if let Some(speaker) = &mut self.speaker {
-            if speaker.has_note && !state.settled {
-                let suffices_at = state.started + NOTE_SUFFICES_AFTER;
+            if speaker.was_restored && !state.settled {
+                let suffices_at = state.started + SAVED_SUFFICES_AFTER;
                 state.settled = now >= suffices_at;
                 deadline = deadline.min(suffices_at);
             }
@@ -261,9 +261,9 @@ impl Membership {
             deadline = deadline
                 .min(speaker.seeds.turn(now, state, is_isolated))
                 .min(speaker.founding.turn(now, state, &speaker.seeds))
-                .min(speaker.homes.turn(now, state))
+                .min(speaker.own_shards.turn(now, state))
                 .min(speaker.neighbours.turn(now, state))
-                .min(speaker.scribe.turn(now, state));
+                .min(speaker.saver.turn(now, state));
         }
         for (&lane, link) in &mut self.lanes {
             if let Some(delta) = link.poll(now, &state.directory, state.settled, LANE_HEARTBEAT) {

@@ -19,8 +19,8 @@ use crate::{Cursor, Health, ring};
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// A neighbour that is silent this long is reported down.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// In a large cluster it is this for each node instead, since a false report costs every one of them two records. Nothing urgent waits
-/// for it: elections and `tolerates` go by Raft's own watch.
+/// In a large cluster it is this for each node instead, since a false report costs every one of them two records.
+/// Nothing urgent waits for it: elections and `tolerates` go by Raft's own watch.
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(10);
 /// Patience doubles up to this for a neighbour that keeps refuting us, which means that only our link to it is bad.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(60);

@@ -91,15 +91,15 @@ impl Seeds {
     }
 
     pub(super) fn turn(&mut self, now: Moment, state: &mut State, is_isolated: bool) -> Moment {
-        if let Some((_, address)) = self.foreign.take_if(|(verdict_at, _)| now >= *verdict_at)
+        if let Some((_, address)) = self.foreign.take_if(|(halt_at, _)| now >= *halt_at)
             && !self.vouched_for
         {
             state.actions.push_back(Action::Halt(format!(
-                "this data folder belongs to another cluster than the seed {address}. Give the right --data or \
-                 --seeds, or empty the folder to join that cluster as a new node"
+                "this data directory belongs to another cluster than the seed {address}. Give the right --data or \
+                 --seeds, or empty the directory to join that cluster as a new node"
             )));
         }
-        let doubt_ends = self.foreign.as_ref().map_or(Moment::NEVER, |&(verdict_at, _)| verdict_at);
+        let doubt_ends = self.foreign.as_ref().map_or(Moment::NEVER, |&(halt_at, _)| halt_at);
         let has_joined = self.vouched_for && !is_isolated;
         let is_wanted = |seed: &Seed| !seed.answered || is_isolated;
         if has_joined || !self.seeds.iter().any(is_wanted) {

@@ -6,7 +6,7 @@ use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
 
 use super::message::{Body, Message};
 use super::{Action, FormerCluster, Identity};
-use crate::{Directory, Health, NodeRecord, Record};
+use crate::{ClusterId, Directory, Health, NodeRecord, Record};
 
 /// A dead process leaves a few records in flight. One that outbids us this often is alive.
 const OUTBIDS_OF_A_TWIN: u32 = 8;
@@ -18,17 +18,17 @@ pub(super) struct State {
     pub(super) id: NodeId,
     pub(super) lane: LaneKey,
     pub(super) started: Moment,
-    /// The first lane publishes this. On other lanes it holds only what never changes.
+    /// The first lane publishes this. On other lanes it has only what never changes.
     pub(super) own: NodeRecord,
     pub(super) directory: Directory,
-    /// What the disk said at the start, apart from the note.
+    /// What the disk said at the start, apart from the saved directory.
     pub(super) former: Option<FormerCluster>,
-    /// Whether the directory has the charter, and all that the cluster knew when we joined.
+    /// Whether the directory has the cluster config, and all that the cluster knew when we joined.
     pub(super) settled: bool,
     pub(super) random: Random,
     /// Emptied by the driver after every turn.
     pub(super) actions: VecDeque<Action>,
-    /// The generation id that last outbid our own record, and how many times.
+    /// The generation that last outbid our own record, and how many times.
     rival: (GenerationId, u32),
 }
 
@@ -58,17 +58,17 @@ impl State {
         }
     }
 
-    pub(super) fn cluster(&self) -> Option<u64> {
-        self.directory.charter().map(|charter| charter.cluster).or(self.former.and_then(|former| former.id))
+    pub(super) fn cluster(&self) -> Option<ClusterId> {
+        self.directory.config().map(|config| config.cluster).or(self.former.and_then(|former| former.id))
     }
 
     /// Whether this node has ever known a cluster, even if it can't tell which.
     pub(super) fn is_founded(&self) -> bool {
-        self.directory.charter().is_some() || self.former.is_some()
+        self.directory.config().is_some() || self.former.is_some()
     }
 
     pub(super) fn has_lost_log(&self) -> bool {
-        self.directory.charter().is_none() && self.former.is_some()
+        self.directory.config().is_none() && self.former.is_some()
     }
 
     pub(super) fn send(&mut self, to: NodeId, lane: LaneKey, body: Body) {
@@ -110,20 +110,20 @@ impl State {
         self.directory.merge(now, record);
     }
 
-    fn refute(&mut self, now: Moment, rumour: &NodeRecord) {
-        if rumour.rank() <= self.own.rank() {
+    fn refute(&mut self, now: Moment, heard: &NodeRecord) {
+        if heard.rank() <= self.own.rank() {
             return;
         }
-        if rumour.generation != self.own.generation && rumour.is_up() && rumour.peer_address != self.own.peer_address {
-            self.rival = (rumour.generation, if self.rival.0 == rumour.generation { self.rival.1 + 1 } else { 1 });
+        if heard.generation != self.own.generation && heard.is_up() && heard.peer_address != self.own.peer_address {
+            self.rival = (heard.generation, if self.rival.0 == heard.generation { self.rival.1 + 1 } else { 1 });
             if self.rival.1 == OUTBIDS_OF_A_TWIN && now - self.started < NEWCOMER_FOR {
                 self.actions.push_back(Action::Halt(format!(
                     "the node at {} is already called `{}`. Give this one another --name",
-                    rumour.peer_address, rumour.name
+                    heard.peer_address, heard.name
                 )));
             }
         }
-        self.own.version = rumour.version;
+        self.own.version = heard.version;
         self.publish_own(now);
     }
 }

@@ -85,7 +85,7 @@ impl World {
             members: vec![node],
             learner: None,
             leader: node,
-            home: node,
+            preferred_leader: node,
             orphaned: false,
             strikes: 0,
             healthy: vec![(node, GenerationId(0))],

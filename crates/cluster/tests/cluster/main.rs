@@ -3,4 +3,4 @@
 mod balancer;
 mod membership;
 mod network;
-mod steward;
+mod placer;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loom_cluster::{FormerCluster, Health, InitError, Place, ShardRecord};
+use loom_cluster::{ClusterId, FormerCluster, Health, InitError, Place, ShardRecord};
 use loom_units::{GenerationId, Term};
 
 use crate::network::{Network, id};
@@ -12,13 +12,13 @@ fn all_up(network: &Network) -> bool {
 }
 
 #[test]
-fn every_lane_gets_a_shard_and_every_node_as_many_copies() {
+fn every_lane_gets_a_shard_and_every_node_as_many_replicas() {
     let network = Network::founded(12, 3);
     for directory in network.directories() {
         assert_eq!(directory.shards().len(), 36);
         for node in 0..12 {
-            let homes = directory.shards().filter(|shard| shard.home == id(node));
-            assert_eq!(homes.map(|shard| shard.id.lane().index(3)).collect::<BTreeSet<_>>().len(), 3);
+            let own = directory.shards().filter(|shard| shard.preferred_leader == id(node));
+            assert_eq!(own.map(|shard| shard.id.lane().index(3)).collect::<BTreeSet<_>>().len(), 3);
             assert_eq!(directory.shards().filter(|shard| shard.members.contains(&id(node))).count(), 15);
         }
     }
@@ -35,8 +35,8 @@ fn of_concurrent_inits_exactly_one_succeeds() {
         let outcomes: Vec<_> = network.nodes.iter().flat_map(|node| &node.inits).collect();
         assert_eq!(outcomes.len(), 7);
         assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1, "seed {seed}: {outcomes:?}");
-        let charter = network.directory(0).charter();
-        assert!(network.directories().all(|directory| directory.charter() == charter));
+        let config = network.directory(0).config();
+        assert!(network.directories().all(|directory| directory.config() == config));
     }
 }
 
@@ -74,29 +74,29 @@ fn a_wiped_node_founds_nothing() {
 fn nodes_that_lost_their_logs_found_nothing() {
     for remembers_id in [true, false] {
         let mut network = Network::founded(5, 1);
-        let id = network.directory(0).charter().map(|charter| charter.cluster).filter(|_| remembers_id);
+        let id = network.directory(0).config().map(|config| config.cluster).filter(|_| remembers_id);
         for node in 0..5 {
             network.wipe(node);
         }
         // One is enough to stop the others, whose disks are empty.
-        network.nodes[4].lanes[0].recall(FormerCluster { id });
+        network.nodes[4].lanes[0].set_former_cluster(FormerCluster { id });
         for node in [1, 4] {
             network.init(node, 2);
             network.run(5.0);
         }
         assert_eq!(network.nodes[1].inits, [Err(InitError::AlreadyFounded)]);
         assert_eq!(network.nodes[4].inits, [Err(InitError::LogLost)]);
-        assert!(network.directories().all(|directory| directory.charter().is_none()));
+        assert!(network.directories().all(|directory| directory.config().is_none()));
     }
 }
 
 #[test]
 fn a_node_that_lost_its_log_joins_only_its_own_cluster() {
     let mut network = Network::founded(5, 1);
-    let ours = network.directory(0).charter().unwrap().cluster;
-    for (id, joins) in [(Some(ours), true), (None, true), (Some(ours ^ 1), false)] {
+    let ours = network.directory(0).config().unwrap().cluster;
+    for (id, joins) in [(Some(ours), true), (None, true), (Some(ClusterId(ours.0 ^ 1)), false)] {
         network.wipe(4);
-        network.nodes[4].lanes[0].recall(FormerCluster { id });
+        network.nodes[4].lanes[0].set_former_cluster(FormerCluster { id });
         network.run(1.0);
         assert_eq!(network.nodes[4].lanes[0].has_lost_log(), !joins);
     }
@@ -196,7 +196,7 @@ fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
 #[test]
 fn a_joining_node_adopts_an_orphan_or_else_founds_a_shard() {
     let mut network = Network::founded(6, 1);
-    let record = network.directory(0).shards().find(|shard| shard.home == id(5)).unwrap().clone();
+    let record = network.directory(0).shards().find(|shard| shard.preferred_leader == id(5)).unwrap().clone();
     let orphan = ShardRecord { term: Term(2), leader: id(0), orphaned: true, ..record };
     network.nodes[0].lanes[0].publish_shard(network.now, orphan.clone());
     let joiners = [network.join(1, 0..3), network.join(1, 0..3)];
@@ -207,14 +207,14 @@ fn a_joining_node_adopts_an_orphan_or_else_founds_a_shard() {
 }
 
 #[test]
-fn a_folder_of_another_node_or_cluster_halts_its_node() {
+fn a_data_directory_of_another_node_or_cluster_halts_its_node() {
     let mut network = Network::founded(6, 1);
-    network.nodes[5].note = network.nodes[4].note.clone();
+    network.nodes[5].saved = network.nodes[4].saved.clone();
     network.restart(5);
     let mut other = Network::start(2, 5, 1);
     other.init(0, 2);
     other.run(3.0);
-    network.nodes[0].note = other.nodes[0].note.clone();
+    network.nodes[0].saved = other.nodes[0].saved.clone();
     network.restart(0);
     network.run(5.0);
     assert!(network.nodes[5].halted.as_ref().unwrap().contains("belongs to the node `n4`"));
@@ -235,7 +235,7 @@ fn an_idle_nodes_peers_and_messages_do_not_grow_with_the_cluster() {
 }
 
 #[test]
-fn a_storm_of_news_is_told_in_few_messages() {
+fn a_burst_of_news_is_told_in_few_messages() {
     let mut network = Network::founded(300, 1);
     network.run(4.0);
     network.nodes.iter_mut().for_each(|node| node.sent = 0);

@@ -13,7 +13,7 @@ pub(crate) struct Node {
     pub(crate) identity: Identity,
     /// Empty while it is stopped.
     pub(crate) lanes: Vec<Membership>,
-    pub(crate) note: Option<Vec<u8>>,
+    pub(crate) saved: Option<Vec<u8>>,
     pub(crate) inits: Vec<Result<(), InitError>>,
     pub(crate) halted: Option<String>,
     pub(crate) peers: BTreeSet<NodeId>,
@@ -73,13 +73,13 @@ impl Network {
     }
 
     pub(crate) fn restart(&mut self, node: usize) {
-        let Node { identity, lanes, note, .. } = &mut self.nodes[node];
+        let Node { identity, lanes, saved, .. } = &mut self.nodes[node];
         identity.generation = GenerationId(self.random.next_u64());
-        *lanes = (0..identity.lanes).map(|lane| Membership::new(self.now, identity, lane, note.as_deref())).collect();
+        *lanes = (0..identity.lanes).map(|lane| Membership::new(self.now, identity, lane, saved.as_deref())).collect();
     }
 
     pub(crate) fn wipe(&mut self, node: usize) {
-        self.nodes[node].note = None;
+        self.nodes[node].saved = None;
         self.restart(node);
     }
 
@@ -147,7 +147,7 @@ impl Network {
                     }
                 }
                 Action::LearnAddress(..) => {}
-                Action::Save(note) => self.nodes[node].note = Some(note),
+                Action::Save(saved) => self.nodes[node].saved = Some(saved),
                 Action::InitEnded(outcome) => self.nodes[node].inits.push(outcome),
                 Action::Halt(advice) => {
                     self.nodes[node].halted = Some(advice);

@@ -16,7 +16,7 @@ const OVERVIEW_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
 pub(super) struct SlowGauges {
     next: Moment,
     next_overview: Moment,
-    /// The bytes read and sent for repair that are counted already, since a copy takes its counters with it.
+    /// The bytes read and sent for repair that are counted already, since a replica takes its counters with it.
     repaired: BTreeMap<ShardId, (u64, u64)>,
 }
 

@@ -1,77 +1,46 @@
-//! Joins the cluster layer to the lane: gossip to the post, stewards to copies, balancers to engines, and operators
+//! Joins the cluster layer to the lane: gossip to the outbox, placers to replicas, balancers to engines, and operators
 //! to all of them. The decisions are `loom_cluster`'s; this module only carries them out.
 
-mod care;
 mod gauges;
 mod operator;
+mod query;
 mod set_aside;
-mod survey;
+mod shard;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use compact_str::format_compact;
-use loom_cluster::{Action, Directory, FormerCluster, Health, Membership};
+use loom_cluster::{Action, ClusterId, Directory, FormerCluster, Health, Membership};
 use loom_engine::{AdminOp, Purpose, Request, RequestId};
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Path, Payload, Role};
 use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, Replica};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
-use serde::{Deserialize, Serialize};
+use loom_units::{LaneKey, Moment, NodeId, Now, ShardId};
 
+use crate::control_message::{Message, Row, TaskId};
 use crate::copy::Copy;
 use crate::gateway::ERRANDS;
 use crate::packet::{Letter, Peer};
 use crate::{Driver, Lane, NodeSettings, OperatorRequest, OperatorRequestId, OperatorResponse};
-use care::Care;
 use gauges::SlowGauges;
-use operator::OperatorDesk;
-use survey::{Finding, Question};
+use operator::OperatorApi;
+use shard::ShardControl;
 
-/// The name of the note in which the membership keeps what it knows.
-const NOTE: &str = "cluster";
+/// The name of the node metadata in which the membership saves its directory.
+const DIRECTORY_METADATA: &str = "cluster";
 /// How many of its moves, and of its failovers, a lane remembers.
 const HISTORY: usize = 4096;
-/// How often an operator's word that nodes are lost is repeated to copies that have no leader.
+/// How often an operator's declaration that nodes are lost is repeated to replicas that have no leader.
 const REMINDER: Duration = Duration::from_millis(250);
 
-/// From one lane's control to another's.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Message {
-    /// The only kind that is taken from a node of no cluster, or of another.
-    Membership(loom_cluster::Message),
-    /// Asks the process of this generation to drain.
-    Drain {
-        generation: GenerationId,
-    },
-    Ask {
-        ticket: u64,
-        question: Question,
-    },
-    Tell {
-        ticket: u64,
-        findings: Vec<Finding>,
-    },
-    /// An operator's word that this shard may go on without what it has lost.
-    Salvage(ShardId),
-    /// An operator waits for this shard's home to lead it again.
-    Recall(ShardId),
-}
-
-impl Message {
-    /// Such a message must not hold up the vital ones.
-    pub(crate) fn may_be_large(&self) -> bool {
-        matches!(self, Self::Tell { .. })
-    }
-}
-
-/// What the operator's desk wants done in the next turn.
+/// What the operator's API wants done in the next turn.
 enum Effect {
     Answer(OperatorRequestId, OperatorResponse),
     /// An answer that grows with the cluster, and so is written off the lane.
     Report(OperatorRequestId, Box<dyn FnOnce() -> serde_json::Value + Send>),
     Send(NodeId, LaneKey, Message),
     AdminOp {
-        ticket: u64,
+        task_id: TaskId,
         context: Path,
         op: AdminOp,
     },
@@ -80,19 +49,19 @@ enum Effect {
 pub(crate) struct Control {
     pub(crate) membership: Membership,
     pub(crate) stopping: bool,
-    operator: OperatorDesk,
+    operator: OperatorApi,
     slow_gauges: SlowGauges,
     effects: Vec<Effect>,
-    cared_for: BTreeMap<ShardId, Care>,
-    moves: VecDeque<Finding>,
-    failovers: VecDeque<Finding>,
-    /// The shape of the directory when the copies were last told what it means for them.
+    led: BTreeMap<ShardId, ShardControl>,
+    moves: VecDeque<Row>,
+    failovers: VecDeque<Row>,
+    /// The shape of the directory when the replicas were last told what it means for them.
     briefed_shape: u64,
     next_reminder: Moment,
-    /// Whether the disk is writing the note, and the newer one that waits for that.
+    /// Whether the disk is writing the directory, and the newer one that waits for that.
     saving: Option<Option<Vec<u8>>>,
-    /// The cluster's id as the disk has it, apart from the note.
-    saved_cluster: Option<u64>,
+    /// The cluster's id as the disk has it, apart from the directory.
+    saved_cluster: Option<ClusterId>,
     next_discard: Moment,
     /// Nothing is due before this, unless something arrives. It keeps all this off the path of events.
     due: Moment,
@@ -101,23 +70,23 @@ pub(crate) struct Control {
 impl Control {
     pub(crate) fn new(now: Now, node: &NodeSettings, lane: usize, disk: &dyn Disk) -> Result<Self, DiskError> {
         let identity = &node.identity;
-        let note = match (lane == 0).then(|| disk.read_metadata(NOTE)) {
+        let saved = match (lane == 0).then(|| disk.read_metadata(DIRECTORY_METADATA)) {
             // Gossip tells it all again.
             None | Some(Err(DiskError::Damaged(_))) => None,
-            Some(note) => note?,
+            Some(saved) => saved?,
         };
         let former = if lane == 0 { read_former_cluster(disk)? } else { None };
-        let mut membership = Membership::new(now.moment, identity, lane, note.as_deref());
+        let mut membership = Membership::new(now.moment, identity, lane, saved.as_deref());
         if let Some(former) = former {
-            membership.recall(former);
+            membership.set_former_cluster(former);
         }
         Ok(Self {
             membership,
             stopping: false,
-            operator: OperatorDesk::new(NodeId::of(&identity.name), identity.generation),
+            operator: OperatorApi::new(NodeId::of(&identity.name), identity.generation),
             slow_gauges: SlowGauges::default(),
             effects: Vec::new(),
-            cared_for: BTreeMap::new(),
+            led: BTreeMap::new(),
             moves: VecDeque::new(),
             failovers: VecDeque::new(),
             briefed_shape: 0,
@@ -143,35 +112,35 @@ impl Control {
         self.operator.handle_request(now, id, request, &mut self.membership, &mut self.effects);
     }
 
-    /// The gateway's answer to an op.
+    /// The gateway's answer to an admin operation.
     pub(crate) fn handle_admin_op(&mut self, now: Moment, message: NodeMessage) {
         if let NodeMessage::Reply(reply) = message
-            && let Ok(ticket) = reply.client.parse()
+            && let Ok(task_id) = reply.client.parse().map(TaskId)
         {
-            self.operator.handle_admin_op(now, ticket, reply.outcome);
+            self.operator.handle_admin_op(now, task_id, reply.outcome);
         }
     }
 
-    pub(crate) fn handle_note_saved(&mut self, name: &str, disk: &dyn Disk) {
-        if name == NOTE
+    pub(crate) fn handle_metadata_saved(&mut self, name: &str, disk: &dyn Disk) {
+        if name == DIRECTORY_METADATA
             && let Some(Some(newer)) = self.saving.take()
         {
             self.save(newer, disk);
         }
     }
 
-    fn save(&mut self, note: Vec<u8>, disk: &dyn Disk) {
+    fn save(&mut self, saved: Vec<u8>, disk: &dyn Disk) {
         match &mut self.saving {
-            Some(waiting) => *waiting = Some(note),
+            Some(waiting) => *waiting = Some(saved),
             None => {
-                disk.write_metadata(NOTE, note);
+                disk.write_metadata(DIRECTORY_METADATA, saved);
                 self.saving = Some(None);
             }
         }
-        // After the note: a crash in between must not look like the loss of a log.
-        let cluster = self.directory().charter().map(|charter| charter.cluster);
+        // After the directory: a crash in between must not look like the loss of a log.
+        let cluster = self.directory().config().map(|config| config.cluster);
         if let Some(id) = cluster.filter(|_| cluster != self.saved_cluster) {
-            disk.write_metadata(CLUSTER_ID_METADATA, id.to_le_bytes().to_vec());
+            disk.write_metadata(CLUSTER_ID_METADATA, id.0.to_le_bytes().to_vec());
             self.saved_cluster = cluster;
         }
     }
@@ -179,14 +148,16 @@ impl Control {
 
 fn read_former_cluster(disk: &dyn Disk) -> Result<Option<FormerCluster>, DiskError> {
     match disk.read_metadata(CLUSTER_ID_METADATA) {
-        Ok(note) => Ok(note.map(|bytes| FormerCluster { id: bytes.try_into().ok().map(u64::from_le_bytes) })),
+        Ok(saved) => {
+            Ok(saved.map(|bytes| FormerCluster { id: bytes.try_into().ok().map(u64::from_le_bytes).map(ClusterId) }))
+        }
         Err(DiskError::Damaged(_)) => Ok(Some(FormerCluster { id: None })),
         Err(error) => Err(error),
     }
 }
 
 impl Lane {
-    pub(crate) fn take_control(&mut self, now: Now, from: Peer, is_ours: bool, message: Message) {
+    pub(crate) fn handle_control(&mut self, now: Now, from: Peer, is_ours: bool, message: Message) {
         let control = self.control.wake();
         match message {
             Message::Membership(message) => control.membership.handle_message(now.moment, from.0, message),
@@ -198,15 +169,17 @@ impl Lane {
             Message::Salvage(shard) => {
                 self.copies.get_mut(&shard).into_iter().for_each(|copy| copy.replica.salvage(now.moment))
             }
-            Message::Recall(shard) => {
-                control.cared_for.get_mut(&shard).into_iter().for_each(|care| care.steward.recall(now.moment))
+            Message::EndProbation(shard) => control
+                .led
+                .get_mut(&shard)
+                .into_iter()
+                .for_each(|shard_control| shard_control.placer.end_probation(now.moment)),
+            Message::Rows { task_id, rows } => {
+                control.operator.handle_rows(now.moment, task_id, (from.0, from.1), rows)
             }
-            Message::Tell { ticket, findings } => {
-                control.operator.handle_findings(now.moment, ticket, (from.0, from.1), findings)
-            }
-            Message::Ask { ticket, question } => {
-                let findings = self.answer(now.moment, &question);
-                self.router.post.send(from, Letter::Control(Box::new(Message::Tell { ticket, findings })));
+            Message::Query { task_id, question } => {
+                let rows = self.answer(now.moment, &question);
+                self.router.post.send(from, Letter::Control(Box::new(Message::Rows { task_id, rows })));
             }
         }
     }
@@ -217,7 +190,7 @@ impl Lane {
         if now.moment < self.control.due {
             return self.control.due;
         }
-        let mut due = self.care_for_shards(now).min(self.control.membership.turn(now.moment));
+        let mut due = self.review_shards(now).min(self.control.membership.turn(now.moment));
         let control = &mut self.control;
         while let Some(action) = control.membership.poll_action() {
             match action {
@@ -226,8 +199,8 @@ impl Lane {
                 }
                 Action::Greet(address) => driver.greet(&address),
                 Action::LearnAddress(node, address) => driver.learn_address(node, &address),
-                Action::Save(note) => control.save(note, &*self.host.disk),
-                Action::InitEnded(verdict) => control.operator.handle_init_end(verdict),
+                Action::Save(saved) => control.save(saved, &*self.host.disk),
+                Action::InitEnded(outcome) => control.operator.handle_init_end(outcome),
                 Action::Halt(advice) => driver.halt(advice),
             }
         }
@@ -240,19 +213,19 @@ impl Lane {
                 Effect::Send(node, lane, message) => {
                     self.router.post.send(Peer(node, lane), Letter::Control(Box::new(message)))
                 }
-                Effect::AdminOp { ticket, context, op } => self.send_admin_op(now, ticket, context, op),
+                Effect::AdminOp { task_id, context, op } => self.send_admin_op(now, task_id, context, op),
             }
         }
         self.refresh_gauges(now.moment);
-        self.tell_copies_of_health();
+        self.tell_replicas_of_health();
         self.discard_what_is_rebuilt(now.moment);
-        self.control.due = due.min(self.brief_copies(now.moment));
+        self.control.due = due.min(self.brief_replicas(now.moment));
         self.control.due
     }
 
-    /// Each op is a client of its own, so that none waits for another.
-    fn send_admin_op(&mut self, now: Now, ticket: u64, to: Path, op: AdminOp) {
-        let (client, args) = (format_compact!("{ticket}"), Payload::empty_object(Encoding::Json));
+    /// Each admin operation is a client of its own, so that none waits for another.
+    fn send_admin_op(&mut self, now: Now, task_id: TaskId, to: Path, op: AdminOp) {
+        let (client, args) = (format_compact!("{}", task_id.0), Payload::empty_object(Encoding::Json));
         let request = Request {
             id: RequestId::default(),
             purpose: Purpose::Admin(Box::new(op)),
@@ -266,16 +239,16 @@ impl Lane {
         calls.take(&mut desk, ERRANDS, request);
     }
 
-    fn tell_copies_of_health(&mut self) {
+    fn tell_replicas_of_health(&mut self) {
         let directory = self.control.directory();
         for (&shard, Copy { replica, .. }) in &mut self.copies {
-            let healthy = directory.shard(shard).map_or(0, |record| directory.healthy_copies(record).count());
+            let healthy = directory.shard(shard).map_or(0, |record| directory.healthy_replicas(record).count());
             replica.handle_healthy_replicas(healthy);
         }
     }
 
-    /// Founds this lane's shard, tells the router of new leaders and copies of lost nodes. Returns when to do so again.
-    fn brief_copies(&mut self, now: Moment) -> Moment {
+    /// Founds this lane's shard, tells the router of new leaders and replicas of lost nodes. Returns when to do so again.
+    fn brief_replicas(&mut self, now: Moment) -> Moment {
         let Control { membership, briefed_shape, next_reminder, .. } = &mut self.control;
         let directory = membership.directory();
         if !membership.is_settled() || (*briefed_shape == directory.shape() && now < *next_reminder) {
@@ -285,7 +258,9 @@ impl Lane {
         self.router.follow(directory);
         let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
         let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
-        for shard in directory.shards().filter(|it| !it.is_founded() && it.home == self.host.node && is_here(it.id)) {
+        for shard in
+            directory.shards().filter(|it| !it.is_founded() && it.preferred_leader == self.host.node && is_here(it.id))
+        {
             if !shard.is_abandoned() && !self.copies.contains_key(&shard.id) {
                 let replica = Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
                 self.copies.insert(shard.id, Copy::new(replica));
@@ -295,7 +270,7 @@ impl Lane {
             // A founding may also be forgotten, if every node stops before it has saved the record.
             let record = directory.shard(shard);
             if record.is_none_or(|record| record.is_abandoned()) {
-                replica.abandon_founding(now, record.is_some_and(|record| record.home == self.host.node));
+                replica.abandon_founding(now, record.is_some_and(|record| record.preferred_leader == self.host.node));
                 *next_reminder = now + REMINDER;
             }
         }
@@ -315,11 +290,11 @@ impl Lane {
     }
 }
 
-fn remember(history: &mut VecDeque<Finding>, finding: Finding) {
+fn remember(history: &mut VecDeque<Row>, row: Row) {
     if history.len() == HISTORY {
         history.pop_front();
     }
-    history.push_back(finding);
+    history.push_back(row);
 }
 
 fn name_of(directory: &Directory, node: NodeId) -> String {
@@ -327,6 +302,6 @@ fn name_of(directory: &Directory, node: NodeId) -> String {
 }
 
 /// For JSON, where an `f32` would show digits that mean nothing.
-fn rounded(figure: f32, decimals: i32) -> f64 {
-    (f64::from(figure) * 10f64.powi(decimals)).round() / 10f64.powi(decimals)
+fn rounded(number: f32, decimals: i32) -> f64 {
+    (f64::from(number) * 10f64.powi(decimals)).round() / 10f64.powi(decimals)
 }

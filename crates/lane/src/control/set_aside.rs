@@ -40,12 +40,12 @@ impl Lane {
     }
 
     /// Whether the shard's leader vouches for a majority of several replicas, and for this node's if it still has one.
-    /// A word from before this process started does not count for this node.
+    /// A record from before this process started does not count for this node.
     fn is_rebuilt(&self, now: Moment, shard: ShardId) -> bool {
         let (directory, me) = (self.control.directory(), self.host.node);
         let Some(record) = directory.shard(shard).filter(|record| record.members.len() > 1) else { return false };
-        let healthy: Vec<_> = directory.healthy_copies(record).collect();
-        // The leader's word may be older than damage that this process has found.
+        let healthy: Vec<_> = directory.healthy_replicas(record).collect();
+        // The leader's record may be older than damage that this process has found.
         let is_voter = self
             .copies
             .get(&shard)

@@ -53,7 +53,8 @@ fn two_lost_machines_are_made_up_for_and_newcomers_adopt_their_shards() -> Verdi
     }
     await_status(&mut stage, |status| {
         let shards = status["shards"].as_array().unwrap();
-        shards.len() == 8 && shards.iter().all(|shard| shard["leader"] == shard["home"] && shard["state"] == "serving")
+        shards.len() == 8
+            && shards.iter().all(|shard| shard["leader"] == shard["preferred_leader"] && shard["state"] == "serving")
     })?;
     stage.finish()
 }

@@ -2,7 +2,7 @@
 //! looked at again whenever something arrives for it, and a few times a second.
 
 mod drain;
-mod refusal;
+mod error;
 mod request;
 mod status;
 
@@ -15,11 +15,12 @@ use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
 use serde_json::{Value, json};
 
-use super::survey::{Finding, Survey};
-use super::{Effect, Message, name_of};
+use super::query::ClusterQuery;
+use super::{Effect, name_of};
+use crate::control_message::{Message, Row, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use drain::Drain;
-use refusal::Refusal;
+use error::ApiError;
 use request::Request;
 
 /// More open requests than this are answered `overloaded`.
@@ -27,21 +28,21 @@ const MAX_TASKS: usize = 256;
 /// Rules are gossiped to every node and never forgotten, so there can't be one for each context.
 const MAX_RULES: usize = 4096;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
-const SURVEY_LIMIT: Duration = Duration::from_secs(1);
+const QUERY_LIMIT: Duration = Duration::from_secs(1);
 const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
 const INIT_LIMIT: Duration = Duration::from_secs(25);
 const MOVE_LIMIT: Duration = Duration::from_secs(25);
 const DRAIN_LIMIT: Duration = Duration::from_secs(120);
 
 /// The body of a 200, or else `None` while there is nothing to say yet.
-type Progress = Result<Option<Value>, Refusal>;
+type Progress = Result<Option<Value>, ApiError>;
 
 #[derive(Debug)]
-pub(super) struct OperatorDesk {
+pub(super) struct OperatorApi {
     me: NodeId,
-    tasks: BTreeMap<u64, Task>,
-    /// Starts from the node's generation id, so that an answer meant for an earlier process finds no task.
-    next_ticket: u64,
+    tasks: BTreeMap<TaskId, Task>,
+    /// Starts from the node's generation id, so that an answer meant for an earlier generation finds no task.
+    next_task_id: TaskId,
     next_review: Moment,
 }
 
@@ -49,32 +50,32 @@ pub(super) struct OperatorDesk {
 struct Task {
     request: OperatorRequestId,
     deadline: Moment,
-    job: Job,
+    work: Work,
 }
 
 #[derive(Debug)]
-enum Job {
-    /// With the membership's verdict, once there is one.
+enum Work {
+    /// With the membership's outcome, once there is one.
     Init(Option<Result<(), InitError>>),
-    Where(Path, Trip),
-    Inspect(Path, Trip),
-    Move(Path, String, Trip),
-    DeadLetters(Path, AdminOp, Trip),
+    Where(Path, OpState),
+    Inspect(Path, OpState),
+    Move(Path, String, OpState),
+    DeadLetters(Path, AdminOp, OpState),
     Drain(Drain),
-    Survey(Survey),
+    Query(ClusterQuery),
 }
 
-/// How far an op to a context has got.
+/// How far an admin operation has got.
 #[derive(Debug)]
-enum Trip {
+enum OpState {
     ToSend,
     Sent,
-    Back(Outcome),
+    Done(Outcome),
 }
 
-impl OperatorDesk {
+impl OperatorApi {
     pub(super) fn new(me: NodeId, generation: GenerationId) -> Self {
-        Self { me, tasks: BTreeMap::new(), next_ticket: generation.0, next_review: Moment::default() }
+        Self { me, tasks: BTreeMap::new(), next_task_id: TaskId(generation.0), next_review: Moment::default() }
     }
 
     pub(super) fn handle_request(
@@ -89,39 +90,34 @@ impl OperatorDesk {
         effects.extend(respond(progress).map(|response| Effect::Answer(id, response)));
     }
 
-    /// The oldest `init` gets the verdict. To any others at this node, it came first.
-    pub(super) fn handle_init_end(&mut self, mut verdict: Result<(), InitError>) {
-        let mut open: Vec<_> = self.tasks.values_mut().filter(|task| matches!(task.job, Job::Init(None))).collect();
+    /// The oldest `init` gets the outcome. To any others at this node, it came first.
+    pub(super) fn handle_init_end(&mut self, mut outcome: Result<(), InitError>) {
+        let mut open: Vec<_> = self.tasks.values_mut().filter(|task| matches!(task.work, Work::Init(None))).collect();
         open.sort_by_key(|task| task.deadline);
         for task in open {
-            task.job = Job::Init(Some(verdict.clone()));
-            verdict = verdict.and(Err(InitError::AlreadyFounded));
+            task.work = Work::Init(Some(outcome.clone()));
+            outcome = outcome.and(Err(InitError::AlreadyFounded));
         }
     }
 
-    pub(super) fn handle_admin_op(&mut self, now: Moment, ticket: u64, outcome: Outcome) {
-        let job = self.tasks.get_mut(&ticket).map(|task| &mut task.job);
-        if let Some(Job::Where(_, trip) | Job::Inspect(_, trip) | Job::Move(.., trip) | Job::DeadLetters(.., trip)) =
-            job
+    pub(super) fn handle_admin_op(&mut self, now: Moment, task_id: TaskId, outcome: Outcome) {
+        let work = self.tasks.get_mut(&task_id).map(|task| &mut task.work);
+        if let Some(
+            Work::Where(_, state) | Work::Inspect(_, state) | Work::Move(.., state) | Work::DeadLetters(.., state),
+        ) = work
         {
             if matches!(&outcome, Outcome::Error(error) if error.code.is_retryable()) {
-                *trip = Trip::ToSend;
+                *state = OpState::ToSend;
             } else {
-                (*trip, self.next_review) = (Trip::Back(outcome), now);
+                (*state, self.next_review) = (OpState::Done(outcome), now);
             }
         }
     }
 
-    pub(super) fn handle_findings(
-        &mut self,
-        now: Moment,
-        ticket: u64,
-        from: (NodeId, LaneKey),
-        findings: Vec<Finding>,
-    ) {
-        if let Some(Task { job: Job::Survey(survey), .. }) = self.tasks.get_mut(&ticket) {
-            survey.receive(from, findings);
-            if survey.is_complete() {
+    pub(super) fn handle_rows(&mut self, now: Moment, task_id: TaskId, from: (NodeId, LaneKey), rows: Vec<Row>) {
+        if let Some(Task { work: Work::Query(query), .. }) = self.tasks.get_mut(&task_id) {
+            query.receive(from, rows);
+            if query.is_complete() {
                 self.next_review = now;
             }
         }
@@ -130,15 +126,15 @@ impl OperatorDesk {
     pub(super) fn turn(&mut self, now: Moment, directory: &Directory, effects: &mut Vec<Effect>) -> Moment {
         if now >= self.next_review && !self.tasks.is_empty() {
             self.next_review = now + REVIEW_INTERVAL;
-            let is_surveyed =
-                |task: &Task| matches!(&task.job, Job::Survey(survey) if survey.is_complete() || now >= task.deadline);
-            for (_, task) in self.tasks.extract_if(.., |_, task| is_surveyed(task)) {
-                if let Job::Survey(survey) = task.job {
-                    effects.push(Effect::Report(task.request, Box::new(move || survey.report())));
+            let is_gathered =
+                |task: &Task| matches!(&task.work, Work::Query(query) if query.is_complete() || now >= task.deadline);
+            for (_, task) in self.tasks.extract_if(.., |_, task| is_gathered(task)) {
+                if let Work::Query(query) = task.work {
+                    effects.push(Effect::Report(task.request, Box::new(move || query.report())));
                 }
             }
-            self.tasks.retain(|&ticket, task| {
-                let response = respond(task.advance(now, ticket, directory, effects));
+            self.tasks.retain(|&task_id, task| {
+                let response = respond(task.advance(now, task_id, directory, effects));
                 response.map(|response| effects.push(Effect::Answer(task.request, response))).is_none()
             });
         }
@@ -154,8 +150,8 @@ impl OperatorDesk {
         effects: &mut Vec<Effect>,
     ) -> Progress {
         let directory = membership.directory();
-        let ticket = self.next_ticket;
-        let (job, limit) = match request {
+        let task_id = self.next_task_id;
+        let (work, limit) = match request {
             Request::Status => {
                 let (directory, me, isolated) = (directory.clone(), self.me, membership.is_isolated(now));
                 let has_lost_log = membership.has_lost_log();
@@ -164,87 +160,88 @@ impl OperatorDesk {
                 return Ok(None);
             }
             _ if self.tasks.len() >= MAX_TASKS => {
-                return Err(Refusal::new(429, "overloaded", "too many operators' requests are open at this node"));
+                return Err(ApiError::new(429, "overloaded", "too many operators' requests are open at this node"));
             }
-            Request::Init { .. } if directory.charter().is_some() => return Err(InitError::AlreadyFounded.into()),
+            Request::Init { .. } if directory.config().is_some() => return Err(InitError::AlreadyFounded.into()),
             Request::Init { tolerate } => {
                 membership.init(now, tolerate);
-                (Job::Init(None), INIT_LIMIT)
+                (Work::Init(None), INIT_LIMIT)
             }
-            Request::Survey { question, whole_cluster } => {
+            Request::Query { question, whole_cluster } => {
                 let asked = directory.nodes().filter(|&(id, node)| id == self.me || (whole_cluster && node.is_up()));
-                (Job::Survey(Survey::begin(ticket, question, asked, directory, effects)), SURVEY_LIMIT)
+                (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), QUERY_LIMIT)
             }
             Request::Rules => return Ok(Some(status::rules(directory))),
-            _ if directory.charter().is_none() => {
-                return Err(Refusal::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
+            _ if directory.config().is_none() => {
+                return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
             }
             Request::SetRule { target, place } => return set_rule(now, target, place, membership),
             Request::Lost(name) => return declare_lost(now, &name, membership),
             Request::Salvage(shard) => return salvage(directory, &shard, effects),
-            Request::Where(context) => (Job::Where(context, Trip::ToSend), LOOKUP_LIMIT),
-            Request::Inspect(context) => (Job::Inspect(context, Trip::ToSend), LOOKUP_LIMIT),
-            Request::Move { context, node } => (Job::Move(context, node, Trip::ToSend), MOVE_LIMIT),
+            Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
+            Request::Inspect(context) => (Work::Inspect(context, OpState::ToSend), LOOKUP_LIMIT),
+            Request::Move { context, node } => (Work::Move(context, node, OpState::ToSend), MOVE_LIMIT),
             Request::DeadLetters { sender, numbers, remedy } => {
-                (Job::DeadLetters(sender, AdminOp::DeadLetters { numbers, remedy }, Trip::ToSend), MOVE_LIMIT)
+                (Work::DeadLetters(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)
             }
             Request::Drain(name) => {
                 let node = running_node(directory, &name)?;
                 if !directory.nodes().any(|(_, other)| other.takes_work() && other.name != name) {
-                    return Err(Refusal::new(409, "last_node", "no other node could take its work. Start one first"));
+                    return Err(ApiError::new(409, "last_node", "no other node could take its work. Start one first"));
                 }
-                (Job::Drain(Drain { node: node.id(), generation: node.generation, last_headway: now }), DRAIN_LIMIT)
+                (Work::Drain(Drain { node: node.id(), generation: node.generation, last_headway: now }), DRAIN_LIMIT)
             }
         };
-        self.tasks.insert(ticket, Task { request: id, deadline: now + limit, job });
-        (self.next_ticket, self.next_review) = (ticket.wrapping_add(1), now);
+        self.tasks.insert(task_id, Task { request: id, deadline: now + limit, work });
+        (self.next_task_id, self.next_review) = (TaskId(task_id.0.wrapping_add(1)), now);
         Ok(None)
     }
 }
 
 impl Task {
-    fn advance(&mut self, now: Moment, ticket: u64, directory: &Directory, effects: &mut Vec<Effect>) -> Progress {
+    fn advance(&mut self, now: Moment, task_id: TaskId, directory: &Directory, effects: &mut Vec<Effect>) -> Progress {
         let is_late = now >= self.deadline;
-        let mut travel = |trip: &mut Trip, context: &Path, op| {
-            if matches!(trip, Trip::ToSend) && !is_late {
-                *trip = Trip::Sent;
-                effects.push(Effect::AdminOp { ticket, context: context.clone(), op });
+        let mut send_once = |state: &mut OpState, context: &Path, op| {
+            if matches!(state, OpState::ToSend) && !is_late {
+                *state = OpState::Sent;
+                effects.push(Effect::AdminOp { task_id, context: context.clone(), op });
             }
-            trip.result(context)
+            state.result(context)
         };
-        let body = match &mut self.job {
-            Job::Init(None) => None,
-            Job::Init(Some(verdict)) => {
-                verdict.clone()?;
+        let body = match &mut self.work {
+            Work::Init(None) => None,
+            Work::Init(Some(outcome)) => {
+                outcome.clone()?;
                 let overview = Overview::of(directory);
                 let serving = overview.shards.iter().filter(|shard| shard.state == ShardState::Serving).count();
                 let lanes: usize = directory.nodes().filter(|(_, node)| node.is_up()).map(|(_, node)| node.lanes).sum();
                 let is_done = is_late || (overview.ready && serving >= lanes);
                 is_done.then(|| json!({ "ready": overview.ready, "tolerates": overview.tolerates }))
             }
-            Job::Where(context, trip) => {
-                travel(trip, context, AdminOp::Locate)?.and_then(|(shard, _)| status::placement(directory, shard))
+            Work::Where(context, state) => {
+                send_once(state, context, AdminOp::Locate)?.and_then(|(shard, _)| status::placement(directory, shard))
             }
-            Job::Inspect(context, trip) => travel(trip, context, AdminOp::Inspect)?.map(|(shard, fields)| {
+            Work::Inspect(context, state) => send_once(state, context, AdminOp::Inspect)?.map(|(shard, fields)| {
                 let node = directory.shard(shard).map(|shard| name_of(directory, shard.leader));
                 json!({ "context": context, "node": node, "fields": fields })
             }),
-            Job::Move(context, node, trip @ Trip::ToSend) => match destination(directory, node)? {
-                Some(to) => {
-                    travel(trip, context, AdminOp::Move { to, why: Why::Operator.name().into() })?.map(|(_, body)| body)
-                }
+            Work::Move(context, node, state @ OpState::ToSend) => match destination(directory, node)? {
+                Some(to) => send_once(state, context, AdminOp::Move { to, why: Why::Operator.name().into() })?
+                    .map(|(_, body)| body),
                 None => {
-                    let away = directory.shards().filter(|shard| shard.home == NodeId::of(node) && shard.is_founded());
-                    effects.extend(away.map(|it| Effect::Send(it.leader, it.id.lane(), Message::Recall(it.id))));
+                    let away = directory
+                        .shards()
+                        .filter(|shard| shard.preferred_leader == NodeId::of(node) && shard.is_founded());
+                    effects.extend(away.map(|it| Effect::Send(it.leader, it.id.lane(), Message::EndProbation(it.id))));
                     None
                 }
             },
-            Job::Move(context, _, trip) => trip.result(context)?.map(|(_, body)| body),
-            Job::DeadLetters(sender, op, trip) => travel(trip, sender, op.clone())?.map(|(_, body)| body),
-            Job::Drain(drain) => {
+            Work::Move(context, _, state) => state.result(context)?.map(|(_, body)| body),
+            Work::DeadLetters(sender, op, state) => send_once(state, sender, op.clone())?.map(|(_, body)| body),
+            Work::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 if node.generation != drain.generation {
-                    return Err(Refusal::unavailable("the node has restarted, which ends a drain"));
+                    return Err(ApiError::unavailable("the node has restarted, which ends a drain"));
                 } else if !node.draining {
                     effects.push(Effect::Send(
                         drain.node,
@@ -254,30 +251,30 @@ impl Task {
                 }
                 (node.draining && drain.is_done(now, directory)).then(|| json!({ "node": node.name }))
             }
-            Job::Survey(_) => None,
+            Work::Query(_) => None,
         };
         if body.is_none() && is_late {
-            return Err(Refusal::unavailable("it did not finish in time. See `loom status`, and try again"));
+            return Err(ApiError::unavailable("it did not finish in time. See `loom status`, and try again"));
         }
         Ok(body)
     }
 }
 
-impl Trip {
-    /// The shard that ran the op and its result, once it is back.
-    fn result(&self, context: &Path) -> Result<Option<(ShardId, Value)>, Refusal> {
+impl OpState {
+    /// The shard that ran the operation and its result, once it is done.
+    fn result(&self, context: &Path) -> Result<Option<(ShardId, Value)>, ApiError> {
         match self {
             Self::ToSend | Self::Sent => Ok(None),
-            Self::Back(Outcome::Ok(stamp, result)) => {
+            Self::Done(Outcome::Ok(stamp, result)) => {
                 Ok(Some((ShardId(stamp.shard), result.to_json().unwrap_or_default())))
             }
-            Self::Back(Outcome::Rejected(_, rejection)) => Err(match rejection.code.as_str() {
-                "no_such_context" => Refusal::new(404, "no_such_context", format!("there is no context {context}")),
-                "bad_request" => Refusal::bad_request(&rejection.message),
-                "refused" => Refusal::new(409, "node_full", &rejection.message),
-                _ => Refusal::unavailable(&rejection.message),
+            Self::Done(Outcome::Rejected(_, rejection)) => Err(match rejection.code.as_str() {
+                "no_such_context" => ApiError::new(404, "no_such_context", format!("there is no context {context}")),
+                "bad_request" => ApiError::bad_request(&rejection.message),
+                "refused" => ApiError::new(409, "node_full", &rejection.message),
+                _ => ApiError::unavailable(&rejection.message),
             }),
-            Self::Back(Outcome::Error(error)) => Err(Refusal::unavailable(&error.message)),
+            Self::Done(Outcome::Error(error)) => Err(ApiError::unavailable(&error.message)),
         }
     }
 }
@@ -286,24 +283,25 @@ fn respond(progress: Progress) -> Option<OperatorResponse> {
     progress.transpose().map(|result| result.map_or_else(Into::into, |body| OperatorResponse { status: 200, body }))
 }
 
-fn known_node<'a>(directory: &'a Directory, name: &str) -> Result<&'a NodeRecord, Refusal> {
-    let unknown = || Refusal::new(404, "no_such_node", format!("no node is called `{name}`. See `loom status`"));
+fn known_node<'a>(directory: &'a Directory, name: &str) -> Result<&'a NodeRecord, ApiError> {
+    let unknown = || ApiError::new(404, "no_such_node", format!("no node is called `{name}`. See `loom status`"));
     directory.node(NodeId::of(name)).ok_or_else(unknown)
 }
 
-fn running_node<'a>(directory: &'a Directory, name: &str) -> Result<&'a NodeRecord, Refusal> {
+fn running_node<'a>(directory: &'a Directory, name: &str) -> Result<&'a NodeRecord, ApiError> {
     let node = known_node(directory, name)?;
-    if node.is_up() { Ok(node) } else { Err(Refusal::new(409, "node_down", format!("{name} is down"))) }
+    if node.is_up() { Ok(node) } else { Err(ApiError::new(409, "node_down", format!("{name} is down"))) }
 }
 
 /// The least busy shard that stays on this node. A node that has just started has none for a few seconds.
-fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, Refusal> {
+fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, ApiError> {
     let node = running_node(directory, name)?;
     if node.draining {
-        return Err(Refusal::new(409, "node_draining", format!("{name} is draining. Restart it to use it again")));
+        return Err(ApiError::new(409, "node_draining", format!("{name} is draining. Restart it to use it again")));
     }
     let id = node.id();
-    let there = directory.shards().filter(|shard| shard.home == id && shard.leader == id && shard.is_founded());
+    let there =
+        directory.shards().filter(|shard| shard.preferred_leader == id && shard.leader == id && shard.is_founded());
     Ok(there.min_by(|a, b| a.load.cpu.total_cmp(&b.load.cpu)).map(|shard| shard.id))
 }
 
@@ -313,7 +311,7 @@ fn set_rule(now: Moment, target: String, place: Option<Place>, membership: &mut 
         known_node(directory, name)?;
     }
     if directory.rule(&target).is_none() && directory.rules().count() >= MAX_RULES {
-        return Err(Refusal::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
+        return Err(ApiError::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
     }
     membership.set_rule(now, target, place);
     Ok(Some(status::rules(membership.directory())))
@@ -321,16 +319,16 @@ fn set_rule(now: Moment, target: String, place: Option<Place>, membership: &mut 
 
 fn declare_lost(now: Moment, name: &str, membership: &mut Membership) -> Progress {
     if !membership.is_settled() && membership.directory().node(NodeId::of(name)).is_none() {
-        return Err(Refusal::unavailable("this node has only just started, and may yet hear of that name. Try again"));
+        return Err(ApiError::unavailable("this node has only just started, and may yet hear of that name. Try again"));
     } else if known_node(membership.directory(), name)?.is_up() {
-        return Err(Refusal::new(409, "node_up", format!("{name} is up. To retire it, run: loom drain {name}")));
+        return Err(ApiError::new(409, "node_up", format!("{name} is up. To retire it, run: loom drain {name}")));
     }
     membership.declare_lost(now, NodeId::of(name));
     Ok(Some(json!({ "node": name })))
 }
 
 fn salvage(directory: &Directory, name: &str, effects: &mut Vec<Effect>) -> Progress {
-    let unknown = || Refusal::new(404, "no_such_shard", format!("no shard is called `{name}`. See `loom status`"));
+    let unknown = || ApiError::new(404, "no_such_shard", format!("no shard is called `{name}`. See `loom status`"));
     let shard = u64::from_str_radix(name, 16).ok().and_then(|id| directory.shard(ShardId(id))).ok_or_else(unknown)?;
     for &member in &shard.members {
         running_node(directory, &name_of(directory, member))?;

@@ -8,9 +8,10 @@ use loom_engine::{DeadLetterId, Remedy};
 use loom_protocol::{Path, is_name};
 use serde_json::Value;
 
-use super::refusal::Refusal;
+use super::error::ApiError;
 use crate::OperatorRequest;
-use crate::control::survey::{LARGEST_TREE, Question};
+use crate::control::query::LARGEST_TREE;
+use crate::control_message::Question;
 use crate::timing::WhyQuestion;
 
 const DEFAULT_TOLERATE: u64 = 2;
@@ -34,18 +35,18 @@ pub(super) enum Request {
     Rules,
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
     SetRule { target: String, place: Option<Place> },
-    Survey { question: Question, whole_cluster: bool },
+    Query { question: Question, whole_cluster: bool },
 }
 
 impl TryFrom<&OperatorRequest> for Request {
-    type Error = Refusal;
+    type Error = ApiError;
 
-    fn try_from(request: &OperatorRequest) -> Result<Self, Refusal> {
+    fn try_from(request: &OperatorRequest) -> Result<Self, ApiError> {
         let arguments = Arguments(&request.arguments);
         if !request.arguments.is_object() {
-            return Err(Refusal::bad_request("the body must be a JSON object"));
+            return Err(ApiError::bad_request("the body must be a JSON object"));
         }
-        let survey = |question| Self::Survey { question, whole_cluster: true };
+        let query = |question| Self::Query { question, whole_cluster: true };
         let list_length = || arguments.number("limit", DEFAULT_LIST, LONGEST_LIST).map(|limit| limit as usize);
         Ok(match (request.changes, request.endpoint.as_str()) {
             (true, "init") => Self::Init { tolerate: arguments.number("tolerate", DEFAULT_TOLERATE, 2)? as u8 },
@@ -58,7 +59,7 @@ impl TryFrom<&OperatorRequest> for Request {
                 arguments.dead_letters(Remedy::Retry { to: arguments.optional_path("to")? })?
             }
             (true, "dead-letters/discard") => arguments.dead_letters(Remedy::Discard)?,
-            (false, "dead-letters") => survey(Question::DeadLetters {
+            (false, "dead-letters") => query(Question::DeadLetters {
                 subtree: arguments.optional_path("context")?.unwrap_or_else(Path::root),
                 after: if arguments.0["after"].is_null() { None } else { Some(dead_letter_id(&arguments.0["after"])?) },
                 limit: list_length()?.max(1),
@@ -69,12 +70,12 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "inspect") => Self::Inspect(arguments.path("context")?),
             (false, "moves") => {
                 let whole_cluster = matches!(arguments.text("all"), Ok("true" | "1"));
-                Self::Survey { question: Question::Moves, whole_cluster }
+                Self::Query { question: Question::Moves, whole_cluster }
             }
-            (false, "failovers") => survey(Question::Failovers),
-            (false, "top") => survey(Question::Top { limit: list_length()? }),
-            (false, "waits") => survey(Question::Waits { limit: list_length()? }),
-            (false, "why") => survey(Question::Why(WhyQuestion {
+            (false, "failovers") => query(Question::Failovers),
+            (false, "top") => query(Question::Top { limit: list_length()? }),
+            (false, "waits") => query(Question::Waits { limit: list_length()? }),
+            (false, "why") => query(Question::Why(WhyQuestion {
                 period: Duration::from_secs(arguments.number("seconds", DEFAULT_LOOK_BACK, LONGEST_LOOK_BACK)?),
                 limit: list_length()?,
                 call: match arguments.text("client") {
@@ -83,40 +84,40 @@ impl TryFrom<&OperatorRequest> for Request {
                 },
                 attempt: arguments.text("attempt").ok().map(Into::into),
             })),
-            (false, "tree") => survey(Question::Tree {
+            (false, "tree") => query(Question::Tree {
                 context: arguments.optional_path("context")?.unwrap_or_else(Path::root),
                 depth: arguments.number("depth", 1, DEEPEST_TREE)? as usize,
                 limit: arguments.number("limit", LARGEST_TREE as u64, LARGEST_TREE as u64)? as usize,
             }),
             (changes, endpoint) => {
                 let method = if changes { "POST" } else { "GET" };
-                return Err(Refusal::new(404, "no_such_endpoint", format!("there is no `{method} /v1/{endpoint}`")));
+                return Err(ApiError::new(404, "no_such_endpoint", format!("there is no `{method} /v1/{endpoint}`")));
             }
         })
     }
 }
 
-fn dead_letter_id(value: &Value) -> Result<DeadLetterId, Refusal> {
-    value.as_str().unwrap_or_default().parse::<DeadLetterId>().map_err(Refusal::bad_request)
+fn dead_letter_id(value: &Value) -> Result<DeadLetterId, ApiError> {
+    value.as_str().unwrap_or_default().parse::<DeadLetterId>().map_err(ApiError::bad_request)
 }
 
 struct Arguments<'a>(&'a Value);
 
 impl Arguments<'_> {
-    fn text(&self, name: &str) -> Result<&str, Refusal> {
-        self.0[name].as_str().ok_or_else(|| Refusal::bad_request(format!("`{name}` must be given, as a string")))
+    fn text(&self, name: &str) -> Result<&str, ApiError> {
+        self.0[name].as_str().ok_or_else(|| ApiError::bad_request(format!("`{name}` must be given, as a string")))
     }
 
-    fn path(&self, name: &str) -> Result<Path, Refusal> {
-        self.text(name)?.parse().map_err(|error| Refusal::bad_request(format!("`{name}`: {error}")))
+    fn path(&self, name: &str) -> Result<Path, ApiError> {
+        self.text(name)?.parse().map_err(|error| ApiError::bad_request(format!("`{name}`: {error}")))
     }
 
-    fn optional_path(&self, name: &str) -> Result<Option<Path>, Refusal> {
+    fn optional_path(&self, name: &str) -> Result<Option<Path>, ApiError> {
         if self.0[name].is_null() { Ok(None) } else { self.path(name).map(Some) }
     }
 
-    fn dead_letters(&self, remedy: Remedy) -> Result<Request, Refusal> {
-        let wrong = || Refusal::bad_request(format!("`ids` must list 1 to {LONGEST_LIST} dead letters of one sender"));
+    fn dead_letters(&self, remedy: Remedy) -> Result<Request, ApiError> {
+        let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {LONGEST_LIST} dead letters of one sender"));
         let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= LONGEST_LIST).ok_or_else(wrong)?;
         let ids = ids.iter().map(dead_letter_id).collect::<Result<Vec<_>, _>>()?;
         let sender = ids.first().ok_or_else(wrong)?.sender.clone();
@@ -124,38 +125,40 @@ impl Arguments<'_> {
             return Err(wrong());
         }
         if matches!(&remedy, Remedy::Retry { to: Some(to) } if to.as_str().len() > PATH_BYTES) {
-            return Err(Refusal::bad_request(format!("`to` may have {PATH_BYTES} bytes at most")));
+            return Err(ApiError::bad_request(format!("`to` may have {PATH_BYTES} bytes at most")));
         }
         Ok(Request::DeadLetters { sender, numbers: ids.iter().map(|id| id.number).collect(), remedy })
     }
 
     /// A query has its numbers as strings.
-    fn number(&self, name: &str, default: u64, most: u64) -> Result<u64, Refusal> {
+    fn number(&self, name: &str, default: u64, most: u64) -> Result<u64, ApiError> {
         let number = match &self.0[name] {
             Value::Null => Some(default),
             Value::String(text) => text.parse().ok(),
             other => other.as_u64(),
         };
-        let wrong = || Refusal::bad_request(format!("`{name}` must be a whole number from 0 to {most}"));
+        let wrong = || ApiError::bad_request(format!("`{name}` must be a whole number from 0 to {most}"));
         number.filter(|&number| number <= most).ok_or_else(wrong)
     }
 
-    fn target(&self) -> Result<String, Refusal> {
+    fn target(&self) -> Result<String, ApiError> {
         let target = self.text("target")?;
         let is_valid = is_name(target) || target.parse::<Path>().is_ok_and(|path| !path.is_root());
         is_valid
             .then(|| target.into())
-            .ok_or_else(|| Refusal::bad_request("`target` must be a kind, or a path other than `/`"))
+            .ok_or_else(|| ApiError::bad_request("`target` must be a kind, or a path other than `/`"))
     }
 
-    fn place(&self) -> Result<Option<Place>, Refusal> {
+    fn place(&self) -> Result<Option<Place>, ApiError> {
         Ok(Some(match self.text("place")? {
             "default" => return Ok(None),
             "free" => Place::Free,
             "with_owner" => Place::WithOwner,
             "apart" => Place::Apart,
             "pin" => Place::Pinned(self.text("node")?.into()),
-            _ => return Err(Refusal::bad_request("`place` must be `free`, `with_owner`, `apart`, `pin` or `default`")),
+            _ => {
+                return Err(ApiError::bad_request("`place` must be `free`, `with_owner`, `apart`, `pin` or `default`"));
+            }
         }))
     }
 }

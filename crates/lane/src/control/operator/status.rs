@@ -10,7 +10,7 @@ use crate::control::{name_of, rounded};
 /// A node that is `isolated` hears no other, so it vouches for nothing.
 pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost_log: bool) -> Value {
     let overview = Overview::of(directory);
-    let charter = directory.charter();
+    let config = directory.config();
     let mut nodes: Vec<_> = directory.nodes().collect();
     nodes.sort_by_key(|(_, node)| (node.name.len(), &node.name));
     let nodes = nodes.into_iter().map(|(id, node)| {
@@ -36,7 +36,7 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost
             resident_bytes: work.resident_bytes,
             memory: rounded(work.memory, 3),
             leads: work.leads as u64,
-            copies: work.copies as u64,
+            copies: work.replicas as u64,
             lost: node.health == Health::Lost,
         }
     });
@@ -50,9 +50,9 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost
     json!({
         "ready": overview.ready && !isolated,
         "tolerates": if isolated { 0 } else { overview.tolerates },
-        "founded": charter.is_some() || has_lost_log,
-        "tolerate": charter.map(|charter| charter.tolerate),
-        "cluster": charter.map(|charter| format!("{:016x}", charter.cluster)),
+        "founded": config.is_some() || has_lost_log,
+        "tolerate": config.map(|config| config.tolerate),
+        "cluster": config.map(|config| format!("{:016x}", config.cluster.0)),
         "node": name_of(directory, me),
         "nodes": nodes.collect::<Vec<_>>(),
         "shards": overview.shards.iter().map(|summary| shard(directory, summary)).collect::<Vec<_>>(),
@@ -87,7 +87,7 @@ fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
             ShardState::Unavailable => "unavailable",
         },
         "leader": name_of(directory, record.leader),
-        "home": name_of(directory, record.home),
+        "preferred_leader": name_of(directory, record.preferred_leader),
         "term": record.term,
         "copies": names(directory, &record.members),
         "healthy": names(directory, &summary.healthy),
@@ -99,12 +99,12 @@ fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
 fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], isolated: bool) -> Vec<String> {
     if isolated {
         return vec!["This node hears no other, so what it says may be old. Ask another node.".into()];
-    } else if directory.charter().is_none() {
+    } else if directory.config().is_none() {
         return vec!["The cluster is not founded. When all its first nodes are listed, run: loom init".into()];
     }
     let for_node = |NodeRecord { name, machine, .. }: &&NodeRecord| {
         format!(
-            "Some contexts have no leader, and {name} on {machine} has a copy of them. Start it again. If it will not \
+            "Some contexts have no leader, and {name} on {machine} has a replica of them. Start it again. If it will not \
              come back with its disk, run: loom lost {name}"
         )
     };

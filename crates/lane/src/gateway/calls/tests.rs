@@ -1,6 +1,6 @@
 //! Clients that the simulator's well-behaved ones don't resemble.
 
-use loom_cluster::{Charter, Directory, Record};
+use loom_cluster::{ClusterConfig, ClusterId, Directory, Record};
 use loom_engine::Purpose;
 use loom_protocol::{Call, Caller, Encoding, Payload, Role, Stamp};
 use loom_units::NodeId;
@@ -15,7 +15,7 @@ const CONNECTION: ConnectionId = ConnectionId(1);
 
 fn with_gateway(test: impl FnOnce(&mut Calls, &mut Desk<'_>)) {
     let (mut directory, mut router) = (Directory::default(), Router::new(Post::new(NodeId(1), 0, 1)));
-    directory.merge(Moment(0), Record::Charter(Charter { cluster: 1, root_shard: SHARD, tolerate: 2 }));
+    directory.merge(Moment(0), Record::Config(ClusterConfig { cluster: ClusterId(1), root_shard: SHARD, tolerate: 2 }));
     router.routes.borrow_mut().root = Some(SHARD);
     let to_clients = &mut Vec::new();
     let timing = &Timing::new(Moment(0), NodeId(1), None, None);

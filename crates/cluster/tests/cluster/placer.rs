@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use loom_cluster::{Charter, Directory, Health, Load, NodeRecord, Order, Overview, Record, ShardRecord, Steward};
+use loom_cluster::{
+    ClusterConfig, ClusterId, Directory, Health, Load, NodeRecord, Overview, Record, ReplicaPlacer, ShardRecord, Step,
+};
 use loom_replica::{Members, RecoveryStatus, ReplicaView, View};
 use loom_units::{GenerationId, LogIndex, Moment, NodeId, ShardId, Term};
 
@@ -12,12 +14,12 @@ const SHARD: ShardId = ShardId(256);
 struct Group {
     now: Moment,
     directory: Directory,
-    /// In the order of the ring, from the shard's home.
+    /// In the order of the ring, from the shard's preferred leader.
     ring: Vec<NodeId>,
     members: Vec<NodeId>,
     leader: NodeId,
     term: Term,
-    steward: Steward,
+    placer: ReplicaPlacer,
 }
 
 impl Group {
@@ -27,15 +29,15 @@ impl Group {
         names.sort_by_key(|name| NodeId::of(name));
         let ring: Vec<_> = names.iter().map(|name| NodeId::of(name)).collect();
         let (now, mut directory) = (Moment(1), Directory::default());
-        directory.merge(now, Record::Charter(Charter { cluster: 1, root_shard: SHARD, tolerate: 2 }));
+        directory.merge(now, Record::Config(ClusterConfig { cluster: ClusterId(1), root_shard: SHARD, tolerate: 2 }));
         for (at, name) in names.into_iter().enumerate() {
             let (machine, zone) = locate(at);
             let (machine, zone) = (machine.to_string(), zone.map(|zone| zone.to_string()));
             directory.merge(now, Record::Node(NodeRecord { name, machine, zone, lanes: 1, ..NodeRecord::default() }));
         }
-        let steward = Steward::new(now, SHARD, ring[0], Term(1), &directory);
+        let placer = ReplicaPlacer::new(now, SHARD, ring[0], Term(1), &directory);
         let mut group =
-            Self { now, directory, members: ring[..5].to_vec(), leader: ring[0], ring, term: Term(1), steward };
+            Self { now, directory, members: ring[..5].to_vec(), leader: ring[0], ring, term: Term(1), placer };
         group.run(15);
         group
     }
@@ -66,11 +68,11 @@ impl Group {
 
     fn elect(&mut self, leader: NodeId) {
         (self.leader, self.term) = (leader, self.term.next());
-        self.steward = Steward::new(self.now, SHARD, leader, self.term, &self.directory);
+        self.placer = ReplicaPlacer::new(self.now, SHARD, leader, self.term, &self.directory);
     }
 
     fn view(&self) -> View {
-        let copy = |&node| {
+        let replica = |&node| {
             let up = self.directory.is_up(node);
             ReplicaView {
                 node,
@@ -87,7 +89,7 @@ impl Group {
             leader: Some(self.leader),
             members: Members { voters: self.members.clone(), ..Members::default() },
             changing: false,
-            replicas: self.members.iter().map(copy).collect(),
+            replicas: self.members.iter().map(replica).collect(),
             recovery_election: None,
             recovery_status: RecoveryStatus::Trusted,
             committed: LogIndex(0),
@@ -102,14 +104,14 @@ impl Group {
         for _ in 0..seconds * 4 {
             self.now = self.now + Duration::from_millis(250);
             let view = self.view();
-            if let Some(record) = self.steward.report(self.now, &view, &self.directory, Load::default()) {
+            if let Some(record) = self.placer.report(self.now, &view, &self.directory, Load::default()) {
                 self.directory.merge(self.now, Record::Shard(record));
             }
-            match self.steward.order(self.now, &view, &self.directory, false) {
-                Some(Order::HandOver(to)) => self.elect(to),
-                Some(Order::Replace { old, new }) => *self.members.iter_mut().find(|node| **node == old).unwrap() = new,
-                Some(Order::Add(new)) => self.members.push(new),
-                Some(Order::Remove(old)) => self.members.retain(|&node| node != old),
+            match self.placer.next_step(self.now, &view, &self.directory, false) {
+                Some(Step::HandOver(to)) => self.elect(to),
+                Some(Step::Replace { old, new }) => *self.members.iter_mut().find(|node| **node == old).unwrap() = new,
+                Some(Step::Add(new)) => self.members.push(new),
+                Some(Step::Remove(old)) => self.members.retain(|&node| node != old),
                 None => {}
             }
         }
@@ -129,7 +131,7 @@ impl Group {
 }
 
 #[test]
-fn a_leader_whose_lane_is_crowded_replaces_a_lost_copy_before_it_hands_over() {
+fn a_leader_whose_lane_is_crowded_replaces_a_lost_replica_before_it_hands_over() {
     let mut group = Group::plain(8);
     group.kill(0);
     for id in [ShardId(512), ShardId(768)] {
@@ -143,11 +145,11 @@ fn a_leader_whose_lane_is_crowded_replaces_a_lost_copy_before_it_hands_over() {
 }
 
 #[test]
-fn a_lost_copy_is_replaced_after_the_grace_period_and_comes_back_with_its_node() {
+fn a_lost_replica_is_replaced_after_the_grace_period_and_comes_back_with_its_node() {
     let mut group = Group::plain(8);
     assert_eq!(group.tolerates(), 2);
     group.kill(2);
-    assert_eq!(group.tolerates(), 1, "without waiting for the leader's word");
+    assert_eq!(group.tolerates(), 1, "without waiting for the leader's record");
     group.run(8);
     assert_eq!(group.places(), [0, 1, 2, 3, 4].into());
     group.run(4);
@@ -158,7 +160,7 @@ fn a_lost_copy_is_replaced_after_the_grace_period_and_comes_back_with_its_node()
 }
 
 #[test]
-fn a_restarted_copy_is_not_counted_on_an_old_word() {
+fn a_restarted_replica_is_not_counted_on_an_old_record() {
     let mut group = Group::plain(5);
     group.restart(3);
     assert_eq!(group.tolerates(), 1);
@@ -167,10 +169,10 @@ fn a_restarted_copy_is_not_counted_on_an_old_word() {
 }
 
 #[test]
-fn copies_keep_to_separate_machines_and_to_two_in_a_zone() {
+fn replicas_keep_to_separate_machines_and_to_two_in_a_zone() {
     let mut group = Group::new(18, |at| (at / 2, Some(at / 6)));
     assert_eq!(group.places(), [0, 2, 6, 8, 12].into());
-    // With a zone gone, its copies can't all be replaced.
+    // With a zone gone, its replicas can't all be replaced.
     (6..12).for_each(|at| group.kill(at));
     group.run(30);
     assert_eq!(group.places().into_iter().filter(|at| !(6..12).contains(at)).collect::<Vec<_>>(), [0, 2, 12, 14]);
@@ -178,7 +180,7 @@ fn copies_keep_to_separate_machines_and_to_two_in_a_zone() {
 }
 
 #[test]
-fn a_large_cluster_hears_at_once_that_a_copy_is_well_again_unless_it_flaps() {
+fn a_large_cluster_hears_at_once_that_a_replica_is_well_again_unless_it_flaps() {
     let mut group = Group::plain(5);
     for id in 2..800 {
         let record = ShardRecord { id: ShardId(id << 8), ..group.record().clone() };
@@ -195,7 +197,7 @@ fn a_large_cluster_hears_at_once_that_a_copy_is_well_again_unless_it_flaps() {
 }
 
 #[test]
-fn a_flapping_home_waits_longer_each_time_for_the_lead() {
+fn a_flapping_preferred_leader_waits_longer_each_time_for_the_lead() {
     let mut group = Group::plain(5);
     let mut waits = Vec::new();
     for _ in 0..3 {
@@ -212,7 +214,7 @@ fn a_flapping_home_waits_longer_each_time_for_the_lead() {
 }
 
 #[test]
-fn a_draining_node_gives_up_the_lead_and_if_it_can_its_copy() {
+fn a_draining_node_gives_up_the_lead_and_if_it_can_its_replica() {
     for (count, places) in [(5, [0, 1, 2, 3, 4]), (7, [1, 2, 3, 4, 5])] {
         let mut group = Group::plain(count);
         group.change(0, |node| node.draining = true);

@@ -1,81 +1,28 @@
-//! Questions that only the lanes themselves can answer, since the answers are too large or too fleeting to gossip. The
-//! asking node puts one to every lane, and joins their findings.
+//! Cluster queries: questions that only the lanes themselves can answer, since the answers are too large or too fleeting
+//! to gossip. The asking node scatters one to every lane, and gathers the rows that they send back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_cluster::{Directory, Heat, NodeRecord};
-use loom_engine::{DeadLetter, DeadLetterId, DeadLetterListing};
+use loom_engine::{DeadLetter, DeadLetterId};
 use loom_protocol::Path;
-use loom_units::{LaneKey, NodeId, ShardId, Term};
-use serde::{Deserialize, Serialize};
+use loom_units::{LaneKey, NodeId, ShardId};
 use serde_json::{Value, json};
 
-use super::{Effect, Message, rounded};
-use crate::timing::{LaneReport, WhyQuestion, why};
+use super::{Effect, rounded};
+use crate::control_message::{Message, Question, Row, TaskId};
+use crate::timing::why;
 
 /// Bounds a tree, and each lane's part of it. The busiest entries are kept.
 pub(super) const LARGEST_TREE: usize = 100_000;
 /// Bounds a cluster-wide list of moves or failovers. The newest are kept.
 const LONGEST_HISTORY: usize = 10_000;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Question {
-    Tree { context: Path, depth: usize, limit: usize },
-    Top { limit: usize },
-    Waits { limit: usize },
-    Moves,
-    Failovers,
-    DeadLetters { subtree: Path, after: Option<DeadLetterId>, limit: usize },
-    Why(WhyQuestion),
-}
-
-/// One line of a lane's answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Finding {
-    /// The lane has this context. Its calls a second, with those beneath it that get no line of their own.
-    Here {
-        context: String,
-        events_per_s: f32,
-        placed: bool,
-    },
-    /// The lane runs so many calls beneath this context, which is not its own.
-    Beneath {
-        context: String,
-        events_per_s: f32,
-    },
-    Wait {
-        context: Path,
-        event: String,
-        waited_ms: f32,
-        on: String,
-    },
-    Move {
-        context: Path,
-        to: NodeId,
-        at: u64,
-        pause_ms: f32,
-        why: String,
-    },
-    Failover {
-        shard: ShardId,
-        from: NodeId,
-        at: u64,
-        term: Term,
-        was_handed_over: bool,
-    },
-    /// From each shard that the lane leads, even if it has none.
-    DeadLetters {
-        shard: ShardId,
-        listing: DeadLetterListing,
-    },
-    Why(Box<LaneReport>),
-}
-
 #[derive(Debug)]
-pub(super) struct Survey {
+pub(super) struct ClusterQuery {
     question: Question,
     awaited: BTreeSet<(NodeId, LaneKey)>,
-    findings: Vec<(NodeId, Finding)>,
+    rows: Vec<(NodeId, Row)>,
     names: Names,
     /// The shards that may own something.
     shards: BTreeSet<ShardId>,
@@ -91,9 +38,9 @@ struct TreeEntry {
     placed: bool,
 }
 
-impl Survey {
+impl ClusterQuery {
     pub(super) fn begin<'a>(
-        ticket: u64,
+        task_id: TaskId,
         question: Question,
         nodes: impl Iterator<Item = (NodeId, &'a NodeRecord)>,
         directory: &Directory,
@@ -101,16 +48,16 @@ impl Survey {
     ) -> Self {
         let lanes = nodes.flat_map(|(id, node)| (0..node.lanes).map(move |lane| (id, LaneKey(lane as u8))));
         let awaited: BTreeSet<_> = lanes.collect();
-        let ask = |&(node, lane): &_| Effect::Send(node, lane, Message::Ask { ticket, question: question.clone() });
+        let ask = |&(node, lane): &_| Effect::Send(node, lane, Message::Query { task_id, question: question.clone() });
         effects.extend(awaited.iter().map(ask));
         let names = directory.nodes().map(|(id, node)| (id, node.name.clone())).collect();
         let shards = directory.shards().filter(|shard| shard.is_founded()).map(|shard| shard.id).collect();
-        Self { question, awaited, findings: Vec::new(), names, shards }
+        Self { question, awaited, rows: Vec::new(), names, shards }
     }
 
-    pub(super) fn receive(&mut self, from: (NodeId, LaneKey), findings: Vec<Finding>) {
+    pub(super) fn receive(&mut self, from: (NodeId, LaneKey), rows: Vec<Row>) {
         if self.awaited.remove(&from) {
-            self.findings.extend(findings.into_iter().map(|finding| (from.0, finding)));
+            self.rows.extend(rows.into_iter().map(|row| (from.0, row)));
         }
     }
 
@@ -128,8 +75,8 @@ impl Survey {
             Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::DeadLetters { limit, .. } => self.dead_letters(*limit),
             Question::Why(question) => {
-                let lanes = self.findings.iter().filter_map(|(node, finding)| match finding {
-                    Finding::Why(report) => Some((*node, &**report)),
+                let lanes = self.rows.iter().filter_map(|(node, row)| match row {
+                    Row::Why(report) => Some((*node, &**report)),
                     _ => None,
                 });
                 why(question, &lanes.collect::<Vec<_>>(), names)
@@ -140,20 +87,20 @@ impl Survey {
         report
     }
 
-    /// The `limit` findings of highest rank, lowest first.
+    /// The `limit` rows of highest rank, lowest first.
     fn ranked(&self, limit: usize, names: &Names) -> impl DoubleEndedIterator<Item = Value> {
-        let mut findings: Vec<_> = self.findings.iter().collect();
-        findings.sort_by(|(_, a), (_, b)| a.rank().total_cmp(&b.rank()));
-        let dropped = findings.len().saturating_sub(limit);
-        findings.into_iter().skip(dropped).map(|(node, finding)| finding.to_json(*node, names))
+        let mut rows: Vec<_> = self.rows.iter().collect();
+        rows.sort_by(|(_, a), (_, b)| a.rank().total_cmp(&b.rank()));
+        let dropped = rows.len().saturating_sub(limit);
+        rows.into_iter().skip(dropped).map(|(node, row)| row.to_json(*node, names))
     }
 
     /// Merges the shards' listings, as far as all of them reach.
     fn dead_letters(&self, limit: usize) -> Value {
         let (mut letters, mut silent) = (BTreeMap::new(), self.shards.clone());
         let mut next: Option<&DeadLetterId> = None;
-        for (_, finding) in &self.findings {
-            let Finding::DeadLetters { shard, listing } = finding else { continue };
+        for (_, row) in &self.rows {
+            let Row::DeadLetters { shard, listing } = row else { continue };
             silent.remove(shard);
             letters.extend(listing.letters.iter().map(|letter| (&letter.id, letter)));
             next = next.into_iter().chain(&listing.stopped_at).min();
@@ -172,13 +119,12 @@ impl Survey {
 
     fn tree(&self, top: &Path, limit: usize, names: &Names) -> Value {
         let mut tree: BTreeMap<&str, TreeEntry> = BTreeMap::new();
-        for (node, finding) in &self.findings {
-            let (Finding::Here { context, events_per_s, .. } | Finding::Beneath { context, events_per_s }) = finding
-            else {
+        for (node, row) in &self.rows {
+            let (Row::Here { context, events_per_s, .. } | Row::Beneath { context, events_per_s }) = row else {
                 continue;
             };
             lineage(context).for_each(|path| tree.entry(path).or_default().events_per_s += events_per_s);
-            if let (Finding::Here { placed, .. }, Some(entry)) = (finding, tree.get_mut(context.as_str())) {
+            if let (Row::Here { placed, .. }, Some(entry)) = (row, tree.get_mut(context.as_str())) {
                 (entry.node, entry.placed) = (Some(*node), *placed);
             }
         }
@@ -197,7 +143,7 @@ impl Survey {
     }
 }
 
-impl Finding {
+impl Row {
     /// Busier, longer and later are higher.
     pub(super) fn rank(&self) -> f64 {
         match *self {
@@ -236,14 +182,14 @@ impl Finding {
 }
 
 /// One shard's part of the answer to [`Question::Tree`], from the roots of its subtrees and its heat.
-pub(super) fn tree_findings(top: &Path, depth: usize, roots: &[Path], heat: &BTreeMap<&str, Heat>) -> Vec<Finding> {
+pub(super) fn tree_rows(top: &Path, depth: usize, roots: &[Path], heat: &BTreeMap<&str, Heat>) -> Vec<Row> {
     let deepest = lineage(top.as_str()).count() + depth;
     let roots: BTreeSet<_> = roots.iter().map(Path::as_str).collect();
     let idle_roots = roots.iter().filter(|&root| !heat.contains_key(root)).map(|&root| (root, Heat::default()));
     let contexts = heat.iter().map(|(&path, &heat)| (path, heat)).chain(idle_roots);
-    let findings = contexts.filter_map(|(path, heat)| {
+    let rows = contexts.filter_map(|(path, heat)| {
         let (placed, level) = (roots.contains(path), lineage(path).count());
-        let here = |events_per_s| Finding::Here { context: path.into(), events_per_s, placed };
+        let here = |events_per_s| Row::Here { context: path.into(), events_per_s, placed };
         if !top.contains(path) {
             // What lies above the top only says where the top is.
             (placed && top.lineage().any(|owner| owner == path)).then(|| here(0.0))
@@ -251,10 +197,10 @@ pub(super) fn tree_findings(top: &Path, depth: usize, roots: &[Path], heat: &BTr
             Some(here(if level == deepest { heat.subtree } else { heat.own }))
         } else {
             let context = lineage(path).nth(level - deepest).filter(|_| placed)?;
-            Some(Finding::Beneath { context: context.into(), events_per_s: heat.subtree })
+            Some(Row::Beneath { context: context.into(), events_per_s: heat.subtree })
         }
     });
-    findings.collect()
+    rows.collect()
 }
 
 /// As [`Path::lineage`], for text.
@@ -275,24 +221,24 @@ mod tests {
         let heat = |own, subtree| Heat { own, subtree };
         let region = [("/region:0", heat(1.0, 31.0)), ("/region:0/room:0", heat(30.0, 30.0))].into();
         let lent = [("/region:0/room:1", heat(100.0, 100.0))].into();
-        let findings = [(1, "/", &BTreeMap::new()), (2, "/region:0", &region), (3, "/region:0/room:1", &lent)].map(
+        let rows = [(1, "/", &BTreeMap::new()), (2, "/region:0", &region), (3, "/region:0/room:1", &lent)].map(
             |(node, root, heat)| {
-                tree_findings(&Path::root(), 1, &[root.parse().unwrap()], heat)
+                tree_rows(&Path::root(), 1, &[root.parse().unwrap()], heat)
                     .into_iter()
-                    .map(move |finding| (NodeId(node), finding))
+                    .map(move |row| (NodeId(node), row))
             },
         );
-        let survey = Survey {
+        let query = ClusterQuery {
             question: Question::Moves,
             awaited: BTreeSet::new(),
             shards: BTreeSet::new(),
-            findings: findings.into_iter().flatten().collect(),
+            rows: rows.into_iter().flatten().collect(),
             names: (1..4).map(|node| (NodeId(node), format!("n{node}"))).collect(),
         };
         let expected = json!([
             { "context": "/", "node": "n1", "events_per_s": 131.0, "placed": true },
             { "context": "/region:0", "node": "n2", "events_per_s": 131.0, "placed": true },
         ]);
-        assert_eq!(survey.tree(&Path::root(), 10, &survey.names)["entries"], expected);
+        assert_eq!(query.tree(&Path::root(), 10, &query.names)["entries"], expected);
     }
 }

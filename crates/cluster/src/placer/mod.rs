@@ -1,9 +1,9 @@
-//! Where a shard's copies and its leadership should be, as its leader sees it.
+//! Where a shard's replicas and its leadership should be, as its leader sees it.
 //!
-//! The steward compares the shard's members with those that the [ring](crate::ring) calls for, and orders one step
+//! The placer compares the shard's members with those that the [ring](crate::ring) calls for, and asks for one step
 //! towards them at a time. Repair, drain, putting a new node to use and taking a returned one back are all that step.
 
-mod watch;
+mod conduct;
 
 use std::time::Duration;
 
@@ -12,97 +12,101 @@ use loom_units::{Moment, NodeId, ShardId, Term};
 
 use crate::ring::{Spread, ZoneLimit};
 use crate::{Directory, Load, NodeRecord, ShardRecord};
-use watch::Watch;
+use conduct::ConductLog;
 
-/// How long a copy may be away before it is replaced. A restart takes less.
+/// How long a replica may be away before it is replaced. A restart takes less.
 const GRACE: Duration = Duration::from_secs(10);
-/// The same once the shard can't lose another copy, and for a new copy that stops answering.
+/// The same once the shard can't lose another replica, and for a new replica that stops answering.
 const SHORT_GRACE: Duration = Duration::from_secs(6);
-/// How long a node must have been well before it is given a copy or the lead.
+/// How long a node must have been well before it is given a replica or the lead.
 const PROBATION: Duration = Duration::from_secs(3);
-/// A home's probation doubles with each strike after the first, up to this many.
+/// A preferred leader's probation doubles with each strike after the first, up to this many.
 const MAX_STRIKES: u8 = 4;
-/// A home that has led this long is forgiven its strikes.
+/// A preferred leader that has led this long is forgiven its strikes.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 /// The least time between two handovers that are merely tidy.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
 /// Each shard adds this to the interval between reports of load, so that a node hears at most 100 of them a second.
 const REPORT_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
 
-/// What a [`Steward`] asks of its shard's leading copy, which may refuse. It is asked again if it still applies.
+/// What a [`ReplicaPlacer`] asks of its shard's leading replica, which may decline. It is asked again if the step
+/// still applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Order {
-    /// Hand leadership to this copy.
+pub enum Step {
+    /// Hand leadership to this replica.
     HandOver(NodeId),
-    /// Replace a copy.
+    /// Replace a replica.
     Replace {
-        /// The copy that goes, once the new one has caught up.
+        /// The replica that goes, once the new one has caught up.
         old: NodeId,
         /// The node that gets one.
         new: NodeId,
     },
-    /// Add a copy.
+    /// Add a replica.
     Add(NodeId),
-    /// Remove a copy, or call off its addition.
+    /// Remove a replica, or call off its addition.
     Remove(NodeId),
 }
 
-/// Looks after one shard for one term of its leader. Call [`Self::report`] and then [`Self::order`] a few times a second.
+/// Looks after one shard for one term of its leader. Call [`Self::report`] and then [`Self::next_step`] a few times a
+/// second.
 #[derive(Debug)]
-pub struct Steward {
+pub struct ReplicaPlacer {
     record: ShardRecord,
     since: Moment,
     reported: Moment,
     next_recovery: Moment,
     last_handover: Moment,
-    /// Until then an operator waits for the home to lead.
-    recalled_until: Moment,
-    watch: Watch,
+    /// Until then an operator waits for the preferred leader to lead.
+    probation_waived_until: Moment,
+    conduct: ConductLog,
     zone_limit: ZoneLimit,
 }
 
-impl Steward {
+impl ReplicaPlacer {
     /// For `leader`, which has begun to serve `term`.
     pub fn new(now: Moment, shard: ShardId, leader: NodeId, term: Term, directory: &Directory) -> Self {
         let last = directory.shard(shard).cloned().unwrap_or_else(|| ShardRecord::founding(shard, leader, Vec::new()));
-        let home_lost_lead = last.is_founded() && last.leader == last.home && leader != last.home;
-        let strikes = last.strikes.saturating_add(u8::from(home_lost_lead)).min(MAX_STRIKES);
+        let preferred_leader_lost_lead =
+            last.is_founded() && last.leader == last.preferred_leader && leader != last.preferred_leader;
+        let strikes = last.strikes.saturating_add(u8::from(preferred_leader_lost_lead)).min(MAX_STRIKES);
         let record = ShardRecord { term, counter: 0, leader, strikes, ..last };
-        let (watch, zone_limit) = Default::default();
+        let (conduct, zone_limit) = Default::default();
         Self {
             record,
             since: now,
             reported: now,
             next_recovery: now,
             last_handover: now,
-            recalled_until: now,
-            watch,
+            probation_waived_until: now,
+            conduct,
             zone_limit,
         }
     }
 
     /// Takes a look at the shard, and returns a record to publish if there is news.
     pub fn report(&mut self, now: Moment, view: &View, directory: &Directory, load: Load) -> Option<ShardRecord> {
-        self.watch.update(now, view, directory);
+        self.conduct.update(now, view, directory);
         let mut record = self.record.clone();
         record.members.clone_from(&view.members.voters);
         record.learner = view.members.learner;
-        record.healthy = record.members.iter().filter_map(|&node| Some((node, self.watch.vouch(node)?))).collect();
-        record.orphaned = self.watch.is_gone(now, record.home, GRACE, directory) && !directory.is_up(record.home);
+        record.healthy = record.members.iter().filter_map(|&node| Some((node, self.conduct.vouch(node)?))).collect();
+        record.orphaned = self.conduct.is_gone(now, record.preferred_leader, GRACE, directory)
+            && !directory.is_up(record.preferred_leader);
         if record.orphaned
             && let Some((id, _)) =
                 directory.nodes().find(|(_, node)| node.is_up() && node.adopting.contains(&record.id))
         {
-            (record.home, record.orphaned, record.strikes) = (id, false, 0);
+            (record.preferred_leader, record.orphaned, record.strikes) = (id, false, 0);
         }
-        if record.leader == record.home && now - self.since > FORGIVEN_AFTER {
+        if record.leader == record.preferred_leader && now - self.since > FORGIVEN_AFTER {
             record.strikes = 0;
         }
         let interval = REPORT_INTERVAL_PER_SHARD * directory.shards().len() as u32;
         let load_is_due = now - self.reported >= interval;
-        // That copies are well again is told no more often than load. So one that flaps can't flood a large cluster.
+        // That replicas are well again is told no more often than load. So one that flaps can't flood a large cluster.
         let has_only_recovered = self.record.healthy.len() * 2 > self.record.members.len()
-            && self.record.healthy.iter().all(|copy| record.healthy.contains(copy));
+            && self.record.healthy.iter().all(|replica| record.healthy.contains(replica));
         if has_only_recovered && record.healthy != self.record.healthy && record.counter > 0 {
             if now < self.next_recovery {
                 record.healthy.clone_from(&self.record.healthy);
@@ -118,17 +122,17 @@ impl Steward {
         Some(self.record.clone())
     }
 
-    /// An operator wants to move something to the shard's home, which is then spared the rest of its probation.
-    pub fn recall(&mut self, now: Moment) {
-        self.recalled_until = now + HANDOVER_INTERVAL;
+    /// An operator wants to move something to the preferred leader, which is spared the rest of its probation.
+    pub fn end_probation(&mut self, now: Moment) {
+        self.probation_waived_until = now + HANDOVER_INTERVAL;
     }
 
     /// The next step, if any. A leader that is `stopping` only wants to be rid of the lead.
-    pub fn order(&mut self, now: Moment, view: &View, directory: &Directory, stopping: bool) -> Option<Order> {
+    pub fn next_step(&mut self, now: Moment, view: &View, directory: &Directory, stopping: bool) -> Option<Step> {
         let me = self.record.leader;
         let must_go = stopping || directory.node(me).is_some_and(|node| node.draining);
         if must_go && let Some(successor) = self.successor(directory, stopping) {
-            return Some(Order::HandOver(successor));
+            return Some(Step::HandOver(successor));
         } else if stopping {
             return None;
         }
@@ -136,51 +140,52 @@ impl Steward {
             && let Some(better) = self.better_leader(now, directory)
         {
             self.last_handover = now;
-            return Some(Order::HandOver(better));
+            return Some(Step::HandOver(better));
         }
         if let Some(learner) = view.members.learner {
-            let is_gone = self.watch.is_gone(now, learner, SHORT_GRACE, directory);
+            let is_gone = self.conduct.is_gone(now, learner, SHORT_GRACE, directory);
             return is_gone.then(|| {
-                self.watch.shun(now, learner);
-                Order::Remove(learner)
+                self.conduct.shun(now, learner);
+                Step::Remove(learner)
             });
         }
         match if view.changing { None } else { self.next_change(now, directory) }? {
-            // A lone copy needs a fellow before it can hand over.
-            Order::Replace { new, .. } if self.record.members == [me] => Some(Order::Add(new)),
-            Order::Replace { old, .. } | Order::Remove(old) if old == me => {
-                self.successor(directory, false).map(Order::HandOver)
+            // A lone replica needs a fellow before it can hand over.
+            Step::Replace { new, .. } if self.record.members == [me] => Some(Step::Add(new)),
+            Step::Replace { old, .. } | Step::Remove(old) if old == me => {
+                self.successor(directory, false).map(Step::HandOver)
             }
-            order => Some(order),
+            step => Some(step),
         }
     }
 
-    /// The home once it has proved steady, or else a copy whose lane leads clearly less than ours.
+    /// The preferred leader once it has proved steady, or else a replica whose lane leads clearly less than ours.
     fn better_leader(&self, now: Moment, directory: &Directory) -> Option<NodeId> {
-        let ShardRecord { leader, home, strikes, .. } = self.record;
-        if leader == home {
+        let ShardRecord { leader, preferred_leader, strikes, .. } = self.record;
+        if leader == preferred_leader {
             return None;
-        } else if let Some(well_for) = self.watch.healthy_for(now, home)
-            && directory.node(home).is_some_and(NodeRecord::takes_work)
+        } else if let Some(well_for) = self.conduct.healthy_for(now, preferred_leader)
+            && directory.node(preferred_leader).is_some_and(NodeRecord::takes_work)
         {
             let has_proved_steady = well_for >= PROBATION * (1 << strikes.saturating_sub(1));
-            return (has_proved_steady || now < self.recalled_until).then_some(home);
+            return (has_proved_steady || now < self.probation_waived_until).then_some(preferred_leader);
         }
         let other = self.successor(directory, false)?;
         // A new leader starts its grace periods afresh, so repair must come first. And shards that leave a lane at the
         // same moment would all crowd the next.
-        let ahead = self.led_by(leader, directory).filter(|it| it.home != leader && it.id < self.record.id).count();
-        let is_steady = self.watch.healthy_for(now, other) >= Some(GRACE + HANDOVER_INTERVAL * (1 + ahead as u32));
+        let ahead =
+            self.led_by(leader, directory).filter(|it| it.preferred_leader != leader && it.id < self.record.id).count();
+        let is_steady = self.conduct.healthy_for(now, other) >= Some(GRACE + HANDOVER_INTERVAL * (1 + ahead as u32));
         (is_steady && self.burden(other, directory).0 + 1 < self.burden(leader, directory).0).then_some(other)
     }
 
-    /// The healthy copy with least to do. Only a leader that is `desperate` considers nodes that are draining too.
+    /// The healthy replica with least to do. Only a leader that is `desperate` considers nodes that are draining too.
     fn successor(&self, directory: &Directory, desperate: bool) -> Option<NodeId> {
         let is_leaving = |id| !directory.node(id).is_some_and(NodeRecord::takes_work);
         let others = self.record.healthy.iter().map(|&(id, _)| id).filter(|&id| id != self.record.leader);
         others
             .filter(|&id| desperate || !is_leaving(id))
-            .min_by_key(|&id| (is_leaving(id), id != self.record.home, self.burden(id, directory)))
+            .min_by_key(|&id| (is_leaving(id), id != self.record.preferred_leader, self.burden(id, directory)))
     }
 
     /// How many shards the node leads on the lane that would run ours, and that lane's use of its core in percent.
@@ -194,27 +199,27 @@ impl Steward {
         directory.shards().filter(move |it| it.leader == node && it.id.lane().index(lanes) == lane && it.is_founded())
     }
 
-    fn next_change(&mut self, now: Moment, directory: &Directory) -> Option<Order> {
-        let ShardRecord { members, healthy, home, .. } = &self.record;
-        let copies = directory.charter()?.copies();
-        let missing = copies.saturating_sub(healthy.len());
+    fn next_change(&mut self, now: Moment, directory: &Directory) -> Option<Step> {
+        let ShardRecord { members, healthy, preferred_leader, .. } = &self.record;
+        let replicas = directory.config()?.replicas();
+        let missing = replicas.saturating_sub(healthy.len());
         let is_urgent = missing > 1;
         let grace = if is_urgent { SHORT_GRACE } else { GRACE };
-        let is_gone = |id| self.watch.is_gone(now, id, grace, directory);
+        let is_gone = |id| self.conduct.is_gone(now, id, grace, directory);
         let is_proven = |id| directory.steady_since(id).is_some_and(|since| now - since >= PROBATION);
-        let spread = Spread::remembering(directory, copies, &mut self.zone_limit);
-        let wanted = spread.choose(*home, |id, node| match members.contains(&id) {
+        let spread = Spread::remembering(directory, replicas, &mut self.zone_limit);
+        let wanted = spread.choose(*preferred_leader, |id, node| match members.contains(&id) {
             true => !node.draining && !is_gone(id),
-            false => node.takes_work() && is_proven(id) && !self.watch.shuns(id),
+            false => node.takes_work() && is_proven(id) && !self.conduct.shuns(id),
         });
         let mut unwanted: Vec<_> = members.iter().copied().filter(|id| !wanted.contains(id)).collect();
-        // A working copy goes only while all the others work, and the leader's goes last.
-        unwanted.retain(|&id| missing == 0 || self.watch.vouch(id).is_none());
-        unwanted.sort_by_key(|&id| (self.watch.vouch(id).is_some(), id == self.record.leader));
-        if members.len() > copies {
-            return unwanted.first().copied().map(Order::Remove);
+        // A working replica goes only while all the others work, and the leader's goes last.
+        unwanted.retain(|&id| missing == 0 || self.conduct.vouch(id).is_none());
+        unwanted.sort_by_key(|&id| (self.conduct.vouch(id).is_some(), id == self.record.leader));
+        if members.len() > replicas {
+            return unwanted.first().copied().map(Step::Remove);
         }
-        // A node takes in few copies at once, so those shards go first that have fewest.
+        // A node takes in few replicas at once, so those shards go first that have fewest.
         let has_room = |id, node: &NodeRecord| {
             let incoming = directory.shards().filter(|shard| shard.learner == Some(id)).count();
             is_urgent || incoming < node.lanes * (1 + missing)
@@ -222,20 +227,20 @@ impl Steward {
         let newcomers = wanted.iter().filter(|id| !members.contains(id));
         let mut newcomers =
             newcomers.filter_map(|&id| Some((id, directory.node(id).filter(|node| has_room(id, node))?)));
-        let order = newcomers.find_map(|(new, node)| {
-            if members.len() < copies && spread.admits(members.iter().copied(), node) {
-                return Some(Order::Add(new));
+        let step = newcomers.find_map(|(new, node)| {
+            if members.len() < replicas && spread.admits(members.iter().copied(), node) {
+                return Some(Step::Add(new));
             }
             let makes_way = |&old: &NodeId| spread.admits(members.iter().copied().filter(|&id| id != old), node);
-            unwanted.iter().copied().find(makes_way).map(|old| Order::Replace { old, new })
+            unwanted.iter().copied().find(makes_way).map(|old| Step::Replace { old, new })
         })?;
-        if let Order::Replace { old, .. } = order
+        if let Step::Replace { old, .. } = step
             && is_gone(old)
             && directory.is_up(old)
         {
-            self.watch.shun(now, old);
+            self.conduct.shun(now, old);
         }
-        Some(order)
+        Some(step)
     }
 }
 

@@ -1,4 +1,5 @@
-//! Sees to it that each lane of a node is home to a shard: the one it had, an orphan, or else a new one.
+//! Sees to it that each lane of a node has a shard of its own, whose preferred leader the node is: the one that it
+//! had, an orphan, or else a new one.
 
 use std::time::Duration;
 
@@ -13,14 +14,14 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub(super) struct Homes {
+pub(super) struct OwnShards {
     reviewed_shape: u64,
     next_review: Moment,
     /// Since when some lane has been without a founded shard, or since we last tried something new about it.
     waiting_since: Option<Moment>,
 }
 
-impl Homes {
+impl OwnShards {
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
         if !state.settled || (self.waiting_since.is_none() && self.reviewed_shape == state.directory.shape()) {
             return Moment::NEVER;
@@ -30,33 +31,33 @@ impl Homes {
         let out_of_patience = self.waiting_since.take_if(|since| now - *since > PATIENCE).is_some();
         abandon_hopeless(now, state);
         let mut adopting = Vec::new();
-        let mut all_housed = true;
+        let mut all_provided = true;
         for lane in 0..state.own.lanes {
-            all_housed &= house(now, state, lane, out_of_patience, &mut adopting);
+            all_provided &= provide(now, state, lane, out_of_patience, &mut adopting);
         }
         if adopting != state.own.adopting {
             state.own.adopting = adopting;
             state.publish_own(now);
         }
-        self.waiting_since = (!all_housed).then(|| self.waiting_since.unwrap_or(now));
+        self.waiting_since = (!all_provided).then(|| self.waiting_since.unwrap_or(now));
         (self.reviewed_shape, self.next_review) = (state.directory.shape(), now + REVIEW_INTERVAL);
-        if all_housed { Moment::NEVER } else { self.next_review }
+        if all_provided { Moment::NEVER } else { self.next_review }
     }
 }
 
-/// Takes the next step for one lane, and returns whether it is home to a founded shard.
-fn house(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, adopting: &mut Vec<ShardId>) -> bool {
+/// Takes the next step for one lane, and returns whether it has a founded shard of its own.
+fn provide(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, adopting: &mut Vec<ShardId>) -> bool {
     let (directory, own) = (&state.directory, &state.own);
-    let Some(charter) = directory.charter() else { return false };
+    let Some(config) = directory.config() else { return false };
     let is_on_lane = |shard: &&ShardRecord| shard.id.lane().index(own.lanes) == lane && !shard.is_abandoned();
     let on_lane = || directory.shards().filter(is_on_lane);
-    // After a wipe a lane may be home to two. The one that is not founded yet needs watching.
-    let housed = on_lane().filter(|shard| shard.home == state.id).min_by_key(|shard| shard.term);
-    if let Some(shard) = housed {
+    // After a wipe a lane may have two. The one that is not founded yet needs watching.
+    let own_shard = on_lane().filter(|shard| shard.preferred_leader == state.id).min_by_key(|shard| shard.term);
+    if let Some(shard) = own_shard {
         // A first election needs every member. A shard that never had one owns nothing, unless it is the root.
         let is_stuck = !shard.is_founded() && !shard.members.iter().all(|&member| directory.is_up(member));
         let is_founded = shard.is_founded();
-        if is_stuck && out_of_patience && shard.id != charter.root_shard {
+        if is_stuck && out_of_patience && shard.id != config.root_shard {
             state.learn(now, abandoned(shard));
         }
         return is_founded;
@@ -72,15 +73,16 @@ fn house(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, ado
         adopting.push(orphan.id);
         return false;
     }
-    let members = Spread::new(directory, charter.copies()).choose(state.id, |_, node| node.takes_work());
-    if members.len() == charter.copies() {
+    let members = Spread::new(directory, config.replicas()).choose(state.id, |_, node| node.takes_work());
+    if members.len() == config.replicas() {
         let shard = ShardId::draw(&mut state.random, LaneKey(lane as u8));
         state.learn(now, Record::Shard(ShardRecord::founding(shard, state.id, members)));
     }
     false
 }
 
-/// Gives up the foundings that wait for a lost member. Their home may be that one, or have since founded another.
+/// Gives up the foundings that wait for a lost member. Their preferred leader may be that one, or have since founded
+/// another shard.
 fn abandon_hopeless(now: Moment, state: &mut State) {
     let directory = &state.directory;
     let is_hopeless = |shard: &&ShardRecord| {

@@ -6,13 +6,13 @@ use serde_json::json;
 use crate::OperatorResponse;
 
 #[derive(Debug)]
-pub(super) struct Refusal {
+pub(super) struct ApiError {
     status: u16,
     code: &'static str,
     message: String,
 }
 
-impl Refusal {
+impl ApiError {
     pub(super) fn new(status: u16, code: &'static str, message: impl Into<String>) -> Self {
         Self { status, code, message: message.into() }
     }
@@ -26,7 +26,7 @@ impl Refusal {
     }
 }
 
-impl From<InitError> for Refusal {
+impl From<InitError> for ApiError {
     fn from(error: InitError) -> Self {
         let (status, code) = match error {
             InitError::AlreadyFounded | InitError::LogLost => (409, "already_founded"),
@@ -38,8 +38,8 @@ impl From<InitError> for Refusal {
     }
 }
 
-impl From<Refusal> for OperatorResponse {
-    fn from(Refusal { status, code, message }: Refusal) -> Self {
+impl From<ApiError> for OperatorResponse {
+    fn from(ApiError { status, code, message }: ApiError) -> Self {
         Self { status, body: json!({ "error": { "code": code, "message": message } }) }
     }
 }

@@ -1,0 +1,91 @@
+//! What one lane's control says to another's.
+
+use loom_engine::{DeadLetterId, DeadLetterListing};
+use loom_protocol::Path;
+use loom_units::{GenerationId, NodeId, ShardId, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::timing::{LaneReport, WhyQuestion};
+
+/// From one lane's control to another's.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The only kind that is taken from a node of no cluster, or of another.
+    Membership(loom_cluster::Message),
+    /// Asks the process of this generation to drain.
+    Drain { generation: GenerationId },
+    /// Part of a cluster query.
+    Query { task_id: TaskId, question: Question },
+    /// A lane's answer to that.
+    Rows { task_id: TaskId, rows: Vec<Row> },
+    /// An operator's leave for this shard to go on without what it has lost.
+    Salvage(ShardId),
+    /// An operator waits for this shard's preferred leader to lead it again.
+    EndProbation(ShardId),
+}
+
+impl Message {
+    /// Such a message must not delay the vital ones.
+    pub(crate) fn may_be_large(&self) -> bool {
+        matches!(self, Self::Rows { .. })
+    }
+}
+
+/// Names an operator's request that is open at a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(crate) struct TaskId(pub(crate) u64);
+
+/// What a cluster query asks of each lane.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Tree { context: Path, depth: usize, limit: usize },
+    Top { limit: usize },
+    Waits { limit: usize },
+    Moves,
+    Failovers,
+    DeadLetters { subtree: Path, after: Option<DeadLetterId>, limit: usize },
+    Why(WhyQuestion),
+}
+
+/// One row of a lane's answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Row {
+    /// The lane has this context. Its calls a second, with those beneath it that get no row of their own.
+    Here {
+        context: String,
+        events_per_s: f32,
+        placed: bool,
+    },
+    /// The lane runs so many calls beneath this context, which is not its own.
+    Beneath {
+        context: String,
+        events_per_s: f32,
+    },
+    Wait {
+        context: Path,
+        event: String,
+        waited_ms: f32,
+        on: String,
+    },
+    Move {
+        context: Path,
+        to: NodeId,
+        at: u64,
+        pause_ms: f32,
+        why: String,
+    },
+    Failover {
+        shard: ShardId,
+        from: NodeId,
+        at: u64,
+        term: Term,
+        was_handed_over: bool,
+    },
+    /// From each shard that the lane leads, even if it has none.
+    DeadLetters {
+        shard: ShardId,
+        listing: DeadLetterListing,
+    },
+    Why(Box<LaneReport>),
+}
