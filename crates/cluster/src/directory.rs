@@ -145,14 +145,19 @@ impl Directory {
         self.roster
     }
 
-    /// Takes in a record, and returns whether it was news.
+    /// Takes in a record, and returns whether it was news. It must be well formed, which the
+    /// [`Membership`](crate::Membership) checks of all that it hears.
     pub fn merge(&mut self, now: Moment, record: Record) -> bool {
-        match record {
+        assert!(record.is_well_formed(), "a malformed record reached the directory: {record:?}");
+        let is_news = match record {
             Record::Config(config) => self.merge_config(config),
             Record::Node(node) => self.merge_node(now, node),
-            Record::Shard(shard) => self.merge_shard(now, shard),
+            Record::Shard(shard) => self.merge_shard(now, ShardRecord { load: shard.load.bounded(), ..shard }),
             Record::Rule(rule) => self.merge_rule(rule),
-        }
+        };
+        let records = usize::from(self.config.is_some()) + self.nodes.len() + self.shards.len() + self.rules.len();
+        assert_eq!(self.changes.len(), records, "each record has one latest change");
+        is_news
     }
 
     /// The place after the latest change.
@@ -162,14 +167,15 @@ impl Directory {
 
     /// The records that changed after `cursor`, oldest change first, each with the place to go on from.
     pub fn changes_since(&self, cursor: Cursor) -> impl Iterator<Item = (Cursor, Record)> {
-        self.changes.range(Cursor(cursor.0 + 1)..).filter_map(|(&changed, key)| {
+        assert!(cursor <= self.cursor, "{cursor:?} is no place in this directory's history");
+        self.changes.range(Cursor(cursor.0 + 1)..).map(|(&changed, key)| {
             let record = match key {
-                Key::Config => Record::Config(self.config?),
-                Key::Node(id) => Record::Node(self.node(*id)?.clone()),
-                Key::Shard(id) => Record::Shard(self.shard(*id)?.clone()),
-                Key::Rule(target) => Record::Rule(self.rule(target)?.clone()),
+                Key::Config => self.config.map(Record::Config),
+                Key::Node(id) => self.node(*id).cloned().map(Record::Node),
+                Key::Shard(id) => self.shard(*id).cloned().map(Record::Shard),
+                Key::Rule(target) => self.rule(target).cloned().map(Record::Rule),
             };
-            Some((changed, record))
+            (changed, record.expect("no record is ever removed"))
         })
     }
 

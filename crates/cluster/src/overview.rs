@@ -156,12 +156,13 @@ fn summarize_nodes(directory: &Directory, shards: &[ShardSummary]) -> BTreeMap<N
         for member in &record.members {
             nodes.entry(*member).and_modify(|node| node.replicas += 1);
         }
+        // A shard's record may come before that of its leader.
         let Some((leader, node)) = directory.node(record.leader).zip(nodes.get_mut(&record.leader)) else { continue };
         node.leads += usize::from(record.is_founded());
-        node.contexts += record.load.contexts;
+        node.contexts = node.contexts.saturating_add(record.load.contexts);
         if healthy.contains(&record.leader) {
             node.events_per_s += record.load.events_per_s;
-            node.resident_bytes += record.load.resident_bytes;
+            node.resident_bytes = node.resident_bytes.saturating_add(record.load.resident_bytes);
             // Shards that share a lane each report the whole lane.
             if lanes_counted.insert((record.leader, record.id.lane().index(leader.lanes))) {
                 node.cpu += record.load.cpu / leader.lanes as f32;

@@ -1,7 +1,12 @@
 //! What the cluster says about itself. Each record has one author, and an order that says which of two is newer.
 
+use std::ops::RangeInclusive;
+
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
+
+/// A node has at most one lane for each [`LaneKey`](loom_units::LaneKey).
+pub(crate) const LANES: RangeInclusive<usize> = 1..=256;
 
 /// One entry of the directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,6 +19,23 @@ pub enum Record {
     Shard(ShardRecord),
     /// An operator's placement rule.
     Rule(RuleRecord),
+}
+
+impl Record {
+    /// Whether its author could have written it. The code that reads a directory relies on this for every record.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Config(config) => config.cluster != ClusterId::NONE,
+            Self::Node(node) => LANES.contains(&node.lanes),
+            Self::Shard(shard) => {
+                // Only a founding record's members ever reach Raft.
+                let can_be_founded =
+                    || shard.members.contains(&shard.preferred_leader) && !shard.members.contains(&NodeId(0));
+                shard.is_founded() || shard.is_abandoned() || can_be_founded()
+            }
+            Self::Rule(_) => true,
+        }
+    }
 }
 
 /// Tells a cluster from every other. It is drawn at random by the node that founds the cluster.
@@ -186,6 +208,26 @@ pub struct Load {
     pub memory: f32,
     /// How many dead letters it keeps.
     pub dead_letters: u64,
+}
+
+impl Load {
+    /// The same, with each number in a range that no real shard leaves, and in which the loads of a cluster can be
+    /// added up and compared.
+    pub(crate) fn bounded(self) -> Self {
+        const MAX_RATE: f32 = 1e12;
+        const MAX_COUNT: u64 = 1 << 44;
+        const MAX_APART: u32 = 1 << 24;
+        let rate = |rate: f32| if rate.is_nan() { 0.0 } else { rate.clamp(0.0, MAX_RATE) };
+        Self {
+            cpu: rate(self.cpu),
+            events_per_s: rate(self.events_per_s),
+            contexts: self.contexts.min(MAX_COUNT),
+            apart: self.apart.min(MAX_APART),
+            resident_bytes: self.resident_bytes.min(MAX_COUNT),
+            memory: rate(self.memory),
+            dead_letters: self.dead_letters.min(MAX_COUNT),
+        }
+    }
 }
 
 /// An operator's rule on where some contexts should live.

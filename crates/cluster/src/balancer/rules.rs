@@ -73,7 +73,8 @@ impl Balancer {
         let others: Vec<_> = others.map(|shard| (shard, self.neighbourhood.load(shard))).collect();
         let mut on_node = BTreeMap::from([(self.node, self.load().apart + 1)]);
         for (shard, load) in &others {
-            *on_node.entry(shard.leader).or_default() += load.apart;
+            let count = on_node.entry(shard.leader).or_default();
+            *count = count.saturating_add(load.apart);
         }
         let roomy = others.iter().filter(|(_, load)| load.memory < FULL);
         // Scrambled by our own id, so that shards which choose at the same time choose differently.

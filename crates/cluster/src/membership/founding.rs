@@ -99,6 +99,7 @@ impl Founding {
         let mut answer = |vote| state.send(from, LaneKey::FIRST, Body::Vote(vote));
         let proposal = self.request.as_mut().and_then(|request| request.proposal.as_mut());
         match (vote, proposal) {
+            (FoundingVote::Request(ClusterId::NONE), _) => {}
             (FoundingVote::Request(id), _) => {
                 let (chosen, _) = *self.voted_for.get_or_insert((id, from));
                 answer(if chosen == id { FoundingVote::Grant(id) } else { FoundingVote::Taken(chosen) });
@@ -116,7 +117,7 @@ impl Founding {
                 self.next_step = now + REMINDER;
             }
             (FoundingVote::Taken(_), _) => {}
-            (FoundingVote::Release(id), _) => drop(self.voted_for.take_if(|&mut (chosen, _)| chosen == id)),
+            (FoundingVote::Release(id), _) => drop(self.voted_for.take_if(|&mut vote| vote == (id, from))),
         }
     }
 
@@ -168,11 +169,14 @@ impl Founding {
             request.proposal = Some(Proposal { id, awaited });
             self.voted_for = Some((id, state.id));
         }
-        let proposal = request.proposal.as_ref()?;
+        let proposal = request.proposal.as_ref().expect("it was just made");
+        assert_eq!(self.voted_for, Some((proposal.id, state.id)), "a founder votes for its own proposal");
         for &voter in &proposal.awaited {
             state.send(voter, LaneKey::FIRST, Body::Vote(FoundingVote::Request(proposal.id)));
         }
         proposal.awaited.is_empty().then(|| {
+            assert!(!state.is_founded(), "a node that has known a cluster founds no other");
+            assert_eq!(members[0], state.id, "a shard's founder is its first member");
             let root_shard = ShardId::draw(&mut state.random, LaneKey::FIRST);
             // The root's record goes first, so that no node has the cluster config without it.
             state.learn(now, Record::Shard(ShardRecord::founding(root_shard, state.id, members)));

@@ -59,6 +59,7 @@ impl Link {
         delta: &Delta,
         merged: (Cursor, Cursor),
     ) -> bool {
+        assert!(merged.0 <= merged.1, "a directory's history only grows");
         if self.generation != Some(generation) {
             *self = Self { generation: Some(generation), owes_answer: true, ..Self::default() };
         }
@@ -106,6 +107,7 @@ impl Link {
         if now < self.due(directory, settled, heartbeat) {
             return None;
         }
+        assert!(self.told <= self.scanned, "a peer was told changes that were not looked at");
         let mut records = Vec::new();
         let mut told_all = false;
         let has_news = self.scanned_news != directory.news();

@@ -43,6 +43,7 @@ impl Declarations {
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
         let mut deadline = Moment::NEVER;
         self.0.retain(|&node, declaration| {
+            // Nothing can be declared of a node that was never heard of.
             let Some(record) = state.directory.node(node) else { return false };
             let has_answered = declaration.challenge.is_some_and(|challenge| record.version > challenge);
             if has_answered || now >= declaration.until {

@@ -21,6 +21,7 @@ use loom_units::{GenerationId, LaneKey, Moment, NodeId};
 pub use founding::InitError;
 pub use message::Message;
 
+use crate::record::LANES;
 use crate::{ClusterId, Directory, Health, Place, Record, RuleRecord, ShardRecord};
 use founding::Founding;
 use link::Link;
@@ -116,6 +117,7 @@ struct Speaker {
 impl Membership {
     /// Starts the membership of lane `lane`, from what it last asked to [`Action::Save`].
     pub fn new(now: Moment, identity: &Identity, lane: usize, saved: Option<&[u8]>) -> Self {
+        assert!(LANES.contains(&identity.lanes) && lane < identity.lanes, "lane {lane} of {}", identity.lanes);
         let mut state = State::new(now, identity, LaneKey(lane as u8));
         let linked = if lane == 0 { 1..identity.lanes } else { 0..1 };
         let lanes = linked.map(|lane| (LaneKey(lane as u8), Link::default())).collect();
@@ -134,6 +136,7 @@ impl Membership {
 
     /// Call this before the first turn. The node will never help to found a cluster, nor join another.
     pub fn set_former_cluster(&mut self, former: FormerCluster) {
+        assert!(!self.state.settled, "the former cluster must be known before the first turn");
         self.state.former = Some(former);
     }
 
@@ -174,7 +177,9 @@ impl Membership {
 
     /// Tells the cluster that a node will not come back with its disk.
     pub fn declare_lost(&mut self, now: Moment, node: NodeId) {
-        self.declared_lost.add(now, node, &mut self.state);
+        if self.speaker.is_some() {
+            self.declared_lost.add(now, node, &mut self.state);
+        }
     }
 
     /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more.
@@ -185,6 +190,7 @@ impl Membership {
 
     /// Tells the cluster about a shard that this lane leads.
     pub fn publish_shard(&mut self, now: Moment, record: ShardRecord) {
+        assert!(record.is_founded() && record.counter > 0, "not a leader's record: {record:?}");
         self.state.learn(now, Record::Shard(record));
     }
 
@@ -207,6 +213,7 @@ impl Membership {
         let Message { cluster, generation, lane, body } = message;
         let state = &mut self.state;
         if from == state.id {
+            // What an earlier generation of this node sent comes late, and is dropped.
             if let (Body::Gossip(mut delta), Some(link)) = (body, self.lanes.get_mut(&lane))
                 && generation == state.own.generation
             {
@@ -218,6 +225,7 @@ impl Membership {
             }
             return;
         }
+        // Other nodes talk to the first lane only, which has no speaker if it has asked the node to halt.
         let Some(speaker) = &mut self.speaker else { return };
         let is_foreign = cluster.zip(state.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
         if cluster.is_some() {
@@ -252,6 +260,9 @@ impl Membership {
         let state = &mut self.state;
         let mut deadline = self.declared_lost.turn(now, state);
         if let Some(speaker) = &mut self.speaker {
+            let own = state.directory.node(state.id);
+            let is_own = own.is_some_and(|own| own.is_up() && own.generation == state.own.generation);
+            assert!(is_own, "a node takes no other's record of itself: {own:?}");
             if speaker.was_restored && !state.settled {
                 let suffices_at = state.started + SAVED_SUFFICES_AFTER;
                 state.settled = now >= suffices_at;

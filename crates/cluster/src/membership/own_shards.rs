@@ -48,6 +48,7 @@ impl OwnShards {
 /// Takes the next step for one lane, and returns whether it has a founded shard of its own.
 fn provide(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, adopting: &mut Vec<ShardId>) -> bool {
     let (directory, own) = (&state.directory, &state.own);
+    // A settled directory lacks the config only if a message that claimed to be complete was malformed.
     let Some(config) = directory.config() else { return false };
     let is_on_lane = |shard: &&ShardRecord| shard.id.lane().index(own.lanes) == lane && !shard.is_abandoned();
     let on_lane = || directory.shards().filter(is_on_lane);
@@ -75,6 +76,7 @@ fn provide(now: Moment, state: &mut State, lane: usize, out_of_patience: bool, a
     }
     let members = Spread::new(directory, config.replicas()).choose(state.id, |_, node| node.takes_work());
     if members.len() == config.replicas() {
+        assert_eq!(members[0], state.id, "a shard's founder is its first member");
         let shard = ShardId::draw(&mut state.random, LaneKey(lane as u8));
         state.learn(now, Record::Shard(ShardRecord::founding(shard, state.id, members)));
     }
@@ -96,5 +98,5 @@ fn abandon_hopeless(now: Moment, state: &mut State) {
 
 /// Should the shard have been founded after all, its leader's record outranks this one.
 fn abandoned(shard: &ShardRecord) -> Record {
-    Record::Shard(ShardRecord { counter: shard.counter + 2, members: Vec::new(), ..shard.clone() })
+    Record::Shard(ShardRecord { counter: shard.counter.saturating_add(2), members: Vec::new(), ..shard.clone() })
 }

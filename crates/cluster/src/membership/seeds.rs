@@ -82,6 +82,7 @@ impl Seeds {
 
     /// A node of another cluster has turned us away.
     pub(super) fn turned_away(&mut self, now: Moment, from: NodeId, in_company: bool, uptime: Duration, state: &State) {
+        // Only a seed can show that this node is in the wrong cluster.
         let Some(seed) = self.seeds.iter().find(|seed| seed.node == Some(from)) else { return };
         let our_uptime = now - state.started;
         let is_senior = uptime > our_uptime + SENIORITY;

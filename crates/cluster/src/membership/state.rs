@@ -72,12 +72,14 @@ impl State {
     }
 
     pub(super) fn send(&mut self, to: NodeId, lane: LaneKey, body: Body) {
+        assert!(to == self.id || self.lane == LaneKey::FIRST, "only the first lane talks to other nodes");
         let message = Message { cluster: self.cluster(), generation: self.own.generation, lane: self.lane, body };
         self.actions.push_back(Action::Send { to, lane, message });
     }
 
     /// Publishes a new version of our own record.
     pub(super) fn publish_own(&mut self, now: Moment) {
+        assert_eq!(self.lane, LaneKey::FIRST, "only the first lane speaks for the node");
         self.own.version = self.own.version.saturating_add(1);
         self.directory.merge(now, Record::Node(self.own.clone()));
     }
@@ -90,21 +92,21 @@ impl State {
         }
     }
 
-    /// Merges a record from anywhere, unless it is about ourselves: then it is refuted.
+    /// Merges a record from anywhere, unless it is about ourselves: then it is refuted. A malformed one is dropped.
     pub(super) fn learn(&mut self, now: Moment, record: Record) {
-        if let Record::Node(node) = &record {
-            if node.lanes == 0 {
-                return;
+        if !record.is_well_formed() {
+            return;
+        }
+        if let Record::Node(node) = &record
+            && self.lane == LaneKey::FIRST
+        {
+            let id = node.id();
+            if id == self.id {
+                return self.refute(now, node);
             }
-            if self.lane == LaneKey::FIRST {
-                let id = node.id();
-                if id == self.id {
-                    return self.refute(now, node);
-                }
-                let known = self.directory.node(id);
-                if known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address) {
-                    self.actions.push_back(Action::LearnAddress(id, node.peer_address.clone()));
-                }
+            let known = self.directory.node(id);
+            if known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address) {
+                self.actions.push_back(Action::LearnAddress(id, node.peer_address.clone()));
             }
         }
         self.directory.merge(now, record);
@@ -115,7 +117,8 @@ impl State {
             return;
         }
         if heard.generation != self.own.generation && heard.is_up() && heard.peer_address != self.own.peer_address {
-            self.rival = (heard.generation, if self.rival.0 == heard.generation { self.rival.1 + 1 } else { 1 });
+            self.rival =
+                (heard.generation, if self.rival.0 == heard.generation { self.rival.1.saturating_add(1) } else { 1 });
             if self.rival.1 == OUTBIDS_OF_A_TWIN && now - self.started < NEWCOMER_FOR {
                 self.actions.push_back(Action::Halt(format!(
                     "the node at {} is already called `{}`. Give this one another --name",

@@ -66,6 +66,7 @@ pub struct ReplicaPlacer {
 impl ReplicaPlacer {
     /// For `leader`, which has begun to serve `term`.
     pub fn new(now: Moment, shard: ShardId, leader: NodeId, term: Term, directory: &Directory) -> Self {
+        assert!(term > Term::NONE, "a leader has a term");
         let last = directory.shard(shard).cloned().unwrap_or_else(|| ShardRecord::founding(shard, leader, Vec::new()));
         let preferred_leader_lost_lead =
             last.is_founded() && last.leader == last.preferred_leader && leader != last.preferred_leader;
@@ -117,6 +118,7 @@ impl ReplicaPlacer {
         if record.counter > 0 && record == self.record && !(load_is_due && is_news(&record.load, &load)) {
             return None;
         }
+        assert!(record.healthy.iter().all(|(node, _)| record.members.contains(node)), "only members are vouched for");
         self.record = ShardRecord { counter: record.counter + 1, load, ..record };
         self.reported = now;
         Some(self.record.clone())
@@ -129,6 +131,20 @@ impl ReplicaPlacer {
 
     /// The next step, if any. A leader that is `stopping` only wants to be rid of the lead.
     pub fn next_step(&mut self, now: Moment, view: &View, directory: &Directory, stopping: bool) -> Option<Step> {
+        assert!(self.record.counter > 0, "until the first report, the record is an earlier leader's");
+        let step = self.choose_step(now, view, directory, stopping)?;
+        let ShardRecord { leader, members, .. } = &self.record;
+        let is_sound = match step {
+            Step::HandOver(to) => to != *leader,
+            Step::Replace { old, new } => old != *leader && members.contains(&old) && !members.contains(&new),
+            Step::Add(new) => !members.contains(&new),
+            Step::Remove(old) => view.members.learner == Some(old) || (old != *leader && members.contains(&old)),
+        };
+        assert!(is_sound, "{step:?} does not fit {:?}", self.record);
+        Some(step)
+    }
+
+    fn choose_step(&mut self, now: Moment, view: &View, directory: &Directory, stopping: bool) -> Option<Step> {
         let me = self.record.leader;
         let must_go = stopping || directory.node(me).is_some_and(|node| node.draining);
         if must_go && let Some(successor) = self.successor(directory, stopping) {

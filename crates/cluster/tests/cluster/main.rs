@@ -1,6 +1,7 @@
 //! The cluster layer against small models of what surrounds it, on a virtual clock.
 
 mod balancer;
+mod disorder;
 mod membership;
 mod network;
 mod placer;

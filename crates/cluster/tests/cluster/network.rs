@@ -104,6 +104,11 @@ impl Network {
         }
     }
 
+    /// The messages that are on their way, each with its sender.
+    pub(crate) fn in_flight(&self) -> impl Iterator<Item = (usize, &Message)> {
+        self.in_flight.iter().map(|(from, .., message)| (*from, message))
+    }
+
     fn reaches(&self, from: usize, to: usize) -> bool {
         self.parted.contains(&from) == self.parted.contains(&to)
             && self.nodes.get(to).is_some_and(|node| !node.lanes.is_empty())
@@ -111,7 +116,8 @@ impl Network {
 
     fn deliver(&mut self) {
         for (from, to, lane, message) in std::mem::take(&mut self.in_flight) {
-            let target = self.index[&to];
+            // A garbled record can name a node that does not exist.
+            let Some(&target) = self.index.get(&to) else { continue };
             if self.random.below(100) < self.loss_percent {
                 // Half as many again are not lost but overtaken.
                 if self.random.below(2) == 0 {

@@ -122,9 +122,11 @@ impl Control {
     }
 
     pub(crate) fn handle_metadata_saved(&mut self, name: &str, disk: &dyn Disk) {
-        if name == DIRECTORY_METADATA
-            && let Some(Some(newer)) = self.saving.take()
-        {
+        if name != DIRECTORY_METADATA {
+            return;
+        }
+        let waiting = self.saving.take().expect("the disk ends only a write that was begun");
+        if let Some(newer) = waiting {
             self.save(newer, disk);
         }
     }
@@ -159,6 +161,7 @@ fn read_former_cluster(disk: &dyn Disk) -> Result<Option<FormerCluster>, DiskErr
 impl Lane {
     pub(crate) fn handle_control(&mut self, now: Now, from: Peer, is_ours: bool, message: Message) {
         let control = self.control.wake();
+        // Any of these may come late, when the generation, the replica, the term or the task that it was for has gone.
         match message {
             Message::Membership(message) => control.membership.handle_message(now.moment, from.0, message),
             _ if !is_ours && from.0 != self.host.node => {}
@@ -262,6 +265,7 @@ impl Lane {
             directory.shards().filter(|it| !it.is_founded() && it.preferred_leader == self.host.node && is_here(it.id))
         {
             if !shard.is_abandoned() && !self.copies.contains_key(&shard.id) {
+                assert!(shard.members.contains(&self.host.node), "a shard is founded by one of its members");
                 let replica = Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
                 self.copies.insert(shard.id, Copy::new(replica));
             }

@@ -56,6 +56,7 @@ impl ClusterQuery {
     }
 
     pub(super) fn receive(&mut self, from: (NodeId, LaneKey), rows: Vec<Row>) {
+        // A packet may be repeated.
         if self.awaited.remove(&from) {
             self.rows.extend(rows.into_iter().map(|row| (from.0, row)));
         }
@@ -183,7 +184,7 @@ impl Row {
 
 /// One shard's part of the answer to [`Question::Tree`], from the roots of its subtrees and its heat.
 pub(super) fn tree_rows(top: &Path, depth: usize, roots: &[Path], heat: &BTreeMap<&str, Heat>) -> Vec<Row> {
-    let deepest = lineage(top.as_str()).count() + depth;
+    let deepest = lineage(top.as_str()).count().saturating_add(depth);
     let roots: BTreeSet<_> = roots.iter().map(Path::as_str).collect();
     let idle_roots = roots.iter().filter(|&root| !heat.contains_key(root)).map(|&root| (root, Heat::default()));
     let contexts = heat.iter().map(|(&path, &heat)| (path, heat)).chain(idle_roots);

@@ -130,14 +130,18 @@ impl Lane {
         }
     }
 
-    /// Takes the samples and the reviews that are due, and returns when the next is.
+    /// Takes the samples and the reviews that are due, and returns when the next is. Call it straight after
+    /// [`Self::follow_engines`].
     pub(super) fn review_shards(&mut self, now: Now) -> Moment {
         let Control { membership, led, failovers, stopping, .. } = &mut self.control;
         let resident: usize = self.copies.values_mut().filter_map(Copy::engine).map(|it| it.resident_bytes()).sum();
         let memory = resident as f32 / (self.node.tuning.resident_bytes / self.node.identity.lanes).max(1) as f32;
         let (now, mut due) = (now.moment, Moment::NEVER);
         for (&shard, shard_control) in led {
-            let Some(Copy { replica, leading: Some(leading), .. }) = self.copies.get_mut(&shard) else { continue };
+            let Some(Copy { replica, leading: Some(leading), .. }) = self.copies.get_mut(&shard) else {
+                unreachable!("the control of a shard ends with its term")
+            };
+            assert_eq!(leading.term, shard_control.term, "the control of a shard ends with its term");
             if now >= shard_control.next_review || *stopping {
                 if now - shard_control.sampled >= SAMPLE_INTERVAL || shard_control.sampled == shard_control.since {
                     let lane = Sample { cpu: self.cpu_use, memory, ..Sample::default() };
@@ -235,7 +239,8 @@ impl Control {
         let (map, healthy) = Default::default();
         let shard_control =
             ShardControl { term, since: moment, placer, balancer, map, sampled: moment, next_review: moment, healthy };
-        self.led.insert(shard, shard_control);
+        let earlier = self.led.insert(shard, shard_control);
+        assert!(earlier.is_none(), "{shard:?} began a term before its last one ended");
     }
 }
 

@@ -101,6 +101,7 @@ impl OperatorApi {
     }
 
     pub(super) fn handle_admin_op(&mut self, now: Moment, task_id: TaskId, outcome: Outcome) {
+        // The task may have run out of time meanwhile.
         let work = self.tasks.get_mut(&task_id).map(|task| &mut task.work);
         if let Some(
             Work::Where(_, state) | Work::Inspect(_, state) | Work::Move(.., state) | Work::DeadLetters(.., state),
@@ -129,9 +130,8 @@ impl OperatorApi {
             let is_gathered =
                 |task: &Task| matches!(&task.work, Work::Query(query) if query.is_complete() || now >= task.deadline);
             for (_, task) in self.tasks.extract_if(.., |_, task| is_gathered(task)) {
-                if let Work::Query(query) = task.work {
-                    effects.push(Effect::Report(task.request, Box::new(move || query.report())));
-                }
+                let Work::Query(query) = task.work else { unreachable!("only queries are gathered") };
+                effects.push(Effect::Report(task.request, Box::new(move || query.report())));
             }
             self.tasks.retain(|&task_id, task| {
                 let response = respond(task.advance(now, task_id, directory, effects));
@@ -192,7 +192,8 @@ impl OperatorApi {
                 (Work::Drain(Drain { node: node.id(), generation: node.generation, last_headway: now }), DRAIN_LIMIT)
             }
         };
-        self.tasks.insert(task_id, Task { request: id, deadline: now + limit, work });
+        let earlier = self.tasks.insert(task_id, Task { request: id, deadline: now + limit, work });
+        assert!(earlier.is_none() && self.tasks.len() <= MAX_TASKS, "tasks are bounded, and each has an id of its own");
         (self.next_task_id, self.next_review) = (TaskId(task_id.0.wrapping_add(1)), now);
         Ok(None)
     }
