@@ -51,7 +51,7 @@ pub(crate) async fn drain(node: &str, cluster: &Connection, screen: Screen) -> R
     let operator = cluster.operator()?;
     let bar =
         screen.progress(Some(0), "Draining {msg} {wide_bar} {percent}% ({elapsed})").with_message(node.to_owned());
-    // What is left is the shards that the node leads, and the copies that it holds.
+    // What is left is the shards that the node leads, and the replicas that it has.
     let follow = async {
         loop {
             let status = operator.get::<Value>("status", &[]).await.unwrap_or_default();
@@ -89,7 +89,7 @@ pub(crate) async fn lost(LostArgs { node, yes }: LostArgs, cluster: &Connection,
         ))?;
     }
     let answer = cluster.operator()?.post("lost", &json!({"node": node})).await?;
-    screen.show(&answer, |_| format!("{node} is declared lost. `loom status` shows its copies being replaced."))
+    screen.show(&answer, |_| format!("{node} is declared lost. `loom status` shows its replicas being replaced."))
 }
 
 #[derive(Args)]
@@ -110,7 +110,8 @@ pub(crate) async fn salvage(
         screen.confirm("Confirmed writes may be lost for good. If the missing disks can be put back, do that.")?;
     }
     let answer = cluster.operator()?.post("salvage", &json!({"shard": shard})).await?;
-    screen.show(&answer, |_| format!("The copies of {shard} have been told. `loom status` shows when it has a leader."))
+    screen
+        .show(&answer, |_| format!("The replicas of {shard} have been told. `loom status` shows when it has a leader."))
 }
 
 #[derive(Args)]

@@ -15,8 +15,8 @@ pub(crate) async fn inspect(context: &Path, cluster: &Connection, screen: Screen
 
 pub(crate) async fn locate(context: &Path, cluster: &Connection, screen: Screen) -> Result<()> {
     screen.show(&cluster.operator()?.get("where", &[("context", context.as_str())]).await?, |answer| {
-        let [node, address, copies] = ["node", "address", "copies"].map(|field| text(&answer[field]));
-        format!("{context} is on {node} ({address}), with copies on {copies}.")
+        let [node, address, replicas] = ["node", "address", "copies"].map(|field| text(&answer[field]));
+        format!("{context} is on {node} ({address}), with replicas on {replicas}.")
     })
 }
 

@@ -60,7 +60,7 @@ enum Command {
     },
     /// Show where the contexts beneath one live, and their load
     Tree(look::TreeArgs),
-    /// Show which nodes hold a context
+    /// Show which node runs a context, and which have its replicas
     Where {
         /// Its path
         context: Path,

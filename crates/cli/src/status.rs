@@ -25,7 +25,7 @@ const SHARD_COLUMNS: &[Column] = &[
     Column("SHARD", "id", Form::Text),
     Column("STATE", "state", Form::State),
     Column("LEADER", "leader", Form::Text),
-    Column("COPIES", "copies", Form::Text),
+    Column("REPLICAS", "copies", Form::Text),
     Column("HEALTHY", "healthy", Form::Text),
     Column("CONTEXTS", "contexts", Form::Count),
     Column("EVENTS/S", "events_per_s", Form::Count),
@@ -142,8 +142,8 @@ NODE  STATE  ADDRESS  MACHINE  CONTEXTS  EVENTS/S  CPU  RESIDENT
 n1    up     h:1      -           2,500     1,875  31%         -
 n2    down   h:1      -           2,500     1,875  31%         -
 
-SHARD  STATE     LEADER  COPIES  HEALTHY  CONTEXTS  EVENTS/S
-b      degraded  n1      n1, n2  -               -         -
+SHARD  STATE     LEADER  REPLICAS  HEALTHY  CONTEXTS  EVENTS/S
+b      degraded  n1      n1, n2    -               -         -
 
 Restart n2.";
     assert_eq!(render_status(&status, false), expected);

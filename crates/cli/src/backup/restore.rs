@@ -57,8 +57,8 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     }
     screen.show(&summary(&header, &totals), |_| {
         let taken = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(header.at));
-        let verdict = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
-        format!("{verdict} {} with {} contexts, as of {taken}.", header.root, HumanCount(totals.contexts))
+        let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
+        format!("{opening} {} with {} contexts, as of {taken}.", header.root, HumanCount(totals.contexts))
     })
 }
 

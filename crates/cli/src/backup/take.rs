@@ -37,8 +37,8 @@ pub(crate) async fn backup(args: BackupArgs, cluster: &Connection, screen: Scree
     let name = args.file.display();
     ensure!(args.force || !args.file.exists(), "{name} exists; choose another name, or add --force");
     let folder = std::path::absolute(&args.file)?.parent().context("the file has no folder")?.to_owned();
-    let draft = tempfile::Builder::new().prefix(".loom-backup-").tempfile_in(&folder);
-    let draft = draft.with_context(|| format!("can't write in {}", folder.display()))?;
+    let partial = tempfile::Builder::new().prefix(".loom-backup-").tempfile_in(&folder);
+    let partial = partial.with_context(|| format!("can't write in {}", folder.display()))?;
 
     let operator = cluster.operator()?;
     let application = operator.get::<Value>("schema", &[]).await?["title"].as_str().unwrap_or_default().to_owned();
@@ -52,7 +52,7 @@ pub(crate) async fn backup(args: BackupArgs, cluster: &Connection, screen: Scree
     let client = cluster.client(Encoding::Binary).await?;
     let mut tries = 1;
     let (header, totals) = loop {
-        match take(&client, &args.context, &application, draft.as_file(), &bar).await {
+        match take(&client, &args.context, &application, partial.as_file(), &bar).await {
             Err(error) if is_lost(&error) && tries < TRIES => {
                 bar.println("A node failed, and the snapshot with it. Starting over.");
                 tries += 1;
@@ -60,8 +60,8 @@ pub(crate) async fn backup(args: BackupArgs, cluster: &Connection, screen: Scree
             taken => break taken?,
         }
     };
-    draft.as_file().sync_all()?;
-    if args.force { draft.persist(&args.file) } else { draft.persist_noclobber(&args.file) }?;
+    partial.as_file().sync_all()?;
+    if args.force { partial.persist(&args.file) } else { partial.persist_noclobber(&args.file) }?;
     File::open(folder)?.sync_all()?;
     drop(bar);
     screen.show(&summary(&header, &totals), |_| {
@@ -84,7 +84,7 @@ async fn take(
     let header = Header { root: root.clone(), stamp, at: client.time(), layout, application: application.into() };
     let copy = async {
         let mut writer = Writer::new(BufWriter::new(file), header.clone())?;
-        read_pieces(&session, root, &opened, &mut writer, bar).await?;
+        read_subtrees(&session, root, &opened, &mut writer, bar).await?;
         writer.finish()
     };
     let totals = copy.await;
@@ -94,7 +94,7 @@ async fn take(
 }
 
 /// One chunk at a time, which leaves each shard nearly all of its time for play.
-async fn read_pieces(
+async fn read_subtrees(
     session: &Session,
     root: &Path,
     Opened { snapshot, .. }: &Opened,
@@ -102,16 +102,16 @@ async fn read_pieces(
     bar: &ProgressBar,
 ) -> Result<()> {
     let (mut unread, mut kept_at) = (vec![(root.clone(), None)], Instant::now());
-    while let Some((piece, from)) = unread.pop() {
+    while let Some((subtree, from)) = unread.pop() {
         if kept_at.elapsed() > KEEP_EVERY {
             kept_at = Instant::now();
             call::<()>(session, root, backup::KEEP, snapshot).await?;
         }
-        let chunk: Chunk = call(session, &piece, backup::READ, &Read { snapshot: snapshot.clone(), from }).await?;
+        let chunk: Chunk = call(session, &subtree, backup::READ, &Read { snapshot: snapshot.clone(), from }).await?;
         writer.chunk(chunk.parts)?;
         bar.set_position(writer.totals.contexts);
-        unread.extend(chunk.beyond.into_iter().rev().map(|piece| (piece, None)));
-        unread.extend(chunk.next.map(|next| (piece, Some(next))));
+        unread.extend(chunk.beyond.into_iter().rev().map(|subtree| (subtree, None)));
+        unread.extend(chunk.next.map(|next| (subtree, Some(next))));
     }
     Ok(())
 }

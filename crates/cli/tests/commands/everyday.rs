@@ -21,7 +21,7 @@ pub(crate) fn a_cluster_is_founded_played_and_looked_into() {
     assert_eq!(loom.json("watch /region:7/room:12 --from 1 --count 1")["n"], 1);
     loom.says("inspect /region:7", r#""treasury": 500"#);
     assert_eq!(loom.json("inspect /region:7/room:12/player:99")["fields"]["items"], json!({"axe": 1}));
-    loom.says("where /region:7/room:12", "with copies on n");
+    loom.says("where /region:7/room:12", "with replicas on n");
     loom.says("top", "EVENTS/S");
     loom.says("waits", "Nothing is waiting.");
     loom.says("completions bash", "complete -F _loom");
