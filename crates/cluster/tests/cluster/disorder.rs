@@ -1,7 +1,7 @@
 //! Gossip that is late, repeated, misdirected or malformed breaks no invariant.
 
-use loom_cluster::{Message, Overview, ShardRecord};
-use loom_units::{Random, Term};
+use loom_cluster::{Membership, Message, Overview, ShardRecord};
+use loom_units::{Moment, Random, Term};
 
 use crate::network::{Network, id};
 
@@ -10,12 +10,11 @@ const LANES: usize = 2;
 /// The encodings of numbers at the ends of their ranges: 0, 1, `u32::MAX` and `u64::MAX`.
 const EXTREMES: [&[u8]; 4] = [&[0], &[1], &[255, 255, 255, 255, 15], &[255, 255, 255, 255, 255, 255, 255, 255, 255, 1]];
 
-/// The message with one of its numbers replaced, if that can still be decoded.
-fn garble(message: &Message, random: &mut Random) -> Option<Message> {
-    let mut bytes = postcard::to_stdvec(message).unwrap();
-    let start = random.below(bytes.len() as u64) as usize;
+/// The encoded message with the number at `start` replaced, if that can still be decoded.
+fn garble(bytes: &[u8], start: usize, number: &[u8]) -> Option<Message> {
+    let mut bytes = bytes.to_vec();
     let length = bytes[start..].iter().position(|&byte| byte < 128)? + 1;
-    bytes.splice(start..start + length, EXTREMES[random.below(4) as usize].iter().copied());
+    bytes.splice(start..start + length, number.iter().copied());
     postcard::from_bytes(&bytes).ok()
 }
 
@@ -34,7 +33,10 @@ fn no_message_breaks_an_invariant() {
             heard.extend(network.in_flight().map(|(from, message)| (from, message.clone())));
             for _ in 0..heard.len().min(20) {
                 let (from, message) = &heard[random.below(heard.len() as u64) as usize];
-                let message = garble(message, &mut random).unwrap_or_else(|| message.clone());
+                let bytes = postcard::to_stdvec(message).unwrap();
+                let start = random.below(bytes.len() as u64) as usize;
+                let message =
+                    garble(&bytes, start, EXTREMES[random.below(4) as usize]).unwrap_or_else(|| message.clone());
                 let lanes = &mut network.nodes[random.below(NODES as u64) as usize].lanes;
                 if let Some(lane) = lanes.get_mut(random.below(LANES as u64) as usize) {
                     lane.handle_message(network.now, id(*from), message);
@@ -43,6 +45,29 @@ fn no_message_breaks_an_invariant() {
             for directory in network.directories() {
                 Overview::of(directory);
             }
+        }
+    }
+}
+
+/// A garbled record mostly loses to the true one. So here it goes to a node that has heard nothing else.
+#[test]
+fn no_number_in_a_directory_breaks_an_invariant() {
+    let mut network = Network::founded(NODES, LANES);
+    let newcomer = network.join(LANES, 0..1);
+    let whole_directory = loop {
+        network.run(0.01);
+        let is_whole = |message: &Message| message.gossip().is_some_and(|records| records.len() > NODES * LANES);
+        if let Some((_, message)) = network.in_flight().find(|&(from, message)| from == 0 && is_whole(message)) {
+            break postcard::to_stdvec(message).unwrap();
+        }
+    };
+    let identity = &network.nodes[newcomer].identity;
+    for start in 0..whole_directory.len() {
+        for message in EXTREMES.iter().filter_map(|number| garble(&whole_directory, start, number)) {
+            let mut membership = Membership::new(Moment(1), identity, 0, None);
+            membership.handle_message(Moment(1), id(0), message);
+            membership.turn(Moment(1));
+            Overview::of(membership.directory());
         }
     }
 }
