@@ -31,6 +31,7 @@ Entries tell what was known when they were written, so their figures are of that
 
 ## Nodes and the cluster
 - [Membership without a registry](no-registry.md): gossip along fixed rings, placing copies, and founding.
+- [Malformed gossip](malformed-gossip.md): checking a record once, where it enters the directory.
 - [800 nodes on one machine](eight-hundred-nodes.md): why the first try timed out, and what grew with the cluster.
 - [How true `tolerates` is](how-true-tolerates-is.md): how long it overstates after each kind of failure.
 - [Balancing without a planner](balancing.md): what counts as hot, and why moves come to an end.
