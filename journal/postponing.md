@@ -34,7 +34,13 @@ An old build can't tell a method that is yet to come from one that is gone for g
 Nothing is stored: the timer or follow-up just stays in its cell. The pause is a quarter of the wait so far, up to 30 s. A convicted handler is treated alike,
 so a timer that truly never returns restarts a node once in each retry window until it is fixed. We prefer that to losing it.
 
-A client's event is still rejected, [for the old reason](state-outlives-code.md). A report is postponed if the build has no handler for it and does not know the
-rejected method either. If only the `#[on_rejected]` method is new, an old build keeps the follow-up as a dead letter.
+A client's event is still rejected, [for the old reason](state-outlives-code.md). At first a report was postponed only if the build had no handler for it and did not
+know the rejected method either. That was a guess, and wrong when only the `#[on_rejected]` method was new: an old build made a dead letter. Now each
+follow-up says whether the build that sent it had a handler, which costs two bytes in its cell.
+
+A review then found that a client could have a queue postponed for good with only one build. A value that was too deep or could not be read back
+counted as the build's failure and not the handler's, and so did arguments that their own sender could not have decoded, such as a flattened map with
+a field's name for a key. The first now rejects the event. The second is found by decoding every follow-up and timer once where it is made. Doing that only
+for suspect values would be cheaper, but would miss a type whose own `Deserialize` is stricter than its constructors. The cost was not measured.
 
 The first version went on listing a timer at the shard that its context had left, for up to 33 s. A script showed each of four twice.

@@ -61,8 +61,7 @@ and `from: "ada"` to the method. It was noticed before it was committed. Now the
 
 Serde's buffer has no 128-bit integers, in any format. A macro sees only one type's own fields, so it refuses the direct
 case. For the rest, a write that contained such an integer or a flattened field is decoded once before it is stored. Calls
-between contexts are not checked in that way, so there such a type works on one shard and fails the event across two. The test kit
-puts contexts apart, and so shows it. The [guide](../docs/guide.md#values-come-back-as-they-were) has the whole list.
+between contexts were at first not checked in that way, so such a type worked on one shard and failed the event across two. Now they are. The [guide](../docs/guide.md#values-come-back-as-they-were) has the whole list.
 
 ## Cost
 

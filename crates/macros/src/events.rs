@@ -32,10 +32,7 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
     let admissions = each(&admission);
     let descriptions = each(&description);
     let invocations = each(&|method| callable(method).then(|| invocation(context, method)));
-    let names = each(&|method| {
-        let name = method.name();
-        callable(method).then(|| quote!(#name => true,))
-    });
+    let handled = each(&|method| rejection_test(method).map(|test| quote!(if #test { return true; })));
     let references = each(&|method| callable(method).then(|| reference(context, method)));
     let calls = each(&|method| callable(method).then(|| call(method)));
     let reports = reports(context, &methods);
@@ -77,17 +74,16 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
                     }
                 }
 
-                fn has_method(__method: &str) -> bool {
-                    match __method {
-                        #(#names)*
-                        _ => false,
-                    }
+                fn handles_rejection(__to: &::loom::generated::Path, __method: &str) -> bool {
+                    #(#handled)*
+                    false
                 }
 
                 fn report_rejection(
                     __scope: &::loom::generated::Scope,
                     __undelivered: &::loom::Undelivered,
                 ) -> ::std::option::Option<::loom::generated::Invocation> {
+                    let (__to, __method) = (__undelivered.to(), __undelivered.event());
                     #(#reports)*
                     ::std::option::Option::None
                 }
@@ -176,19 +172,21 @@ fn run(context: &Ident, method: &Method, mode: &TokenStream) -> TokenStream {
     }
 }
 
+/// For a handler of rejected follow-ups, an expression that says whether it takes those to `__method` at `__to`.
+fn rejection_test(method: &Method) -> Option<TokenStream> {
+    let Role::OnRejected(subject) = &method.role else { return None };
+    let Some((receiver, event)) = subject else { return Some(quote!(true)) };
+    let name = event.unraw().to_string();
+    let exists = quote!(let _ = <<#receiver as ::loom::Context>::Calls<::loom::FollowUp<'_>>>::#event;);
+    Some(quote!(({ #exists __method == #name && <#receiver as ::loom::Context>::is_path(__to.as_str()) })))
+}
+
 /// The handlers of rejected follow-ups, the specific ones first.
 fn reports(context: &Ident, methods: &[Method]) -> Vec<TokenStream> {
     let (mut specific, mut general) = (Vec::new(), Vec::new());
     for method in methods {
-        let Role::OnRejected(subject) = &method.role else { continue };
-        let (list, test) = match subject {
-            Some((receiver, event)) => {
-                let name = event.unraw().to_string();
-                let exists = quote!(let _ = <<#receiver as ::loom::Context>::Calls<::loom::FollowUp<'_>>>::#event;);
-                (&mut specific, quote!(({ #exists __undelivered.was::<#receiver>(#name) })))
-            }
-            None => (&mut general, quote!(true)),
-        };
+        let Some(test) = rejection_test(method) else { continue };
+        let list = if matches!(method.role, Role::OnRejected(None)) { &mut general } else { &mut specific };
         let run = run(context, method, &quote!(::loom::generated::Mode::Event));
         let conditions = &method.conditions;
         list.push(quote! {

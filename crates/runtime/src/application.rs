@@ -13,9 +13,6 @@ use crate::fields::inspect_names;
 use crate::invocation::{Invocation, Mode, flatten};
 use crate::{Applicant, Context, Root, Undelivered, finding, schema};
 
-/// Starts the names of Loom's own methods, which every build has.
-const RESERVED: &str = "loom.";
-
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
 ///
 /// # Panics
@@ -42,7 +39,6 @@ struct Kind {
     may_find: fn(Applicant<'_>) -> bool,
     admit: fn(Applicant<'_>, &str, &Payload) -> Admission,
     invoke: fn(&Scope, &str, &Payload) -> Invocation,
-    has_method: fn(&str) -> bool,
     report: fn(&Scope, &Undelivered) -> Option<Invocation>,
     inspect: fn(&Scope) -> serde_json::Value,
 }
@@ -58,7 +54,6 @@ impl Kind {
             may_find: C::may_find,
             admit: C::admit_event,
             invoke: invoke::<C>,
-            has_method: C::has_method,
             report: C::report_rejection,
             inspect: inspect::<C>,
         }
@@ -102,19 +97,6 @@ impl Kinds {
         Ok(Some(wanted.bucket()))
     }
 
-    /// Fails unless this build could have sent the follow-up. If not, it may also lack the `#[on_rejected]` method.
-    fn check_acquaintance(&self, sender: &Path, undelivered: &Undelivered) -> Result<(), CallError> {
-        let (receiver, method) = (undelivered.to(), undelivered.event());
-        if method.starts_with(RESERVED) {
-            return Ok(());
-        }
-        self.at(sender).ok_or_else(|| no_events(sender))?;
-        if self.at(receiver).is_some_and(|kind| (kind.has_method)(method)) {
-            return Ok(());
-        }
-        Err(CallError::new(ErrorCode::UnknownEvent, format!("this build has no method `{method:.64}` for {receiver}")))
-    }
-
     /// Tells the context at `scope` that its follow-up was rejected. If this fails, the engine keeps a dead letter.
     fn return_to_sender(&self, scope: &Scope, undelivered: &Undelivered) -> Invocation {
         let sender = scope.path();
@@ -124,7 +106,10 @@ impl Kinds {
         if let Some(invocation) = self.at(&sender).and_then(|kind| (kind.report)(scope, undelivered)) {
             return invocation;
         }
-        self.check_acquaintance(&sender, undelivered)?;
+        if undelivered.0.has_handler {
+            let message = format!("this build has no `#[on_rejected]` method for `{}`", undelivered.event());
+            return Err(CallError::new(ErrorCode::UnknownEvent, message));
+        }
         Ok(Err(unhandled("its sender has no `#[on_rejected]` method for it")))
     }
 }
@@ -173,7 +158,7 @@ impl Application for Kinds {
             return Err(Failure::Rejected(unhandled("the rejection could not be returned")));
         } else if !scope.exists(&sender) && scope.moved_to().is_some() {
             // The sender has changed owner, and this follow-up goes after it like any other.
-            scope.send(&sender, RETURNED, encode(undelivered));
+            scope.send(&sender, RETURNED, encode(undelivered), false);
             return Ok(());
         }
         flatten(self.return_to_sender(&scope, &Undelivered(undelivered.clone()))).map(drop)

@@ -5,7 +5,7 @@ mod event_schemas;
 mod undelivered;
 
 use loom_engine::{FieldId, Placement, Scope};
-use loom_protocol::{CallError, ErrorCode, Payload};
+use loom_protocol::{CallError, ErrorCode, Path, Payload};
 use loom_units::stable_hash;
 use schemars::JsonSchema;
 
@@ -75,7 +75,7 @@ pub trait Events: Sized + 'static {
     #[doc(hidden)]
     fn invoke_method(scope: &Scope, method: &str, args: &Payload, mode: Mode) -> Invocation;
     #[doc(hidden)]
-    fn has_method(method: &str) -> bool;
+    fn handles_rejection(to: &Path, method: &str) -> bool;
     #[doc(hidden)]
     fn report_rejection(scope: &Scope, undelivered: &Undelivered) -> Option<Invocation>;
     #[doc(hidden)]

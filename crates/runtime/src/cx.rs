@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 
 use loom_engine::{FieldId, Scope};
-use loom_protocol::Caller;
+use loom_protocol::{Caller, Path};
 
 use crate::link::Link;
 use crate::{Address, Beneath, Context, Field, FollowUp, Ref, Timer};
@@ -13,6 +13,8 @@ use crate::{Address, Beneath, Context, Field, FollowUp, Ref, Timer};
 /// A handler that wants one takes `cx: &Cx`, or `cx: &Cx<Self>` for the methods that need to know the context's type.
 pub struct Cx<C = ()> {
     scope: Scope,
+    /// Whether the context has an `#[on_rejected]` method for a follow-up to this address and method.
+    handles_rejection: fn(&Path, &str) -> bool,
     context: PhantomData<fn() -> C>,
 }
 
@@ -25,8 +27,8 @@ impl<C: Context> ViewOf<C> for C {}
 
 /// The `Cx` for a method of `C`.
 #[inline]
-pub fn cx<C, V: ViewOf<C>>(scope: &Scope) -> Cx<V> {
-    Cx { scope: scope.clone(), context: PhantomData }
+pub fn cx<C: Context, V: ViewOf<C>>(scope: &Scope) -> Cx<V> {
+    Cx { scope: scope.clone(), handles_rejection: C::handles_rejection, context: PhantomData }
 }
 
 impl<C> Cx<C> {
@@ -60,7 +62,7 @@ impl<C> Cx<C> {
     /// It leaves if this event commits, and is then applied exactly once, after this context's earlier follow-ups to
     /// the same receiver. If it is rejected, this context's `#[on_rejected]` method is told.
     pub fn send<'a, T: Context>(&'a self, to: &'a Address<T>) -> T::Calls<FollowUp<'a>> {
-        T::calls(FollowUp { scope: &self.scope, to: to.path() })
+        T::calls(FollowUp { scope: &self.scope, to: to.path(), handles_rejection: self.handles_rejection })
     }
 }
 

@@ -89,7 +89,7 @@ pub(crate) fn relist(scope: &Scope, suffixes: &[String], from: Option<&Path>, to
     for suffix in suffixes.iter().filter(|_| from != to) {
         let extend = |path: &Path| Path::try_from([path.as_str(), suffix].concat()).ok();
         let relisting = Relisting { from: from.and_then(extend), to: to.and_then(extend) };
-        scope.send(&bucket(&relisting.key()), RELIST, encode(&relisting));
+        scope.send(&bucket(&relisting.key()), RELIST, encode(&relisting), false);
     }
 }
 
@@ -120,7 +120,7 @@ pub(crate) fn relist_at_bucket(bucket: &Scope, args: &Payload) -> Invocation {
     if bucket.exists(&bucket.path()) {
         relisting.apply(bucket);
     } else {
-        bucket.send(&Path::root(), RELIST, encode(&relisting));
+        bucket.send(&Path::root(), RELIST, encode(&relisting), false);
     }
     Ok(Ok(vec![EMPTY_MAP]))
 }
@@ -132,7 +132,7 @@ pub(crate) fn relist_at_root(root: &Scope, args: &Payload) -> Invocation {
     if let Some((kind, name)) = bucket.last() {
         root.create_child(kind, name);
     }
-    root.send(&bucket, RELIST, encode(&relisting));
+    root.send(&bucket, RELIST, encode(&relisting), false);
     Ok(Ok(vec![EMPTY_MAP]))
 }
 

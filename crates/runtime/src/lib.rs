@@ -73,7 +73,7 @@ pub mod prelude {
 #[doc(hidden)]
 pub mod generated {
     pub use loom_engine::{CallKind, FieldId, Scope};
-    pub use loom_protocol::Payload;
+    pub use loom_protocol::{Path, Payload};
 
     pub use crate::access::{Admission, home, permit};
     pub use crate::context::{

@@ -26,6 +26,7 @@ pub trait Post {
 pub struct FollowUp<'a> {
     pub(crate) scope: &'a Scope,
     pub(crate) to: &'a Path,
+    pub(crate) handles_rejection: fn(&Path, &str) -> bool,
 }
 
 impl Post for FollowUp<'_> {
@@ -34,7 +35,7 @@ impl Post for FollowUp<'_> {
     fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         check_arguments::<A>(self.scope, method, &args);
-        self.scope.send(self.to, method, args.bytes);
+        self.scope.send(self.to, method, args.bytes, (self.handles_rejection)(self.to, method));
     }
 }
 

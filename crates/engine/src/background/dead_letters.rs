@@ -157,7 +157,7 @@ impl DeadLetters {
     pub(super) fn keep(&mut self, core: &mut Core, slot: Slot, key: &[u8], undelivered: &Undelivered, why: &str) {
         // If it only carried a rejection to a sender that had changed owner, the follow-up within is what is kept.
         let returned = if undelivered.event == RETURNED { undelivered.args.to_value().ok() } else { None };
-        let (Undelivered { to, event, args, rejection }, why, redirect) = match returned {
+        let (Undelivered { to, event, args, rejection, has_handler }, why, redirect) = match returned {
             Some(original) => (original, undelivered.rejection.message.as_str(), None),
             None => {
                 let pending = core.state.pages[slot].cells.get(key).and_then(|cell| Pending::decode(cell).ok());
@@ -166,7 +166,7 @@ impl DeadLetters {
         };
         let id = DeadLetterId { sender: core.state.pages[slot].path.clone(), number: split_key(key).1 };
         tracing::warn!(%id, %to, event, code = %rejection.code, rejection.message, why, "a rejected follow-up is kept as a dead letter");
-        let pending = Pending { follow_up: FollowUp { to, method: event, args }, redirect };
+        let pending = Pending { follow_up: FollowUp { to, method: event, args }, has_handler, redirect };
         let stored = encode(&Stored { pending, rejection, why: why.into(), at_ms: core.now.unix_ms });
         self.write(&mut core.state, slot, id.number, Some(&stored));
     }
@@ -286,8 +286,8 @@ fn cell_key(number: u64) -> Key {
 
 fn read(sender: &Path, cell: &[u8]) -> Stored {
     decode(cell).unwrap_or_else(|_| {
-        let Undelivered { to, event, args, rejection } = Undelivered::unreadable(sender, cell);
-        let pending = Pending { follow_up: FollowUp { to, method: event, args }, redirect: None };
+        let Undelivered { to, event, args, rejection, has_handler } = Undelivered::unreadable(sender, cell);
+        let pending = Pending::new(FollowUp { to, method: event, args }, has_handler);
         Stored { pending, rejection, why: String::new(), at_ms: 0 }
     })
 }

@@ -23,7 +23,7 @@ use super::postponed::{Postponed, Task};
 use super::timers::TimerEntry;
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
-use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, decode, join, read_counter, write_counter};
+use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, join, read_counter, write_counter};
 use crate::state::{Slot, State};
 
 /// Follow-ups in flight from one queue.
@@ -276,7 +276,13 @@ impl FollowUps {
                 None => {
                     let FollowUp { to, method, args } = pending.follow_up;
                     queue.is_reporting = true;
-                    let undelivered = Box::new(Undelivered { to, event: method, args, rejection: *rejection });
+                    let undelivered = Box::new(Undelivered {
+                        to,
+                        event: method,
+                        args,
+                        rejection: *rejection,
+                        has_handler: pending.has_handler,
+                    });
                     return Some(Report { sender: id.sender.clone(), key, undelivered });
                 }
             }
@@ -365,7 +371,8 @@ impl FollowUps {
                 let cell = id.cell(sent.seq);
                 self.stop_at(&id, &cell);
                 let follow_up = core.state.open(&id.sender).and_then(|slot| core.state.pages[slot].cells.get(&cell));
-                if let Some(Ok(FollowUp { to, method, .. })) = follow_up.map(decode) {
+                if let Some(Ok(Pending { follow_up: FollowUp { to, method, .. }, .. })) = follow_up.map(Pending::decode)
+                {
                     let reason = format!("from {}: {reason}", id.sender);
                     self.postponed.add(now, id, to, method, reason);
                 }

@@ -23,7 +23,7 @@ pub(crate) use self::follow_ups::{FollowUps, Report};
 pub(crate) use self::forwarding::{Forwarding, Journey, Receiver, Redirect, displaced_forwardings};
 pub(crate) use self::incarnations::END_BYTES;
 pub(crate) use self::outputs::Outputs;
-pub(crate) use self::pending::{FollowUp, queue_key};
+pub(crate) use self::pending::{FollowUp, Pending, queue_key};
 pub use self::pending::{RETURNED, Undelivered};
 use self::sweep::Sweep;
 pub use self::timers::Timer;

@@ -20,23 +20,27 @@ pub(crate) struct FollowUp {
 
 /// What a [`FOLLOW_UP`] cell holds.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Pending {
+pub(crate) struct Pending {
     pub(super) follow_up: FollowUp,
+    /// See [`Undelivered::has_handler`].
+    pub(super) has_handler: bool,
     pub(super) redirect: Option<Redirect>,
 }
 
 impl Pending {
-    /// A cell ends after the follow-up until that is redirected.
-    pub(super) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
-        let (follow_up, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
-        Ok(Self { follow_up, redirect: if rest.is_empty() { None } else { Some(decode(rest)?) } })
+    pub(crate) fn new(follow_up: FollowUp, has_handler: bool) -> Self {
+        Self { follow_up, has_handler, redirect: None }
     }
 
-    pub(super) fn encode(&self) -> Vec<u8> {
-        match &self.redirect {
-            Some(redirect) => encode(&(&self.follow_up, redirect)).into_vec(),
-            None => encode(&self.follow_up).into_vec(),
-        }
+    /// A cell from an older backup ends after the follow-up.
+    pub(super) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
+        let (follow_up, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
+        let (has_handler, redirect) = if rest.is_empty() { (false, None) } else { decode(rest)? };
+        Ok(Self { follow_up, has_handler, redirect })
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        encode(self).into_vec()
     }
 }
 
@@ -51,6 +55,8 @@ pub struct Undelivered {
     pub args: Payload,
     /// The receiver's answer.
     pub rejection: Rejection,
+    /// Whether the build that sent it had a method to take it back. One that has none is then to wait for that build.
+    pub has_handler: bool,
 }
 
 impl Undelivered {
@@ -61,6 +67,7 @@ impl Undelivered {
             event: String::new(),
             args: Payload { encoding: Encoding::Binary, bytes: cell.to_vec() },
             rejection: Rejection::new("handler_failed", "the stored follow-up can't be decoded"),
+            has_handler: false,
         }
     }
 }

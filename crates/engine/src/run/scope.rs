@@ -8,7 +8,7 @@ use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
 
 use super::sequence::CallKind;
 use super::{Interrupt, Run};
-use crate::background::{FollowUp, Receiver, Timer, queue_key};
+use crate::background::{FollowUp, Pending, Receiver, Timer, queue_key};
 use crate::job::Origin;
 use crate::message::Failure;
 use crate::state::layout::{
@@ -254,8 +254,9 @@ impl Scope {
         results
     }
 
-    /// Sends an event to any context, once this one has committed. `args` is MessagePack.
-    pub fn send(&self, to: &Path, method: &str, args: Vec<u8>) {
+    /// Sends an event to any context, once this one has committed. `args` is MessagePack. If it is rejected,
+    /// `has_handler` comes back in the [`Undelivered`](crate::Undelivered).
+    pub fn send(&self, to: &Path, method: &str, args: Vec<u8>, has_handler: bool) {
         let (mut run, slot) = self.own_page();
         run.check_limit(to.as_str().len() <= limits::PATH_BYTES, "PATH_BYTES");
         let dead_letters = DeadLetterTally::from_cell(run.state.pages[slot].cells.get(DEAD_LETTER_TALLY));
@@ -263,7 +264,7 @@ impl Scope {
         run.count_one_more(slot, FOLLOW_UP_COUNT, limits::PENDING_FOLLOW_UPS, "PENDING_FOLLOW_UPS");
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         let follow_up = FollowUp { to: to.clone(), method: method.into(), args };
-        run.write(slot, Kind::Send, &queue_key(to), &layout::encode(&follow_up));
+        run.write(slot, Kind::Send, &queue_key(to), &Pending::new(follow_up, has_handler).encode());
     }
 
     /// Ends a follow-up before its handler starts, if its receiver is no longer at this address.

@@ -1,4 +1,4 @@
-//! Two builds of a small application, for the scripts about timers, clocks and upgrades.
+//! Three builds of a small application, for the scripts about timers, clocks and upgrades.
 
 use std::sync::Arc;
 
@@ -198,6 +198,37 @@ pub(crate) mod old {
         #[internal]
         fn toll(&self) {
             self.tolls.add(100);
+        }
+    }
+}
+
+/// Its towers take letters, and have no method for those that come back.
+#[expect(dead_code, reason = "its events make no children")]
+pub(crate) mod heedless {
+    use loom::prelude::*;
+
+    #[loom::refusal]
+    enum Refusal {
+        /// The number is odd.
+        Odd,
+    }
+
+    #[loom::context]
+    pub(crate) struct Town {
+        towers: Children<Tower>,
+    }
+
+    #[loom::context(owner = Town, placement = Apart)]
+    struct Tower {}
+
+    #[loom::events]
+    impl Town {}
+
+    #[loom::events]
+    impl Tower {
+        #[internal]
+        fn receive(&self, number: u64) -> Result<(), Refusal> {
+            if number % 2 == 1 { Err(Refusal::Odd) } else { Ok(()) }
         }
     }
 }

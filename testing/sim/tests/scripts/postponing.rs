@@ -100,6 +100,24 @@ fn follow_ups_and_their_reports_wait_for_the_new_build_in_order() -> Verdict {
     town.finish()
 }
 
+#[test]
+fn a_report_waits_for_the_build_whose_only_novelty_is_the_method_that_takes_it() -> Verdict {
+    let mut town = spread_town()?;
+    roll(&mut town, &[1], true)?;
+    result(&mut town, NORTH, "write", json!({"to": SOUTH, "numbers": [3]}))?;
+    town.cluster.deploy(loom::application::<heedless::Town>());
+    for node in 0..5 {
+        town.cluster.kill(node);
+        town.cluster.start(node);
+    }
+    town.run_for(ms(15_000))?;
+    assert_eq!(postponed(&mut town)?, ["the rejection of receive"]);
+
+    roll(&mut town, &[0, 1, 2, 3, 4], false)?;
+    assert_eq!(diary(&mut town, NORTH)?, json!(["took back 3"]));
+    town.finish()
+}
+
 /// A tower's diary as an operator sees it, which takes no event that a gateway's build must know.
 fn diary_at(town: &mut Town, tower: &str) -> Result<serde_json::Value, Violation> {
     Ok(town.insist("inspect", json!({"context": tower}), |answer| answer.status == 200)?["fields"]["diary"].take())
