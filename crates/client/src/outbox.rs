@@ -78,6 +78,7 @@ impl<T> Outbox<T> {
         let ack = self.ack();
         let (seq, call) = self.open.get_mut(self.sent as usize)?;
         let is_first = *seq > self.ever_sent;
+        assert!(!is_first || *seq == self.ever_sent + 1, "calls are first sent in order");
         self.ever_sent = self.ever_sent.max(*seq);
         self.sent += 1;
         Some(Sending { seq: *seq, ack, is_first, call })

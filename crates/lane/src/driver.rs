@@ -111,7 +111,7 @@ pub struct Tuning {
     /// No call that is quicker than this is explained.
     pub slow_call: Duration,
     /// Those of replication and checkpoints.
-    pub copies: loom_replica::Settings,
+    pub replicas: loom_replica::Settings,
 }
 
 impl Default for Tuning {
@@ -124,20 +124,20 @@ impl Default for Tuning {
             stopwatch: None,
             thread_meter: None,
             slow_call: Duration::from_millis(5),
-            copies: Default::default(),
+            replicas: Default::default(),
         }
     }
 }
 
-/// One lane's figures. Counts run from the start of the process.
+/// One lane's metrics. Counts run from the start of the process.
 #[derive(Clone, Debug, Default)]
 pub struct Gauges {
     /// Whether the node belongs to a founded cluster and its disk works.
     pub serving: bool,
     /// Shards that this lane leads now.
     pub shards_led: u64,
-    /// Copies that this lane holds now.
-    pub copies: u64,
+    /// Replicas that this lane holds now.
+    pub replicas: u64,
     /// Contexts in the shards that it leads.
     pub contexts: u64,
     /// Dead letters in the shards that it leads.
@@ -160,9 +160,9 @@ pub struct Gauges {
     pub elections: u64,
     /// Subtrees that it moved away.
     pub moves: u64,
-    /// Bytes that its copies have read to bring others up to date.
+    /// Bytes that its replicas have read to bring others up to date.
     pub repair_bytes_read: u64,
-    /// What those came to on the wire.
+    /// What those came to in the network.
     pub repair_bytes_sent: u64,
     /// How many more machines the cluster may lose. This and the next two are told by the first lane only.
     pub cluster_tolerates: u64,

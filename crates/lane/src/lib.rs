@@ -1,41 +1,40 @@
-//! One core's share of a node, free of I/O: its copies of shards, the engines of those that it leads, and the gateway
+//! One core's share of a node, free of I/O: its replicas of shards, the engines of those that it leads, and the gateway
 //! for its client connections.
 
 mod clocks;
 mod control;
 mod control_message;
-mod copy;
 mod driver;
 mod gateway;
+mod hosted_shard;
 mod inputs;
+mod outbox;
 mod packet;
-mod post;
 mod router;
 mod timing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use loom_engine::{Application, Engine, GatewayId, HandlerProbe, Outgoing, Quarantine, ToGateway};
-use loom_protocol::NodeMessage;
 use loom_protocol::timing::Cause;
 use loom_replica::{Append, Disk, DiskError, Host, Replica};
 use loom_units::{HashSet, LaneKey, Moment, NodeId, Now, Random, ShardId};
 
 use crate::clocks::Clocks;
 use crate::control::Control;
-use crate::copy::{Copy, Leading};
 pub use crate::driver::*;
 pub use crate::gateway::Start;
-use crate::gateway::{Calls, Desk, ERRANDS, Subscriptions};
-use crate::packet::{Letter, Peer};
+use crate::gateway::{Gateway, Uplink};
+use crate::hosted_shard::{HostedShard, Leading};
+use crate::outbox::Outbox;
+use crate::packet::{Envelope, Peer};
 pub use crate::packet::{PeerMessage, read_packet};
-use crate::post::Post;
 use crate::router::{Change, Router};
 pub use crate::timing::{Activity, Flush, Ledger, MachineTimes, PacketDelay, ThreadMeter, ThreadTimes, Usage};
-use crate::timing::{CallTimes, SlowCalls, Timing};
+use crate::timing::{SlowCalls, Timing};
 
 /// One core's share of a node. Not `Send`: it is made on the thread that runs it.
 ///
@@ -49,11 +48,12 @@ pub struct Lane {
     random: Random,
     clocks: Clocks,
     control: Control,
-    copies: BTreeMap<ShardId, Copy>,
+    hosted: BTreeMap<ShardId, HostedShard>,
     router: Router,
-    calls: Calls,
-    subscriptions: Subscriptions,
-    to_clients: Vec<(ConnectionId, NodeMessage)>,
+    outbox: Outbox,
+    /// Empty but while the lane delivers its own envelopes. It is kept for its memory.
+    delivering: VecDeque<Envelope>,
+    gateway: Gateway,
     /// The nodes to which there has been a link.
     linked: HashSet<NodeId>,
     /// For engines that start later.
@@ -62,12 +62,11 @@ pub struct Lane {
     counted: Gauges,
     raft_outbox: Vec<(NodeId, loom_replica::Message)>,
     timing: Timing,
-    call_times: CallTimes,
     slow_calls: SlowCalls,
 }
 
 impl Lane {
-    /// Starts lane `index` of the node, with the copies that its disk holds.
+    /// Starts lane `index` of the node, with the replicas that its disk holds.
     pub fn new(
         now: Now,
         node: Arc<NodeSettings>,
@@ -78,26 +77,28 @@ impl Lane {
     ) -> Result<Self, DiskError> {
         let mut random =
             Random(Random(node.identity.generation.0).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
-        let host = Host { node: NodeId::of(&node.identity.name), disk, settings: node.tuning.copies.clone() };
-        let mut copies = BTreeMap::new();
+        let host = Host { node: NodeId::of(&node.identity.name), disk, settings: node.tuning.replicas.clone() };
+        let mut hosted = BTreeMap::new();
         for saved in host.disk.saved_replicas()? {
-            copies.insert(saved.shard, Copy::new(Replica::open(now.moment, host.clone(), saved, random.next_u64())?));
+            hosted.insert(
+                saved.shard,
+                HostedShard::new(Replica::open(now.moment, host.clone(), saved, random.next_u64())?),
+            );
         }
         Ok(Self {
-            copies,
-            router: Router::new(Post::new(host.node, index, node.identity.lanes)),
-            calls: Calls::new(random.next_u64()),
-            subscriptions: Subscriptions::new(random.next_u64()),
+            hosted,
+            router: Router::new(host.node),
+            outbox: Outbox::new(host.node, index, node.identity.lanes),
+            delivering: VecDeque::new(),
+            gateway: Gateway::new(application.clone(), node.tuning.slow_call, &mut random),
             clocks: Clocks::new(now),
             control: Control::new(now, &node, index, &*host.disk)?,
-            to_clients: Vec::new(),
             linked: HashSet::default(),
             quarantines: Vec::new(),
             cpu_use: 0.0,
             counted: Gauges::default(),
             raft_outbox: Vec::new(),
             timing: Timing::new(now.moment, host.node, node.tuning.stopwatch, node.tuning.thread_meter),
-            call_times: CallTimes::new(node.tuning.slow_call),
             slow_calls: SlowCalls::new(now.moment),
             node,
             application,
@@ -108,54 +109,51 @@ impl Lane {
     }
 
     /// Does a bounded amount of work, and returns when to call again at the latest, which may be now.
+    ///
+    /// Any order of its steps would be correct, since what one leaves undone makes the next turn due at once. This order
+    /// lets one turn carry a commit all the way to the proposal of the calls that were waiting behind it.
     pub fn turn(&mut self, own_time: Now, driver: &mut impl Driver) -> Moment {
         self.timing.begin_turn(own_time.moment);
         self.revise_clocks(own_time);
         let now = self.clocks.agreed(own_time);
-        self.router.routes.borrow_mut().root = self.control.directory().root_shard();
+        self.router.set_root(self.control.directory().root_shard());
 
-        // Commits come first, since the answers that they release let further calls go into this turn's batch.
-        self.poll_copies(now);
-        self.move_letters(now);
+        // 1. Commits release the engines' responses. Those for this lane's gateway free the next calls of their pipelines.
+        self.poll_shards(now);
+        self.deliver_local(now);
+
+        // 2. The gateway adds the calls that must be sent again, and all that are for this lane's engines reach them.
+        //    That can bring news of leaders and move the gateway's deadline, so it is polled once more.
         self.poll_gateway(now);
-        self.move_letters(now);
+        self.deliver_local(now);
         let mut deadline = self.poll_gateway(now);
+
+        // 3. The engines now have all of this turn's calls. They run them, and propose their batches.
         let window = self.node.tuning.longest_window.mul_f32(self.cpu_use);
-        deadline =
-            self.copies.values_mut().map(|copy| copy.work(now, window, &mut self.timing)).fold(deadline, Moment::min);
+        for hosted in self.hosted.values_mut() {
+            deadline = deadline.min(hosted.work(now, window, &mut self.timing));
+        }
+
+        // 4. Control sees the engines as they are after their work, and may give orders to them and to the replicas.
         self.timing.ledger.switch_to(Activity::Control);
         self.slow_calls.poll(&self.timing.ledger);
         deadline = deadline.min(self.poll_control(now, driver));
-        deadline = deadline.min(self.poll_copies(now));
-        self.collect_engines_mail(now);
-        deadline = deadline.min(self.router.poll(now.moment, self.control.directory()));
 
+        // 5. The replicas send what has just been proposed, and the engines what need not wait for a commit. The router comes
+        //    last, since anything that was sent may have begun a wait for an answer.
+        deadline = deadline.min(self.poll_shards(now));
+        self.collect_from_engines(now);
+        deadline = deadline.min(self.router.poll(now.moment, self.control.directory(), &mut self.outbox));
+
+        // 6. Everything leaves together, so that each peer gets as few packets as can be.
         let cluster = self.cluster_id();
-        self.router.post.flush(cluster, own_time.unix_ms, self.timing.end_turn(), driver);
-        if !self.to_clients.is_empty() {
-            self.timing.ledger.switch_to(Activity::Clients);
-            let (record, directory) = (&mut self.slow_calls, self.control.directory());
-            self.call_times.explain_replies(&self.timing, record, now.unix_ms, directory, &mut self.to_clients);
-        }
-        for (connection, outputs) in self.subscriptions.replays.drain(..) {
-            driver.note_replay(connection, outputs);
-        }
-        for (connection, message) in self.to_clients.drain(..) {
-            if connection == ERRANDS {
-                self.control.wake().handle_admin_op(now.moment, message);
-                deadline = now.moment;
-            } else {
-                driver.send_client(connection, &message);
-            }
-        }
-        for (connection, reply, repeats) in self.calls.repeated_replies.drain(..) {
-            for _ in 0..repeats {
-                driver.send_client(connection, &reply);
-            }
-        }
-        let unwanted = self.subscriptions.stranded.drain().chain(self.calls.unruly.drain());
-        unwanted.for_each(|connection| driver.close_client(connection));
-        if !self.router.post.local.is_empty() || !self.router.changed.is_empty() { now.moment } else { deadline }
+        self.outbox.flush(cluster, own_time.unix_ms, self.timing.end_turn(), driver);
+        self.gateway.explain_replies(&mut self.timing, &mut self.slow_calls, now.unix_ms, self.control.directory());
+        self.gateway.flush(driver, |reply| {
+            self.control.wake().handle_admin_op(now.moment, reply);
+            deadline = now.moment;
+        });
+        if self.outbox.has_local() || self.router.has_changes() { now.moment } else { deadline }
     }
 
     /// The time that this node and its peers agree on, for `hello`, `Date` and tokens.
@@ -165,12 +163,12 @@ impl Lane {
 
     /// About how much memory the gateway keeps for a connection's clients, beside their open calls.
     pub fn connection_bytes(&self, connection: ConnectionId) -> usize {
-        self.calls.connection_bytes(connection)
+        self.gateway.connection_bytes(connection)
     }
 
     /// How long a commit has lately taken, in the slowest of the shards that this lane leads.
     pub fn commit_time(&self) -> Duration {
-        self.copies().filter_map(Replica::commit_time).max().unwrap_or_default()
+        self.replicas().filter_map(Replica::commit_time).max().unwrap_or_default()
     }
 
     /// The account of this lane's time. A driver with a clock enters its own work and its waits there.
@@ -184,24 +182,24 @@ impl Lane {
         self.slow_calls.slowest_seconds().filter_map(|(cause, node, time)| Some((cause, name(node)?, time))).collect()
     }
 
-    /// The copies that this lane holds, for the simulator's checks.
-    pub fn copies(&self) -> impl Iterator<Item = &Replica> {
-        self.copies.values().map(|copy| &copy.replica)
+    /// The replicas that this lane holds, for the simulator's checks.
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.hosted.values().map(|hosted| &hosted.replica)
     }
 
     /// Counters and gauges since the start.
     pub fn gauges(&self) -> Gauges {
-        let engines = || self.copies.values().flat_map(|copy| &copy.leading).map(|leading| &leading.engine);
+        let engines = || self.hosted.values().flat_map(|hosted| &hosted.leading).map(|leading| &leading.engine);
         Gauges {
             serving: self.control.directory().root_shard().is_some() && self.counted.serving,
             shards_led: engines().count() as u64,
-            copies: self.copies.len() as u64,
+            replicas: self.hosted.len() as u64,
             contexts: engines().map(Engine::contexts).sum(),
             dead_letters: engines().map(Engine::dead_letters).sum(),
             resident_bytes: engines().map(|engine| engine.resident_bytes() as u64).sum(),
             postponed: engines().map(|engine| engine.postponed() as u64).sum(),
-            open_calls: self.calls.len() as u64,
-            overloaded: self.counted.overloaded + self.calls.turned_away(),
+            open_calls: self.gateway.open_calls() as u64,
+            overloaded: self.counted.overloaded + self.gateway.turned_away(),
             ..self.counted.clone()
         }
     }
@@ -215,104 +213,103 @@ impl Lane {
         if !self.clocks.revise(own_time) {
             return;
         }
-        for engine in self.copies.values_mut().filter_map(Copy::engine) {
+        for engine in self.hosted.values_mut().filter_map(HostedShard::engine) {
             engine.handle_uncertainty(self.clocks.uncertainty());
         }
-        if self.router.post.me.1 == LaneKey::FIRST
+        if self.outbox.me().1 == LaneKey::FIRST
             && let Some(readings) = self.clocks.share(own_time.moment)
         {
-            let letter = Letter::Clocks(readings);
+            let envelope = Envelope::Clocks(readings);
             for lane in 1..self.node.identity.lanes {
-                self.router.post.send_away(Peer(self.host.node, LaneKey(lane as u8)), &letter);
+                self.outbox.send_away(Peer(self.host.node, LaneKey(lane as u8)), &envelope);
             }
         }
     }
 
-    /// Lets each copy take its turn, and has the engines follow: start, stop, or learn of commits.
-    fn poll_copies(&mut self, now: Now) -> Moment {
+    /// Lets each replica take its turn, and has the engines follow: start, stop, or learn of commits.
+    fn poll_shards(&mut self, now: Now) -> Moment {
         self.timing.ledger.switch_to(Activity::Replication);
         let mut deadline = Moment::NEVER;
-        // Only a shard with a single copy can be led by a node that has heard nobody.
+        // Only a shard with a single replica can be led by a node that has heard nobody.
         let knows_time = !self.clocks.awaits_first_reading(now.moment) || self.control.directory().nodes().len() == 1;
-        for (&shard, copy) in &mut self.copies {
-            deadline = deadline.min(copy.replica.poll(now.moment, &mut self.raft_outbox));
+        for (&shard, hosted) in &mut self.hosted {
+            deadline = deadline.min(hosted.replica.poll(now.moment, &mut self.raft_outbox));
             for (node, message) in self.raft_outbox.drain(..) {
                 let to = Peer(node, shard.lane());
                 if let Some(index) = message.append().and_then(Append::last_index) {
-                    copy.shard_times.note_sent(&self.timing, node, index);
+                    hosted.shard_times.note_sent(&self.timing, node, index);
                 } else if message.is_ack()
-                    && let Some(stages) = copy.log_times.take_stages(&self.timing)
+                    && let Some(stages) = hosted.log_times.take_stages(&self.timing)
                 {
-                    self.router.post.send_away(to, &Letter::Flushed { shard, index: copy.replica.flushed(), stages });
+                    self.outbox.send_away(to, &Envelope::Flushed { shard, index: hosted.replica.flushed(), stages });
                 }
-                self.router.post.send_away(to, &Letter::Raft(shard, message));
+                self.outbox.send_away(to, &Envelope::Raft(shard, message));
             }
-            if copy.follow_log(now.moment, &mut self.router.post, &self.timing) {
+            if hosted.follow_log(now.moment, &mut self.outbox, &self.timing) {
                 deadline = now.moment;
             }
-            let routes = &self.router.routes;
             let settings = |term| loom_engine::Settings {
                 shard,
                 term,
                 application: self.application.clone(),
                 probe: self.probe.clone(),
                 stopwatch: self.node.tuning.stopwatch,
-                routes: routes.clone(),
+                routes: self.router.share_routes(),
                 retry_window: self.node.tuning.retry_window,
                 records: self.node.tuning.records,
                 resident_bytes: self.node.tuning.resident_bytes / self.node.identity.lanes,
                 seed: self.random.next_u64(),
             };
-            // An engine must know whether it is the root's, which a node that lost its notes learns by gossip.
-            let may_start = routes.borrow().root.is_some() && knows_time;
-            if may_start && copy.start_engine(now, self.clocks.uncertainty(), &mut self.router.post, settings) {
+            // An engine must know whether it is the root's, which a node that lost its metadata learns by gossip.
+            let may_start = self.router.root().is_some() && knows_time;
+            if may_start && hosted.start_engine(now, self.clocks.uncertainty(), &mut self.outbox, settings) {
                 self.timing.ledger.advance_to_present();
-                copy.shard_times.note_engine_start(&self.timing);
-                (self.counted.elections, deadline) = (self.counted.elections + 1, now.moment);
+                hosted.shard_times.note_engine_start(&self.timing);
+                self.counted.elections += 1;
+                deadline = now.moment;
                 self.quarantines.retain(|&(.., until)| now.moment < until);
+                let engine = hosted.engine().expect("it has just started");
                 for &(fingerprint, quarantine, until) in &self.quarantines {
-                    copy.engine()
-                        .into_iter()
-                        .for_each(|engine| engine.handle_quarantine(fingerprint, quarantine, until));
+                    engine.handle_quarantine(fingerprint, quarantine, until);
                 }
             }
         }
-        self.copies.retain(|_, copy| !copy.replica.is_destroyed());
+        self.hosted.retain(|_, hosted| !hosted.replica.is_destroyed());
         deadline
     }
 
+    /// Tells the engines and the gateway of changed leaders and routes, and lets the gateway do what is due.
     fn poll_gateway(&mut self, now: Now) -> Moment {
         self.timing.ledger.switch_to(Activity::Clients);
-        let mut changed = std::mem::take(&mut self.router.changed);
-        changed.dedup();
-        for &(shard, change) in &changed {
-            self.copies.values_mut().filter_map(Copy::engine).for_each(|engine| match change {
-                Change::Leader => engine.handle_new_leader(now, shard),
-                Change::Routes => engine.handle_new_routes(now, shard),
-            });
+        let changes = self.router.take_changes();
+        for &(shard, change) in &changes {
+            for engine in self.hosted.values_mut().filter_map(HostedShard::engine) {
+                match change {
+                    Change::Leader => engine.handle_new_leader(now, shard),
+                    Change::Routes => engine.handle_new_routes(now, shard),
+                }
+            }
         }
-        let (calls, subscriptions, mut desk) = self.gateway(now.moment);
-        for (shard, change) in changed {
-            calls.handle_change(&mut desk, shard, change);
-            subscriptions.handle_change(now.moment, shard);
+        let (gateway, mut uplink) = self.gateway_and_uplink(now.moment);
+        for (shard, change) in changes {
+            gateway.handle_change(&mut uplink, shard, change);
         }
-        calls.poll(&mut desk).min(subscriptions.poll(&mut desk))
+        gateway.poll(&mut uplink)
     }
 
-    /// Posts what the engines have to send, and delivers the letters that stay on this lane.
-    fn move_letters(&mut self, now: Now) {
-        self.collect_engines_mail(now);
-        let me = self.router.post.me;
-        let mut letters = std::mem::take(&mut self.router.post.local);
-        self.take_letters(now, me, true, None, letters.drain(..));
-        if self.router.post.local.is_empty() {
-            self.router.post.local = letters;
-        }
+    /// Delivers the envelopes that this lane has sent itself. Any that they cause wait for the next time.
+    fn deliver_local(&mut self, now: Now) {
+        self.collect_from_engines(now);
+        let mut envelopes = std::mem::take(&mut self.delivering);
+        self.outbox.take_local(&mut envelopes);
+        self.handle_envelopes(now, self.outbox.me(), true, None, envelopes.drain(..));
+        self.delivering = envelopes;
     }
 
-    fn collect_engines_mail(&mut self, now: Now) {
-        for (&from, copy) in &mut self.copies {
-            let Some(Leading { engine, events, .. }) = &mut copy.leading else { continue };
+    /// Moves what the engines have to send into the outbox.
+    fn collect_from_engines(&mut self, now: Now) {
+        for (&from, hosted) in &mut self.hosted {
+            let Some(Leading { engine, events, .. }) = &mut hosted.leading else { continue };
             let counts = engine.take_counts();
             *events += counts.events;
             self.counted.add(counts);
@@ -322,36 +319,29 @@ impl Lane {
                     Outgoing::Gateway(to @ GatewayId(node, lane), message) => {
                         let gateway = Peer(node, lane);
                         if let ToGateway::Response(id, _) = message
-                            && let Some(served) = copy.shard_times.note_response(&self.timing, place, (to, id))
+                            && let Some(served) = hosted.shard_times.note_response(&self.timing, place, (to, id))
                         {
-                            self.router.post.send(gateway, Letter::Served(served));
+                            self.outbox.send(gateway, Envelope::Served(served));
                         }
-                        self.router.post.send(gateway, Letter::ToGateway(from, message))
+                        self.outbox.send(gateway, Envelope::ToGateway(from, message))
                     }
                     Outgoing::Shard(to, message) => {
                         if let Some(peer) =
                             self.router.address(now.moment, to, message.expects_answer(), self.control.directory())
                         {
-                            self.router.post.send(peer, Letter::Between { from, to, message });
+                            self.outbox.send(peer, Envelope::Between { from, to, message });
                         }
                     }
                 }
             }
-            copy.shard_times.note_empty_outbox();
+            hosted.shard_times.note_empty_outbox();
         }
     }
 
     #[inline]
-    fn gateway(&mut self, now: Moment) -> (&mut Calls, &mut Subscriptions, Desk<'_>) {
-        let desk = Desk {
-            now,
-            router: &mut self.router,
-            directory: self.control.directory(),
-            to_clients: &mut self.to_clients,
-            timing: &self.timing,
-            call_times: &mut self.call_times,
-        };
-        (&mut self.calls, &mut self.subscriptions, desk)
+    fn gateway_and_uplink(&mut self, now: Moment) -> (&mut Gateway, Uplink<'_>) {
+        let uplink = Uplink::new(now, &mut self.router, &mut self.outbox, self.control.directory(), &self.timing);
+        (&mut self.gateway, uplink)
     }
 }
 

@@ -1,4 +1,4 @@
-//! What lanes send each other. A packet is a header and then any number of letters, all in postcard.
+//! What lanes send each other. A packet is a header and then any number of envelopes, all in postcard.
 
 use loom_engine::{BetweenShards, FromGateway, GatewayId, Route, ToGateway};
 use loom_units::{LaneKey, LogIndex, NodeId, ShardId, Term};
@@ -24,8 +24,8 @@ pub(crate) struct Header {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Letter {
-    /// Between two copies of a shard.
+pub(crate) enum Envelope {
+    /// Between two replicas of a shard.
     Raft(ShardId, loom_replica::Message),
     /// For a shard's engine, from the sending lane's gateway.
     FromGateway(ShardId, FromGateway),
@@ -33,10 +33,10 @@ pub(crate) enum Letter {
     ToGateway(ShardId, ToGateway),
     /// From one shard's engine to another's.
     Between { from: ShardId, to: ShardId, message: BetweenShards },
-    /// Asks a copy who leads its shard, and perhaps for the shard's map.
+    /// Asks a replica who leads its shard, and perhaps for the shard's map.
     Lookup { shard: ShardId, with_map: bool },
-    /// What a copy knows of its shard. It answers a lookup, or a letter for an engine that is not here.
-    Whereabouts(Box<Whereabouts>),
+    /// What a replica knows of its shard. It answers a lookup, or an envelope for an engine that is not here.
+    LeaderInfo(Box<LeaderInfo>),
     /// Gossip, and operators' business.
     Control(Box<crate::control_message::Message>),
     /// Peers' wall clocks in Unix ms, from a node's first lane to its others.
@@ -47,7 +47,7 @@ pub(crate) enum Letter {
     Served(Served),
 }
 
-impl Letter {
+impl Envelope {
     /// What a lane that takes it is doing.
     #[inline]
     pub(crate) fn activity(&self) -> Activity {
@@ -55,13 +55,13 @@ impl Letter {
             Self::FromGateway(..) | Self::Between { .. } => Activity::Events,
             Self::ToGateway(..) | Self::Served(_) => Activity::Clients,
             Self::Raft(..) | Self::Flushed { .. } => Activity::Replication,
-            Self::Lookup { .. } | Self::Whereabouts(_) | Self::Control(_) | Self::Clocks(_) => Activity::Control,
+            Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Control(_) | Self::Clocks(_) => Activity::Control,
         }
     }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Whereabouts {
+pub(crate) struct LeaderInfo {
     pub(crate) shard: ShardId,
     /// The term of its engine, if it runs one.
     pub(crate) term: Term,
@@ -81,49 +81,49 @@ impl From<Peer> for GatewayId {
     }
 }
 
-/// A packet's header and its letters, as far as they can be read.
-pub(crate) fn open(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Letter>)> {
+/// A packet's header and its envelopes, as far as they can be read.
+pub(crate) fn open(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Envelope>)> {
     let (header, mut rest) = postcard::take_from_bytes::<Header>(packet).ok()?;
-    let letters = std::iter::from_fn(move || {
-        let (letter, after) = postcard::take_from_bytes(rest).ok()?;
+    let envelopes = std::iter::from_fn(move || {
+        let (envelope, after) = postcard::take_from_bytes(rest).ok()?;
         rest = after;
-        Some(letter)
+        Some(envelope)
     });
-    (VERSION.checked_sub(header.version)? <= 1).then_some((header, letters))
+    (VERSION.checked_sub(header.version)? <= 1).then_some((header, envelopes))
 }
 
 /// A packet's messages, for traces and for tests that keep chosen ones back.
 pub fn read_packet(packet: &[u8]) -> impl Iterator<Item = PeerMessage> {
-    open(packet).into_iter().flat_map(|(_, letters)| letters).map(PeerMessage)
+    open(packet).into_iter().flat_map(|(_, envelopes)| envelopes).map(PeerMessage)
 }
 
 /// One message of a packet, as an onlooker sees it.
-pub struct PeerMessage(Letter);
+pub struct PeerMessage(Envelope);
 
 impl PeerMessage {
     /// The message and its shard, if it passes between two replicas.
     pub fn raft(&self) -> Option<(ShardId, &loom_replica::Message)> {
-        if let Letter::Raft(shard, message) = &self.0 { Some((*shard, message)) } else { None }
+        if let Envelope::Raft(shard, message) = &self.0 { Some((*shard, message)) } else { None }
     }
 
     /// The message, if a gateway sends it to an engine.
     pub fn sent_by_gateway(&self) -> Option<&FromGateway> {
-        if let Letter::FromGateway(_, message) = &self.0 { Some(message) } else { None }
+        if let Envelope::FromGateway(_, message) = &self.0 { Some(message) } else { None }
     }
 
     /// The message, if an engine sends it to a gateway.
     pub fn sent_to_gateway(&self) -> Option<&ToGateway> {
-        if let Letter::ToGateway(_, message) = &self.0 { Some(message) } else { None }
+        if let Envelope::ToGateway(_, message) = &self.0 { Some(message) } else { None }
     }
 
     /// The message, if one engine sends it to another.
     pub fn between_shards(&self) -> Option<&BetweenShards> {
-        if let Letter::Between { message, .. } = &self.0 { Some(message) } else { None }
+        if let Envelope::Between { message, .. } = &self.0 { Some(message) } else { None }
     }
 
     /// The records that it spreads, if it is gossip.
     pub fn gossip(&self) -> Option<&[loom_cluster::Record]> {
-        let Letter::Control(control) = &self.0 else { return None };
+        let Envelope::Control(control) = &self.0 else { return None };
         if let crate::control_message::Message::Membership(message) = &**control { message.gossip() } else { None }
     }
 }
@@ -167,32 +167,32 @@ mod tests {
         assert_eq!(postcard::to_stdvec(&header()).unwrap(), [1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
 
         let (shard, to) = (ShardId(5), ShardId(6));
-        let between = |message| Letter::Between { from: shard, to, message };
+        let between = |message| Envelope::Between { from: shard, to, message };
         let attempt = AttemptId { shard, term: Term(7), number: 8 };
-        let whereabouts = Whereabouts { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
+        let leader_info = LeaderInfo { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
         let [long_for, full_for, line, per_call, longest_pause] = [6, 7, 8, 9, 10].map(Duration::from_secs);
         let backlog = Box::new(Backlog { home: None, long_for, full_for, line, per_call, longest_pause });
         let mut stages = Stages::default();
         stages.push(Span::new(Stage::Replicating, Cause::Flush, NodeId(7), 8));
-        let cases: [(Letter, &[u8]); _] = [
+        let cases: [(Envelope, &[u8]); _] = [
             (
-                Letter::FromGateway(shard, request()),
+                Envelope::FromGateway(shard, request()),
                 b"\x01\x05\0\x06\0\x01s\x01\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0\x0b",
             ),
-            (Letter::ToGateway(shard, ToGateway::Response(RequestId(6), Response::OutOfOrder)), &[2, 5, 0, 6, 2]),
-            (Letter::ToGateway(shard, ToGateway::Backlog(backlog)), &[2, 5, 3, 0, 6, 0, 7, 0, 8, 0, 9, 0, 10, 0]),
-            (Letter::FromGateway(shard, FromGateway::TurnedAway(None, 6)), &[1, 5, 2, 0, 6]),
+            (Envelope::ToGateway(shard, ToGateway::Response(RequestId(6), Response::OutOfOrder)), &[2, 5, 0, 6, 2]),
+            (Envelope::ToGateway(shard, ToGateway::Backlog(backlog)), &[2, 5, 3, 0, 6, 0, 7, 0, 8, 0, 9, 0, 10, 0]),
+            (Envelope::FromGateway(shard, FromGateway::TurnedAway(None, 6)), &[1, 5, 2, 0, 6]),
             (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 6, 7, 5, 7, 8, 1]),
             (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9]),
-            (Letter::Lookup { shard, with_map: true }, &[4, 5, 1]),
-            (Letter::Whereabouts(Box::new(whereabouts)), &[5, 5, 6, 1, 1, 7, 0]),
-            (Letter::Control(Box::new(crate::control_message::Message::Salvage(shard))), &[6, 4, 5]),
-            (Letter::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
-            (Letter::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),
-            (Letter::Served(Served::default()), &[9, 0]),
+            (Envelope::Lookup { shard, with_map: true }, &[4, 5, 1]),
+            (Envelope::LeaderInfo(Box::new(leader_info)), &[5, 5, 6, 1, 1, 7, 0]),
+            (Envelope::Control(Box::new(crate::control_message::Message::Salvage(shard))), &[6, 4, 5]),
+            (Envelope::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
+            (Envelope::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),
+            (Envelope::Served(Served::default()), &[9, 0]),
         ];
-        for (letter, bytes) in cases {
-            assert_eq!(postcard::to_stdvec(&letter).unwrap(), bytes, "{letter:?}");
+        for (envelope, bytes) in cases {
+            assert_eq!(postcard::to_stdvec(&envelope).unwrap(), bytes, "{envelope:?}");
         }
     }
 

@@ -1,24 +1,25 @@
-//! Gets letters to the node that leads a shard, and finds the new one when that changes.
+//! Gets envelopes to the node that leads a shard, and finds the new one when that changes.
 //!
 //! The directory is the first guess. When a shard's leader refuses connections, says that it does not lead, or is
-//! silent, all the shard's copies are asked. Each remembers who asked, and the one that wins the election tells them.
+//! silent, all the shard's replicas are asked. Each remembers who asked, and the one that wins the election tells them.
 //! If most of them don't answer either, it is this node that is cut off, and its clients had better go elsewhere.
-//! Letters are not kept meanwhile: their senders are told of the new leader, and send what is still open again.
+//! Envelopes are not kept meanwhile: their senders are told of the new leader, and send what is still open again.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use loom_cluster::Directory;
-use loom_engine::Routes;
+use loom_engine::{Route, Routes};
+use loom_protocol::Path;
 use loom_units::{HashMap, Moment, NodeId, ShardId, Term};
 
-use crate::packet::{Letter, Peer, Whereabouts};
-use crate::post::Post;
+use crate::outbox::Outbox;
+use crate::packet::{Envelope, LeaderInfo, Peer};
 
-/// A shard that owes an answer may be silent this long before its copies are asked, and they are asked this often.
+/// A shard that owes an answer may be silent this long before its replicas are asked, and they are asked this often.
 const SILENCE: Duration = Duration::from_millis(100);
-/// Copies that have not answered by the time that they are asked this often are out of reach. Rounds are counted, and
+/// Replicas that have not answered by the time that they are asked this often are out of reach. Rounds are counted, and
 /// not time, so that a pause of this process is not held against them.
 const ROUNDS_TO_ANSWER: u32 = 4;
 /// A busy shard is often silent for one round, and seldom for this many.
@@ -29,11 +30,12 @@ const INTEREST_LASTS: Duration = Duration::from_secs(2);
 const MAP_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Router {
-    pub(crate) routes: Rc<RefCell<Routes>>,
-    pub(crate) post: Post,
+    me: NodeId,
+    /// Shared with the lane's engines, which use and correct the same guesses.
+    routes: Rc<RefCell<Routes>>,
     shards: HashMap<ShardId, Contact>,
     /// Shards whose senders should send again: they have a new leader, or there are new routes past them.
-    pub(crate) changed: Vec<(ShardId, Change)>,
+    changed: Vec<(ShardId, Change)>,
     /// When the next shard's silence gets too long.
     deadline: Moment,
 }
@@ -52,16 +54,16 @@ struct Contact {
     silence: Option<Silence>,
     ask_at: Moment,
     last_sent: Moment,
-    /// When its leader may next be asked for its map, and when its copies. The one must not put off the other: calls
+    /// When its leader may next be asked for its map, and when its replicas. The one must not put off the other: calls
     /// whose stale routes lead through a silent shard are waiting for that map.
     map_at: Moment,
-    copies_map_at: Moment,
+    replicas_map_at: Moment,
 }
 
 /// A time in which a shard has owed an answer without a sign of its engine.
 struct Silence {
     since: Moment,
-    /// How often its copies have been asked, and how many they were.
+    /// How often its replicas have been asked, and how many they were.
     rounds: u32,
     asked: usize,
     answered: Vec<NodeId>,
@@ -72,17 +74,51 @@ impl Silence {
         Self { since, rounds: 0, asked: 0, answered: Vec::new() }
     }
 
-    fn most_copies_answer(&self) -> bool {
+    fn most_replicas_answer(&self) -> bool {
         2 * self.answered.len() > self.asked
     }
 }
 
 impl Router {
-    pub(crate) fn new(post: Post) -> Self {
-        Self { routes: Rc::default(), post, shards: HashMap::default(), changed: Vec::new(), deadline: Moment::NEVER }
+    pub(crate) fn new(me: NodeId) -> Self {
+        Self { me, routes: Rc::default(), shards: HashMap::default(), changed: Vec::new(), deadline: Moment::NEVER }
     }
 
-    /// Where to send a letter for the engine of `shard`. None while it has no known leader.
+    /// The routes, for an engine that starts on this lane.
+    pub(crate) fn share_routes(&self) -> Rc<RefCell<Routes>> {
+        self.routes.clone()
+    }
+
+    pub(crate) fn root(&self) -> Option<ShardId> {
+        self.routes.borrow().root
+    }
+
+    pub(crate) fn set_root(&mut self, root: Option<ShardId>) {
+        self.routes.borrow_mut().root = root;
+    }
+
+    /// The shard that is thought to own `path`. There is always one once the root shard is known.
+    #[inline]
+    pub(crate) fn owner(&self, path: &Path) -> Option<ShardId> {
+        self.routes.borrow().owner(path)
+    }
+
+    /// The shard `from` has said that it does not own `path`, and perhaps which one does.
+    pub(crate) fn correct_route(&mut self, from: ShardId, path: &Path, hint: Option<Route>) {
+        self.routes.borrow_mut().correct(from, path, hint);
+    }
+
+    pub(crate) fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    /// The shards whose senders should send again, and why.
+    pub(crate) fn take_changes(&mut self) -> Vec<(ShardId, Change)> {
+        self.changed.dedup();
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Where to send an envelope for the engine of `shard`. None while it has no known leader.
     #[inline]
     pub(crate) fn address(
         &mut self,
@@ -108,7 +144,7 @@ impl Router {
         contact.leader.map(|node| Peer(node, shard.lane()))
     }
 
-    /// A letter has come from an engine of `shard` at `node`.
+    /// An envelope has come from an engine of `shard` at `node`.
     #[inline]
     pub(crate) fn hear(&mut self, now: Moment, shard: ShardId, node: NodeId) {
         let contact = self.shards.entry(shard).or_insert_with(|| Contact { leader: Some(node), ..Contact::default() });
@@ -117,7 +153,9 @@ impl Router {
         } else if contact.silence.is_none() {
             // It may be the new leader or a deposed one.
             contact.silence = Some(Silence::since(now));
-            (contact.last_sent, contact.ask_at, self.deadline) = (now, now, now);
+            contact.last_sent = now;
+            contact.ask_at = now;
+            self.deadline = now;
         }
     }
 
@@ -126,9 +164,9 @@ impl Router {
         silence.map_or(Duration::ZERO, |silence| now - silence.since)
     }
 
-    /// The silent shards of which this node can reach too few copies for there to be a leader among them.
+    /// The silent shards of which this node can reach too few replicas for there to be a leader among them.
     pub(crate) fn out_of_reach(&self) -> Vec<ShardId> {
-        let is_out = |silence: &Silence| silence.rounds >= ROUNDS_TO_ANSWER && !silence.most_copies_answer();
+        let is_out = |silence: &Silence| silence.rounds >= ROUNDS_TO_ANSWER && !silence.most_replicas_answer();
         let out = self.shards.iter().filter(|(_, contact)| contact.silence.as_ref().is_some_and(is_out));
         out.map(|(&shard, _)| shard).collect()
     }
@@ -137,41 +175,41 @@ impl Router {
         self.shards.get(&shard)?.leader
     }
 
-    /// `shard` has redirected a call.
-    pub(crate) fn want_map(&mut self, now: Moment, shard: ShardId) {
-        if let Some(contact @ Contact { leader: Some(_), .. }) =
-            self.shards.get_mut(&shard).filter(|it| now >= it.map_at)
+    /// Asks the leader of `shard` for its map, unless that was done a moment ago.
+    pub(crate) fn fetch_map(&mut self, now: Moment, shard: ShardId, outbox: &mut Outbox) {
+        if let Some(contact) = self.shards.get_mut(&shard)
+            && let Some(leader) = contact.leader
+            && now >= contact.map_at
         {
             contact.map_at = now + MAP_EVERY;
-            contact
-                .leader
-                .into_iter()
-                .for_each(|node| self.post.send(Peer(node, shard.lane()), Letter::Lookup { shard, with_map: true }));
+            outbox.send(Peer(leader, shard.lane()), Envelope::Lookup { shard, with_map: true });
         }
     }
 
-    pub(crate) fn handle_whereabouts(&mut self, now: Moment, from: NodeId, said: Whereabouts) {
-        let (shard, contact) = (said.shard, self.shards.entry(said.shard).or_default());
-        if !said.members.is_empty() {
-            contact.members = said.members;
+    pub(crate) fn handle_leader_info(&mut self, now: Moment, from: NodeId, info: LeaderInfo) {
+        let (shard, contact) = (info.shard, self.shards.entry(info.shard).or_default());
+        if !info.members.is_empty() {
+            contact.members = info.members;
         }
         if let Some(silence) = contact.silence.as_mut().filter(|silence| !silence.answered.contains(&from)) {
             silence.answered.push(from);
         }
-        if said.serving && said.term >= contact.term {
-            let is_new = (contact.term, contact.leader) != (said.term, Some(from));
-            self.changed.extend(is_new.then_some((shard, Change::Leader)));
-            (contact.term, contact.leader) = (said.term, Some(from));
+        if info.serving && info.term >= contact.term {
+            let is_new = (contact.term, contact.leader) != (info.term, Some(from));
+            if is_new {
+                self.changed.push((shard, Change::Leader));
+            }
+            (contact.term, contact.leader) = (info.term, Some(from));
             // A leader on this node goes on answering for a while when both are cut off.
-            contact.silence.take_if(|silence| is_new || from != self.post.me.0 || silence.most_copies_answer());
-        } else if !said.serving && contact.leader == Some(from) {
-            // Only a leader's own word is taken for its term: a follower's may be stale, or that of a failed election.
+            contact.silence.take_if(|silence| is_new || from != self.me || silence.most_replicas_answer());
+        } else if !info.serving && contact.leader == Some(from) {
+            // Only a leader's own statement is taken for its term: a follower's may be stale, or that of a failed election.
             contact.leader = None;
             contact.ask_at = now;
             contact.silence.get_or_insert(Silence::since(now));
             self.deadline = now;
         }
-        if let Some(map) = said.map {
+        if let Some(map) = info.map {
             self.routes.borrow_mut().learn_map(shard, map);
             if contact.silence.is_some() {
                 self.changed.push((shard, Change::Routes));
@@ -193,7 +231,9 @@ impl Router {
     /// The node's process is gone.
     pub(crate) fn handle_refused(&mut self, now: Moment, node: NodeId) {
         for contact in self.shards.values_mut().filter(|contact| contact.leader == Some(node)) {
-            (contact.leader, contact.ask_at, self.deadline) = (None, now, now);
+            contact.leader = None;
+            contact.ask_at = now;
+            self.deadline = now;
             contact.silence.get_or_insert(Silence::since(now));
         }
     }
@@ -205,7 +245,7 @@ impl Router {
     }
 
     /// Asks about the shards that are silent, and returns when to look again.
-    pub(crate) fn poll(&mut self, now: Moment, directory: &Directory) -> Moment {
+    pub(crate) fn poll(&mut self, now: Moment, directory: &Directory, outbox: &mut Outbox) -> Moment {
         if now < self.deadline {
             return self.deadline;
         }
@@ -219,15 +259,16 @@ impl Router {
                 nodes.extend(directory.shard(shard).into_iter().flat_map(|record| record.members.iter().copied()));
                 nodes.sort_unstable();
                 nodes.dedup();
-                (silence.rounds, silence.asked) = (silence.rounds + 1, nodes.len());
+                silence.rounds = silence.rounds.saturating_add(1);
+                silence.asked = nodes.len();
                 // A map that was fetched for a short silence a moment ago lacks what has moved since.
-                let with_map = now >= contact.copies_map_at || silence.rounds == ROUNDS_TO_WORRY;
+                let with_map = now >= contact.replicas_map_at || silence.rounds == ROUNDS_TO_WORRY;
                 if with_map {
-                    contact.copies_map_at = now + MAP_EVERY;
+                    contact.replicas_map_at = now + MAP_EVERY;
                 }
-                nodes
-                    .into_iter()
-                    .for_each(|node| self.post.send(Peer(node, shard.lane()), Letter::Lookup { shard, with_map }));
+                for node in nodes {
+                    outbox.send(Peer(node, shard.lane()), Envelope::Lookup { shard, with_map });
+                }
             }
             self.deadline = self.deadline.min(contact.ask_at);
         }

@@ -142,8 +142,10 @@ impl Inbox {
 
     /// Trades an empty vector for the waiting inputs.
     pub(crate) fn collect(&self, into: &mut Vec<Input>) {
+        assert!(into.is_empty(), "inputs would be handled out of order");
         let mut state = self.state.lock();
-        (state.is_asleep, state.packet_bytes) = (false, 0);
+        state.is_asleep = false;
+        state.packet_bytes = 0;
         std::mem::swap(&mut state.inputs, into);
     }
 }

@@ -1,6 +1,6 @@
 //! Deals with a handler that never returns.
 //!
-//! Such a handler stops its lane, so another copy takes over the shard, the client retries there, and without help
+//! Such a handler stops its lane, so another replica takes over the shard, the client retries there, and without help
 //! one node after another would stop. So the watchdog names the call to the other nodes before they can elect a
 //! leader: first as a suspect, which they put off, and then as guilty, which they reject. A thread can't be killed,
 //! so the process then starts itself again.

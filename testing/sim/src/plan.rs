@@ -27,8 +27,8 @@ impl Shape {
     /// So many nodes of one lane, which checkpoint and evict all the time.
     pub fn of(nodes: usize) -> Self {
         let mut tuning = Tuning { resident_bytes: 16 << 10, ..Tuning::default() };
-        tuning.copies.checkpoint_log_bytes = 1 << 10;
-        tuning.copies.retained_log_bytes = 2 << 10;
+        tuning.replicas.checkpoint_log_bytes = 1 << 10;
+        tuning.replicas.retained_log_bytes = 2 << 10;
         Self { lanes: vec![1; nodes], latency: micros(300), tolerate: 2, tuning }
     }
 
@@ -47,18 +47,18 @@ impl Shape {
             resident_bytes: random.pick(&[2 << 10, 16 << 10, 1 << 30]),
             ..Tuning::default()
         };
-        let copies = &mut tuning.copies;
-        copies.checkpoint_log_bytes = random.pick(&[200, 2 << 10, 16 << 10]);
-        copies.checkpoint_age = ms(random.pick(&[300, 3000, 60_000]));
-        copies.scrub_rest = copies.checkpoint_age;
-        copies.retained_log_bytes = random.pick(&[500, 8 << 10, 1 << 20]);
-        copies.backlog_bytes = random.pick(&[2 << 10, 1 << 20]);
-        copies.cache_bytes = random.pick(&[200, 1 << 20]);
-        copies.message_bytes = random.pick(&[300, 4 << 10, 256 << 10]);
-        copies.window_bytes = copies.message_bytes * random.pick(&[2, 8]);
-        copies.snapshot_bytes_per_second = random.pick(&[50 << 10, 32 << 20]);
+        let replicas = &mut tuning.replicas;
+        replicas.checkpoint_log_bytes = random.pick(&[200, 2 << 10, 16 << 10]);
+        replicas.checkpoint_age = ms(random.pick(&[300, 3000, 60_000]));
+        replicas.scrub_rest = replicas.checkpoint_age;
+        replicas.retained_log_bytes = random.pick(&[500, 8 << 10, 1 << 20]);
+        replicas.backlog_bytes = random.pick(&[2 << 10, 1 << 20]);
+        replicas.cache_bytes = random.pick(&[200, 1 << 20]);
+        replicas.message_bytes = random.pick(&[300, 4 << 10, 256 << 10]);
+        replicas.window_bytes = replicas.message_bytes * random.pick(&[2, 8]);
+        replicas.snapshot_bytes_per_second = random.pick(&[50 << 10, 32 << 20]);
         if random.one_in(3) {
-            copies.replication = loom_replica::Replication::Eager;
+            replicas.replication = loom_replica::Replication::Eager;
         }
         let lanes = (0..nodes).map(|_| 1 + random.index(most_lanes)).collect();
         Self { lanes, latency: random.between(micros(100), ms(3)), tolerate: 2, tuning }

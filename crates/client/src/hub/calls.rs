@@ -108,6 +108,7 @@ impl Calls {
 
     pub(super) fn handle_reply(&mut self, now: Moment, node: NodeIndex, reply: Reply, nodes: &mut Nodes) {
         let id = reply.client.strip_prefix(&self.name_prefix).and_then(|id| SessionId::from_str_radix(id, 16).ok());
+        // A duplicate's reply may come after its session has ended.
         let Some((id, session)) = id.and_then(|id| Some((id, self.sessions.get_mut(&id)?))) else { return };
         if let Outcome::Error(error) = &reply.outcome {
             // An error speaks only of one sending of a call, and the one that counts is on the session's connection.

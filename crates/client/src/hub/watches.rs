@@ -123,7 +123,7 @@ impl Watches {
             (&NodeMessage::Gap { next, .. }, State::Flowing { .. }) => watch.skip_to(next, context, nodes),
             (NodeMessage::Output(output), State::Flowing { .. }) => match watch.subscriber.next {
                 Some(next) if output.n == next => {
-                    watch.deliver(Update::Output(output.clone()), next + 1, context, nodes)
+                    watch.deliver(Update::Output(output.clone()), next.saturating_add(1), context, nodes)
                 }
                 Some(next) if output.n > next => watch.withdraw(context, nodes),
                 _ => {}

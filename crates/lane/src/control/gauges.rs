@@ -29,8 +29,8 @@ impl Lane {
         slow.next = now + INTERVAL;
         gauges.serving = true;
         let counted = std::mem::take(&mut slow.repaired);
-        for (&shard, copy) in &self.copies {
-            let view = copy.replica.view(now);
+        for (&shard, hosted) in &self.hosted {
+            let view = hosted.replica.view(now);
             let (read, sent) = (view.counters.repair_bytes_read, view.counters.repair_bytes_sent);
             let before = counted.get(&shard).copied().unwrap_or_default();
             gauges.repair_bytes_read += read.saturating_sub(before.0);
@@ -38,7 +38,7 @@ impl Lane {
             gauges.serving &= view.disk_trouble.is_none();
             slow.repaired.insert(shard, (read, sent));
         }
-        if self.router.post.me.1 == LaneKey::FIRST && now >= slow.next_overview {
+        if self.outbox.me().1 == LaneKey::FIRST && now >= slow.next_overview {
             let overview = Overview::of(self.control.membership.directory());
             slow.next_overview = now + OVERVIEW_INTERVAL_PER_SHARD * overview.shards.len() as u32;
             gauges.cluster_tolerates = overview.tolerates as u64;

@@ -18,9 +18,8 @@ use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, Replica};
 use loom_units::{LaneKey, Moment, NodeId, Now, ShardId};
 
 use crate::control_message::{Message, Row, TaskId};
-use crate::copy::Copy;
-use crate::gateway::ERRANDS;
-use crate::packet::{Letter, Peer};
+use crate::hosted_shard::HostedShard;
+use crate::packet::{Envelope, Peer};
 use crate::{Driver, Lane, NodeSettings, OperatorRequest, OperatorRequestId, OperatorResponse};
 use gauges::SlowGauges;
 use operator::OperatorApi;
@@ -170,7 +169,7 @@ impl Lane {
             }
             Message::Drain { .. } => {}
             Message::Salvage(shard) => {
-                self.copies.get_mut(&shard).into_iter().for_each(|copy| copy.replica.salvage(now.moment))
+                self.hosted.get_mut(&shard).into_iter().for_each(|hosted| hosted.replica.salvage(now.moment))
             }
             Message::EndProbation(shard) => control
                 .led
@@ -182,7 +181,7 @@ impl Lane {
             }
             Message::Query { task_id, question } => {
                 let rows = self.answer(now.moment, &question);
-                self.router.post.send(from, Letter::Control(Box::new(Message::Rows { task_id, rows })));
+                self.outbox.send(from, Envelope::Control(Box::new(Message::Rows { task_id, rows })));
             }
         }
     }
@@ -214,7 +213,7 @@ impl Lane {
                 Effect::Report(id, write) => driver
                     .answer_operator_at_length(id, Box::new(move || OperatorResponse { status: 200, body: write() })),
                 Effect::Send(node, lane, message) => {
-                    self.router.post.send(Peer(node, lane), Letter::Control(Box::new(message)))
+                    self.outbox.send(Peer(node, lane), Envelope::Control(Box::new(message)))
                 }
                 Effect::AdminOp { task_id, context, op } => self.send_admin_op(now, task_id, context, op),
             }
@@ -238,13 +237,13 @@ impl Lane {
             after: None,
             arrived_ms: now.unix_ms,
         };
-        let (calls, _, mut desk) = self.gateway(now.moment);
-        calls.take(&mut desk, ERRANDS, request);
+        let (gateway, mut uplink) = self.gateway_and_uplink(now.moment);
+        gateway.handle_admin_request(&mut uplink, request);
     }
 
     fn tell_replicas_of_health(&mut self) {
         let directory = self.control.directory();
-        for (&shard, Copy { replica, .. }) in &mut self.copies {
+        for (&shard, HostedShard { replica, .. }) in &mut self.hosted {
             let healthy = directory.shard(shard).map_or(0, |record| directory.healthy_replicas(record).count());
             replica.handle_healthy_replicas(healthy);
         }
@@ -260,17 +259,17 @@ impl Lane {
         (*briefed_shape, *next_reminder) = (directory.shape(), Moment::NEVER);
         self.router.follow(directory);
         let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
-        let is_here = |shard: ShardId| self.router.post.is_me(Peer(self.host.node, shard.lane()));
+        let is_here = |shard: ShardId| self.outbox.is_me(Peer(self.host.node, shard.lane()));
         for shard in
             directory.shards().filter(|it| !it.is_founded() && it.preferred_leader == self.host.node && is_here(it.id))
         {
-            if !shard.is_abandoned() && !self.copies.contains_key(&shard.id) {
+            if !shard.is_abandoned() && !self.hosted.contains_key(&shard.id) {
                 assert!(shard.members.contains(&self.host.node), "a shard is founded by one of its members");
                 let replica = Replica::found(now, self.host.clone(), shard.id, &shard.members, self.random.next_u64());
-                self.copies.insert(shard.id, Copy::new(replica));
+                self.hosted.insert(shard.id, HostedShard::new(replica));
             }
         }
-        for (&shard, Copy { replica, .. }) in &mut self.copies {
+        for (&shard, HostedShard { replica, .. }) in &mut self.hosted {
             // A founding may also be forgotten, if every node stops before it has saved the record.
             let record = directory.shard(shard);
             if record.is_none_or(|record| record.is_abandoned()) {
@@ -278,7 +277,7 @@ impl Lane {
                 *next_reminder = now + REMINDER;
             }
         }
-        for (&shard, Copy { replica, .. }) in &mut self.copies {
+        for (&shard, HostedShard { replica, .. }) in &mut self.hosted {
             let listed = directory.shard(shard).into_iter().flat_map(|shard| shard.members.iter().copied());
             let mut lost: Vec<_> = replica.members().all().chain(listed).filter(is_lost).collect();
             lost.sort_unstable();

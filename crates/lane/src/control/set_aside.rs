@@ -20,7 +20,7 @@ impl Lane {
         self.control.next_discard = now + INTERVAL;
         let items = self.host.disk.set_aside();
         let has_stores = items.iter().any(|item| item.shard.is_some());
-        let is_mine = |lane| self.router.post.is_me(Peer(self.host.node, lane));
+        let is_mine = |lane| self.outbox.is_me(Peer(self.host.node, lane));
         for item in items {
             let is_needless = match item.shard {
                 Some(shard) => is_mine(shard.lane()) && self.is_rebuilt(now, shard),
@@ -47,9 +47,9 @@ impl Lane {
         let healthy: Vec<_> = directory.healthy_replicas(record).collect();
         // The leader's record may be older than damage that this process has found.
         let is_voter = self
-            .copies
+            .hosted
             .get(&shard)
-            .is_none_or(|copy| copy.replica.view(now).recovery_status == RecoveryStatus::Trusted);
+            .is_none_or(|hosted| hosted.replica.view(now).recovery_status == RecoveryStatus::Trusted);
         healthy.len() * 2 > record.members.len() && (healthy.contains(&me) || !record.members.contains(&me)) && is_voter
     }
 }

@@ -14,7 +14,7 @@ use super::query::{LARGEST_TREE, tree_rows};
 use super::{Control, name_of, remember};
 use crate::Lane;
 use crate::control_message::{Question, Row};
-use crate::copy::{Copy, Leading};
+use crate::hosted_shard::{HostedShard, Leading};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The placer looks this often at the start of a term, and while the node is stopping.
@@ -93,7 +93,7 @@ impl Lane {
     /// move that makes room for the next.
     pub(super) fn follow_engines(&mut self, now: Now) {
         let (control, me) = (&mut self.control, self.host.node);
-        let term_of = |shard| self.copies.get(shard)?.leading.as_ref().map(|leading| leading.term);
+        let term_of = |shard| self.hosted.get(shard)?.leading.as_ref().map(|leading| leading.term);
         let ended: Vec<_> = control
             .led
             .iter()
@@ -101,14 +101,15 @@ impl Lane {
             .map(|(&shard, _)| shard)
             .collect();
         ended.iter().for_each(|shard| drop(control.led.remove(shard)));
-        for (&shard, copy) in &mut self.copies {
-            let Some(Leading { engine, term, .. }) = &mut copy.leading else { continue };
+        for (&shard, hosted) in &mut self.hosted {
+            let Some(Leading { engine, term, .. }) = &mut hosted.leading else { continue };
             // A placer carries on from the shard's last record, so it waits until the directory has that.
             if !control.led.contains_key(&shard) && control.membership.is_settled() {
                 control.wake().begin_term(now, shard, me, *term, self.random.next_u64());
             }
             let Some(shard_control) = control.led.get_mut(&shard) else { continue };
-            if std::mem::replace(&mut shard_control.healthy, copy.replica.healthy_replicas()) > shard_control.healthy {
+            if std::mem::replace(&mut shard_control.healthy, hosted.replica.healthy_replicas()) > shard_control.healthy
+            {
                 (shard_control.next_review, control.due) = (now.moment, now.moment);
             }
             for moved in engine.take_moves() {
@@ -134,11 +135,12 @@ impl Lane {
     /// [`Self::follow_engines`].
     pub(super) fn review_shards(&mut self, now: Now) -> Moment {
         let Control { membership, led, failovers, stopping, .. } = &mut self.control;
-        let resident: usize = self.copies.values_mut().filter_map(Copy::engine).map(|it| it.resident_bytes()).sum();
+        let resident: usize =
+            self.hosted.values_mut().filter_map(HostedShard::engine).map(|it| it.resident_bytes()).sum();
         let memory = resident as f32 / (self.node.tuning.resident_bytes / self.node.identity.lanes).max(1) as f32;
         let (now, mut due) = (now.moment, Moment::NEVER);
         for (&shard, shard_control) in led {
-            let Some(Copy { replica, leading: Some(leading), .. }) = self.copies.get_mut(&shard) else {
+            let Some(HostedShard { replica, leading: Some(leading), .. }) = self.hosted.get_mut(&shard) else {
                 unreachable!("the control of a shard ends with its term")
             };
             assert_eq!(leading.term, shard_control.term, "the control of a shard ends with its term");
@@ -177,11 +179,11 @@ impl Lane {
             Question::Moves => return moves.iter().cloned().collect(),
             Question::Failovers => return failovers.iter().cloned().collect(),
             Question::Why(question) => {
-                let lane = self.router.post.me.1.0.into();
+                let lane = self.outbox.me().1.0.into();
                 return vec![Row::Why(Box::new(self.slow_calls.report(&self.timing.ledger, lane, question)))];
             }
             Question::DeadLetters { subtree, after, limit } => {
-                let engines = self.copies.iter_mut().filter_map(|(&shard, copy)| Some((shard, copy.engine()?)));
+                let engines = self.hosted.iter_mut().filter_map(|(&shard, hosted)| Some((shard, hosted.engine()?)));
                 let listings =
                     engines.map(|(shard, it)| (shard, it.list_dead_letters(subtree, after.as_ref(), *limit)));
                 return listings.map(|(shard, listing)| Row::DeadLetters { shard, listing }).collect();
@@ -205,7 +207,8 @@ impl Lane {
             }
             Question::Waits { limit } => {
                 let directory = membership.directory();
-                let waits = self.copies.values_mut().filter_map(Copy::engine).flat_map(|it| it.waits(now, *limit));
+                let waits =
+                    self.hosted.values_mut().filter_map(HostedShard::engine).flat_map(|it| it.waits(now, *limit));
                 let found = waits.map(|wait| {
                     let on = match wait.shard.and_then(|shard| directory.shard(shard)) {
                         Some(shard) => format!("{}, at {}", wait.behind, name_of(directory, shard.leader)),

@@ -1,291 +1,374 @@
 //! Open calls, and the order of each client's.
 //!
-//! A client's open calls on one connection form a *line*. A call leaves once the one before it is final; or sooner,
-//! naming that one, if both go to the same shard. The shard then keeps the order, or bounces the call.
+//! A client's open calls on one connection form a [`ClientPipeline`]. A call leaves once the one before it is final; or
+//! sooner, naming that one, if both go to the same shard. The shard then keeps the order, or answers *out of order*.
+//!
+//! A call that has had a retryable error leaves a *gap* in its pipeline until it comes again or an `ack` covers it, and the
+//! client's later calls get retryable errors meanwhile. The gap opens when the call is refused, even if the client is
+//! [told later](super::refusals).
+//!
+//! Sending a call again is always safe, since its retry record makes it idempotent.
 
 mod answered;
-mod bars;
+mod gaps;
+mod open;
+mod pipeline;
 mod request_id;
-mod sending;
-mod timeouts;
+mod scan;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
+use hashbrown::hash_map::EntryRef;
 use loom_engine::{Backlog, Request, RequestId, Response, limits};
-use loom_protocol::{CallError, ErrorCode, NodeMessage, Outcome, Reply};
-use loom_units::{HashMap, HashSet, Moment, ShardId};
-use slab::Slab;
-use smallvec::SmallVec;
+use loom_protocol::timing::Cause;
+use loom_protocol::{CallError, ErrorCode, Outcome, Reply};
+use loom_units::{HashMap, Moment, ShardId};
 
 use self::answered::Answered;
-use self::bars::{BarredClients, out_of_turn};
-use self::sending::dispatch;
-use self::timeouts::SCAN_EVERY;
-use super::Desk;
+use self::gaps::BlockedClients;
+use self::open::OpenCalls;
+use self::pipeline::{ClientPipeline, PipelineKey};
+use self::scan::Scan;
+use super::client_outbox::{ADMIN, ClientOutbox};
 use super::doors::Doors;
-use super::refusals::{Appointment, Refusals};
+use super::refusals::Refusals;
+use super::uplink::Uplink;
 use crate::ConnectionId;
-use crate::timing::CallClock;
+use crate::router::Change;
+use crate::timing::{CallTimes, Timing};
 
-/// Stands for the node itself, as the maker of errands.
-pub(crate) const ERRANDS: ConnectionId = ConnectionId(u64::MAX);
-
-/// Redirects that are followed at once; later ones wait for the next scan.
-const MAX_HOPS: u8 = 12;
-const MAX_OPEN: usize = request_id::PLACES;
-const MAX_OPEN_BYTES: usize = 256 << 20;
-const MAX_IN_LINE: usize = 16_384;
-
-pub(crate) struct Calls {
-    open: Slab<Open>,
-    bytes: usize,
-    lines: HashMap<LineKey, Line>,
-    /// The connections that are open, each with those of its clients whose lines are barred.
-    connections: HashMap<ConnectionId, BarredClients>,
-    /// The connections that the lane is to close.
-    pub(crate) unruly: HashSet<ConnectionId>,
-    /// The replies that the lane is to send again, each so many times, since their calls were repeated while open.
-    pub(crate) repeated_replies: Vec<(ConnectionId, NodeMessage, u32)>,
+/// Each open call is in the pipeline of its client, and each pipeline has an open call or a gap.
+pub(super) struct Calls {
+    open: OpenCalls,
+    pipelines: HashMap<PipelineKey, ClientPipeline>,
+    /// The connections that are open, each with those of its clients whose pipelines have gaps.
+    connections: HashMap<ConnectionId, BlockedClients>,
     answered: Answered,
     doors: Doors,
     refusals: Refusals,
-    serial: u64,
-    scan_at: Moment,
-    /// The place at which the scan goes on.
-    scanned: usize,
-    /// The longest that a shard has lately taken to answer.
-    slowest: Duration,
-}
-
-/// A connection's subject and role never change, so the client's name is enough.
-type LineKey = (ConnectionId, CompactString);
-
-#[derive(Default)]
-struct Line {
-    /// By `seq`, with each one's place in the table.
-    calls: SmallVec<[(u64, usize); 2]>,
-    /// The calls that got a retryable error and have not come again. No later call may pass them.
-    barred: BTreeSet<u64>,
-    /// The highest call that has been answered `ok` or `rejected`.
-    latest_outcome: u64,
-    appointment: Appointment,
-    /// Since when the client has sent later calls again, but not the first that is barred.
-    skipping_since: Option<Moment>,
-}
-
-struct Open {
-    connection: ConnectionId,
-    /// Absent only while it is being encoded.
-    request: Option<Box<Request>>,
-    arrived: Moment,
-    sent: Option<(ShardId, Moment)>,
-    /// Its shard did not have its predecessor, so it waits until it is the first of its line.
-    bounced: bool,
-    hops: u8,
-    /// How often the client has sent it while it was open.
-    copies: u32,
-    clock: CallClock,
-}
-
-impl Open {
-    fn request(&self) -> &Request {
-        self.request.as_ref().expect("an open call has its request")
-    }
-
-    fn line_key(&self) -> LineKey {
-        (self.connection, self.request().call.client.clone())
-    }
+    scan: Scan,
+    times: CallTimes,
 }
 
 impl Calls {
-    pub(crate) fn new(seed: u64) -> Self {
-        let (lines, connections, unruly) = Default::default();
-        let (scan_at, slowest) = (Moment::NEVER, Duration::ZERO);
+    pub(super) fn new(seed: u64, slow_call: Duration) -> Self {
         Self {
-            open: Slab::new(),
-            bytes: 0,
-            lines,
-            connections,
-            unruly,
-            repeated_replies: Vec::new(),
+            open: OpenCalls::new(seed),
+            pipelines: HashMap::default(),
+            connections: HashMap::default(),
             answered: Answered::default(),
             doors: Doors::default(),
             refusals: Refusals::default(),
-            serial: seed,
-            scan_at,
-            scanned: 0,
-            slowest,
+            scan: Scan::new(),
+            times: CallTimes::new(slow_call),
         }
     }
 
-    pub(crate) fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.open.len()
     }
 
-    pub(crate) fn connection_bytes(&self, connection: ConnectionId) -> usize {
-        self.connections.get(&connection).map_or(0, BarredClients::bytes) + self.answered.bytes(connection)
+    pub(super) fn connection_bytes(&self, connection: ConnectionId) -> usize {
+        self.connections.get(&connection).map_or(0, BlockedClients::bytes) + self.answered.bytes(connection)
     }
 
-    pub(crate) fn turned_away(&self) -> u64 {
+    pub(super) fn turned_away(&self) -> u64 {
         self.refusals.total
     }
 
-    pub(crate) fn take(&mut self, desk: &mut Desk<'_>, connection: ConnectionId, mut request: Request) {
-        let (call, key) = (&request.call, (connection, request.call.client.clone()));
+    pub(super) fn times(&mut self) -> &mut CallTimes {
+        &mut self.times
+    }
+
+    /// Opens an authorized call, and sends it if its pipeline allows. Or else refuses it.
+    pub(super) fn handle_request(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        connection: ConnectionId,
+        request: Request,
+    ) {
+        let (now, timing, seq) = (uplink.now(), uplink.timing(), request.call.seq);
+        let key = (connection, request.call.client.clone());
         // Routing such a path takes time that grows with the square of its length, and no map could hold it.
         if request.home().as_str().len() > limits::PATH_BYTES {
             let why = format!("a path has at most {} bytes", limits::PATH_BYTES);
-            return self.refuse(desk, key, call.seq, CallError::new(ErrorCode::BadRequest, why));
+            return self.refuse(timing, clients, key, seq, CallError::new(ErrorCode::BadRequest, why));
         }
+
         let mut is_first = false;
-        let barred_clients = self.connections.entry(connection).or_insert_with(|| {
+        let blocked = self.connections.entry(connection).or_insert_with(|| {
             is_first = true;
-            BarredClients::default()
+            BlockedClients::default()
         });
-        let is_fresh = self.doors.is_fresh(desk.now, connection, is_first);
-        let line = self.lines.entry(key.clone()).or_default();
-        let is_back = !line.barred.is_empty() && {
-            while line.barred.first().is_some_and(|&barred| barred <= call.ack) {
-                line.barred.pop_first();
-            }
-            line.unbar(call.seq, &call.client, barred_clients)
-        };
-        let at = line.calls.partition_point(|&(seq, _)| seq < call.seq);
-        let is_out_of_turn = line.barred.first().is_some_and(|&barred| barred < call.seq);
-        if !is_out_of_turn {
-            line.skipping_since = None;
-        } else if is_back && line.has_skipped_too_long(desk.now) {
-            self.unruly.insert(connection);
+        let is_fresh = self.doors.is_fresh(now, connection, is_first);
+        let pipeline = self.pipelines.entry(key.clone()).or_default();
+        let is_retry = pipeline.close_gaps(&request.call, blocked);
+
+        // The client's order comes before all else.
+        if pipeline.has_gap_before(seq) {
+            return self.refuse_behind_gap(uplink, clients, key, &request, is_retry);
         }
-        let refusal = if is_out_of_turn && desk.now < line.appointment.time {
-            if !is_back {
-                self.doors.put_behind(desk, &request);
-            }
-            self.refusals.hold(desk, key.clone(), call.seq, &mut line.appointment);
-            return self.bar(desk, key, call.seq);
-        } else if is_out_of_turn {
-            out_of_turn()
-        } else if desk.directory.root_shard().is_none() {
-            CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet")
-        } else if let Some(&(_, place)) = line.calls.get(at).filter(|&&(seq, _)| seq == call.seq) {
-            return self.open[place].copies += 1;
-        } else if self.doors.turns_away(desk, &request, is_back || is_fresh, &mut line.appointment.time) {
-            self.refusals.hold(desk, key.clone(), call.seq, &mut line.appointment);
-            return self.bar(desk, key, call.seq);
-        } else if line.calls.len() >= MAX_IN_LINE || self.open.len() >= MAX_OPEN || self.bytes >= MAX_OPEN_BYTES {
-            loom_engine::overloaded("this node has too many open calls", self.serial ^ call.seq)
-        } else {
-            let entry = self.open.vacant_entry();
-            line.calls.insert(at, (call.seq, entry.key()));
-            self.bytes += call.args.bytes.len();
-            self.serial = self.serial.wrapping_add(1);
-            request.id = request_id::new(self.serial, entry.key());
-            let clock = desk.call_times.start(desk.timing, &request);
-            let (request, arrived) = (Some(Box::new(request)), desk.now);
-            entry.insert(Open { connection, request, arrived, sent: None, bounced: false, hops: 0, copies: 1, clock });
-            self.scan_at = self.scan_at.min(desk.now + SCAN_EVERY);
-            return dispatch(&mut self.open, desk, line, at);
-        };
-        self.refuse(desk, key, call.seq, refusal);
+        pipeline.note_in_order();
+        if !uplink.is_founded() {
+            let error = CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet");
+            return self.refuse(timing, clients, key, seq, error);
+        }
+        // A duplicate adds no work, so no limit applies to it.
+        if let Some(slot) = pipeline.slot_of(seq) {
+            return self.open[slot].note_duplicate();
+        }
+        // The shard's backpressure comes before this node's own bounds, since it can say when to come back.
+        if self.doors.turns_away(uplink, &request, is_retry || is_fresh, &mut pipeline.appointment().time) {
+            self.refusals.hold(now, clients, key.clone(), seq, pipeline.appointment());
+            return self.open_gap(timing, clients, key, seq);
+        }
+        if pipeline.is_full() || self.open.is_full() {
+            let error = loom_engine::overloaded("this node has too many open calls", self.open.serial() ^ seq);
+            return self.refuse(timing, clients, key, seq, error);
+        }
+
+        let clock = self.times.start(timing, &request);
+        let slot = self.open.insert(now, connection, request, clock);
+        pipeline.insert(seq, slot);
+        pipeline.send_from(seq, &mut self.open, uplink);
+        self.scan.ensure_soon(now);
     }
 
-    pub(crate) fn handle_backlog(&mut self, now: Moment, from: ShardId, backlog: Backlog) {
-        self.doors.handle_backlog(now, from, backlog);
-        self.scan_at = self.scan_at.min(now + SCAN_EVERY);
+    /// Refuses a call that would pass a gap. If the client has a time at which to come back, it hears of this call then.
+    fn refuse_behind_gap(
+        &mut self,
+        uplink: &Uplink<'_>,
+        clients: &mut ClientOutbox,
+        key: PipelineKey,
+        request: &Request,
+        is_retry: bool,
+    ) {
+        let (now, seq) = (uplink.now(), request.call.seq);
+        let pipeline = self.pipelines.get_mut(&key).expect("the gap is in a pipeline");
+        if is_retry && pipeline.has_skipped_too_long(now) {
+            clients.close(key.0);
+        }
+        if now >= pipeline.appointment().time {
+            return self.refuse(uplink.timing(), clients, key, seq, behind_gap());
+        }
+        if !is_retry {
+            self.doors.put_behind(uplink, request);
+        }
+        self.refusals.hold(now, clients, key.clone(), seq, pipeline.appointment());
+        self.open_gap(uplink.timing(), clients, key, seq);
     }
 
-    pub(crate) fn handle_response(&mut self, desk: &mut Desk<'_>, from: ShardId, id: RequestId, response: Response) {
-        let place = request_id::place(id);
-        let Some(open) = self.open.get_mut(place) else { return };
-        let latest = open.request().id;
-        if !request_id::is_same_call(latest, id) {
-            return;
+    /// Answers a call that was never opened.
+    pub(super) fn refuse(
+        &mut self,
+        timing: &Timing,
+        clients: &mut ClientOutbox,
+        key: PipelineKey,
+        seq: u64,
+        error: CallError,
+    ) {
+        let is_retryable = error.code.is_retryable();
+        clients.reply(key.0, Reply { client: key.1.clone(), seq, outcome: error.into(), via: None, stages: None }, 0);
+        let blocked = self.connections.entry(key.0).or_default();
+        if is_retryable {
+            self.open_gap(timing, clients, key, seq);
+        } else if let Some(pipeline) = self.pipelines.get_mut(&key) {
+            pipeline.close_gap(seq, &key.1, blocked);
+            if pipeline.is_idle() {
+                self.pipelines.remove(&key);
+            }
         }
-        match response {
-            Response::Done(outcome @ (Outcome::Ok(..) | Outcome::Rejected(..))) => {
-                if let Some((_, sent)) = open.sent {
-                    self.slowest = self.slowest.max(desk.now - sent);
+    }
+
+    /// The call `seq` has had a retryable error, so the client's later ones get one too, unless it has also had its outcome.
+    fn open_gap(&mut self, timing: &Timing, clients: &mut ClientOutbox, key: PipelineKey, seq: u64) {
+        let pipeline = self.pipelines.entry(key.clone()).or_default();
+        if !self.answered.covers(&key, seq) {
+            for slot in pipeline.open_gap(seq) {
+                let mut later = self.open.remove(slot);
+                later.clock().note_behind(timing);
+                later.answer(timing, &mut self.times, clients, behind_gap().into(), None);
+            }
+            match self.connections.get_mut(&key.0).filter(|_| key.0 != ADMIN) {
+                Some(blocked) => {
+                    blocked.note(&key.1, pipeline.gaps());
+                    if blocked.are_too_many() {
+                        clients.close(key.0);
+                    }
                 }
-                self.finish(desk, place, outcome, via(desk, from))
+                // No further call will join this pipeline.
+                None => pipeline.forget_gaps(),
             }
-            _ if latest != id || open.sent.is_none() => {}
-            Response::Done(error) => self.finish(desk, place, error, via(desk, from)),
+        }
+        if pipeline.is_idle() {
+            self.pipelines.remove(&key);
+        }
+    }
+
+    /// The connection's open calls run their course, unheard.
+    pub(super) fn handle_close(&mut self, connection: ConnectionId) {
+        self.answered.forget(connection);
+        for client in self.connections.remove(&connection).unwrap_or_default().into_clients() {
+            let key = (connection, client);
+            let pipeline = self.pipelines.get_mut(&key).expect("a blocked client has a pipeline");
+            pipeline.forget_gaps();
+            if pipeline.is_idle() {
+                self.pipelines.remove(&key);
+            }
+        }
+    }
+
+    pub(super) fn handle_backlog(&mut self, now: Moment, from: ShardId, backlog: Backlog) {
+        self.doors.handle_backlog(now, from, backlog);
+        self.scan.ensure_soon(now);
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        from: ShardId,
+        id: RequestId,
+        response: Response,
+    ) {
+        // The call may have ended already, by another response or by a timeout.
+        let Some(slot) = self.open.slot_of(id) else { return };
+        let call = &mut self.open[slot];
+        match response {
+            // An event's outcome is the same whichever sending it answers. All else is only true of that sending.
+            Response::Done(outcome @ (Outcome::Ok(..) | Outcome::Rejected(..))) => {
+                if let Some(sent_at) = call.sent_at() {
+                    self.scan.note_answer(uplink.now() - sent_at);
+                }
+                self.finish(uplink, clients, slot, outcome, uplink.via_leader(from));
+            }
+            _ if !call.awaits(id) => {}
+            Response::Done(error) => self.finish(uplink, clients, slot, error, uplink.via_leader(from)),
             Response::NotOwner(hint) => {
-                desk.call_times.note_turned_back(desk.timing, &mut open.clock);
-                desk.router.routes.borrow_mut().correct(from, open.request().home(), hint.map(|hint| *hint));
-                desk.router.want_map(desk.now, from);
-                (open.sent, open.hops) = (None, open.hops.saturating_add(1));
-                if open.hops <= MAX_HOPS {
-                    self.send_again(desk, place);
+                self.times.note_turned_back(uplink.timing(), call.clock());
+                uplink.correct_route(from, call.request().home(), hint.map(|hint| *hint));
+                uplink.fetch_map(from);
+                call.note_redirect();
+                if !call.waits_for_scan() {
+                    self.send(uplink, slot);
                 }
             }
             Response::OutOfOrder | Response::Postponed(_) => {
-                desk.call_times.note_turned_back(desk.timing, &mut open.clock);
-                open.bounced = true;
-                self.send_again(desk, place);
+                self.times.note_turned_back(uplink.timing(), call.clock());
+                call.note_out_of_order();
+                self.send(uplink, slot);
             }
         }
     }
 
-    fn finish(&mut self, desk: &mut Desk<'_>, place: usize, outcome: Outcome, via: Option<CompactString>) {
-        let open = self.open.remove(place);
-        let (key, seq, ack) = (open.line_key(), open.request().call.seq, open.request().call.ack);
-        let took_effect = !matches!(outcome, Outcome::Error(_));
-        let retryable = matches!(&outcome, Outcome::Error(error) if error.code.is_retryable());
-        self.bytes -= open.request().call.args.bytes.len();
-        answer(desk, &mut self.repeated_replies, open, outcome, via);
+    /// Answers an open call, and lets the next ones of its pipeline go or fail.
+    fn finish(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        slot: usize,
+        outcome: Outcome,
+        via: Option<CompactString>,
+    ) {
+        let call = self.open.remove(slot);
+        let (key, seq, ack) = (pipeline::key_of(&call), call.seq(), call.request().call.ack);
+        let has_stamp = !matches!(outcome, Outcome::Error(_));
+        let is_retryable = matches!(&outcome, Outcome::Error(error) if error.code.is_retryable());
+        call.answer(uplink.timing(), &mut self.times, clients, outcome, via);
 
-        let hashbrown::hash_map::EntryRef::Occupied(mut entry) = self.lines.entry_ref(&key) else { return };
-        let line = entry.get_mut();
-        let at = line.calls.partition_point(|&(other, _)| other < seq);
-        line.calls.remove(at);
-        // A repeat of it may have been refused meanwhile, and an answered call is not sent again.
-        if !line.barred.is_empty()
-            && let Some(barred_clients) = self.connections.get_mut(&key.0)
-        {
-            line.unbar(seq, &key.1, barred_clients);
+        let EntryRef::Occupied(mut entry) = self.pipelines.entry_ref(&key) else {
+            unreachable!("an open call is in a pipeline")
+        };
+        let pipeline = entry.get_mut();
+        pipeline.remove(seq, slot);
+        // A duplicate may have been refused meanwhile, and an answered call is not sent again.
+        if pipeline.gaps() > 0 {
+            let blocked = self.connections.get_mut(&key.0).expect("gaps end with their connection");
+            pipeline.close_gap(seq, &key.1, blocked);
         }
-        if took_effect {
-            line.latest_outcome = line.latest_outcome.max(seq);
+        if has_stamp {
+            pipeline.note_outcome(seq);
         }
-        if retryable && !self.answered.covers(&key, seq) {
-            return self.bar(desk, key, seq);
+        if is_retryable && !self.answered.covers(&key, seq) {
+            return self.open_gap(uplink.timing(), clients, key, seq);
         }
-        // A client that acknowledges at once lifts a needless bar itself, which saves remembering most clients.
+        // A client that acknowledges at once closes a needless gap itself, which saves remembering most clients.
         let acks_at_once = ack > 0 && ack == seq.saturating_sub(1);
-        if !acks_at_once && key.0 != ERRANDS && self.connections.contains_key(&key.0) {
-            self.answered.note(&key, line.answered_up_to());
+        if !acks_at_once && key.0 != ADMIN && self.connections.contains_key(&key.0) {
+            self.answered.note(&key, pipeline.answered_up_to());
         }
-        if line.calls.is_empty() && line.barred.is_empty() {
+        if pipeline.is_idle() {
             entry.remove();
         } else {
-            dispatch(&mut self.open, desk, line, at);
+            pipeline.send_from(seq, &mut self.open, uplink);
         }
     }
-}
 
-fn answer(
-    desk: &mut Desk<'_>,
-    repeated_replies: &mut Vec<(ConnectionId, NodeMessage, u32)>,
-    open: Open,
-    outcome: Outcome,
-    via: Option<CompactString>,
-) {
-    let Some(request) = open.request else { return };
-    let reply = Reply { client: request.call.client.clone(), seq: request.call.seq, outcome, via, stages: None };
-    let reply = NodeMessage::Reply(reply);
-    desk.call_times.note_reply(desk.timing, desk.to_clients.len(), request, open.clock);
-    if open.copies > 1 && open.connection != ERRANDS {
-        repeated_replies.push((open.connection, reply.clone(), open.copies - 1));
+    /// Sends again the calls that went to a shard which has a new leader, or is now known not to own their homes.
+    pub(super) fn handle_change(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, change: Change) {
+        let misdirected = self.open.iter().filter(|(_, call)| {
+            call.sent_to() == Some(shard)
+                && (change == Change::Leader || uplink.owner(call.request().home()) != Some(shard))
+        });
+        let slots = misdirected.map(|(slot, _)| slot).collect();
+        self.send_all_again(uplink, slots, Cause::Election);
     }
-    desk.to_clients.push((open.connection, reply));
+
+    /// Sends an unsent call and those behind it, as far as their pipeline allows.
+    fn send(&mut self, uplink: &mut Uplink<'_>, slot: usize) {
+        let call = &self.open[slot];
+        let pipeline = self.pipelines.get(&pipeline::key_of(call)).expect("an open call is in a pipeline");
+        pipeline.send_from(call.seq(), &mut self.open, uplink);
+    }
+
+    /// Sends the calls in these slots again, each pipeline's in order. They have had no response because of `cause`.
+    fn send_all_again(&mut self, uplink: &mut Uplink<'_>, mut slots: Vec<usize>, cause: Cause) {
+        slots.sort_by_cached_key(|&slot| (self.open[slot].arrived(), self.open[slot].seq(), slot));
+        for &slot in &slots {
+            self.open[slot].give_up_sending(uplink, cause);
+        }
+        for slot in slots {
+            // It may just have left behind its predecessor.
+            if self.open[slot].sent_to().is_none() {
+                self.send(uplink, slot);
+            }
+        }
+    }
+
+    /// Sends the refusals that are due and times calls out. Returns when to call again.
+    pub(super) fn poll(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) -> Moment {
+        let next_refusal = self.refusals.poll(uplink.now(), clients);
+        if uplink.now() >= self.scan.due() {
+            self.scan_part(uplink, clients);
+        }
+        next_refusal.min(self.scan.due())
+    }
+
+    fn scan_part(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) {
+        self.doors.review(uplink);
+        let part = self.scan.next_part(&self.open);
+        let out_of_reach = uplink.out_of_reach();
+        let mut lost = Vec::new();
+        for slot in part.clone() {
+            let Some(call) = self.open.get(slot) else { continue };
+            if let Some((error, via)) = self.scan.reason_to_give_up(call, uplink, &out_of_reach) {
+                self.open[slot].give_up_sending(uplink, Cause::Unknown);
+                self.finish(uplink, clients, slot, error.into(), via);
+            } else if self.scan.seems_lost(call, uplink.now()) {
+                lost.push(slot);
+            }
+        }
+        // A call that timed out has taken the later ones of its pipeline with it.
+        lost.retain(|&slot| self.open.get(slot).is_some());
+        self.send_all_again(uplink, lost, Cause::Unknown);
+        self.scan.end_part(uplink.now(), part, &mut self.open, !self.doors.is_empty());
+    }
 }
 
-fn via(desk: &Desk<'_>, shard: ShardId) -> Option<CompactString> {
-    let leader = desk.router.leader(shard).filter(|&leader| leader != desk.router.post.me.0)?;
-    Some(desk.directory.node(leader)?.client_address.as_str().into())
+fn behind_gap() -> CallError {
+    CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
 }
 
 #[cfg(test)]

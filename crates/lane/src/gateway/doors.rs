@@ -10,9 +10,8 @@ use loom_engine::{Backlog, FromGateway, Purpose, Request};
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, ShardId};
 
-use super::Desk;
+use super::uplink::Uplink;
 use crate::ConnectionId;
-use crate::packet::Letter;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// A call that finds no room at its time is put off by this part of the line. It has been counted once, and is not again.
@@ -68,13 +67,11 @@ impl Door {
     }
 
     /// Returns whether the door is still of use.
-    fn review(&mut self, desk: &mut Desk<'_>, home: Option<&Path>) -> bool {
-        if let calls @ 1.. = std::mem::take(&mut self.untold)
-            && let Some(peer) = desk.router.address(desk.now, self.shard, false, desk.directory)
-        {
-            desk.router.post.send(peer, Letter::FromGateway(self.shard, FromGateway::TurnedAway(home.cloned(), calls)));
+    fn review(&mut self, uplink: &mut Uplink<'_>, home: Option<&Path>) -> bool {
+        if let calls @ 1.. = std::mem::take(&mut self.untold) {
+            uplink.send(self.shard, FromGateway::TurnedAway(home.cloned(), calls));
         }
-        desk.now < self.shut_to_newcomers_until + KEPT_FOR
+        uplink.now() < self.shut_to_newcomers_until + KEPT_FOR
     }
 }
 
@@ -113,7 +110,7 @@ impl Doors {
     #[inline]
     pub(super) fn turns_away(
         &mut self,
-        desk: &Desk<'_>,
+        uplink: &Uplink<'_>,
         request: &Request,
         is_back: bool,
         expected: &mut Moment,
@@ -121,33 +118,33 @@ impl Doors {
         if self.is_empty() {
             return false;
         }
-        let (now, is_early) = (desk.now, desk.now + PUNCTUAL < *expected);
+        let (now, is_early) = (uplink.now(), uplink.now() + PUNCTUAL < *expected);
         let standing = if is_back && !is_early { Standing::HasWaited } else { Standing::Newcomer };
-        let is_shut = self.before(desk, request).any(|door| door.is_shut(now, standing));
+        let is_shut = self.before(uplink, request).any(|door| door.is_shut(now, standing));
         // One that comes too soon keeps its time, and gains nothing.
         if is_shut && !is_early {
-            *expected = self.before(desk, request).map(|door| door.book(now, standing)).fold(now, Moment::max);
+            *expected = self.before(uplink, request).map(|door| door.book(now, standing)).fold(now, Moment::max);
         }
         is_shut
     }
 
     /// A new call can't pass its client's refused one. It will come back with that, and so lengthens the line too.
-    pub(super) fn put_behind(&mut self, desk: &Desk<'_>, request: &Request) {
-        self.before(desk, request).for_each(|door| _ = door.book(desk.now, Standing::Newcomer));
+    pub(super) fn put_behind(&mut self, uplink: &Uplink<'_>, request: &Request) {
+        self.before(uplink, request).for_each(|door| _ = door.book(uplink.now(), Standing::Newcomer));
     }
 
-    /// The doors on a call's way. An operator's errand passes them all.
-    fn before(&mut self, desk: &Desk<'_>, request: &Request) -> impl Iterator<Item = &mut Door> + use<'_> {
-        let shard = desk.router.routes.borrow().owner(request.home()).filter(|_| request.purpose == Purpose::Event);
+    /// The doors on a call's way. An admin operation passes them all.
+    fn before(&mut self, uplink: &Uplink<'_>, request: &Request) -> impl Iterator<Item = &mut Door> + use<'_> {
+        let shard = uplink.owner(request.home()).filter(|_| request.purpose == Purpose::Event);
         let of_home = self.homes.get_mut(request.home()).filter(|door| Some(door.shard) == shard);
         shard.and_then(|shard| self.shards.get_mut(&shard)).into_iter().chain(of_home)
     }
 
     /// Tells shards of the calls that were turned away.
-    pub(super) fn review(&mut self, desk: &mut Desk<'_>) {
-        self.shards.retain(|_, door| door.review(desk, None));
-        self.homes.retain(|home, door| door.review(desk, Some(home)));
+    pub(super) fn review(&mut self, uplink: &mut Uplink<'_>) {
+        self.shards.retain(|_, door| door.review(uplink, None));
+        self.homes.retain(|home, door| door.review(uplink, Some(home)));
         let are_needed = !self.is_empty();
-        self.fresh.retain(|_, until| are_needed && desk.now < *until);
+        self.fresh.retain(|_, until| are_needed && uplink.now() < *until);
     }
 }

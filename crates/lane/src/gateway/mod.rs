@@ -1,29 +1,215 @@
-//! Serves this lane's client connections: keeps each client's calls in order, finds their shards or turns them away, and
-//! hands out outputs. It remembers nothing that a promise rests on, so any node can take over any client.
+//! Serves this lane's client connections: keeps each client's calls in order, finds their shards or passes on their
+//! backpressure, and hands out outputs. It remembers nothing that a promise rests on, so any node can take over any client.
+//!
+//! The [`Gateway`] has two halves, `calls` and `subscriptions`, which know nothing of each other. Both reach shards through
+//! an [`Uplink`], and clients through a [`ClientOutbox`].
 
 mod calls;
+mod client_outbox;
 mod doors;
 mod refusals;
 mod subscriptions;
+mod uplink;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
 
 use loom_cluster::Directory;
-use loom_protocol::NodeMessage;
-use loom_units::Moment;
+use loom_engine::{Application, Purpose, Request, RequestId, ToGateway, limits};
+use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path};
+use loom_units::{Moment, Random, ShardId};
 
-pub(crate) use calls::{Calls, ERRANDS};
-pub use subscriptions::Start;
-pub(crate) use subscriptions::Subscriptions;
+use self::calls::Calls;
+use self::client_outbox::{ADMIN, ClientOutbox};
+pub use self::subscriptions::Start;
+use self::subscriptions::Subscriptions;
+pub(crate) use self::uplink::Uplink;
+use crate::router::Change;
+use crate::timing::{Activity, CallTimes, SlowCalls, Timing};
+use crate::{ConnectionId, Driver};
 
-use crate::ConnectionId;
-use crate::router::Router;
-use crate::timing::{CallTimes, Timing};
-
-/// What the gateway's two halves work with.
-pub(crate) struct Desk<'a> {
-    pub(crate) now: Moment,
-    pub(crate) router: &'a mut Router,
-    pub(crate) directory: &'a Directory,
-    pub(crate) to_clients: &'a mut Vec<(ConnectionId, NodeMessage)>,
-    pub(crate) timing: &'a Timing,
-    pub(crate) call_times: &'a mut CallTimes,
+/// The part of a lane that serves client connections.
+///
+/// Its lane calls any number of `handle_*` methods, then [`Gateway::poll`], and [`Gateway::flush`] at the end of the turn.
+pub(crate) struct Gateway {
+    application: Arc<dyn Application>,
+    calls: Calls,
+    subscriptions: Subscriptions,
+    clients: ClientOutbox,
 }
+
+impl Gateway {
+    pub(crate) fn new(application: Arc<dyn Application>, slow_call: Duration, random: &mut Random) -> Self {
+        Self {
+            application,
+            calls: Calls::new(random.next_u64(), slow_call),
+            subscriptions: Subscriptions::new(random.next_u64()),
+            clients: ClientOutbox::default(),
+        }
+    }
+
+    /// A client's call, which came at `arrived_ms` by the cluster's clock.
+    #[inline]
+    pub(crate) fn handle_call(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        connection: ConnectionId,
+        caller: &Caller,
+        call: Call,
+        arrived_ms: u64,
+    ) {
+        assert_ne!(connection, ADMIN, "a driver has given a client the id that stands for the node itself");
+        match self.authorize(caller, &call) {
+            Ok((purpose, home)) => {
+                let id = RequestId::default();
+                let request = Request { id, purpose, caller: caller.clone(), call, home, after: None, arrived_ms };
+                self.calls.handle_request(uplink, &mut self.clients, connection, request);
+            }
+            Err(error) => {
+                self.calls.refuse(uplink.timing(), &mut self.clients, (connection, call.client), call.seq, error);
+            }
+        }
+    }
+
+    /// Checks that the caller may make this call. Returns its purpose, and its home if that is not its target.
+    #[inline]
+    fn authorize(&self, caller: &Caller, call: &Call) -> Result<(Purpose, Option<Path>), CallError> {
+        if caller.subject.len() > limits::PATH_BYTES {
+            return Err(CallError::new(ErrorCode::Unauthorized, "the token's subject is too long"));
+        }
+        if let Some(purpose) = loom_engine::admit_backup_event(caller, &call.event) {
+            return Ok((purpose?, None));
+        }
+        // Access rules and the decoding of arguments are the author's code, and any client can reach them.
+        match catch_unwind(AssertUnwindSafe(|| self.application.admit(caller, &call.to, &call.event, &call.args))) {
+            Ok(home) => Ok((Purpose::Event, home?)),
+            Err(_) => Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")),
+        }
+    }
+
+    /// A call that the driver has refused with `error`.
+    pub(crate) fn handle_refused_call(
+        &mut self,
+        timing: &Timing,
+        connection: ConnectionId,
+        client: &str,
+        seq: u64,
+        error: CallError,
+    ) {
+        self.calls.refuse(timing, &mut self.clients, (connection, client.into()), seq, error);
+    }
+
+    /// An admin operation of this node's own. [`Gateway::flush`] hands its reply back.
+    pub(crate) fn handle_admin_request(&mut self, uplink: &mut Uplink<'_>, request: Request) {
+        assert!(matches!(request.purpose, Purpose::Admin(_)), "an event must come from a client, and be authorized");
+        self.calls.handle_request(uplink, &mut self.clients, ADMIN, request);
+    }
+
+    pub(crate) fn handle_subscribe(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        caller: &Caller,
+        context: Path,
+        start: Start,
+    ) {
+        let may_subscribe = AssertUnwindSafe(|| self.application.may_subscribe(caller, &context));
+        let error = if context.as_str().len() > limits::PATH_BYTES {
+            CallError::new(ErrorCode::NoSuchContext, "no context has so long a path")
+        } else if !catch_unwind(may_subscribe).unwrap_or(false) {
+            CallError::new(ErrorCode::Forbidden, "this token may not subscribe to that context")
+        } else {
+            return self.subscriptions.subscribe(now, connection, context, start);
+        };
+        self.clients.send(connection, NodeMessage::Error { context: Some(context), error });
+    }
+
+    pub(crate) fn handle_unsubscribe(&mut self, connection: ConnectionId, context: &Path) {
+        self.subscriptions.unsubscribe(connection, context);
+    }
+
+    /// The connection has lost its right to subscribe, so each of its subscriptions ends with `error`.
+    pub(crate) fn handle_revocation(&mut self, connection: ConnectionId, error: &CallError) {
+        self.subscriptions.revoke(&mut self.clients, connection, error);
+    }
+
+    pub(crate) fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
+        self.subscriptions.handle_congestion(connection, congested);
+    }
+
+    pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
+        self.calls.handle_close(connection);
+        self.subscriptions.handle_close(connection);
+    }
+
+    /// A message from an engine of the shard `from`. It may be late, repeated, or from a deposed leader.
+    #[inline]
+    pub(crate) fn handle_message(&mut self, uplink: &mut Uplink<'_>, from: ShardId, message: ToGateway) {
+        let clients = &mut self.clients;
+        match message {
+            ToGateway::Response(id, response) => self.calls.handle_response(uplink, clients, from, id, response),
+            ToGateway::Backlog(backlog) => self.calls.handle_backlog(uplink.now(), from, *backlog),
+            ToGateway::Feed(feed) => self.subscriptions.handle_feed(uplink.now(), clients, *feed),
+            ToGateway::Redirect(context, hint) => self.subscriptions.handle_redirect(uplink, from, &context, hint),
+        }
+    }
+
+    /// What was sent to `shard` may have gone to the wrong node or the wrong shard.
+    pub(crate) fn handle_change(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, change: Change) {
+        self.calls.handle_change(uplink, shard, change);
+        self.subscriptions.handle_change(uplink.now(), shard);
+    }
+
+    /// Does what is due, and returns when to call again.
+    pub(crate) fn poll(&mut self, uplink: &mut Uplink<'_>) -> Moment {
+        let deadline = self.calls.poll(uplink, &mut self.clients);
+        deadline.min(self.subscriptions.poll(uplink, &mut self.clients))
+    }
+
+    /// Explains the slow ones among the calls that this turn answers, in `record` and in their replies.
+    pub(crate) fn explain_replies(
+        &mut self,
+        timing: &mut Timing,
+        record: &mut SlowCalls,
+        unix_ms: u64,
+        directory: &Directory,
+    ) {
+        if self.clients.len() > 0 {
+            timing.ledger.switch_to(Activity::Clients);
+            self.calls.times().explain_replies(timing, record, unix_ms, directory, self.clients.messages());
+        }
+    }
+
+    /// Hands all that is for clients to the driver, and the replies to admin operations to `admin_reply`.
+    pub(crate) fn flush(&mut self, driver: &mut impl Driver, admin_reply: impl FnMut(NodeMessage)) {
+        self.clients.flush(driver, admin_reply);
+    }
+
+    /// The account of its calls' time, to which the lane adds what only it knows.
+    pub(crate) fn call_times(&mut self) -> &mut CallTimes {
+        self.calls.times()
+    }
+
+    pub(crate) fn open_calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// How many calls it has refused for backpressure since the start.
+    pub(crate) fn turned_away(&self) -> u64 {
+        self.calls.turned_away()
+    }
+
+    /// About how much memory it keeps for a connection's clients, beside their open calls.
+    pub(crate) fn connection_bytes(&self, connection: ConnectionId) -> usize {
+        self.calls.connection_bytes(connection)
+    }
+
+    /// How many subscriptions the connection has, confirmed or not, apart from any to `context`.
+    pub(crate) fn other_subscriptions(&self, connection: ConnectionId, context: &Path) -> usize {
+        self.subscriptions.of(connection).map_or(0, |all| all.len() - usize::from(all.contains(context)))
+    }
+}
+
+#[cfg(test)]
+mod fixture;

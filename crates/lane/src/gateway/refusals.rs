@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_protocol::{CallError, ErrorCode, NodeMessage, Reply};
+use loom_protocol::{CallError, ErrorCode, Reply};
 use loom_units::Moment;
 
-use super::Desk;
+use super::client_outbox::ClientOutbox;
 use crate::ConnectionId;
 
 /// Well within the 5 s in which every call is answered. The rest of a longer pause is left to `after_ms`.
@@ -45,7 +45,8 @@ struct Refusal {
 impl Refusals {
     pub(super) fn hold(
         &mut self,
-        desk: &mut Desk<'_>,
+        now: Moment,
+        clients: &mut ClientOutbox,
         (connection, client): (ConnectionId, CompactString),
         seq: u64,
         appointment: &mut Appointment,
@@ -53,33 +54,33 @@ impl Refusals {
         self.total += 1;
         let refusal = Refusal { connection, client, seq, come_back_at: appointment.time };
         if self.count >= MAX_HELD {
-            return refusal.send(desk);
+            return refusal.send(now, clients);
         }
-        if appointment.told_at <= desk.now {
-            appointment.told_at = Moment(appointment.time.min(desk.now + LONGEST_SILENCE).0.next_multiple_of(GRAIN));
+        if appointment.told_at <= now {
+            appointment.told_at = Moment(appointment.time.min(now + LONGEST_SILENCE).0.next_multiple_of(GRAIN));
         }
         self.held.entry(appointment.told_at).or_default().push(refusal);
         self.count += 1;
     }
 
     /// Sends those that are due, and returns when the next are.
-    pub(super) fn poll(&mut self, desk: &mut Desk<'_>) -> Moment {
+    pub(super) fn poll(&mut self, now: Moment, clients: &mut ClientOutbox) -> Moment {
         while let Some(first) = self.held.first_entry() {
-            if desk.now < *first.key() {
+            if now < *first.key() {
                 return *first.key();
             }
             self.count -= first.get().len();
-            first.remove().into_iter().for_each(|refusal| refusal.send(desk));
+            first.remove().into_iter().for_each(|refusal| refusal.send(now, clients));
         }
         Moment::NEVER
     }
 }
 
 impl Refusal {
-    fn send(self, desk: &mut Desk<'_>) {
-        let after_ms = Some((self.come_back_at - desk.now).as_millis() as u32);
+    fn send(self, now: Moment, clients: &mut ClientOutbox) {
+        let after_ms = Some((self.come_back_at - now).as_millis() as u32);
         let error = CallError { after_ms, ..CallError::new(ErrorCode::Overloaded, "too many calls are waiting") };
         let reply = Reply { client: self.client, seq: self.seq, outcome: error.into(), via: None, stages: None };
-        desk.to_clients.push((self.connection, NodeMessage::Reply(reply)));
+        clients.reply(self.connection, reply, 0);
     }
 }

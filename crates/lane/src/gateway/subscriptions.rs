@@ -14,9 +14,9 @@ use loom_engine::{Existence, Feed, FromGateway, Incarnation, Route, Watch};
 use loom_protocol::{CallError, Encoding, ErrorCode, NodeMessage, Output, Path, Payload};
 use loom_units::{HashMap, HashSet, Moment, ShardId};
 
-use super::Desk;
+use super::client_outbox::ClientOutbox;
+use super::uplink::Uplink;
 use crate::ConnectionId;
-use crate::packet::Letter;
 
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
@@ -31,14 +31,11 @@ const MAX_RECENT: usize = 4096;
 /// node's crowd would otherwise be served in one turn, which holds up Raft and fills every connection's buffer at once.
 const CATCH_UP_PER_FEED: u64 = 8192;
 
-pub(crate) struct Subscriptions {
+/// Each topic has a subscriber, and `by_connection` lists exactly the topics' subscribers.
+pub(super) struct Subscriptions {
     topics: HashMap<Path, Topic>,
     by_connection: HashMap<ConnectionId, HashSet<Path>>,
     congested: HashSet<ConnectionId>,
-    /// The connections that the lane is to close.
-    pub(crate) stranded: HashSet<ConnectionId>,
-    /// How many old outputs new subscribers have asked for, which the lane is to tell its driver.
-    pub(crate) replays: Vec<(ConnectionId, u64)>,
     last_token: u64,
     deadline: Moment,
 }
@@ -81,7 +78,7 @@ enum Cursor {
     },
 }
 
-/// Where a subscription is to begin, as far as its client has said.
+/// Where a subscription is to begin, as far as its client has info.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Start {
     /// The first output wanted; by default, the next to be emitted.
@@ -91,12 +88,17 @@ pub struct Start {
 }
 
 impl Subscriptions {
-    pub(crate) fn new(seed: u64) -> Self {
-        let (topics, by_connection, congested, stranded, replays) = Default::default();
-        Self { topics, by_connection, congested, stranded, replays, last_token: seed >> 1, deadline: Moment::NEVER }
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            topics: HashMap::default(),
+            by_connection: HashMap::default(),
+            congested: HashSet::default(),
+            last_token: seed >> 1,
+            deadline: Moment::NEVER,
+        }
     }
 
-    pub(crate) fn subscribe(&mut self, now: Moment, connection: ConnectionId, context: Path, start: Start) {
+    pub(super) fn subscribe(&mut self, now: Moment, connection: ConnectionId, context: Path, start: Start) {
         let start = Start { from: start.from.map(|from| from.max(1)), ..start };
         let topic = self.topics.entry(context.clone()).or_default();
         if !self.by_connection.entry(connection).or_default().insert(context) {
@@ -104,12 +106,15 @@ impl Subscriptions {
         }
         topic.subscribers.push(Subscriber { connection, cursor: Cursor::Starting { start, asked: false } });
         if topic.asked.is_none() {
-            (topic.ask_at, self.deadline) = (now, now);
+            topic.ask_at = now;
+            self.deadline = now;
         }
     }
 
-    pub(crate) fn unsubscribe(&mut self, connection: ConnectionId, context: &Path) {
-        self.by_connection.get_mut(&connection).map(|contexts| contexts.remove(context));
+    pub(super) fn unsubscribe(&mut self, connection: ConnectionId, context: &Path) {
+        if let Some(contexts) = self.by_connection.get_mut(&connection) {
+            contexts.remove(context);
+        }
         if let Some(topic) = self.topics.get_mut(context) {
             topic.subscribers.retain(|subscriber| subscriber.connection != connection);
             if topic.subscribers.is_empty() {
@@ -118,17 +123,12 @@ impl Subscriptions {
         }
     }
 
-    pub(crate) fn of(&self, connection: ConnectionId) -> Option<&HashSet<Path>> {
+    pub(super) fn of(&self, connection: ConnectionId) -> Option<&HashSet<Path>> {
         self.by_connection.get(&connection)
     }
 
     /// Ends the connection's subscriptions, or refuses those that are not confirmed yet.
-    pub(crate) fn revoke(
-        &mut self,
-        connection: ConnectionId,
-        error: &CallError,
-        to_clients: &mut Vec<(ConnectionId, NodeMessage)>,
-    ) {
+    pub(super) fn revoke(&mut self, clients: &mut ClientOutbox, connection: ConnectionId, error: &CallError) {
         for context in self.by_connection.remove(&connection).into_iter().flatten() {
             let mut subscribers = self.topics[&context].subscribers.iter();
             let is_confirmed =
@@ -140,56 +140,60 @@ impl Subscriptions {
             } else {
                 NodeMessage::Error { context: Some(context), error }
             };
-            to_clients.push((connection, message));
+            clients.send(connection, message);
         }
     }
 
-    pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
+    pub(super) fn handle_close(&mut self, connection: ConnectionId) {
         self.congested.remove(&connection);
         for context in self.by_connection.remove(&connection).into_iter().flatten() {
             self.unsubscribe(connection, &context);
         }
     }
 
-    pub(crate) fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
+    pub(super) fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
         if congested {
             self.congested.insert(connection);
         } else if self.congested.remove(&connection) {
             for context in self.by_connection.get(&connection).into_iter().flatten() {
-                if let Some(topic) = self.topics.get_mut(context).filter(|topic| topic.asked.is_none()) {
-                    (topic.ask_at, self.deadline) = Default::default();
+                let topic = self.topics.get_mut(context).expect("a subscription has a topic");
+                if topic.asked.is_none() {
+                    topic.ask_at = Moment(0);
+                    self.deadline = Moment(0);
                 }
             }
         }
     }
 
-    pub(crate) fn handle_feed(&mut self, desk: &mut Desk<'_>, feed: Feed) {
+    pub(super) fn handle_feed(&mut self, now: Moment, clients: &mut ClientOutbox, feed: Feed) {
+        // A shard goes on feeding a lane for a while after its last subscriber has left.
         let Some(topic) = self.topics.get_mut(&feed.context) else { return };
         let context = feed.context.clone();
         let mut pause = Duration::ZERO;
         if topic.asked.take_if(|token| *token == feed.token).is_some() {
-            topic.ask_at = desk.now + RENEW_EVERY;
+            topic.ask_at = now + RENEW_EVERY;
             topic.unanswered_since = None;
             // The count starts again at a path that has long been empty, so an answer may lower it.
             topic.current = feed.current;
             if matches!(feed.existence, Existence::Unknown) && feed.outputs.is_empty() {
                 pause = PAUSE;
             }
-            let mut gone = topic.confirm(desk, &feed, &mut self.replays);
+            let mut gone = topic.confirm(clients, &feed);
             let incarnation = feed.incarnation.clone();
-            topic.deliver(desk, feed, &self.congested);
-            gone.extend(topic.end(desk, &context, &incarnation));
+            topic.deliver(clients, feed, &self.congested);
+            gone.extend(topic.end(clients, &context, &incarnation));
             for connection in gone {
-                self.by_connection.get_mut(&connection).map(|contexts| contexts.remove(&context));
+                let was_listed = self.by_connection.get_mut(&connection).is_some_and(|all| all.remove(&context));
+                assert!(was_listed, "a subscriber is listed under its connection");
             }
         } else {
-            topic.deliver(desk, feed, &self.congested);
+            topic.deliver(clients, feed, &self.congested);
         }
         let is_starting = topic.subscribers.iter().any(|it| matches!(it.cursor, Cursor::Starting { .. }));
         if !is_starting && topic.first_in_need(&self.congested).is_none() {
             topic.recent.clear();
         } else if topic.asked.is_none() {
-            topic.ask_at = desk.now + pause;
+            topic.ask_at = now + pause;
         }
         self.deadline = self.deadline.min(topic.ask_at);
         if topic.subscribers.is_empty() {
@@ -197,41 +201,52 @@ impl Subscriptions {
         }
     }
 
-    pub(crate) fn handle_redirect(&mut self, desk: &mut Desk<'_>, from: ShardId, context: &Path, hint: Option<Route>) {
+    pub(super) fn handle_redirect(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        from: ShardId,
+        context: &Path,
+        hint: Option<Route>,
+    ) {
+        // The subscribers may have left, or the lane may have asked another shard since.
         let Some(topic) = self.topics.get_mut(context).filter(|topic| topic.shard == Some(from)) else { return };
-        (topic.asked, topic.ask_at) = (None, if hint.is_some() { desk.now } else { desk.now + PAUSE });
+        topic.asked = None;
+        topic.ask_at = if hint.is_some() { uplink.now() } else { uplink.now() + PAUSE };
         self.deadline = self.deadline.min(topic.ask_at);
         if hint.is_some() {
-            desk.router.routes.borrow_mut().correct(from, context, hint);
+            uplink.correct_route(from, context, hint);
         }
     }
 
-    pub(crate) fn handle_change(&mut self, now: Moment, shard: ShardId) {
+    pub(super) fn handle_change(&mut self, now: Moment, shard: ShardId) {
         for topic in self.topics.values_mut().filter(|topic| topic.shard == Some(shard)) {
-            (topic.ask_at, self.deadline) = (now, now);
+            topic.ask_at = now;
+            self.deadline = now;
         }
     }
 
     /// Asks the questions that are due, and returns when to look again.
-    pub(crate) fn poll(&mut self, desk: &mut Desk<'_>) -> Moment {
-        if desk.now < self.deadline {
+    pub(super) fn poll(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) -> Moment {
+        if uplink.now() < self.deadline {
             return self.deadline;
         }
         self.deadline = Moment::NEVER;
         for (context, topic) in &mut self.topics {
-            if topic.unanswered_since.take_if(|since| desk.now - *since > MAX_SILENCE).is_some() {
-                self.stranded.extend(topic.subscribers.iter().map(|subscriber| subscriber.connection));
+            if topic.unanswered_since.take_if(|since| uplink.now() - *since > MAX_SILENCE).is_some() {
+                for subscriber in &topic.subscribers {
+                    clients.close(subscriber.connection);
+                }
             }
             // Renewals that are nearly due go along, so that they come to share packets.
-            let early = if topic.asked.is_none() && topic.ask_at - desk.now > 2 * PAUSE {
+            let early = if topic.asked.is_none() && topic.ask_at - uplink.now() > 2 * PAUSE {
                 RENEW_EVERY / 4
             } else {
                 Duration::ZERO
             };
-            if desk.now + early >= topic.ask_at {
+            if uplink.now() + early >= topic.ask_at {
                 self.last_token += 1;
                 let Start { from, incarnation } = topic.take_turn(&self.congested).unwrap_or_default();
-                topic.ask(desk, Watch { context: context.clone(), token: self.last_token, from, incarnation });
+                topic.ask(uplink, Watch { context: context.clone(), token: self.last_token, from, incarnation });
             }
             self.deadline = self.deadline.min(topic.ask_at);
         }
@@ -267,32 +282,25 @@ impl Topic {
         Some(awaited)
     }
 
-    fn ask(&mut self, desk: &mut Desk<'_>, watch: Watch) {
+    fn ask(&mut self, uplink: &mut Uplink<'_>, watch: Watch) {
         // A repeated question keeps its token, or a shard that is slower than the repeats would never be heard.
         let is_repeat = self.asked.is_some();
         let watch = Watch { token: *self.asked.get_or_insert(watch.token), ..watch };
-        self.ask_at = desk.now + ASK_AGAIN_AFTER;
-        self.unanswered_since.get_or_insert(desk.now);
+        self.ask_at = uplink.now() + ASK_AGAIN_AFTER;
+        self.unanswered_since.get_or_insert(uplink.now());
         for subscriber in self.subscribers.iter_mut().filter(|_| !is_repeat) {
             if let Cursor::Starting { asked, .. } = &mut subscriber.cursor {
                 *asked = true;
             }
         }
-        self.shard = desk.router.routes.borrow().owner(&watch.context);
-        if let Some(shard) = self.shard
-            && let Some(peer) = desk.router.address(desk.now, shard, true, desk.directory)
-        {
-            desk.router.post.send(peer, Letter::FromGateway(shard, FromGateway::Watch(Box::new(watch))));
+        self.shard = uplink.owner(&watch.context);
+        if let Some(shard) = self.shard {
+            uplink.send(shard, FromGateway::Watch(Box::new(watch)));
         }
     }
 
     /// Answers the new subscribers for whom this answer tells enough. Returns those who are refused.
-    fn confirm(
-        &mut self,
-        desk: &mut Desk<'_>,
-        feed: &Feed,
-        replays: &mut Vec<(ConnectionId, u64)>,
-    ) -> Vec<ConnectionId> {
+    fn confirm(&mut self, clients: &mut ClientOutbox, feed: &Feed) -> Vec<ConnectionId> {
         let mut refused = Vec::new();
         self.subscribers.retain_mut(|subscriber| {
             let Cursor::Starting { start, asked: true } = subscriber.cursor else { return true };
@@ -303,17 +311,16 @@ impl Topic {
                 Existence::Unknown if incarnation == feed.current => true,
                 Existence::Missing(moved_to) if incarnation == feed.current => {
                     let error = no_such_context(&context, moved_to.clone());
-                    desk.to_clients.push((subscriber.connection, NodeMessage::Error { context: Some(context), error }));
+                    clients.send(subscriber.connection, NodeMessage::Error { context: Some(context), error });
                     refused.push(subscriber.connection);
                     false
                 }
                 _ => {
                     subscriber.cursor = Cursor::At { n: next, incarnation };
                     if next < feed.next {
-                        replays.push((subscriber.connection, feed.next.saturating_sub(next.max(feed.oldest))));
+                        clients.note_replay(subscriber.connection, feed.next.saturating_sub(next.max(feed.oldest)));
                     }
-                    desk.to_clients
-                        .push((subscriber.connection, NodeMessage::Subscribed { context, next, incarnation }));
+                    clients.send(subscriber.connection, NodeMessage::Subscribed { context, next, incarnation });
                     true
                 }
             }
@@ -325,7 +332,7 @@ impl Topic {
     ///
     /// Only the answer to the latest question may do this. An older one may call an incarnation unknown that has
     /// begun since.
-    fn end(&mut self, desk: &mut Desk<'_>, context: &Path, ended: &Incarnation) -> Vec<ConnectionId> {
+    fn end(&mut self, clients: &mut ClientOutbox, context: &Path, ended: &Incarnation) -> Vec<ConnectionId> {
         let Some(end) = &ended.end else { return Vec::new() };
         let is_done = |subscriber: &mut Subscriber| match subscriber.cursor {
             Cursor::At { n, incarnation } => incarnation == ended.number && n >= end.next,
@@ -334,12 +341,12 @@ impl Topic {
         let done: Vec<_> = self.subscribers.extract_if(.., is_done).map(|subscriber| subscriber.connection).collect();
         let error = no_such_context(context, end.moved_to.clone());
         for &connection in &done {
-            desk.to_clients.push((connection, NodeMessage::Ended { context: context.clone(), error: error.clone() }));
+            clients.send(connection, NodeMessage::Ended { context: context.clone(), error: error.clone() });
         }
         done
     }
 
-    fn deliver(&mut self, desk: &mut Desk<'_>, feed: Feed, congested: &HashSet<ConnectionId>) {
+    fn deliver(&mut self, clients: &mut ClientOutbox, feed: Feed, congested: &HashSet<ConnectionId>) {
         self.next = self.next.max(feed.next);
         self.current = self.current.max(feed.current);
         let output = |((stamp, data), n): ((_, serde_bytes::ByteBuf), u64)| {
@@ -365,7 +372,7 @@ impl Topic {
             }
             if *n < oldest && *incarnation == feed.incarnation.number {
                 *n = oldest;
-                desk.to_clients.push((*connection, NodeMessage::Gap { context: feed.context.clone(), next: *n }));
+                clients.send(*connection, NodeMessage::Gap { context: feed.context.clone(), next: *n });
             }
             let before = *n;
             for (outputs, emitter) in [(&fetched, feed.incarnation.number), (&self.recent, self.recent_incarnation)] {
@@ -374,7 +381,7 @@ impl Topic {
                 }
                 let Some(seen) = outputs.front().and_then(|first| n.checked_sub(first.n)) else { continue };
                 for output in outputs.iter().skip(seen as usize) {
-                    desk.to_clients.push((*connection, NodeMessage::Output(output.clone())));
+                    clients.send(*connection, NodeMessage::Output(output.clone()));
                     *n += 1;
                 }
             }

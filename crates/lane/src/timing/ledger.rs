@@ -140,7 +140,7 @@ pub struct Ledger {
     /// The latest reading of the clock, with the totals up to there.
     latest: Entry,
     timeline: VecDeque<Entry>,
-    /// When the kernel was last asked, and what it said.
+    /// When the kernel was last asked, and what it info.
     sampled: (u64, ThreadTimes),
     /// The short sleeps since then.
     slept: u64,

@@ -50,7 +50,7 @@ pub struct PacketDelay {
     pub unread: Duration,
 }
 
-/// The coming of one packet, or of the letters that a lane has sent itself.
+/// The coming of one packet, or of the envelopes that a lane has sent itself.
 #[derive(Clone, Copy)]
 pub(crate) struct Receipt {
     from: NodeId,
@@ -64,7 +64,7 @@ pub(crate) struct Receipt {
 pub(crate) struct Timing {
     pub(crate) ledger: Ledger,
     me: NodeId,
-    /// The letters that a turn sends are explained up to this moment. Their packet's header tells the rest.
+    /// The envelopes that a turn sends are explained up to this moment. Their packet's header tells the rest.
     turn_began: Moment,
     /// The flush whose completions are being handled.
     pub(crate) flush: Flush,
@@ -116,7 +116,7 @@ impl Timing {
         self.explain_unread(stages, receipt.unread, receipt.at);
     }
 
-    /// Explains the time from making a letter for another lane until its answer was read.
+    /// Explains the time from making an envelope for another lane until its answer was read.
     fn explain_round_trip(&self, sent: Moment, answer: &Answer) -> Stages {
         let Answer { stages: theirs, their_turn, receipt } = answer;
         let mut stages = Stages::with_room();

@@ -48,6 +48,7 @@ const OVER_HTTP: usize = (1 << SLOT_BITS) - 1;
 #[derive(Default)]
 pub(crate) struct Clients {
     connections: Slab<Connection>,
+    /// These queues may name a slot whose connection has since ended, or given way to another.
     to_read: VecDeque<usize>,
     to_flush: VecDeque<usize>,
     /// The connections that wait for their callers' rates, until the next tick.
@@ -95,6 +96,7 @@ impl Clients {
     }
 
     fn next_id(&mut self, slot: usize) -> ConnectionId {
+        assert!(slot <= OVER_HTTP, "an id has no room for slot {slot}");
         self.serial += 1;
         ConnectionId(self.serial << SLOT_BITS | slot as u64)
     }

@@ -23,7 +23,7 @@ type Part = fn(&LaneMetrics) -> u64;
 const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_lanes", "Cores that the node uses.", |_| 1),
     ("loom_shards_led", "Shards that the node leads.", |lane| lane.gauges.shards_led),
-    ("loom_copies", "Copies of shards that the node holds.", |lane| lane.gauges.copies),
+    ("loom_replicas", "Replicas of shards that the node holds.", |lane| lane.gauges.replicas),
     ("loom_contexts", "Contexts in the shards that it leads.", |lane| lane.gauges.contexts),
     ("loom_dead_letters", "Rejected follow-ups that those shards keep.", |lane| lane.gauges.dead_letters),
     ("loom_resident_bytes", "Memory taken by resident contexts.", |lane| lane.gauges.resident_bytes),
@@ -43,7 +43,7 @@ const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_timers_rejected", "Timers whose events were rejected.", |lane| lane.gauges.timers_rejected),
     ("loom_elections", "Elections won.", |lane| lane.gauges.elections),
     ("loom_moves", "Subtrees moved away.", |lane| lane.gauges.moves),
-    ("loom_repair_bytes_read", "Bytes read to bring other copies up to date.", |lane| lane.gauges.repair_bytes_read),
+    ("loom_repair_bytes_read", "Bytes read to bring other replicas up to date.", |lane| lane.gauges.repair_bytes_read),
     ("loom_repair_bytes_sent", "What those came to in the network.", |lane| lane.gauges.repair_bytes_sent),
     ("loom_outputs_sent", "Outputs sent to subscribers.", |lane| lane.clients.outputs),
     ("loom_clients_evicted", "WebSockets ended for misbehaving or not reading.", |lane| lane.clients.evicted),

@@ -44,6 +44,7 @@ impl Upgrade {
 
     pub(super) async fn finish(self, node: &Node, permit: Permit, by_address: Option<Permit>) {
         let Self { pending, encoding, sender } = self;
+        // The client may have left meanwhile.
         let Ok(Ok(parts)) = pending.await.map(|upgraded| upgraded.downcast::<TokioIo<Stream>>()) else { return };
         let Ok(socket) = stream::into_socket(parts.io.into_inner()) else { return };
         let (grant, permit_for_grant) = sender.map(|sender| (sender.grant, sender.permit)).unzip();

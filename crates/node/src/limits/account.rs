@@ -117,7 +117,8 @@ impl Account {
     }
 
     pub(super) fn remove_connection(&self) {
-        self.connections.fetch_sub(1, Relaxed);
+        let before = self.connections.fetch_sub(1, Relaxed);
+        assert!(before > 0, "a permit is given back once");
     }
 
     /// Notes that one connection's memory has changed.

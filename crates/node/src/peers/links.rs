@@ -121,7 +121,9 @@ impl Links {
             self.retire(previous);
         }
         let peer = self.attend(id);
-        (peer.current, peer.probes) = (Some(key), 0);
+        assert!(peer.current.is_none(), "a peer has one current link");
+        peer.current = Some(key);
+        peer.probes = 0;
         self.node.linked.lock().insert(id);
         self.announce(id, LinkNews::Up(id));
     }
@@ -149,6 +151,7 @@ impl Links {
     }
 
     pub(crate) fn note(&mut self, key: usize, event: &Event) {
+        // An earlier event of the same wait may have ended the link.
         let Some(link) = self.links.get_mut(key) else { return };
         let (was_readable, was_blocked) = (link.socket.is_readable(), link.socket.is_blocked());
         link.socket.note(event);
@@ -170,6 +173,7 @@ impl Links {
         mut deliver: impl FnMut(NodeId, LaneKey, PacketClass, Duration, &[u8]),
     ) {
         for key in std::mem::take(&mut self.readable) {
+            // It may have ended since it became readable.
             let Some(link) = self.links.get_mut(key) else { continue };
             let (from, is_cut) = (link.peer, self.faults.cuts(link.peer));
             let read = link.read(scratch, &mut self.traffic, |lane, class, unsent, packet| {
@@ -196,7 +200,7 @@ impl Links {
             self.enqueue(packet);
         }
         while let Some(id) = self.pending.pop() {
-            let Some(peer) = self.peers.get_mut(&id) else { continue };
+            let peer = self.peers.get_mut(&id).expect("a pending peer is not forgotten");
             peer.is_pending = false;
             peer.queue.has_waited_for_link |= peer.current.is_none() && !peer.queue.is_empty();
             if let Some(key) = peer.current {

@@ -183,11 +183,18 @@ impl Worker {
         let Self { node, lane, driver, poll, unread, .. } = self;
         match input {
             Input::Inbound(packet) => {
+                assert_eq!(packet.lane.index(node.lanes.len()), self.index, "a packet is for another lane");
                 let now = clock::now();
                 lane.handle_packet(now, packet.peer, &packet.bytes, unread.of_inbox(now.moment, &packet));
             }
-            Input::Outbound(packet) => driver.links.send(packet),
-            Input::Linked(link) => driver.links.adopt(*link, poll.registry()),
+            Input::Outbound(packet) => {
+                assert_eq!(node.lane_for(packet.peer), self.index, "one lane looks after each peer");
+                driver.links.send(packet);
+            }
+            Input::Linked(link) => {
+                assert_eq!(node.lane_for(link.peer), self.index, "one lane looks after each peer");
+                driver.links.adopt(*link, poll.registry());
+            }
             Input::DialFailed(peer, failure) => driver.links.dial_failed(peer, failure),
             Input::News(news) => lane.handle_link(now, news),
             Input::FaultsChanged => driver.links.faults = node.faults.read().clone(),

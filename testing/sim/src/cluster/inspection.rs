@@ -66,7 +66,7 @@ impl Cluster {
     /// Looks at the shards that a lane serves, after its turn. A lost commit shows here at once, while clients would
     /// see it only if the right machines then failed.
     pub(super) fn watch_commits(&mut self, node: usize, lane: usize) {
-        let replicas = self.machines[node].process.iter().flat_map(|process| process.lanes[lane].lane.copies());
+        let replicas = self.machines[node].process.iter().flat_map(|process| process.lanes[lane].lane.replicas());
         for (replica, term) in replicas.filter_map(|replica| Some((replica, replica.serving_term()?))) {
             let (shard, leadership) = (replica.shard(), Leadership { node, term, committed: replica.applied() });
             let last = self.leaderships.entry(shard).or_default();
@@ -138,7 +138,8 @@ impl Cluster {
         let mut groups: BTreeMap<_, Group<'_>> = BTreeMap::new();
         for (node, machine) in self.machines.iter().enumerate() {
             let now = machine.now(self.time()).moment;
-            for replica in machine.process.iter().flat_map(|process| &process.lanes).flat_map(|core| core.lane.copies())
+            for replica in
+                machine.process.iter().flat_map(|process| &process.lanes).flat_map(|core| core.lane.replicas())
             {
                 groups.entry(replica.shard()).or_default().push((node, replica, replica.view(now)));
             }

@@ -218,7 +218,7 @@ fn the_only_replica_of_a_shard_serves_again_after_a_failed_read() -> Verdict {
 #[test]
 fn rot_on_one_of_the_last_three_replicas_is_found_only_once_the_others_are_back() -> Verdict {
     let mut shape = Shape::of(5);
-    (shape.tuning.copies.checkpoint_age, shape.tuning.copies.scrub_rest) = (ms(1000), ms(1000));
+    (shape.tuning.replicas.checkpoint_age, shape.tuning.replicas.scrub_rest) = (ms(1000), ms(1000));
     shape.tuning.retry_window = ms(15_000);
     let mut stage = stage_in(&shape)?;
     [WORLD, SPARE].into_iter().for_each(|node| stage.cluster.kill(node));
@@ -235,8 +235,8 @@ fn rot_on_one_of_the_last_three_replicas_is_found_only_once_the_others_are_back(
 #[test]
 fn a_snapshot_that_takes_longer_than_the_log_is_usually_kept_still_ends() -> Verdict {
     let mut shape = Shape::of(5);
-    let copies = &mut shape.tuning.copies;
-    (copies.message_bytes, copies.snapshot_bytes_per_second) = (4 << 10, 50 << 10);
+    let replicas = &mut shape.tuning.replicas;
+    (replicas.message_bytes, replicas.snapshot_bytes_per_second) = (4 << 10, 50 << 10);
     let mut grove = Simulation::<Grove>::found(&shape, 1)?;
     let branch = path("/branch:a");
     grove.place(&branch, FIRST)?;

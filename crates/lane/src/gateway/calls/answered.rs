@@ -1,12 +1,13 @@
 //! Remembers how far each client's calls have been answered on its connection, as an `ack` would say.
 //!
-//! A repeat may cross the answer to its call, and then be refused. If that barred the line, a client that sends no `ack`
+//! A duplicate may cross the answer to its call, and then be refused. If that left a gap, a client that sends no `ack`
 //! would be stuck for good, since it never sends an answered call again.
 
 use compact_str::CompactString;
 use loom_units::HashMap;
 
-use super::{LineKey, MAX_OPEN};
+use super::open::MAX_OPEN;
+use super::pipeline::PipelineKey;
 use crate::ConnectionId;
 
 /// A connection with more clients than this has them forgotten, and begins again.
@@ -19,7 +20,7 @@ pub(super) struct Answered(HashMap<ConnectionId, HashMap<CompactString, u64>>);
 
 impl Answered {
     /// The client awaits no outcome up to `seq`, and no later call could pass one of those.
-    pub(super) fn note(&mut self, (connection, client): &LineKey, seq: u64) {
+    pub(super) fn note(&mut self, (connection, client): &PipelineKey, seq: u64) {
         let clients = self.0.entry(*connection).or_default();
         if clients.len() >= MAX_CLIENTS && !clients.contains_key(client) {
             clients.clear();
@@ -28,7 +29,7 @@ impl Answered {
         *latest = seq.max(*latest);
     }
 
-    pub(super) fn covers(&self, (connection, client): &LineKey, seq: u64) -> bool {
+    pub(super) fn covers(&self, (connection, client): &PipelineKey, seq: u64) -> bool {
         self.0.get(connection).and_then(|clients| clients.get(client)).is_some_and(|&latest| seq <= latest)
     }
 

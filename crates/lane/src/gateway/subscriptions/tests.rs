@@ -1,16 +1,11 @@
 //! Crowds of subscribers that resume at once, which the simulator's few don't resemble.
 
-use loom_cluster::Directory;
 use loom_protocol::Stamp;
-use loom_units::NodeId;
 
 use super::*;
-use crate::post::Post;
-use crate::router::Router;
-use crate::timing::{CallTimes, Timing};
+use crate::gateway::fixture::{FakeLane, NODE, SHARD};
+use crate::packet::Envelope;
 
-const SHARD: ShardId = ShardId(0x100);
-const NODE: NodeId = NodeId(1);
 /// The root has emitted the outputs before this one, and keeps them all.
 const NEXT: u64 = 2001;
 const OUTPUTS_PER_FEED: u64 = 1000;
@@ -18,7 +13,7 @@ const OUTPUTS_PER_FEED: u64 = 1000;
 /// A gateway, and the shard that answers it.
 struct Bench {
     subscriptions: Subscriptions,
-    router: Router,
+    lane: FakeLane,
     existence: Existence,
     /// The number that each connection awaits.
     awaited: HashMap<ConnectionId, u64>,
@@ -26,10 +21,9 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
-        let mut router = Router::new(Post::new(NODE, 0, 1));
-        router.routes.borrow_mut().root = Some(SHARD);
-        router.hear(Moment(0), SHARD, NODE);
-        Self { subscriptions: Subscriptions::new(0), router, existence: Existence::Exists, awaited: HashMap::default() }
+        let mut lane = FakeLane::new();
+        lane.router.hear(Moment(0), SHARD, NODE);
+        Self { subscriptions: Subscriptions::new(0), lane, existence: Existence::Exists, awaited: HashMap::default() }
     }
 
     fn resume(&mut self, from: u64) -> ConnectionId {
@@ -46,12 +40,11 @@ impl Bench {
 
     /// Answers the gateway's next question, and returns how many messages that made it send.
     fn round_trip(&mut self) -> usize {
-        let (directory, to_clients) = (&Directory::default(), &mut Vec::new());
-        let timing = &Timing::new(Moment(0), NodeId(1), None, None);
-        let call_times = &mut CallTimes::new(Duration::ZERO);
-        let desk = &mut Desk { now: Moment(0), router: &mut self.router, directory, to_clients, timing, call_times };
-        self.subscriptions.poll(desk);
-        if let Some(Letter::FromGateway(_, FromGateway::Watch(watch))) = desk.router.post.local.pop_front() {
+        let (clients, mut asked) = (&mut ClientOutbox::default(), VecDeque::new());
+        self.subscriptions.poll(&mut self.lane.uplink(Moment(0)), clients);
+        self.lane.outbox.take_local(&mut asked);
+        assert!(asked.len() <= 1);
+        if let Some(Envelope::FromGateway(_, FromGateway::Watch(watch))) = asked.pop_front() {
             let (Watch { context, token, from, .. }, output) = (*watch, (Stamp::default(), Default::default()));
             let first = from.unwrap_or(NEXT);
             let outputs = vec![output; (NEXT - first).min(OUTPUTS_PER_FEED) as usize];
@@ -59,14 +52,14 @@ impl Bench {
             let incarnation = Incarnation { number: 0, first: 0, end: None };
             let feed =
                 Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
-            self.subscriptions.handle_feed(desk, feed);
+            self.subscriptions.handle_feed(Moment(0), clients, feed);
         }
-        for (connection, message) in to_clients.iter() {
+        for (connection, message) in clients.messages() {
             if let NodeMessage::Output(output) = message {
                 assert_eq!(self.awaited.insert(*connection, output.n + 1), Some(output.n));
             }
         }
-        to_clients.len()
+        clients.len()
     }
 
     fn all_have_caught_up(&self) -> bool {
@@ -142,8 +135,8 @@ fn a_subscription_that_is_made_again_as_its_refusal_leaves_is_counted_and_can_be
     bench.round_trip();
     assert_eq!(bench.subscriptions.of(connection).map(HashSet::len), Some(1));
 
-    let mut sent = Vec::new();
-    bench.subscriptions.revoke(connection, &CallError::new(ErrorCode::Unauthorized, ""), &mut sent);
-    assert!(matches!(sent[..], [(_, NodeMessage::Ended { .. })]));
+    let mut clients = ClientOutbox::default();
+    bench.subscriptions.revoke(&mut clients, connection, &CallError::new(ErrorCode::Unauthorized, ""));
+    assert!(matches!(clients.messages(), [(_, NodeMessage::Ended { .. })]));
     assert!(bench.subscriptions.topics.is_empty());
 }

@@ -1,4 +1,4 @@
-//! One of the lane's copies, with the shard's engine on top while the copy leads.
+//! One of the lane's replicas, with the shard's engine on top while the replica leads.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,18 +7,18 @@ use loom_engine::{Committed, Damaged, Engine, Incoming, SomeKeys, Uncertainty, r
 use loom_replica::{Pages, Replica};
 use loom_units::{HashMap, LogIndex, Moment, NodeId, Now, Term};
 
-use crate::packet::{Letter, Peer, Whereabouts};
-use crate::post::Post;
+use crate::outbox::Outbox;
+use crate::packet::{Envelope, LeaderInfo, Peer};
 use crate::timing::{Activity, LogTimes, ShardTimes, Timing};
 
 /// A batch of this size is proposed without waiting for the window to end.
 const BATCH_BYTES: usize = 256 << 10;
 /// How long a lane that wrote or asked is remembered, to be told when the engine here starts or stops.
 const INTEREST_LASTS: Duration = Duration::from_secs(3);
-/// Letters kept between winning an election and being able to serve.
-const MAX_EARLY_LETTERS: usize = 16_384;
+/// Envelopes kept between winning an election and being able to serve.
+const MAX_EARLY_ENVELOPES: usize = 16_384;
 
-pub(crate) struct Copy {
+pub(crate) struct HostedShard {
     pub(crate) replica: Replica,
     pub(crate) leading: Option<Leading>,
     /// The last term that had an engine. No term gets a second: it could not know what the first had promised.
@@ -59,7 +59,7 @@ impl Committed for Store {
     }
 }
 
-impl Copy {
+impl HostedShard {
     pub(crate) fn new(replica: Replica) -> Self {
         Self {
             replica,
@@ -87,7 +87,7 @@ impl Copy {
     pub(crate) fn deliver(&mut self, now: Now, me: NodeId, message: Incoming) -> bool {
         match &mut self.leading {
             Some(leading) => leading.engine.handle(now, message),
-            None if self.replica.leader() == Some(me) && self.early.len() < MAX_EARLY_LETTERS => {
+            None if self.replica.leader() == Some(me) && self.early.len() < MAX_EARLY_ENVELOPES => {
                 self.early.push(message)
             }
             None => return false,
@@ -95,8 +95,8 @@ impl Copy {
         true
     }
 
-    pub(crate) fn whereabouts(&self, with_map: bool) -> Letter {
-        Letter::Whereabouts(Box::new(Whereabouts {
+    pub(crate) fn leader_info(&self, with_map: bool) -> Envelope {
+        Envelope::LeaderInfo(Box::new(LeaderInfo {
             shard: self.replica.shard(),
             term: self.leading.as_ref().map_or(Term::NONE, |leading| leading.term),
             serving: self.leading.is_some(),
@@ -106,7 +106,7 @@ impl Copy {
     }
 
     /// Tells the engine what has committed, or drops it if its term is over. Returns whether either happened.
-    pub(crate) fn follow_log(&mut self, now: Moment, post: &mut Post, timing: &Timing) -> bool {
+    pub(crate) fn follow_log(&mut self, now: Moment, outbox: &mut Outbox, timing: &Timing) -> bool {
         let Some(leading) = &mut self.leading else { return false };
         let open = leading.proposed.len();
         if self.replica.serving_term() == Some(leading.term) && !leading.engine.is_damaged() {
@@ -119,20 +119,20 @@ impl Copy {
         }
         self.leading = None;
         self.shard_times = ShardTimes::default();
-        self.announce(now, post);
+        self.announce(now, outbox);
         true
     }
 
-    /// Starts an engine if the copy has begun to serve, and returns whether it did.
+    /// Starts an engine if the replica has begun to serve, and returns whether it did.
     pub(crate) fn start_engine(
         &mut self,
         now: Now,
         uncertainty: Uncertainty,
-        post: &mut Post,
+        outbox: &mut Outbox,
         settings: impl FnOnce(Term) -> loom_engine::Settings,
     ) -> bool {
         let Some(term) = self.replica.serving_term().filter(|_| self.leading.is_none()) else {
-            if self.replica.leader() != Some(post.me.0) {
+            if self.replica.leader() != Some(outbox.me().0) {
                 self.early = Vec::new();
             }
             return false;
@@ -150,8 +150,8 @@ impl Copy {
         }
         self.leading =
             Some(Leading { engine, term, events: 0, proposed: VecDeque::new(), last_proposal: Moment::default() });
-        self.note_interest(now.moment, post.me);
-        self.announce(now.moment, post);
+        self.note_interest(now.moment, outbox.me());
+        self.announce(now.moment, outbox);
         true
     }
 
@@ -167,7 +167,10 @@ impl Copy {
             return deadline.min(due);
         }
         timing.ledger.switch_to(Activity::Replication);
+        assert_eq!(self.replica.serving_term(), Some(leading.term), "an engine writes only in its own term");
+        let previous = leading.proposed.back().copied().unwrap_or(self.replica.applied());
         let index = self.replica.propose(&leading.engine.seal()).expect("a serving leader takes every proposal");
+        assert!(index > previous, "a batch comes after all that was proposed or applied before it");
         leading.proposed.push_back(index);
         self.shard_times.note_seal(timing, index);
         leading.last_proposal = now.moment;
@@ -175,8 +178,10 @@ impl Copy {
         if bytes < BATCH_BYTES { deadline } else { now.moment }
     }
 
-    fn announce(&mut self, now: Moment, post: &mut Post) {
+    fn announce(&mut self, now: Moment, outbox: &mut Outbox) {
         self.interested.retain(|_, &mut heard| now - heard < INTEREST_LASTS);
-        self.interested.keys().for_each(|&peer| post.send(peer, self.whereabouts(false)));
+        for &peer in self.interested.keys() {
+            outbox.send(peer, self.leader_info(false));
+        }
     }
 }

@@ -1,0 +1,88 @@
+//! What the gateway has for its connections, kept until the end of the turn.
+
+use loom_protocol::{NodeMessage, Reply};
+use loom_units::HashSet;
+
+use crate::{ConnectionId, Driver};
+
+/// Stands for the node itself, as the client of admin operations.
+pub(super) const ADMIN: ConnectionId = ConnectionId(u64::MAX);
+
+#[derive(Default)]
+pub(super) struct ClientOutbox {
+    messages: Vec<(ConnectionId, NodeMessage)>,
+    /// The replies to send again, each so many times, since their calls had duplicates while they were open.
+    repeated: Vec<(ConnectionId, NodeMessage, u32)>,
+    /// How many old outputs new subscribers have asked for.
+    replays: Vec<(ConnectionId, u64)>,
+    to_close: HashSet<ConnectionId>,
+}
+
+impl ClientOutbox {
+    #[inline]
+    pub(super) fn send(&mut self, connection: ConnectionId, message: NodeMessage) {
+        self.messages.push((connection, message));
+    }
+
+    /// Sends a reply, and once more for each of its call's duplicates.
+    #[inline]
+    pub(super) fn reply(&mut self, connection: ConnectionId, reply: Reply, duplicates: u32) {
+        let reply = NodeMessage::Reply(reply);
+        if duplicates > 0 && connection != ADMIN {
+            self.repeated.push((connection, reply.clone(), duplicates));
+        }
+        self.send(connection, reply);
+    }
+
+    pub(super) fn note_replay(&mut self, connection: ConnectionId, outputs: u64) {
+        self.replays.push((connection, outputs));
+    }
+
+    /// Has the connection closed, after the turn's messages. Its clients then try another node.
+    pub(super) fn close(&mut self, connection: ConnectionId) {
+        assert_ne!(connection, ADMIN, "the driver knows no such connection");
+        self.to_close.insert(connection);
+    }
+
+    /// How many messages wait, and so the index that the next one gets.
+    #[inline]
+    pub(super) fn len(&self) -> usize {
+        self.messages.len()
+    }
+
+    pub(super) fn messages(&mut self) -> &mut [(ConnectionId, NodeMessage)] {
+        &mut self.messages
+    }
+
+    pub(super) fn flush(&mut self, driver: &mut impl Driver, mut admin_reply: impl FnMut(NodeMessage)) {
+        for (connection, outputs) in self.replays.drain(..) {
+            driver.note_replay(connection, outputs);
+        }
+        for (connection, message) in self.messages.drain(..) {
+            if connection == ADMIN {
+                admin_reply(message);
+            } else {
+                driver.send_client(connection, &message);
+            }
+        }
+        for (connection, reply, times) in self.repeated.drain(..) {
+            for _ in 0..times {
+                driver.send_client(connection, &reply);
+            }
+        }
+        for connection in self.to_close.drain() {
+            driver.close_client(connection);
+        }
+    }
+}
+
+#[cfg(test)]
+impl ClientOutbox {
+    pub(super) fn take_messages(&mut self) -> Vec<(ConnectionId, NodeMessage)> {
+        std::mem::take(&mut self.messages)
+    }
+
+    pub(super) fn will_close(&self, connection: ConnectionId) -> bool {
+        self.to_close.contains(&connection)
+    }
+}

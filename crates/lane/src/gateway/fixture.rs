@@ -1,0 +1,35 @@
+//! What the tests of the gateway's halves put in the place of a lane.
+
+use loom_cluster::{ClusterConfig, ClusterId, Directory, Record};
+use loom_units::{Moment, NodeId, ShardId};
+
+use super::Uplink;
+use crate::outbox::Outbox;
+use crate::router::Router;
+use crate::timing::Timing;
+
+pub(super) const NODE: NodeId = NodeId(1);
+/// The root shard, which owns everything.
+pub(super) const SHARD: ShardId = ShardId(0x100);
+
+pub(super) struct FakeLane {
+    pub(super) router: Router,
+    pub(super) outbox: Outbox,
+    directory: Directory,
+    timing: Timing,
+}
+
+impl FakeLane {
+    pub(super) fn new() -> Self {
+        let mut directory = Directory::default();
+        directory
+            .merge(Moment(0), Record::Config(ClusterConfig { cluster: ClusterId(1), root_shard: SHARD, tolerate: 2 }));
+        let mut router = Router::new(NODE);
+        router.set_root(Some(SHARD));
+        Self { router, outbox: Outbox::new(NODE, 0, 1), directory, timing: Timing::new(Moment(0), NODE, None, None) }
+    }
+
+    pub(super) fn uplink(&mut self, now: Moment) -> Uplink<'_> {
+        Uplink::new(now, &mut self.router, &mut self.outbox, &self.directory, &self.timing)
+    }
+}

@@ -1,0 +1,126 @@
+//! All that the gateway may ask of the rest of its lane.
+
+use std::time::Duration;
+
+use compact_str::CompactString;
+use loom_cluster::Directory;
+use loom_engine::{FromGateway, Request, Route};
+use loom_protocol::Path;
+use loom_units::{Moment, NodeId, ShardId};
+
+use crate::outbox::Outbox;
+use crate::packet::Envelope;
+use crate::router::Router;
+use crate::timing::Timing;
+
+/// The gateway's way to the shards, and its clock. The lane lends it for one input at a time, since its engines use the same
+/// router and outbox.
+pub(crate) struct Uplink<'a> {
+    now: Moment,
+    router: &'a mut Router,
+    outbox: &'a mut Outbox,
+    directory: &'a Directory,
+    timing: &'a Timing,
+}
+
+impl<'a> Uplink<'a> {
+    #[inline]
+    pub(crate) fn new(
+        now: Moment,
+        router: &'a mut Router,
+        outbox: &'a mut Outbox,
+        directory: &'a Directory,
+        timing: &'a Timing,
+    ) -> Self {
+        Self { now, router, outbox, directory, timing }
+    }
+
+    #[inline]
+    pub(super) fn now(&self) -> Moment {
+        self.now
+    }
+
+    #[inline]
+    pub(super) fn timing(&self) -> &'a Timing {
+        self.timing
+    }
+
+    /// Whether this node belongs to a founded cluster.
+    #[inline]
+    pub(super) fn is_founded(&self) -> bool {
+        self.directory.root_shard().is_some()
+    }
+
+    /// The shard that is thought to own `path`.
+    #[inline]
+    pub(super) fn owner(&self, path: &Path) -> Option<ShardId> {
+        self.router.owner(path)
+    }
+
+    /// The shard `from` has said that it does not own `path`, and perhaps which one does.
+    pub(super) fn correct_route(&mut self, from: ShardId, path: &Path, hint: Option<Route>) {
+        self.router.correct_route(from, path, hint);
+    }
+
+    /// Asks for all of a shard's routes, unless that was done a moment ago.
+    pub(super) fn fetch_map(&mut self, shard: ShardId) {
+        self.router.fetch_map(self.now, shard, self.outbox);
+    }
+
+    /// Sends a message to a shard's leader. While none is known it is dropped, and a change follows once there is one.
+    pub(super) fn send(&mut self, shard: ShardId, message: FromGateway) {
+        let expects_answer = !matches!(message, FromGateway::TurnedAway(..));
+        if let Some(peer) = self.router.address(self.now, shard, expects_answer, self.directory) {
+            self.outbox.send(peer, Envelope::FromGateway(shard, message));
+        }
+    }
+
+    /// The same for a request that the gateway keeps. It comes back, having been cloned only if it stays on this lane.
+    #[inline]
+    pub(super) fn send_request(&mut self, shard: ShardId, request: Box<Request>) -> Box<Request> {
+        let Some(peer) = self.router.address(self.now, shard, true, self.directory) else { return request };
+        if self.outbox.is_me(peer) {
+            self.outbox.send(peer, Envelope::FromGateway(shard, FromGateway::Request(request.clone())));
+            return request;
+        }
+        let envelope = Envelope::FromGateway(shard, FromGateway::Request(request));
+        self.outbox.send_away(peer, &envelope);
+        let Envelope::FromGateway(_, FromGateway::Request(request)) = envelope else {
+            unreachable!("it was made just above")
+        };
+        request
+    }
+
+    pub(super) fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.router.leader(shard)
+    }
+
+    /// For how long the shard has owed an answer without a sign of its engine.
+    pub(super) fn silent_for(&self, shard: ShardId) -> Duration {
+        self.router.silent_for(self.now, shard)
+    }
+
+    /// The silent shards of which this node can reach too few replicas for there to be a leader among them.
+    pub(super) fn out_of_reach(&self) -> Vec<ShardId> {
+        self.router.out_of_reach()
+    }
+
+    /// Where a client would reach the shard without a further hop, unless that is here.
+    #[inline]
+    pub(super) fn via_leader(&self, shard: ShardId) -> Option<CompactString> {
+        self.client_address(self.leader(shard).filter(|&leader| leader != self.outbox.me().0)?)
+    }
+
+    /// A node that is more likely than this one to reach the shard. The choice varies with time, in case it is wrong.
+    pub(super) fn via_another_replica(&self, shard: ShardId) -> Option<CompactString> {
+        let record = self.directory.shard(shard)?;
+        let me = self.outbox.me().0;
+        let others: Vec<_> = record.members.iter().filter(|&&node| node != me && node != record.leader).collect();
+        let quarter_seconds = (self.now.0 >> 28) as usize;
+        self.client_address(*others[quarter_seconds.checked_rem(others.len())?])
+    }
+
+    fn client_address(&self, node: NodeId) -> Option<CompactString> {
+        Some(self.directory.node(node)?.client_address.as_str().into())
+    }
+}

@@ -1,0 +1,98 @@
+//! Gathers a turn's envelopes into one packet for each destination. Messages are the scarce thing, not bytes.
+
+use std::collections::VecDeque;
+
+use loom_units::{LaneKey, NodeId};
+
+use crate::packet::{Envelope, Header, Peer, VERSION};
+use crate::{Driver, PacketClass, Usage};
+
+/// A packet is closed at about this size, so that a link can put vital ones in between.
+const PACKET_BYTES: usize = 256 << 10;
+/// Room for any header, which is written last.
+const HEADER_ROOM: usize = 128;
+
+/// What a lane has to send, to other lanes and to itself.
+pub(crate) struct Outbox {
+    me: Peer,
+    lanes: usize,
+    /// Envelopes from this lane to itself, which are never encoded.
+    local: VecDeque<Envelope>,
+    /// A lane has few correspondents in one turn, and writes to the same one many times in a row.
+    packets: Vec<Packet>,
+}
+
+struct Packet {
+    to: Peer,
+    class: PacketClass,
+    /// [`HEADER_ROOM`] zeros, and then the envelopes.
+    bytes: Vec<u8>,
+}
+
+impl Outbox {
+    pub(crate) fn new(node: NodeId, lane: usize, lanes: usize) -> Self {
+        assert!(lane < lanes, "a node of {lanes} lanes has no lane {lane}");
+        let key = LaneKey(lane.try_into().expect("a lane is selected by one byte"));
+        Self { me: Peer(node, key), lanes, local: VecDeque::new(), packets: Vec::new() }
+    }
+
+    /// This lane.
+    pub(crate) fn me(&self) -> Peer {
+        self.me
+    }
+
+    pub(crate) fn is_me(&self, Peer(node, lane): Peer) -> bool {
+        node == self.me.0 && lane.index(self.lanes) == usize::from(self.me.1.0)
+    }
+
+    #[inline]
+    pub(crate) fn send(&mut self, to: Peer, envelope: Envelope) {
+        if self.is_me(to) { self.local.push_back(envelope) } else { self.send_away(to, &envelope) }
+    }
+
+    /// Sends to another lane.
+    pub(crate) fn send_away(&mut self, to: Peer, envelope: &Envelope) {
+        let class = match envelope {
+            Envelope::FromGateway(..) | Envelope::ToGateway(..) | Envelope::Between { .. } | Envelope::Served(_) => {
+                PacketClass::Ordinary
+            }
+            Envelope::Control(message) if message.may_be_large() => PacketClass::Ordinary,
+            _ => PacketClass::Vital,
+        };
+        let bytes = self.packet_with_room(to, class);
+        *bytes = postcard::to_extend(envelope, std::mem::take(bytes)).expect("an envelope always encodes");
+    }
+
+    fn packet_with_room(&mut self, to: Peer, class: PacketClass) -> &mut Vec<u8> {
+        let latest = self.packets.iter().rposition(|packet| packet.to == to && packet.class == class);
+        let at = latest.filter(|&at| self.packets[at].bytes.len() < PACKET_BYTES).unwrap_or_else(|| {
+            let mut bytes = Vec::with_capacity(1024);
+            bytes.resize(HEADER_ROOM, 0);
+            self.packets.push(Packet { to, class, bytes });
+            self.packets.len() - 1
+        });
+        &mut self.packets[at].bytes
+    }
+
+    /// Whether the lane has sent itself something that it has not taken yet.
+    pub(crate) fn has_local(&self) -> bool {
+        !self.local.is_empty()
+    }
+
+    /// Trades an empty queue for the envelopes that the lane has sent itself.
+    pub(crate) fn take_local(&mut self, into: &mut VecDeque<Envelope>) {
+        assert!(into.is_empty(), "envelopes would be delivered out of order");
+        std::mem::swap(&mut self.local, into);
+    }
+
+    /// Hands the packets for other lanes to the driver.
+    pub(crate) fn flush(&mut self, cluster: u64, unix_ms: u64, turn: Usage, driver: &mut impl Driver) {
+        let mut room = [0; HEADER_ROOM];
+        let header = Header { version: VERSION, cluster, lane: self.me.1, unix_ms, turn };
+        let header = postcard::to_slice(&header, &mut room).expect("a header fits its room");
+        for Packet { to: Peer(node, lane), class, mut bytes } in self.packets.drain(..) {
+            bytes.splice(..HEADER_ROOM, header.iter().copied());
+            driver.send_packet(node, lane, class, bytes);
+        }
+    }
+}
