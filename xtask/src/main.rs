@@ -74,7 +74,7 @@ fn cargo(arguments: &str) -> Command {
 }
 
 fn run(command: &mut Command) -> Result<()> {
-    let program = command.get_program().display().to_string();
+    let program = Path::new(command.get_program()).file_name().unwrap_or_default().display().to_string();
     let arguments = Vec::from_iter(command.get_args().map(|argument| argument.to_string_lossy()));
     println!("== {program} {}", arguments.join(" "));
     let status = command.status().with_context(|| format!("can't start {program}"))?;
