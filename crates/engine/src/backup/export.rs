@@ -10,10 +10,7 @@ use serde_bytes::ByteBuf;
 
 use super::{Fragment, arguments, attempt_of, lost, malformed, result};
 use crate::records;
-use crate::state::layout::{
-    self, DELAYED_OUTPUT, DORMANT, END, EXISTS, EXPIRED_BEFORE, FOLLOW_UP, INCARNATIONS, OUTPUTS, RECORD_POINTER,
-    STAGED, TIMER, is_record_page, page_key, parse_page_key,
-};
+use crate::state::layout::{self, EXISTS, EXPIRED_BEFORE, FOLLOW_UP, TIMER, is_record_page, page_key, parse_page_key};
 use crate::state::{Listing, Snapshot, SomeKeys, State, Subtree};
 use crate::txn::{SnapshotReads, SnapshotStatus};
 
@@ -153,15 +150,13 @@ fn copy_cells(
 
 /// A sender outside the subtree is not restored with it, and would number its follow-ups from a lower clock.
 fn is_backed_up(key: &[u8], subtree: &Path) -> bool {
-    ![OUTPUTS, DELAYED_OUTPUT, INCARNATIONS, END, DORMANT, STAGED, RECORD_POINTER]
-        .iter()
-        .any(|prefix| key.starts_with(prefix))
-        && records::sender_of(key).is_none_or(|sender| subtree.contains(sender))
+    !layout::is_never_backed_up(key) && records::sender_of(key).is_none_or(|sender| subtree.contains(sender))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::state::layout::OUTPUTS;
 
     #[test]
     fn chunks_of_any_size_add_up_to_the_page() {

@@ -12,7 +12,9 @@ use super::{Run, Scope};
 use crate::backup::{Fragment, LAYOUT, malformed, result};
 use crate::job::Origin;
 use crate::records;
-use crate::state::layout::{DORMANT, EXISTS, EXPIRED_BEFORE, RECORD_POINTER, STAGED, STATE, decode};
+use crate::state::layout::{
+    DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, EXPIRED_BEFORE, STAGED, STATE, decode, is_never_backed_up,
+};
 use crate::state::{Kind, Slot, Usage};
 
 impl Scope {
@@ -120,8 +122,10 @@ impl Run {
                 // No handler reads a record, and a second run stores the same, so this need not be part of the write set.
                 records::import(&mut self.state, slot, key, value)
                     .map_err(|_| malformed("a retry record is garbled"))?;
-            } else if key.starts_with(RECORD_POINTER) {
+            } else if is_never_backed_up(key) {
                 return Err(malformed("no backup has such a cell"));
+            } else if key == DEAD_LETTER_TALLY && !DeadLetterTally::from_cell(Some(value)).is_possible() {
+                return Err(malformed("no context has so many dead letters"));
             } else {
                 self.write(slot, Kind::Put, if is_last { key } else { STAGED }, value);
             }

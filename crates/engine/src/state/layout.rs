@@ -63,6 +63,12 @@ pub(crate) const EARLIER_FORWARDINGS: &[u8] = &[0x40];
 pub(crate) const DEAD_LETTER: &[u8] = &[0x41];
 pub(crate) const DEAD_LETTER_TALLY: &[u8] = &[0x42];
 
+/// Whether a cell is of a kind that backups leave out, and that a restore therefore rejects.
+pub(crate) fn is_never_backed_up(key: &[u8]) -> bool {
+    let kinds = [OUTPUTS, DELAYED_OUTPUT, INCARNATIONS, END, DORMANT, STAGED, RECORD_POINTER];
+    kinds.iter().any(|prefix| key.starts_with(prefix))
+}
+
 /// Names a field within its context. The top bit of the first byte is set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FieldId([u8; 3]);
@@ -166,6 +172,11 @@ pub(crate) struct DeadLetterTally {
 impl DeadLetterTally {
     pub(crate) fn from_cell(cell: Option<&[u8]>) -> Self {
         cell.and_then(|cell| decode(cell).ok()).unwrap_or_default()
+    }
+
+    /// Whether one page could hold so much. A restore takes no larger tally, so that sums of them can't overflow.
+    pub(crate) fn is_possible(self) -> bool {
+        self.count < 1 << 32 && self.bytes < 1 << 48
     }
 }
 

@@ -162,3 +162,24 @@ fn no_clock_or_bound_on_retries_in_a_backup_does_harm() {
     }
     assert_unharmed(fixture);
 }
+
+#[test]
+fn a_backup_with_counts_that_no_cluster_could_have_reached_is_rejected() {
+    const OUTPUTS: u8 = 0x13;
+    const INCARNATIONS: u8 = 0x20;
+    const DEAD_LETTER_TALLY: u8 = 0x42;
+
+    let fixture = Fixture::insecure(1);
+    let mut socket = fixture.socket(0, "c");
+    for (key, numbers) in [
+        (OUTPUTS, &[u64::MAX, 0, 0][..]),
+        (INCARNATIONS, &[u64::MAX, u64::MAX, 0]),
+        (DEAD_LETTER_TALLY, &[u64::MAX, 0]),
+        (DEAD_LETTER_TALLY, &[1, u64::MAX]),
+    ] {
+        let reply = socket.call("loom.restore.import", import(0, key, numbers));
+        assert_eq!(code(&socket.call("shout", json!({"bytes": 1}))), "no error");
+        assert_eq!(code(&reply), "handler_failed", "cell {key:#x}: {reply}");
+    }
+    assert_unharmed(fixture);
+}
