@@ -68,6 +68,7 @@ test("in the demo, a newcomer calls a room, opens a festival and kills the node 
   await page.getByRole("button", { name: `Kill ${server}` }).click();
   await expect.poll(source, patiently).not.toBe(`seen from ${server}`);
   await page.locator(".activity .failover").first().waitFor();
+  await page.getByRole("region", { name: "Slowest calls" }).getByText("unattributed").waitFor();
   await screenshot(page, "failover");
 
   await page.getByText("5 / 5").waitFor();

@@ -25,6 +25,7 @@ use crate::run::Application;
 use crate::state::{Blocker, Committed, Damaged, RecordLimits, State, Subtree};
 use crate::time_slice::Stopwatch;
 use crate::wait::Wait;
+use crate::wait_log::WaitReport;
 
 /// How often timeouts are checked while anything is waiting.
 const TICK: Duration = Duration::from_millis(10);
@@ -198,7 +199,7 @@ impl Engine {
 
     /// A watchdog has quarantined the calls with this fingerprint, until then.
     pub fn handle_quarantine(&mut self, fingerprint: u64, quarantine: Quarantine, until: Moment) {
-        self.executor.handle_quarantine(fingerprint, quarantine, until);
+        self.executor.handle_quarantine(self.parts.core.now.moment, fingerprint, quarantine, until);
     }
 
     /// Does a bounded amount of work, and returns when to call again. While the log has no room, no event starts.
@@ -315,6 +316,11 @@ impl Engine {
     /// The messages to send. The caller empties it.
     pub fn outbox(&mut self) -> &mut Vec<Outgoing> {
         self.parts.core.outbox.ready()
+    }
+
+    /// What the calls had to wait for, whose responses have been made lately. The caller empties it.
+    pub fn wait_reports(&mut self) -> &mut Vec<WaitReport> {
+        self.parts.core.outbox.wait_reports()
     }
 
     /// Starts moving the subtree at `prefix` to the shard `to`, with `terms` for the [`Offer`]. Unless this

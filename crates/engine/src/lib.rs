@@ -9,6 +9,7 @@
 //! | module | does |
 //! | --- | --- |
 //! | `message` | what engines and gateways say to each other |
+//! | `wait_log` | what each parked call waited for, to explain slow ones |
 //! | `state` | resident pages, their locks, the map, and the batch of writes being gathered |
 //! | `core` | the state, the time and the outbox, which every part below is handed |
 //! | `records` | retry records, which make calls idempotent |
@@ -49,6 +50,7 @@ mod state;
 mod time_slice;
 mod txn;
 mod wait;
+mod wait_log;
 
 pub use self::background::{DeadLetter, DeadLetterId, DeadLetterListing, RETURNED, Timer, Undelivered};
 pub use self::backup::admit_backup_event;
@@ -65,3 +67,4 @@ pub use self::standalone::Standalone;
 pub use self::state::{Committed, Damaged, FieldId, Layout, RecordLimits, SomeKeys, find_wrong_account, read_map};
 pub use self::time_slice::Stopwatch;
 pub use self::wait::Wait;
+pub use self::wait_log::{WaitLog, WaitReport, WaitedFor};

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use loom_units::ShardId;
 
-use crate::message::{BetweenShards, GatewayId, Outgoing, ReplyTo, Response, ToGateway};
+use crate::message::{Address, BetweenShards, GatewayId, Outgoing, ReplyTo, Response, ToGateway};
+use crate::wait_log::{WaitLog, WaitReport};
 
 /// Emptied lists that are kept for their capacity.
 const MAX_SPARE_LISTS: usize = 4;
@@ -17,6 +18,7 @@ pub(crate) struct Outbox {
     /// For each batch that is sealed and not yet committed.
     for_sealed_batches: VecDeque<Vec<Outgoing>>,
     spare: Vec<Vec<Outgoing>>,
+    wait_reports: Vec<WaitReport>,
 }
 
 #[expect(clippy::wrong_self_convention, reason = "`to` names the receiver, and converts nothing")]
@@ -44,6 +46,23 @@ impl Outbox {
     #[inline]
     pub(crate) fn respond_after_commit(&mut self, reply_to: ReplyTo, response: Response) {
         self.for_open_batch.push(reply_to.response(response));
+    }
+
+    /// Tells the lane what held up the response that is about to be made.
+    #[inline]
+    pub(crate) fn report_waits(&mut self, reply_to: &[ReplyTo], waits: &WaitLog) {
+        if waits.spans().is_empty() {
+            return;
+        }
+        for sender in reply_to {
+            if let Address::Gateway(gateway) = sender.address {
+                self.wait_reports.push((gateway, sender.request, waits.clone()));
+            }
+        }
+    }
+
+    pub(crate) fn wait_reports(&mut self) -> &mut Vec<WaitReport> {
+        &mut self.wait_reports
     }
 
     pub(crate) fn waits_for_open_batch(&self) -> bool {

@@ -275,6 +275,7 @@ impl Standalone {
             self.seed = Random(self.seed).next_u64();
         }
         let sender = engine.parts.core.shard;
+        engine.wait_reports().clear();
         for message in std::mem::take(engine.outbox()) {
             match message {
                 Outgoing::Gateway(_, message) => self.to_gateway.push(message),

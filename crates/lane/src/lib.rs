@@ -313,13 +313,19 @@ impl Lane {
             let counts = engine.take_counts();
             *events += counts.events;
             self.counted.add(counts);
+            for (gateway, request, waits) in engine.wait_reports().drain(..) {
+                hosted.shard_times.note_waits((gateway, request), waits);
+            }
             for (place, outgoing) in engine.outbox().drain(..).enumerate() {
                 self.timing.ledger.switch_to(Activity::Peers);
                 match outgoing {
                     Outgoing::Gateway(to @ GatewayId(node, lane), message) => {
                         let gateway = Peer(node, lane);
                         if let ToGateway::Response(id, _) = message
-                            && let Some(served) = hosted.shard_times.note_response(&self.timing, place, (to, id))
+                            && let Some(served) =
+                                hosted
+                                    .shard_times
+                                    .note_response(&self.timing, place, (to, id), &|shard| self.router.leader(shard))
                         {
                             self.outbox.send(gateway, Envelope::Served(served));
                         }

@@ -57,6 +57,16 @@ export interface Second {
   p99_ms: number;
 }
 
+export interface Why {
+  slowest: {
+    calls: number;
+    of_calls: number;
+    mean_ms: number;
+    unattributed: number;
+    causes: { cause: string; node: string | null; share: number; mean_ms: number; meaning: string }[];
+  };
+}
+
 /** A node answered, and said no. */
 export class Refusal extends Error {
   constructor(

@@ -14,6 +14,7 @@ import { Demo, demoPort } from "./Demo";
 import { HeatMap } from "./HeatMap";
 import { Inspector } from "./Inspector";
 import { Nodes } from "./Nodes";
+import { Slowest } from "./Slowest";
 
 export function Cluster({ status, stale }: { status: Status; stale: boolean }) {
   const [selected, select] = useState("/");
@@ -73,6 +74,7 @@ export function Cluster({ status, stale }: { status: Status; stale: boolean }) {
             { label: "p50", colour: "#7d89a8", values: curves.p50 },
           ]}
         />
+        <Slowest nodes={nodes.length} />
         <HeatMap status={status} palette={palette} node={picked} selected={selected} select={select} />
         <aside>
           <Nodes nodes={nodes} palette={palette} picked={picked} pick={pick} />

@@ -61,6 +61,28 @@ fn every_kind_of_happening_keeps_every_promise() {
     let output =
         play("happenings", folder.path()).args(["--json", "result.json", "--encoding", "json"]).output().unwrap();
     expect_clean(&output, folder.path(), &["replay", "outputs", "bystanders"]);
+    let named = |cause| windows_naming(folder.path(), cause, 0.0) > 0;
+    assert!(named("election") && (named("disconnected") || named("silent_node")));
+}
+
+#[test]
+fn the_report_puts_slow_links_down_to_the_network() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let flags = ["--json", "result.json", "--delay-ms", "15", "--seconds", "2", "--rate-scale", "0.1", "--no-check"];
+    let output = play("five-nodes", folder.path()).args(flags).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(printed.contains("network at n") && printed.contains("is unattributed"), "{printed}");
+    assert_eq!(windows_naming(folder.path(), "network", 15.0), 1, "{printed}");
+}
+
+/// In how many windows the slowest events spent over `least_ms` on this cause, at all nodes together.
+fn windows_naming(folder: &Path, cause: &str, least_ms: f64) -> usize {
+    let result: Value = serde_json::from_slice(&std::fs::read(folder.join("result.json")).unwrap()).unwrap();
+    let spent = |window: &Value| {
+        let parts = window["slowest"]["causes"].as_array().unwrap().iter().filter(|part| part["cause"] == cause);
+        parts.map(|part| part["mean_ms"].as_f64().unwrap()).sum::<f64>()
+    };
+    result["summary"]["windows"].as_array().unwrap().iter().filter(|window| spent(window) > least_ms).count()
 }
 
 #[test]

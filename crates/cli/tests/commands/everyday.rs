@@ -1,12 +1,14 @@
 //! Every command that looks at a cluster or changes its shape.
 
+use std::time::{Duration, Instant};
+
 use loom_local::{LocalCluster, Options};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::shell::Shell;
 
 pub(crate) fn a_cluster_is_founded_played_and_looked_into() {
-    let cluster = LocalCluster::start_unfounded(Options { nodes: 3, ..Options::default() }).unwrap();
+    let mut cluster = LocalCluster::start_unfounded(Options { nodes: 3, ..Options::default() }).unwrap();
     let loom = Shell::of(&cluster);
     loom.soon_says("status", "Not founded: 3 nodes have met");
     loom.ends_with(1, "init", "--tolerate 1");
@@ -24,7 +26,45 @@ pub(crate) fn a_cluster_is_founded_played_and_looked_into() {
     loom.says("where /region:7/room:12", "with replicas on n");
     loom.says("top", "EVENTS/S");
     loom.says("waits", "Nothing is waiting.");
+    explains_slow_calls(&mut cluster, &loom);
     loom.says("completions bash", "complete -F _loom");
+}
+
+fn explains_slow_calls(cluster: &mut LocalCluster, loom: &Shell) {
+    cluster.delay_links(Duration::from_millis(50)).unwrap();
+    loom.says("call /region:7 audit", "gold");
+    cluster.delay_links(Duration::ZERO).unwrap();
+    loom.soon_says("why", "unattributed");
+    let why = loom.json("why --limit 100");
+    let audit = why["calls"].as_array().unwrap().iter().find(|call| call["event"] == "audit").unwrap();
+    let one = format!("why {} {}", audit["client"].as_str().unwrap(), audit["seq"]);
+    loom.says(&one, "`audit` at /region:7");
+    loom.says(&one, "network");
+    loom.ends_with(1, "why nobody 1", "no node has a record");
+
+    // A grant from another shard locks the player's gold for a few round trips, and a look at the player waits for it.
+    let elsewhere = cluster.name((cluster.host_of("/region:7").unwrap() + 1) % 3);
+    loom.says(&format!("move /region:7/room:12 {elsewhere}"), "is on");
+    cluster.delay_links(Duration::from_millis(20)).unwrap();
+    let began = Instant::now();
+    let blocked = loop {
+        std::thread::scope(|threads| {
+            let grant =
+                threads.spawn(|| loom.says(r#"call /region:7 grant {"room":"12","player":"99","gold":1}"#, "gold"));
+            while !grant.is_finished() {
+                loom.says("call /region:7/room:12/player:99 inspect", "axe");
+            }
+        });
+        let why = loom.json("why --limit 1000");
+        let has_waited = |call: &&Value| call["stages"].as_array().unwrap().iter().any(|span| span["cause"] == "lock");
+        if let Some(call) = why["calls"].as_array().unwrap().iter().find(has_waited) {
+            break format!("why {} {}", call["client"].as_str().unwrap(), call["seq"]);
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "no call was said to wait for a lock: {why:#}");
+    };
+    cluster.delay_links(Duration::ZERO).unwrap();
+    loom.soon_says(&blocked, "`grant` at /region:7");
+    loom.says(&blocked, "other_shard");
 }
 
 pub(crate) fn contexts_and_nodes_are_rearranged() {

@@ -56,7 +56,7 @@ impl Executor {
         job.history.began = parts.core.state.tick().clock;
         let id = job.id;
         self.park(parts, job, None);
-        self.jobs.wake(id);
+        self.jobs.wake(parts.core.now.moment, id);
     }
 
     /// The job has run out of time, or relies on a snapshot or on intents that are gone.
@@ -114,6 +114,7 @@ impl Executor {
         if !job.awaits(call) {
             return;
         }
+        job.waits.note_answer(from);
         let mut should_run = false;
         let core = &mut parts.core;
         match result {
@@ -127,7 +128,7 @@ impl Executor {
             }
         }
         if should_run {
-            self.jobs.wake(call.job);
+            self.jobs.wake(parts.core.now.moment, call.job);
         }
     }
 

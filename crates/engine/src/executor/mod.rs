@@ -82,10 +82,10 @@ impl Executor {
         self.jobs.wake_released(core);
     }
 
-    pub(crate) fn handle_quarantine(&mut self, fingerprint: u64, quarantine: Quarantine, until: Moment) {
+    pub(crate) fn handle_quarantine(&mut self, now: Moment, fingerprint: u64, quarantine: Quarantine, until: Moment) {
         if self.quarantines.get(&fingerprint).is_none_or(|&(known, _)| known != Quarantine::Poisoned) {
             self.quarantines.insert(fingerprint, (quarantine, until));
-            self.jobs.wake_blocked_by(Blocker::Quarantine);
+            self.jobs.wake_blocked_by(now, Blocker::Quarantine);
         }
     }
 

@@ -14,6 +14,7 @@ use crate::message::{Mode, Priority};
 use crate::parts::Parts;
 use crate::state::Blocker;
 use crate::wait::Wait;
+use crate::wait_log::WaitedFor;
 
 /// A job that holds nothing can't be part of a deadlock by itself, so it first gives the holder time to finish.
 const WOUND_AFTER: Duration = Duration::from_millis(20);
@@ -31,14 +32,30 @@ impl Executor {
     }
 
     /// Puts a job in the table, until `blocker` goes or its calls are answered.
-    pub(super) fn park(&mut self, parts: &mut Parts, job: Lent<Job>, blocker: Option<Blocker>) {
+    pub(super) fn park(&mut self, parts: &mut Parts, mut job: Lent<Job>, blocker: Option<Blocker>) {
         if let Some(blocker) = blocker
             && job.attempt.is_some()
             && job.mode == Mode::Locking
         {
             wound(parts, blocker, job.priority);
         }
+        let waited_for = self.waited_for(parts, &job, blocker);
+        job.waits.begin(parts.core.now.moment, waited_for);
         self.jobs.park(parts.core.now.moment, job, blocker);
+    }
+
+    /// None for a job that is parked only to be woken at once, or that keeps a backup open.
+    fn waited_for(&self, parts: &Parts, job: &Job, blocker: Option<Blocker>) -> Option<WaitedFor> {
+        Some(match blocker {
+            Some(Blocker::Intent(holder)) => WaitedFor::Lock(Some(holder)),
+            Some(Blocker::Claim(older)) => WaitedFor::Lock(self.jobs.attempt_of(older)),
+            Some(Blocker::Barrier(owner)) if parts.snapshot_reads.contains(owner) => WaitedFor::SnapshotRead(owner),
+            Some(Blocker::Barrier(owner)) => WaitedFor::Move(owner),
+            Some(Blocker::Predecessor(_)) => WaitedFor::EarlierCall,
+            Some(Blocker::Quarantine) => WaitedFor::Quarantine,
+            Some(Blocker::Batch) => WaitedFor::Log,
+            None => WaitedFor::OtherShard(job.awaited_shard()?, job.attempt_id()?),
+        })
     }
 
     /// `can_run` says whether the jobs that are ready will be run in this turn.
@@ -47,7 +64,7 @@ impl Executor {
         let quarantines = self.quarantines.len();
         self.quarantines.retain(|_, &mut (_, until)| now < until);
         if self.quarantines.len() < quarantines {
-            self.jobs.wake_blocked_by(Blocker::Quarantine);
+            self.jobs.wake_blocked_by(now, Blocker::Quarantine);
         }
 
         let is_late = |job: &Job| {

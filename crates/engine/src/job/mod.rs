@@ -34,6 +34,7 @@ use crate::records::{self, CallId};
 use crate::state::layout::Key;
 use crate::state::{Access, Blocker, Holder, Slot};
 use crate::txn::Cut;
+use crate::wait_log::WaitLog;
 
 pub(crate) struct Job {
     pub(crate) id: JobId,
@@ -52,6 +53,7 @@ pub(crate) struct Job {
     pub(crate) calls: Calls,
     pub(crate) attempt: Option<Attempt>,
     pub(crate) history: History,
+    pub(crate) waits: WaitLog,
     claims: Vec<(Slot, Access, Holder)>,
     state: JobState,
 }
@@ -209,6 +211,7 @@ impl Job {
 
     /// Tells whoever sent the call something that says nothing about the state.
     pub(crate) fn respond_now(&self, core: &mut Core, response: &Response) {
+        core.outbox.report_waits(self.reply_to(), &self.waits);
         for &reply_to in self.reply_to() {
             core.outbox.respond(reply_to, response.clone());
         }
@@ -216,6 +219,7 @@ impl Job {
 
     #[inline]
     pub(crate) fn respond_after_commit(&self, core: &mut Core, outcome: Outcome) {
+        core.outbox.report_waits(self.reply_to(), &self.waits);
         let Some((&last, others)) = self.reply_to().split_last() else { return };
         for &reply_to in others {
             core.outbox.respond_after_commit(reply_to, Response::Done(outcome.clone()));

@@ -17,6 +17,7 @@ use crate::lent::Lent;
 use crate::message::{AttemptId, EventFacts, JobId, Mode, Priority};
 use crate::state::Blocker;
 use crate::state::layout::Key;
+use crate::wait_log::WaitLog;
 
 pub(crate) struct Jobs {
     parked: HashMap<JobId, Lent<Job>>,
@@ -87,9 +88,14 @@ impl Jobs {
             calls: Calls::default(),
             attempt: None,
             history: History { began: priority.clock, ..History::default() },
+            waits: WaitLog::default(),
             claims: Vec::new(),
             state: JobState::New,
         })
+    }
+
+    pub(crate) fn attempt_of(&self, id: JobId) -> Option<AttemptId> {
+        self.parked.get(&id)?.attempt_id()
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -191,21 +197,22 @@ impl Jobs {
     #[inline]
     pub(crate) fn wake_released(&mut self, core: &mut Core) {
         for blocker in core.released.drain(..) {
-            self.wake_blocked_by(blocker);
+            self.wake_blocked_by(core.now.moment, blocker);
         }
     }
 
-    pub(crate) fn wake_blocked_by(&mut self, blocker: Blocker) {
+    pub(crate) fn wake_blocked_by(&mut self, now: Moment, blocker: Blocker) {
         for id in self.by_blocker.remove(&blocker).into_iter().flatten() {
-            self.wake(id);
+            self.wake(now, id);
         }
     }
 
     /// Queues a job to run again, unless it has ended or is queued already.
-    pub(crate) fn wake(&mut self, id: JobId) {
+    pub(crate) fn wake(&mut self, now: Moment, id: JobId) {
         let Some(job) = self.parked.get_mut(&id) else { return };
         let JobState::Waiting(awaited) = job.state else { return };
         job.state = JobState::Ready(awaited);
+        job.waits.end(now);
         match awaited {
             Awaited::Blocker(Blocker::Predecessor(_), _) => self.successors.push(Reverse((job.priority, id))),
             _ => self.ready.push_back(id),

@@ -191,6 +191,10 @@ impl SnapshotReads {
         self.reads.is_empty()
     }
 
+    pub(crate) fn contains(&self, attempt: AttemptId) -> bool {
+        self.reads.contains_key(&attempt)
+    }
+
     pub(crate) fn status(&self, attempt: AttemptId) -> SnapshotStatus {
         match self.reads.get(&attempt).map(|read| read.phase) {
             Some(Phase::Cut { .. }) => SnapshotStatus::Readable,

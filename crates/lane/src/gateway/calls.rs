@@ -313,7 +313,7 @@ impl Calls {
                 && (change == Change::Leader || uplink.owner(call.request().home()) != Some(shard))
         });
         let slots = misdirected.map(|(slot, _)| slot).collect();
-        self.send_all_again(uplink, slots, Cause::Election);
+        self.send_all_again(uplink, slots, Some(Cause::Election));
     }
 
     /// Sends an unsent call and those behind it, as far as their pipeline allows.
@@ -323,8 +323,8 @@ impl Calls {
         pipeline.send_from(call.seq(), &mut self.open, uplink);
     }
 
-    /// Sends the calls in these slots again, each pipeline's in order. They have had no response because of `cause`.
-    fn send_all_again(&mut self, uplink: &mut Uplink<'_>, mut slots: Vec<usize>, cause: Cause) {
+    /// Sends the calls in these slots again, each pipeline's in order. `cause` is why they had no response, if that is known.
+    fn send_all_again(&mut self, uplink: &mut Uplink<'_>, mut slots: Vec<usize>, cause: Option<Cause>) {
         slots.sort_by_cached_key(|&slot| (self.open[slot].arrived(), self.open[slot].seq(), slot));
         for &slot in &slots {
             self.open[slot].give_up_sending(uplink, cause);
@@ -354,7 +354,8 @@ impl Calls {
         for slot in part.clone() {
             let Some(call) = self.open.get(slot) else { continue };
             if let Some((error, via)) = self.scan.reason_to_give_up(call, uplink, &out_of_reach) {
-                self.open[slot].give_up_sending(uplink, Cause::Unknown);
+                let cause = if error.code == ErrorCode::Overloaded { Cause::Overloaded } else { Cause::Unknown };
+                self.open[slot].give_up_sending(uplink, Some(cause));
                 self.finish(uplink, clients, slot, error.into(), via);
             } else if self.scan.seems_lost(call, uplink.now()) {
                 lost.push(slot);
@@ -362,7 +363,7 @@ impl Calls {
         }
         // A call that timed out has taken the later ones of its pipeline with it.
         lost.retain(|&slot| self.open.get(slot).is_some());
-        self.send_all_again(uplink, lost, Cause::Unknown);
+        self.send_all_again(uplink, lost, None);
         self.scan.end_part(uplink.now(), part, &mut self.open, !self.doors.is_empty());
     }
 }

@@ -12,15 +12,8 @@ use loom_protocol::{NodeMessage, Role};
 use loom_units::{Moment, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::threshold::Threshold;
 use super::{Answer, Receipt, SlowCalls, Stages, Timing, Usage, micros_between};
-
-/// Explaining a call costs about as much as running one. So a lane means to explain no more than one reply in this many,
-/// and so many more each second.
-const EXPLAINED_ONE_IN: f64 = 32.0;
-const EXPLAINED_PER_SECOND: f64 = 1000.0;
-/// What counts as slow doubles with every so many calls that it has explained beyond that. It is enough for all the calls
-/// of a stall to be explained, while a lane whose calls are all slow soon picks the slowest.
-const EXCESS_PER_DOUBLING: f64 = 65_536.0;
 
 /// A shard's part in the calls whose responses follow this in a packet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +31,8 @@ pub(crate) struct CallClock {
     /// When it was last sent, or that sending came to nothing.
     since: Moment,
     is_sent: bool,
+    /// Whether it has been sent again since then, in case it was lost. Either sending may be the one that is answered.
+    is_repeated: bool,
     /// For how many microseconds at most it lay unread.
     unread: u32,
     /// For how many it has waited for its client's earlier calls.
@@ -68,17 +63,18 @@ pub(crate) struct CallTimes {
     explanation: Option<Rc<Explanation>>,
     /// The calls that this turn answers.
     ended: Vec<Ended>,
-    least_slow: Duration,
-    /// How many more calls have been explained than was meant, and when that was last worked out.
-    excess: (f64, Moment),
+    threshold: Threshold,
 }
 
 impl CallClock {
     /// The call is on its way to a shard.
     #[inline]
     pub(crate) fn note_sent(&mut self, timing: &Timing) {
-        self.note_behind(timing);
-        self.is_sent = true;
+        self.is_repeated = self.is_sent;
+        if !self.is_sent {
+            self.note_behind(timing);
+            self.is_sent = true;
+        }
     }
 
     /// The call has been waiting for its client's earlier one, or shares that one's failure.
@@ -109,13 +105,15 @@ impl CallClock {
     fn explain_sending(&self, timing: &Timing, explanation: Option<&Explanation>) -> Stages {
         let mut stages = match explanation {
             Some(Explanation::FromAfar(answer)) => {
-                let mut stages = timing.explain_round_trip(self.since, answer);
+                let mut stages = timing.explain_round_trip(self.since, answer, !self.is_repeated);
                 timing.explain(&mut stages, Stage::Writing, answer.receipt.at.max(self.since), timing.now());
                 stages
             }
             Some(Explanation::FromThisLane(at_shard, during)) => {
                 let mut stages = Stages::with_room();
-                timing.explain(&mut stages, Stage::Queued, self.since, during.start);
+                if !self.is_repeated {
+                    timing.explain(&mut stages, Stage::Queued, self.since, during.start);
+                }
                 stages.append(at_shard);
                 timing.explain(&mut stages, Stage::Writing, during.end, timing.now());
                 stages
@@ -130,7 +128,12 @@ impl CallClock {
 
 impl CallTimes {
     pub(crate) fn new(least_slow: Duration) -> Self {
-        Self { unread_since: Moment::NEVER, explanation: None, ended: Vec::new(), least_slow, excess: (0.0, Moment(0)) }
+        Self {
+            unread_since: Moment::NEVER,
+            explanation: None,
+            ended: Vec::new(),
+            threshold: Threshold::new(least_slow),
+        }
     }
 
     pub(crate) fn set_unread_since(&mut self, since: Moment) {
@@ -142,7 +145,15 @@ impl CallTimes {
     pub(crate) fn start(&self, timing: &Timing, request: &Request) -> CallClock {
         let age = request.arrived_ms.saturating_add(1).saturating_sub(request.call.at).saturating_mul(1000);
         let unread = micros_between(self.unread_since, timing.now()).min(age) as u32;
-        CallClock { read: timing.now(), since: timing.now(), is_sent: false, unread, behind: 0, detours: None }
+        CallClock {
+            read: timing.now(),
+            since: timing.now(),
+            is_sent: false,
+            is_repeated: false,
+            unread,
+            behind: 0,
+            detours: None,
+        }
     }
 
     /// Takes the stages of the responses that follow. `their_turn` is from the packet's header, if they came in one.
@@ -189,16 +200,12 @@ impl CallTimes {
         if self.ended.is_empty() {
             return;
         }
-        let (excess, then) = self.excess;
-        let slow = (self.least_slow.as_micros() as f64 * (excess / EXCESS_PER_DOUBLING).exp2()) as u64;
-        let mut excess = (excess - (timing.now() - then).as_secs_f64() * EXPLAINED_PER_SECOND).max(0.0);
-        excess -= self.ended.len() as f64 / EXPLAINED_ONE_IN;
+        self.threshold.review(timing.now());
         record.count(self.ended.len() as u64);
         for ended in self.ended.drain(..) {
-            if micros_between(ended.clock.read, timing.now()) + u64::from(ended.clock.unread) < slow {
+            if !self.threshold.is_slow(micros_between(ended.clock.read, timing.now()) + u64::from(ended.clock.unread)) {
                 continue;
             }
-            excess += 1.0;
             let stages = ended.explain(timing);
             // Stages tell of nodes and of other callers' events, which are no business of a player's.
             if ended.request.caller.role >= Role::Server
@@ -208,7 +215,6 @@ impl CallTimes {
             }
             record.add(unix_ms, &ended.request, stages);
         }
-        self.excess = (excess.max(0.0), timing.now());
     }
 }
 
@@ -218,8 +224,7 @@ impl Ended {
         let mut stages = Stages::with_room();
         timing.explain_unread(&mut stages, clock.unread, clock.read);
         if clock.behind > 0 {
-            let behind = Span::new(Stage::Behind, Cause::EarlierCall, timing.me, clock.behind.into());
-            stages.push(behind.on(format!("call {}", self.request.call.seq.saturating_sub(1))));
+            stages.push(Span::new(Stage::Behind, Cause::EarlierCall, timing.me, clock.behind.into()));
         }
         if let Some(detours) = &clock.detours {
             stages.append(detours);
@@ -230,6 +235,7 @@ impl Ended {
             timing.explain(&mut stages, Stage::Writing, clock.since, timing.now());
         }
         stages.condense();
+        stages.name_waits(Cause::EarlierCall, || format!("call {}", self.request.call.seq.saturating_sub(1)));
         stages
     }
 }

@@ -328,6 +328,12 @@ impl Ledger {
         self.turn_ends.push_back(self.now());
     }
 
+    /// When the turn before the one at `moment` ended. If that is forgotten, it counts as just then.
+    pub(super) fn start_of_turn_at(&self, moment: Moment) -> Moment {
+        let before = self.turn_ends.partition_point(|&end| end < moment).checked_sub(1);
+        before.map_or(moment, |at| self.turn_ends[at])
+    }
+
     /// When the lane handed its driver what it had made at `moment`. If that is forgotten, it counts as at once.
     pub(super) fn end_of_turn_at(&self, moment: Moment) -> Moment {
         match self.turn_ends.partition_point(|&end| end < moment) {

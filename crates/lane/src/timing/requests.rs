@@ -1,19 +1,19 @@
 //! A shard's part in a call: from reading a gateway's request until the response leaves.
 //!
 //! Requests that came in one packet and commit in one batch have the same stages. So those are worked out and sent once,
-//! ahead of the responses that they explain. The engine knows nothing of this, and carries nothing for it.
+//! ahead of the responses that they explain. The engine adds only the waits of the few calls that it had to park.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use loom_engine::{GatewayId, RequestId};
+use loom_engine::{AttemptId, GatewayId, RequestId, WaitLog, WaitedFor};
 use loom_protocol::timing::{Cause, Span, Stage};
 use loom_replica::Members;
-use loom_units::{HashMap, LogIndex, Moment, NodeId};
+use loom_units::{HashMap, LogIndex, Moment, NodeId, ShardId};
 
 use super::batches::{Batches, CommittedBatch};
-use super::{Answer, Receipt, Served, Stages, Timing};
+use super::{Answer, Receipt, Served, Stages, Timing, micros_between};
 
 /// Some requests are never answered. Their gateways have given up well before this.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
@@ -28,6 +28,8 @@ pub(crate) struct ShardTimes {
     in_order: VecDeque<(RequestKey, Receipt)>,
     /// The open requests that later ones have passed.
     overtaken: HashMap<RequestKey, Receipt>,
+    /// The waits of calls whose responses have not left yet.
+    waits: HashMap<RequestKey, WaitLog>,
     next_sweep: Moment,
     engine_started: Moment,
     batches: Batches,
@@ -46,6 +48,11 @@ impl ShardTimes {
             while self.in_order.pop_front_if(|(_, old)| receipt.at - old.at > FORGET_AFTER).is_some() {}
             self.overtaken.retain(|_, old| receipt.at - old.at <= FORGET_AFTER);
         }
+    }
+
+    /// The response to this request, which is yet to leave, was held up by these waits.
+    pub(crate) fn note_waits(&mut self, key: RequestKey, waits: WaitLog) {
+        self.waits.insert(key, waits);
     }
 
     pub(crate) fn note_engine_start(&mut self, timing: &Timing) {
@@ -78,18 +85,25 @@ impl ShardTimes {
 
     /// Takes the response at `place` in the outbox. Returns its stages, unless they are those of the response before it.
     #[inline]
-    pub(crate) fn note_response(&mut self, timing: &Timing, place: usize, key: RequestKey) -> Option<Served> {
+    pub(crate) fn note_response(
+        &mut self,
+        timing: &Timing,
+        place: usize,
+        key: RequestKey,
+        leader_of: &dyn Fn(ShardId) -> Option<NodeId>,
+    ) -> Option<Served> {
+        let waits = if self.waits.is_empty() { None } else { self.waits.remove(&key) };
         while self.released.pop_front_if(|(places, _)| places.end <= place).is_some() {}
         let Some(receipt) = self.take_receipt(key) else {
             self.last_explained = None;
             return Some(Served::default());
         };
         let batch = self.released.front().filter(|(places, _)| places.contains(&place));
-        let group = Some((key.0, receipt.at, batch.map(|(places, _)| places.end)));
-        if std::mem::replace(&mut self.last_explained, group) == group {
+        let group = waits.is_none().then(|| (key.0, receipt.at, batch.map(|(places, _)| places.end)));
+        if std::mem::replace(&mut self.last_explained, group) == group && group.is_some() {
             return None;
         }
-        Some(self.explain(timing, &receipt, batch.map(|(_, batch)| batch)))
+        Some(self.explain(timing, &receipt, batch.map(|(_, batch)| batch), &waits.unwrap_or_default(), leader_of))
     }
 
     pub(crate) fn note_empty_outbox(&mut self) {
@@ -115,20 +129,37 @@ impl ShardTimes {
     }
 
     /// A response without a batch was given at once, such as a redirect.
-    fn explain(&self, timing: &Timing, receipt: &Receipt, batch: Option<&CommittedBatch>) -> Served {
+    fn explain(
+        &self,
+        timing: &Timing,
+        receipt: &Receipt,
+        batch: Option<&CommittedBatch>,
+        waits: &WaitLog,
+        leader_of: &dyn Fn(ShardId) -> Option<NodeId>,
+    ) -> Served {
         let until = timing.turn_began.max(receipt.at);
         let sealed = batch.map_or(until, |batch| batch.sealed).max(receipt.at);
         let started = self.engine_started.clamp(receipt.at, sealed);
         let opened = batch.map_or(sealed, |batch| batch.opened).clamp(started, sealed);
 
         let mut stages = Stages::with_room();
-        timing.explain_receipt(&mut stages, receipt);
-        let without_engine = super::micros_between(receipt.at, started);
-        stages.push(Span::new(Stage::Queued, Cause::Election, timing.me, without_engine));
-        for (activity, micros) in timing.ledger.between(started, opened).parts() {
-            stages.push(Span::new(Stage::Queued, activity.cause().unwrap_or(Cause::Unknown), timing.me, micros));
+        // A request that repeats a waiting call takes over that call's waits.
+        let mut explained = waits.spans().first().map_or(Moment::NEVER, |(_, during)| during.start);
+        if explained >= timing.ledger.start_of_turn_at(receipt.at) {
+            timing.explain_receipt(&mut stages, receipt);
+            stages.push(Span::new(Stage::Queued, Cause::Election, timing.me, micros_between(receipt.at, started)));
+            explained = started;
         }
-        for (activity, micros) in timing.ledger.between(opened, sealed).parts() {
+        for (awaited, during) in waits.spans() {
+            let began = during.start.clamp(explained, sealed);
+            let ended = during.end.clamp(began, sealed);
+            explain_queue(timing, &mut stages, explained, began);
+            stages.push(blocked(*awaited, micros_between(began, ended), timing.me, leader_of));
+            explained = ended;
+        }
+        let joined_batch = opened.max(explained);
+        explain_queue(timing, &mut stages, explained, joined_batch);
+        for (activity, micros) in timing.ledger.between(joined_batch, sealed).parts() {
             let cause = activity.cause().unwrap_or(Cause::BatchWindow);
             let stage = if cause == Cause::Events { Stage::Running } else { Stage::Sealing };
             stages.push(Span::new(stage, cause, timing.me, micros));
@@ -138,5 +169,31 @@ impl ShardTimes {
             stages.append(&batch.stages);
         }
         Served { stages: Some(stages), during: receipt.at..until }
+    }
+}
+
+/// A lane that sleeps while a call is queued is not allowed to start it.
+fn explain_queue(timing: &Timing, stages: &mut Stages, from: Moment, to: Moment) {
+    for (activity, micros) in timing.ledger.between(from, to).parts() {
+        stages.push(Span::new(Stage::Queued, activity.cause().unwrap_or(Cause::Admission), timing.me, micros));
+    }
+}
+
+/// A wait is put down to the node that has to end it, as far as this lane knows.
+fn blocked(awaited: WaitedFor, micros: u64, me: NodeId, leader_of: &dyn Fn(ShardId) -> Option<NodeId>) -> Span<NodeId> {
+    let plain = |cause| Span::new(Stage::Blocked, cause, me, micros);
+    let named = |cause, shard, AttemptId { shard: coordinator, term, number }| {
+        let span = Span::new(Stage::Blocked, cause, leader_of(shard).unwrap_or(me), micros);
+        span.on(format!("attempt {:016x}.{term}.{number}", coordinator.0))
+    };
+    match awaited {
+        WaitedFor::Lock(Some(attempt)) => named(Cause::Lock, attempt.shard, attempt),
+        WaitedFor::Lock(None) => plain(Cause::Lock),
+        WaitedFor::Move(attempt) => named(Cause::Move, attempt.shard, attempt),
+        WaitedFor::SnapshotRead(attempt) => named(Cause::SnapshotRead, attempt.shard, attempt),
+        WaitedFor::OtherShard(shard, attempt) => named(Cause::OtherShard, shard, attempt),
+        WaitedFor::EarlierCall => plain(Cause::EarlierCall),
+        WaitedFor::Quarantine => plain(Cause::Quarantine),
+        WaitedFor::Log => plain(Cause::Admission),
     }
 }

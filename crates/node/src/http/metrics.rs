@@ -133,7 +133,8 @@ impl Snapshot {
             latency.add_between(&Latencies::default(), &lane.clients.latency);
         }
         let replies = REPLIES.iter().map(|(outcome, part)| (*outcome, sum(part))).collect();
-        let mut slowest_seconds = BTreeMap::new();
+        // One series is there from the start, so that a query can tell no slow calls from no metric.
+        let mut slowest_seconds = BTreeMap::from([((Cause::Unknown, node.config.settings.identity.name.clone()), 0.0)]);
         for (cause, name, seconds) in lanes.iter().flat_map(|lane| &lane.slowest_seconds) {
             *slowest_seconds.entry((*cause, name.clone())).or_default() += seconds;
         }

@@ -113,6 +113,13 @@ impl<Node: Clone + PartialEq> Stages<Node> {
         }
     }
 
+    /// Says what the spans of one cause were waiting for.
+    pub fn name_waits(&mut self, cause: Cause, what: impl Fn() -> String) {
+        for span in self.0.iter_mut().filter(|span| span.cause == cause) {
+            span.on = Some(what().into());
+        }
+    }
+
     /// Makes the list short, and keeps its sum. Spans that differ only in length become one, and a sliver joins the longest
     /// span of its stage and node. Time of unknown cause is never hidden in that way.
     pub fn condense(&mut self) {

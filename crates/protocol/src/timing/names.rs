@@ -85,7 +85,7 @@ named! {
         Admission "admission" "The shard started no more events: its log or the context was full.",
         Lock "lock" "An event across shards held a lock, or was ahead in its queue.",
         Move "move" "The context was moving to another shard.",
-        SnapshotRead "snapshot_read" "A read of many shards stopped writes, or was waiting for them to stop.",
+        SnapshotRead "snapshot_read" "A read of many shards had stopped writes.",
         OtherShard "other_shard" "The event waited for a shard that it had called.",
         EarlierCall "earlier_call" "The same client's earlier call had not ended.",
         Quarantine "quarantine" "The handler was suspected of never returning.",

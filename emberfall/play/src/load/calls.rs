@@ -219,7 +219,7 @@ impl Calls {
         let home = home_of(&self.open[key as usize].event);
         if let Some(error) = retryable {
             if self.clients.get(&number).is_some_and(|client| client.link == link) {
-                self.open[key as usize].clock.note_retryable_error(now, reply, network);
+                self.open[key as usize].clock.note_retryable_error(now, reply, before != NONE, network);
             }
             self.back_off(key, link, error, now, network);
         }
@@ -316,7 +316,7 @@ impl Calls {
         let best = best.and_then(|node| Some((node, network.link_to(node)?)));
         let mut key = client.first;
         while let Some(call) = self.open.get_mut(key as usize) {
-            call.clock.note_resend(now, best.map(|(node, _)| node), were_lost, network);
+            call.clock.note_resend(now, best.map(|(node, _)| node), were_lost, key != client.first, network);
             key = call.next;
         }
         let Some((node, link)) = best else {

@@ -81,13 +81,20 @@ impl CallClock {
     }
 
     /// The call is sent again, or kept because no node can be reached. If it was on its way, it `was_lost` with its
-    /// connection, or else the runner has stopped waiting for it.
-    pub(super) fn note_resend(&mut self, now: Time, to: Option<NodeIndex>, was_lost: bool, network: &Network) {
+    /// connection, or else the runner has stopped waiting for it. It `is_behind` if an earlier call of its client is open.
+    pub(super) fn note_resend(
+        &mut self,
+        now: Time,
+        to: Option<NodeIndex>,
+        was_lost: bool,
+        is_behind: bool,
+        network: &Network,
+    ) {
         let micros = micros_between(self.since, now);
         let span = match self.place {
             Place::Kept(cause) => Span::new(Stage::Client, cause, RUNNER, micros),
             Place::Sent(node) => {
-                let cause = if was_lost { network.cause_of_loss(node) } else { Cause::Unknown };
+                let cause = if was_lost { network.cause_of_loss(node) } else { unexplained(is_behind) };
                 Span::new(Stage::Transit, cause, name_of(node, network), micros)
             }
         };
@@ -100,9 +107,9 @@ impl CallClock {
         self.since = now;
     }
 
-    pub(super) fn note_retryable_error(&mut self, now: Time, reply: &Reply, network: &Network) {
+    pub(super) fn note_retryable_error(&mut self, now: Time, reply: &Reply, is_behind: bool, network: &Network) {
         if let Place::Sent(_) = self.place {
-            let sending = self.explain_rest(now, Some(reply), network);
+            let sending = self.explain_rest(now, Some(reply), is_behind, network);
             self.detours.get_or_insert_default().append(&sending);
             self.place = Place::Kept(Cause::Backoff);
             self.since = now;
@@ -111,7 +118,7 @@ impl CallClock {
 
     /// The stages of a call that was `due`, first `sent`, and has `now` got its `reply` or been given up.
     pub(super) fn explain(&self, due: Time, sent: Time, now: Time, reply: Option<&Reply>, network: &Network) -> Stages {
-        let mut stages = self.explain_rest(now, reply, network);
+        let mut stages = self.explain_rest(now, reply, false, network);
         if let Some(detours) = &self.detours {
             stages.append(detours);
         }
@@ -119,7 +126,7 @@ impl CallClock {
         stages
     }
 
-    fn explain_rest(&self, now: Time, reply: Option<&Reply>, network: &Network) -> Stages {
+    fn explain_rest(&self, now: Time, reply: Option<&Reply>, is_behind: bool, network: &Network) -> Stages {
         let mut stages = Stages::default();
         let node = match self.place {
             Place::Sent(node) => node,
@@ -137,7 +144,7 @@ impl CallClock {
                 (Some(at_node), _) => stages.append(at_node),
                 // A node keeps such an error back for as long as it wants its client to stay away.
                 (None, Outcome::Error(error)) if error.code == ErrorCode::Overloaded => rest = Cause::Overloaded,
-                (None, _) => {}
+                (None, _) => rest = unexplained(is_behind),
             }
             stages.push(Span::new(Stage::Unread, Cause::Client, RUNNER, micros_between(own.unread_since, now)));
         }
@@ -145,6 +152,11 @@ impl CallClock {
         stages.push(Span::new(Stage::Transit, rest, name_of(node, network), left));
         stages
     }
+}
+
+/// A call can't end before its client's earlier one. So while that is open, the call waits for it, wherever it is.
+fn unexplained(is_behind: bool) -> Cause {
+    if is_behind { Cause::EarlierCall } else { Cause::Unknown }
 }
 
 fn name_of(node: NodeIndex, network: &Network) -> CompactString {

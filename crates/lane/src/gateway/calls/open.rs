@@ -206,10 +206,13 @@ impl OpenCall {
     }
 
     /// Whatever `cause` the caller sees, a shard that has been silent for most of the wait has no leader in reach.
-    pub(super) fn give_up_sending(&mut self, uplink: &Uplink<'_>, cause: Cause) {
+    /// Without any cause, the time is left for a late response to explain.
+    pub(super) fn give_up_sending(&mut self, uplink: &Uplink<'_>, cause: Option<Cause>) {
         if let Some((shard, sent)) = self.sent.take() {
-            let cause = if uplink.silent_for(shard) >= (uplink.now() - sent) / 2 { Cause::Election } else { cause };
-            self.clock.note_unanswered(uplink.timing(), cause, shard, uplink.leader(shard));
+            let is_silent = uplink.silent_for(shard) >= (uplink.now() - sent) / 2;
+            if let Some(cause) = if is_silent { Some(Cause::Election) } else { cause } {
+                self.clock.note_unanswered(uplink.timing(), cause, shard, uplink.leader(shard));
+            }
         }
     }
 
