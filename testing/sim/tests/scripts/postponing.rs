@@ -1,4 +1,4 @@
-//! Timers and follow-ups that meet an old build, or whose handlers are convicted, wait and then run exactly once.
+//! Timers and follow-ups that meet an old build, or whose handlers are quarantined, wait and then run exactly once.
 
 use loom_protocol::Outcome;
 use loom_sim::{Shape, Violation};
@@ -124,7 +124,7 @@ fn diary_at(town: &mut Town, tower: &str) -> Result<serde_json::Value, Violation
 }
 
 #[test]
-fn a_convicted_timer_or_follow_up_runs_once_when_the_conviction_has_lapsed() -> Verdict {
+fn a_poisoned_timer_or_follow_up_runs_once_when_the_quarantine_has_lapsed() -> Verdict {
     let arm = |method| ("arm", json!({"method": method, "ms": 100}));
     let write = ("write", json!({"to": SOUTH, "numbers": [2, 3]}));
     let cases = [
@@ -148,7 +148,7 @@ fn a_convicted_timer_or_follow_up_runs_once_when_the_conviction_has_lapsed() -> 
 }
 
 #[test]
-fn a_conviction_rejects_the_clients_call_and_holds_for_no_other_caller() -> Verdict {
+fn a_quarantine_rejects_the_clients_call_and_holds_for_no_other_caller() -> Verdict {
     for (node, method) in [(0, "pull"), (2, "^toll")] {
         let mut town = spread_town()?;
         town.cluster.hang_once(node, Some(method));

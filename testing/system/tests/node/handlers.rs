@@ -70,7 +70,7 @@ fn a_lone_node_remembers_a_handler_that_never_returned() {
 }
 
 #[test]
-fn a_handler_that_computes_for_ever_is_convicted_like_one_that_sleeps() {
+fn a_handler_that_computes_for_ever_is_quarantined_like_one_that_sleeps() {
     let fixture = Fixture::insecure(1);
     let spin = fixture.socket(0, "spinner").prepare("/", "spin", json!({}));
     assert_eq!(code(&retry_everywhere(&fixture, &spin)), "handler_failed");
