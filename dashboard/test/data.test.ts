@@ -40,7 +40,7 @@ test("load is summed over nodes, and p99 is the worst node's", () => {
   expect([events.at(-1), busiest.at(-1), p99.at(-1), events.at(-2)]).toEqual([40, 30, 9, null]);
 });
 
-test("a storm of moves does not push out a failover", () => {
+test("a burst of moves does not push out a failover", () => {
   const happening = (kind: Happening["kind"], at: number) => ({ kind, at, subject: "x", detail: "" });
   const moves = Array.from({ length: 1000 }, (_, at) => happening("move", at + 1));
   expect(merged([happening("failover", 0)], moves).at(-1)!.kind).toBe("failover");

@@ -17,7 +17,7 @@ export interface Happening {
 export function merged(known: Happening[], news: Happening[]) {
   const unique = new Map([...known, ...news].map((one) => [`${one.kind} ${one.at} ${one.subject}`, one]));
   const newestFirst = [...unique.values()].sort((a, b) => b.at - a.at);
-  // A storm of moves must not push out the failure that caused it.
+  // A burst of moves must not push out the failure that caused it.
   const keep = (moves: boolean) => newestFirst.filter((one) => (one.kind === "move") === moves).slice(0, KEPT);
   return [...keep(true), ...keep(false)].sort((a, b) => b.at - a.at);
 }

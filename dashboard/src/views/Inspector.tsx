@@ -39,7 +39,7 @@ export function Inspector({ path, select }: { path: string; select: (path: strin
           onInput={(event) => setDraft({ of: path, text: event.currentTarget.value })}
         />
       </form>
-      <p class="quiet">{where ? `on ${where.node}, with copies on ${where.copies.join(", ")}` : "\u00a0"}</p>
+      <p class="quiet">{where ? `on ${where.node}, with replicas on ${where.copies.join(", ")}` : "\u00a0"}</p>
       <div class="scrolls">
         {error && <p class="trouble">{error.message}</p>}
         <dl aria-label="State">

@@ -5,8 +5,8 @@
 //! really comes back: it may then have writes that only it can vouch for.
 //!
 //! Neither a record nor a message shows that it has, since both may come late from a dead process. Only an answer does.
-//! So the node is sent a *challenge*: a record that says it is down, with a version far above any that it has used. If it
-//! lives, it refutes that.
+//! So the node is sent a *challenge*: a record that says it is down, with a version far above any that it has used. If
+//! it lives, it refutes that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -49,7 +49,8 @@ pub(super) struct Delta {
     pub(super) listening: bool,
 }
 
-/// The exchange that lets only one `init` succeed. Each message names a proposal, by the id that its cluster would have.
+/// The exchange that lets only one `init` succeed. Each message names a proposal, by the id that its cluster would
+/// have.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum FoundingVote {
     /// The founder asks for a vote.

@@ -1,5 +1,5 @@
-//! A leader's memory of how its fellow replicas have behaved, which tells a restart from a loss and a flapping node from
-//! a steady one.
+//! A leader's memory of how its fellow replicas have behaved, which tells a restart from a loss and a flapping node
+//! from a steady one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

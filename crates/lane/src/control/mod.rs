@@ -249,7 +249,8 @@ impl Lane {
         }
     }
 
-    /// Founds this lane's shard, tells the router of new leaders and replicas of lost nodes. Returns when to do so again.
+    /// Founds this lane's shard, tells the router of new leaders and replicas of lost nodes. Returns when to do so
+    /// again.
     fn brief_replicas(&mut self, now: Moment) -> Moment {
         let Control { membership, briefed_shape, next_reminder, .. } = &mut self.control;
         let directory = membership.directory();

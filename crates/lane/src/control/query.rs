@@ -1,5 +1,5 @@
-//! Cluster queries: questions that only the lanes themselves can answer, since the answers are too large or too fleeting
-//! to gossip. The asking node scatters one to every lane, and gathers the rows that they send back.
+//! Cluster queries: questions that only the lanes themselves can answer, since the answers are too large or too
+//! fleeting to gossip. The asking node scatters one to every lane, and gathers the rows that they send back.
 
 use std::collections::{BTreeMap, BTreeSet};
 

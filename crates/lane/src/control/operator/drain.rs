@@ -6,7 +6,8 @@ use std::time::Duration;
 use loom_cluster::{Directory, Overview};
 use loom_units::{GenerationId, Moment, NodeId};
 
-/// Replicas that nothing has begun to replace for this long have nowhere to go, as when their zone has no other machine.
+/// Replicas that nothing has begun to replace for this long have nowhere to go, as when their zone has no other
+/// machine.
 const STUCK_AFTER: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
