@@ -128,3 +128,23 @@ Not fixed, and found by reading alone:
 - The witness's earlier drills keep their limits: only a new one, which opens 8 s of work, exempts the flooded home from the bound on waits.
   Sizing a flood by the quickest of three trials makes it larger, and so stricter.
 - The runner's report tells two kinds of gap apart. It counts both, and the checker is unchanged.
+
+## A fourth reading
+
+Someone who had written none of it read the fixes after 9d8fa1b, which were made side by side, and then the engine's division into parts against
+its predecessor. No way was found to lose a confirmed event, apply one twice, or trip an assertion from outside. The first two findings lie
+where two changes met: one made a build's failures postpone a follow-up, and the other reported a bad value as such a failure.
+
+| finding | fix | its test, before the fix |
+| --- | --- | --- |
+| A follow-up or timer whose handler stored a value that was too deep, or could not be read back, was postponed for ever. A client that chose the value so stopped all follow-ups behind it. | The event is rejected. | the next follow-up never ran |
+| So was one whose arguments its own build could not decode. | They are decoded once where they are made, and that event fails. | the sending event committed |
+| A value that serde can write but not read passed between contexts on one shard, and failed the event across two. | It fails in the same words on both. | `ok` on one shard, `handler_failed` on two |
+| An old build made a dead letter if only the `#[on_rejected]` method was new. | [The follow-up says whether it had one](postponing.md). | nothing waited for the new build |
+| At a subject's bound, a retry with a false `at` left a floor that never expired. | That `at` counts for no more than a new call's may. | the floor outlasted four windows |
+
+Not fixed, and now in [the known limits](../docs/limits.md):
+- A lost release of follow-up records is not repeated. The receiver could ask the sender, but during a restore a sender that has yet to be
+  restored would say that nothing is pending, and its follow-ups could then be applied twice.
+- After an outage a call that is older than the window, and was never applied, may be run and not called `expired`. It is applied once, and its
+  client is told so. The protocol's other promises hold for it as for any call.

@@ -78,6 +78,12 @@ impl Core {
         self.now.unix_ms.saturating_sub(self.uncertainty.earlier_ms)
     }
 
+    /// The latest `at` that a call may have, which is a window ahead of every clock that may be right.
+    #[inline]
+    pub(crate) fn latest_at(&self) -> u64 {
+        self.now.unix_ms.saturating_add(self.uncertainty.later_ms).saturating_add(self.retry_window.as_millis() as u64)
+    }
+
     pub(crate) fn time_slice(&self, length: Duration) -> TimeSlice {
         TimeSlice::begin(self.stopwatch, length)
     }

@@ -92,7 +92,6 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         core.state.damaged = true;
         return Err(Stop::Over);
     };
-    let window_ms = core.retry_window.as_millis() as u64;
     let outcome = match known {
         #[cfg(feature = "planted")]
         Known::Outcome(outcome) if crate::planted::hides_record(core, &outcome) => return Ok(()),
@@ -113,9 +112,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             core.state.totals.expired_before = core.state.totals.expired_before.max(call.at.saturating_add(1));
             expired("the event was first sent longer ago than the retry window")
         }
-        Known::Nothing
-            if call.at > core.now.unix_ms.saturating_add(core.uncertainty.later_ms).saturating_add(window_ms) =>
-        {
+        Known::Nothing if call.at > core.latest_at() => {
             CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
         }
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {

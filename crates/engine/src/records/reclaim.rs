@@ -172,7 +172,8 @@ impl Reclaimer {
     fn reclaim(&mut self, core: &mut Core, home: Slot, call: &CallId, account: &[u8]) -> bool {
         // If the shard fell idle, its sweep would stop, and the subject would never be freed by time.
         core.note_activity();
-        let ack = Ack { seq: call.valid_ack(), at: call.at };
+        // The `at` of a retry has not been checked, and the floor is kept for as long as it says.
+        let ack = Ack { seq: call.valid_ack(), at: call.at.min(core.latest_at()) };
         if ack.seq == 0 {
             return false;
         }

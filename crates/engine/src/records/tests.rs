@@ -328,6 +328,20 @@ fn a_pile_of_one_client_or_of_a_crowd_is_loaded_and_forgotten_in_small_steps() {
     }
 }
 
+/// A retry is answered whatever its `at`, and at the bound its `ack` leaves a floor that lasts as long as that says.
+#[test]
+fn a_retry_that_is_dated_far_ahead_leaves_nothing_for_ever() {
+    let mut shard = cramped();
+    let last = fill(&mut shard, |seq| call("one", seq, 0, 1000)) - 1;
+    assert!(is_ok(&shard.call(call("one", last, last - 1, 1000).at(u64::MAX))));
+    for _ in 0..4 {
+        // An idle shard stops sweeping.
+        shard.engine.parts.core.note_activity();
+        shard.wait(WINDOW);
+    }
+    assert_eq!(shard.stored_bytes(), 0);
+}
+
 #[test]
 fn one_ack_frees_a_pile_in_small_steps_even_if_its_leader_fails() {
     for fails in [false, true] {
