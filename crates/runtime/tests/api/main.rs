@@ -5,6 +5,7 @@ mod fields;
 mod forwarding;
 mod handlers;
 mod later;
+mod limits;
 mod nesting;
 mod placement;
 mod tree;

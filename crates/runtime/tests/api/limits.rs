@@ -1,0 +1,88 @@
+//! The limits that keep an event's messages between shards within a packet, and its calls within a bearable time.
+
+use loom::prelude::*;
+use loom::testing::{Declined, Sandbox, Value, json};
+use loom_engine::limits::{BYTES_PER_STEP, CALL_BYTES, CALLS_IN_SEQUENCE, EVENT_STEPS};
+
+#[loom::context]
+struct Library {
+    shelves: Children<Shelf>,
+}
+
+#[loom::context(owner = Library)]
+struct Shelf {
+    books: Map<String, u32>,
+}
+
+#[loom::events]
+impl Library {
+    #[event]
+    fn open(&self) {
+        self.shelves.get_or_create(&crate::name("only"));
+    }
+
+    #[event]
+    fn exchange(&self, times: u32, sent: usize, returned: usize) -> usize {
+        let shelf = self.shelves.get(&crate::name("only")).unwrap();
+        (0..times).map(|_| shelf.echo("x".repeat(sent), returned).len()).sum()
+    }
+
+    #[event]
+    fn search(&self, times: u32, key_bytes: usize) -> u32 {
+        self.shelves.get(&crate::name("only")).unwrap().look_up(times, "x".repeat(key_bytes))
+    }
+}
+
+#[loom::events]
+impl Shelf {
+    #[internal]
+    fn echo(&self, _text: String, returned: usize) -> String {
+        "x".repeat(returned)
+    }
+
+    #[internal]
+    fn look_up(&self, times: u32, title: String) -> u32 {
+        (0..times).filter_map(|_| self.books.get(&title)).sum()
+    }
+}
+
+fn opened(library: Sandbox<Library>) -> Sandbox<Library> {
+    library.root().open();
+    library
+}
+
+#[track_caller]
+fn assert_passed(answer: Result<Value, Declined>, limit: &str) {
+    let declined = answer.unwrap_err();
+    assert!(declined.code == "handler_failed" && declined.message.contains(limit), "{declined}");
+}
+
+#[test]
+fn the_arguments_and_results_of_all_calls_count_together_in_every_placement() {
+    for library in [Sandbox::together(), Sandbox::new()].map(opened) {
+        let exchange =
+            |sent, returned| library.call("/", "exchange", json!({"times": 2, "sent": sent, "returned": returned}));
+        let quarter = CALL_BYTES / 4;
+        assert_eq!(exchange(quarter - 100, quarter), Ok(json!(2 * quarter)));
+        assert_passed(exchange(quarter + 1, quarter), "CALL_BYTES");
+    }
+}
+
+#[test]
+fn a_read_counts_for_the_length_of_its_key_in_every_placement() {
+    for library in [Sandbox::together(), Sandbox::new()].map(opened) {
+        let search =
+            |key_bytes| library.call("/", "search", json!({"times": EVENT_STEPS / 10, "key_bytes": key_bytes}));
+        assert_eq!(search(7 * BYTES_PER_STEP), Ok(json!(0)));
+        assert_passed(search(10 * BYTES_PER_STEP), "EVENT_STEPS");
+    }
+}
+
+/// Across shards such a sequence takes seconds. The simulator's generated handlers compare the two.
+#[test]
+fn a_sequence_of_calls_is_limited_on_one_shard_too() {
+    let library = opened(Sandbox::together());
+    let exchange = |times| library.call("/", "exchange", json!({"times": times, "sent": 0, "returned": 1}));
+    assert_eq!(exchange(CALLS_IN_SEQUENCE), Ok(json!(CALLS_IN_SEQUENCE)));
+    assert_passed(exchange(CALLS_IN_SEQUENCE + 1), "CALLS_IN_SEQUENCE");
+}
