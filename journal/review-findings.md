@@ -29,7 +29,7 @@ way in, and all pass through `clear_to_run`; so a full batch is one more thing t
 | finding | fix | its test, before the fix |
 | --- | --- | --- |
 | Resolutions did not wait for a fresh batch, so several large ones could make an entry that no link carries | One that meets a full batch is dropped, and asked for again at the next tick. A queue would have been one more thing to bound, and the coordinator keeps its decision anyway. | 40 of 1 MiB made one entry |
-| With `tolerate` 0, one failed read stopped the shard until a restart, since a term gets only one engine | The only voter resigns, and wins a new term within 800 ms. | see `the_only_copy_of_a_shard_serves_again_after_a_failed_read` |
+| With `tolerate` 0, one failed read stopped the shard until a restart, since a term gets only one engine | The only voter resigns, and wins a new term within 800 ms. | see `the_only_replica_of_a_shard_serves_again_after_a_failed_read` |
 | A context with over 64 MiB of state could not be cleared or deleted | What is kept only to undo a run no longer counts against `EVENT_BYTES`. | clearing 65 MiB was rejected |
 | A leader forgot nothing until it had led for a whole window, and began each pass from the first page | The sweep's clock is now the time for which the shard has been led. A busy shard logs that, its readings and its place once a second. Readings kept by the lane would have been simpler, but would not survive restarts or carry the place. | with terms of 5 s and a window of 40 s, all 40,000 pages were left after 400 s |
 | Retry records were bounded by time alone, and a client that never acknowledged made its home's page as large as ten minutes of them | [They are kept in small pages, and bounded for each subject](bounding-retry-records.md). | on real nodes, 100,000 records froze one leader after another |
