@@ -177,8 +177,7 @@ fn rejection_test(method: &Method) -> Option<TokenStream> {
     let Role::OnRejected(subject) = &method.role else { return None };
     let Some((receiver, event)) = subject else { return Some(quote!(true)) };
     let name = event.unraw().to_string();
-    let exists = quote!(let _ = <<#receiver as ::loom::Context>::Calls<::loom::FollowUp<'_>>>::#event;);
-    Some(quote!(({ #exists __method == #name && <#receiver as ::loom::Context>::is_path(__to.as_str()) })))
+    Some(quote!(__method == #name && <#receiver as ::loom::Context>::is_path(__to.as_str())))
 }
 
 /// The handlers of rejected follow-ups, the specific ones first.
@@ -186,12 +185,18 @@ fn reports(context: &Ident, methods: &[Method]) -> Vec<TokenStream> {
     let (mut specific, mut general) = (Vec::new(), Vec::new());
     for method in methods {
         let Some(test) = rejection_test(method) else { continue };
-        let list = if matches!(method.role, Role::OnRejected(None)) { &mut general } else { &mut specific };
+        let (list, exists) = match &method.role {
+            Role::OnRejected(Some((receiver, event))) => {
+                (&mut specific, quote!(let _ = <<#receiver as ::loom::Context>::Calls<::loom::FollowUp<'_>>>::#event;))
+            }
+            _ => (&mut general, TokenStream::new()),
+        };
         let run = run(context, method, &quote!(::loom::generated::Mode::Event));
         let conditions = &method.conditions;
         list.push(quote! {
             #conditions
             if #test {
+                #exists
                 let __run = |__args| -> ::loom::generated::Invocation { #run };
                 return ::std::option::Option::Some(__run(::loom::generated::arguments_of(__undelivered)));
             }
