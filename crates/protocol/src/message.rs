@@ -112,8 +112,8 @@ pub struct Reply {
     pub outcome: Outcome,
     /// The `host:port` of a node that serves this context without a further hop.
     pub via: Option<CompactString>,
-    /// Where the time went, if the call was slow and its caller is no player.
-    pub stages: Option<Box<Stages>>,
+    /// Where the time went, if the call was slow and its caller is no player. Calls that went the same way share it.
+    pub stages: Option<Arc<Stages>>,
 }
 
 /// What became of a call.

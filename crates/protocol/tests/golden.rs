@@ -79,11 +79,12 @@ fn binary_frames_are_as_documented() {
 
 #[test]
 fn a_slow_replys_stages_are_as_documented() {
-    let mut stages = Box::<Stages>::default();
+    let mut stages = Stages::default();
     stages.push(Span::new(Stage::Behind, Cause::EarlierCall, "n1".into(), 300).on("call 16"));
     stages.push(Span::new(Stage::Replicating, Cause::Flush, "n3".into(), 7));
     let outcome = Outcome::Ok(STAMP, Payload::empty_object(Encoding::Binary));
-    let slow = NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: None, stages: Some(stages) });
+    let slow =
+        NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: None, stages: Some(stages.into()) });
     let spans = r#"[["behind","earlier_call","n1",300,"call 16"],["replicating","flush","n3",7]]"#;
     assert!(String::from_utf8(alone(Encoding::Json, &slow)).unwrap().ends_with(&format!(r#","stages":{spans}}}"#)));
     let binary = alone(Encoding::Binary, &slow);

@@ -10,14 +10,14 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use serde_json::Value;
 
-fn stages() -> impl Strategy<Value = Box<Stages>> {
+fn stages() -> impl Strategy<Value = Arc<Stages>> {
     let span = (select(Stage::ALL), select(Cause::ALL), ".*", any::<u32>(), option::of(".+"));
     vec(span, 0..4).prop_map(|spans| {
-        let mut stages = Box::<Stages>::default();
+        let mut stages = Stages::default();
         for (stage, cause, node, micros, on) in spans {
             stages.push(Span { stage, cause, node: node.into(), micros, on: on.map(Into::into) });
         }
-        stages
+        Arc::new(stages)
     })
 }
 

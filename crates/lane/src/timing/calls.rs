@@ -2,15 +2,17 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use compact_str::{CompactString, format_compact};
 use loom_cluster::Directory;
 use loom_engine::{Purpose, Request};
-use loom_protocol::timing::{Cause, Span, Stage};
+use loom_protocol::timing::{self, Cause, Span, Stage};
 use loom_protocol::{NodeMessage, Role};
 use loom_units::{Moment, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::threshold::Threshold;
 use super::{Answer, Receipt, SlowCalls, Stages, Timing, Usage, micros_between};
@@ -26,6 +28,7 @@ pub(crate) struct Served {
 }
 
 /// What an open call keeps.
+#[derive(PartialEq)]
 pub(crate) struct CallClock {
     read: Moment,
     /// When it was last sent, or that sending came to nothing.
@@ -202,23 +205,40 @@ impl CallTimes {
         }
         self.threshold.review(timing.now());
         record.count(self.ended.len() as u64);
+        let mut names = SmallVec::new();
+        let mut last: Option<(Ended, Stages, Arc<timing::Stages>)> = None;
         for ended in self.ended.drain(..) {
             if !self.threshold.is_slow(micros_between(ended.clock.read, timing.now()) + u64::from(ended.clock.unread)) {
                 continue;
             }
-            let stages = ended.explain(timing);
+            let (stages, named) = match last.take() {
+                Some((earlier, stages, named)) if ended.went_the_way_of(&earlier, &stages) => (stages, named),
+                _ => {
+                    let stages = ended.explain(timing);
+                    let named = Arc::new(stages.rename(|&node| name_of(directory, node, &mut names)));
+                    (stages, named)
+                }
+            };
             // Stages tell of nodes and of other callers' events, which are no business of a player's.
             if ended.request.caller.role >= Role::Server
                 && let Some((_, NodeMessage::Reply(reply))) = to_clients.get_mut(ended.place)
             {
-                reply.stages = Some(Box::new(stages.rename(|&node| name_of(directory, node))));
+                reply.stages = Some(named.clone());
             }
-            record.add(unix_ms, &ended.request, stages);
+            record.add(unix_ms, &ended.request, &stages);
+            last = Some((ended, stages, named));
         }
     }
 }
 
 impl Ended {
+    /// Whether `other`'s stages are this call's too, as they are for calls of one frame and one batch.
+    fn went_the_way_of(&self, other: &Self, its_stages: &Stages) -> bool {
+        self.clock == other.clock
+            && self.explanation.as_ref().map(Rc::as_ptr) == other.explanation.as_ref().map(Rc::as_ptr)
+            && its_stages.spans().iter().all(|span| span.cause != Cause::EarlierCall)
+    }
+
     fn explain(&self, timing: &Timing) -> Stages {
         let clock = &self.clock;
         let mut stages = Stages::with_room();
@@ -240,6 +260,14 @@ impl Ended {
     }
 }
 
-fn name_of(directory: &Directory, node: NodeId) -> CompactString {
-    directory.node(node).map_or_else(|| format_compact!("{node:?}"), |record| record.name.as_str().into())
+/// A turn's calls name the same few nodes over and over, so those are kept in `known`.
+fn name_of(directory: &Directory, node: NodeId, known: &mut SmallVec<[(NodeId, CompactString); 8]>) -> CompactString {
+    if let Some((_, name)) = known.iter().find(|(other, _)| *other == node) {
+        return name.clone();
+    }
+    let name = directory.node(node).map_or_else(|| format_compact!("{node:?}"), |record| record.name.as_str().into());
+    if known.len() < known.inline_size() {
+        known.push((node, name.clone()));
+    }
+    name
 }

@@ -19,6 +19,8 @@ const LONG_STRETCH: u64 = 250;
 const TIMER_SLACK: Duration = Duration::from_micros(1500);
 /// The timeline's finest step in microseconds. Within a step, activities are taken to be evenly mixed.
 const FINEST_STEP: u64 = 100;
+/// An activity that took fewer microseconds than this of some wait is not worth a span.
+const CRUMB: u64 = 25;
 /// When the timeline has this many entries, it is thinned out to steps of this part of their age.
 const MAX_TIMELINE: usize = 8192;
 const STEPS_PER_AGE: u64 = 128;
@@ -102,6 +104,17 @@ impl Usage {
 
     pub(super) fn since(&self, earlier: &Self) -> Self {
         Self(std::array::from_fn(|at| self.0[at].saturating_sub(earlier.0[at])))
+    }
+
+    /// The same total, with all that took under `least` microseconds put down to the longest activity.
+    fn without_crumbs(mut self, least: u64) -> Self {
+        let longest = (0..self.0.len()).max_by_key(|&at| self.0[at]).unwrap_or(0);
+        for at in 0..self.0.len() {
+            if at != longest && self.0[at] < least {
+                self.0[longest] += std::mem::take(&mut self.0[at]);
+            }
+        }
+        self
     }
 
     /// The same mix in exactly `micros`.
@@ -306,7 +319,7 @@ impl Ledger {
         if micros == 0 {
             return Usage::default();
         }
-        self.totals_at(to.0 / 1000).since(&self.totals_at(from.0 / 1000)).scaled_to(micros)
+        self.totals_at(to.0 / 1000).since(&self.totals_at(from.0 / 1000)).scaled_to(micros).without_crumbs(CRUMB)
     }
 
     fn totals_at(&self, at: u64) -> Usage {

@@ -146,7 +146,7 @@ impl SlowCalls {
         self.current.profile.count(calls);
     }
 
-    pub(super) fn add(&mut self, at: u64, request: &Request, stages: Stages) {
+    pub(super) fn add(&mut self, at: u64, request: &Request, stages: &Stages) {
         let (period, latency) = (&mut self.current, stages.micros());
         period.profile.record(stages.spans());
         if period.calls.len() == CALLS_PER_PERIOD {
@@ -163,7 +163,7 @@ impl SlowCalls {
             seq: call.seq,
             to: call.to.clone(),
             event: call.event.clone(),
-            stages,
+            stages: stages.clone(),
         };
         period.serial += 1;
         period.calls.insert((latency, period.serial), slow_call);

@@ -7,61 +7,69 @@ use loom_units::Moment;
 /// A lane means to explain no more than one reply in this many, and so many more each second.
 const ONE_IN: u64 = 32;
 const PER_SECOND: u64 = 1000;
-/// The threshold doubles with every so many calls that are explained beyond that. It is enough for all the calls of a
-/// stall to be explained, while a lane whose calls are all slow soon picks the slowest.
-const EXCESS_PER_DOUBLING: f64 = 65_536.0;
+/// The threshold doubles with every so many calls that are explained beyond that. It changes only at a review, so the
+/// calls of a stall are all explained, while a lane whose calls are all slow soon picks the slowest.
+const EXCESS_PER_DOUBLING: f64 = 8192.0;
 /// A call that takes this many microseconds is explained whatever that costs.
 const ALWAYS_SLOW: u64 = 250_000;
+/// Latencies are counted in this many classes to each doubling.
+const STEPS: usize = 16;
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 /// All latencies are in microseconds.
 pub(super) struct Threshold {
     least: u64,
     current: u64,
-    /// Since the last review: how many calls were slow, and how many fell into each doubling of latency.
+    /// Since the last review: how many calls were slow, and how many fell into each class of latency.
     slow: u64,
-    by_doubling: [u64; u64::BITS as usize],
+    by_class: [u64; class_of(ALWAYS_SLOW) + 1],
     reviewed: Moment,
 }
 
 impl Threshold {
     pub(super) fn new(least: Duration) -> Self {
         let least = (least.as_micros() as u64).min(ALWAYS_SLOW);
-        Self { least, current: least, slow: 0, by_doubling: [0; _], reviewed: Moment(0) }
+        Self { least, current: least, slow: 0, by_class: [0; _], reviewed: Moment(0) }
     }
 
     /// Is asked once for every call.
     #[inline]
     pub(super) fn is_slow(&mut self, latency: u64) -> bool {
-        self.by_doubling[(latency | 1).ilog2() as usize] += 1;
+        self.by_class[class_of(latency.clamp(STEPS as u64, ALWAYS_SLOW))] += 1;
         let is_slow = latency >= self.current;
         self.slow += u64::from(is_slow);
         is_slow
     }
 
-    /// The threshold rises slowly, but comes down at once when calls have become quick again.
+    /// The threshold rises step by step, but is never above the latency that as many calls reached as were meant to be
+    /// explained. So it comes down at once when calls have become quick again.
     pub(super) fn review(&mut self, now: Moment) {
         let elapsed = now - self.reviewed;
         if elapsed < REVIEW_EVERY {
             return;
         }
-        let meant = self.by_doubling.iter().sum::<u64>() / ONE_IN + (PER_SECOND as f64 * elapsed.as_secs_f64()) as u64;
-        let doublings = (self.slow as f64 - meant as f64) / EXCESS_PER_DOUBLING;
+        let meant = self.by_class.iter().sum::<u64>() / ONE_IN + (PER_SECOND as f64 * elapsed.as_secs_f64()) as u64;
+        let doublings = self.slow.saturating_sub(meant) as f64 / EXCESS_PER_DOUBLING;
         let mut highest_useful = 0;
         let mut slower = 0;
-        for (doubling, calls) in self.by_doubling.iter().enumerate().rev() {
+        for (class, calls) in self.by_class.iter().enumerate().rev() {
             slower += calls;
             if slower > meant {
-                highest_useful = (1_u64 << doubling).saturating_mul(2);
+                highest_useful = ((STEPS + class % STEPS) << (class / STEPS)) as u64;
                 break;
             }
         }
-        let drifted = (self.current as f64 * doublings.exp2()) as u64;
-        self.current = drifted.min(highest_useful).clamp(self.least, ALWAYS_SLOW);
+        let raised = (self.current as f64 * doublings.min(1.0).exp2()) as u64;
+        self.current = raised.min(highest_useful).clamp(self.least, ALWAYS_SLOW);
         self.slow = 0;
-        self.by_doubling = [0; _];
+        self.by_class = [0; _];
         self.reviewed = now;
     }
+}
+
+const fn class_of(latency: u64) -> usize {
+    let doublings = (latency.ilog2() - STEPS.ilog2()) as usize;
+    doublings * STEPS + (latency >> doublings) as usize - STEPS
 }
 
 #[cfg(test)]
@@ -80,8 +88,8 @@ mod tests {
         let mut threshold = Threshold::new(Duration::from_millis(5));
         assert_eq!(second(&mut threshold, 4_000), 0);
         assert!(second(&mut threshold, 200_000) > 48_000);
-        let steady = (0..60).map(|_| second(&mut threshold, 100_000)).last();
-        assert!(steady.is_some_and(|slow| (2_000..3_000).contains(&slow)), "{steady:?}");
+        let slow: Vec<_> = (0..20).map(|_| second(&mut threshold, 100_000)).collect();
+        assert!(slow[10..].iter().all(|slow| (2_000..3_000).contains(slow)), "{slow:?}");
         second(&mut threshold, 10_000);
         assert!(threshold.is_slow(20_000));
     }

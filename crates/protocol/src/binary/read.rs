@@ -163,7 +163,7 @@ impl<'a> Reader<'a> {
         })
     }
 
-    fn stages(&mut self) -> Result<Option<Box<Stages>>, Fault> {
+    fn stages(&mut self) -> Result<Option<Arc<Stages>>, Fault> {
         let mut stages = Stages::default();
         for _ in 0..self.number()? {
             let (stage, cause) = (Stage::from_number(self.byte()?), Cause::from_number(self.byte()?));
@@ -173,7 +173,7 @@ impl<'a> Reader<'a> {
                 what => span.on(what),
             });
         }
-        Ok(Some(Box::new(stages)))
+        Ok(Some(Arc::new(stages)))
     }
 
     fn error_message(&mut self) -> Result<NodeMessage, Fault> {

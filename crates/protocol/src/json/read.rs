@@ -135,7 +135,7 @@ fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {
 }
 
 /// Each span is an array, to which later versions may add.
-fn stages(name: &str, raw: Option<&str>) -> Result<Box<Stages>, Fault> {
+fn stages(name: &str, raw: Option<&str>) -> Result<Arc<Stages>, Fault> {
     let spans: Vec<Vec<&RawValue>> =
         serde_json::from_str(raw.unwrap_or("null")).map_err(|error| format!("`{name}`: {error}"))?;
     let mut stages = Stages::default();
@@ -148,7 +148,7 @@ fn stages(name: &str, raw: Option<&str>) -> Result<Box<Stages>, Fault> {
             None => span,
         });
     }
-    Ok(Box::new(stages))
+    Ok(Arc::new(stages))
 }
 
 /// Many JSON libraries write an absent field as `null`.

@@ -134,9 +134,10 @@ impl<Node: Clone + PartialEq> Stages<Node> {
                 join(spans, later, first);
             }
         }
+        spans.retain(|span| span.micros > 0);
         for small in 0..spans.len() {
             let span = &spans[small];
-            if span.micros == 0 || u64::from(span.micros) >= sliver || span.cause == Cause::Unknown {
+            if u64::from(span.micros) >= sliver || span.cause == Cause::Unknown {
                 continue;
             }
             let peers = (0..spans.len()).filter(|&at| spans[at].stage == span.stage && spans[at].node == span.node);
@@ -153,7 +154,7 @@ impl<Node: Clone + PartialEq> Stages<Node> {
     }
 
     /// The same spans, with their nodes known in another way.
-    pub fn rename<Other>(&self, name: impl Fn(&Node) -> Other) -> Stages<Other> {
+    pub fn rename<Other>(&self, mut name: impl FnMut(&Node) -> Other) -> Stages<Other> {
         let rename = |span: &Span<Node>| Span {
             stage: span.stage,
             cause: span.cause,
