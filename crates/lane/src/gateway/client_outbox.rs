@@ -82,6 +82,11 @@ impl ClientOutbox {
         std::mem::take(&mut self.messages)
     }
 
+    /// How many messages a flush would send.
+    pub(super) fn owed_messages(&self) -> usize {
+        self.messages.len() + self.repeated.iter().map(|&(.., times)| times as usize).sum::<usize>()
+    }
+
     pub(super) fn will_close(&self, connection: ConnectionId) -> bool {
         self.to_close.contains(&connection)
     }

@@ -2,6 +2,7 @@
 
 use loom_engine::Purpose;
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Payload, Role, Stamp};
+use loom_units::Random;
 
 use super::open::MAX_OPEN;
 use super::*;
@@ -274,6 +275,66 @@ fn a_client_is_not_stuck_for_good_behind_a_refused_duplicate_of_a_call_that_was_
                 assert!(!gets_in(bench, ("a", 2), "/"));
             }
             assert_eq!(bench.clients.will_close(CONNECTION), !sends_it_again);
+        });
+    }
+}
+
+/// Clients that keep no rule, and a shard whose responses are late, repeated and of any kind.
+#[test]
+fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
+    for seed in 0..300 {
+        with_gateway(|bench| {
+            let mut random = Random(seed);
+            let mut below = |bound: u64| random.next_u64() % bound;
+            let (mut connection, mut calls_made) = (CONNECTION, 0);
+            let mut ids = vec![RequestId::default()];
+            for _ in 0..400 {
+                let client = ["a", "b"][below(2) as usize];
+                let seq = [0, 1, 2, 3, 4, 5, u64::MAX][below(7) as usize];
+                let code = [ErrorCode::Overloaded, ErrorCode::Forbidden][below(2) as usize];
+                let uplink = &mut bench.lane.uplink(bench.now);
+                let (calls, clients) = (&mut bench.calls, &mut bench.clients);
+                match below(20) {
+                    0..8 => {
+                        let mut request = request(seq, "/");
+                        request.call.client = client.into();
+                        request.call.ack = [0, 0, 0, 2, u64::MAX][below(5) as usize];
+                        calls.handle_request(uplink, clients, connection, request);
+                        calls_made += 1;
+                    }
+                    8 => {
+                        let key = (connection, client.into());
+                        calls.refuse(uplink.timing(), clients, key, seq, CallError::new(code, ""));
+                        calls_made += 1;
+                    }
+                    9..16 => {
+                        let response = match below(4) {
+                            0 => Response::Done(ok()),
+                            1 => Response::Done(CallError::new(code, "").into()),
+                            2 => Response::NotOwner(None),
+                            _ => Response::OutOfOrder,
+                        };
+                        calls.handle_response(uplink, clients, SHARD, ids[below(ids.len() as u64) as usize], response);
+                    }
+                    16 => calls.handle_change(uplink, SHARD, Change::Leader),
+                    17 => calls.handle_backlog(bench.now, SHARD, backlog(None, 300, below(300), 1000)),
+                    18 => {
+                        calls.poll(uplink, clients);
+                        bench.now = bench.now + Duration::from_millis(below(2000));
+                    }
+                    _ => {
+                        calls.handle_close(connection);
+                        connection.0 += 1;
+                    }
+                }
+                ids.extend(calls.open.iter().map(|(_, call)| call.request().id));
+                ids.drain(..ids.len().saturating_sub(16));
+            }
+            bench.calls.handle_close(connection);
+            bench.now = bench.now + Duration::from_secs(10);
+            bench.poll();
+            assert_eq!(bench.clients.owed_messages(), calls_made, "seed {seed}");
+            assert!(bench.calls.len() == 0 && bench.calls.pipelines.is_empty(), "seed {seed}");
         });
     }
 }
