@@ -46,6 +46,6 @@ pub fn peer_handshake(bytes: &[u8]) {
 }
 
 /// The file of calls whose handlers never returned.
-pub fn convictions(bytes: &[u8]) {
-    crate::convictions::decode(bytes);
+pub fn poisoned(bytes: &[u8]) {
+    crate::poisoned::decode(bytes);
 }

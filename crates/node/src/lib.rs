@@ -13,7 +13,6 @@ mod args;
 mod clients;
 mod clock;
 mod config;
-mod convictions;
 mod faults;
 #[doc(hidden)]
 pub mod fuzzing;
@@ -25,6 +24,7 @@ mod logging;
 mod metrics;
 mod node;
 mod peers;
+mod poisoned;
 mod process;
 mod socket;
 mod stream;

@@ -20,7 +20,7 @@ use crate::kernel::FlushTimer;
 use crate::node::{Node, Notice};
 use crate::socket::Source;
 use crate::worker::Worker;
-use crate::{NodeArgs, convictions, http, logging, peers, watchdog};
+use crate::{NodeArgs, http, logging, peers, poisoned, watchdog};
 
 /// The acceptor is idle unless clients use HTTP or connect in crowds.
 const LANES_PER_ACCEPTOR_THREAD: usize = 4;
@@ -52,7 +52,7 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
     let node =
         Arc::new(Node::new(config, application, inboxes, Arc::downgrade(&storage), acceptor.handle().clone(), notify));
 
-    for fingerprint in convictions::load(&node.config) {
+    for fingerprint in poisoned::load(&node.config) {
         node.tell_lanes(|| Input::Quarantine(fingerprint, Quarantine::Poisoned));
     }
     for (index, poll) in polls.into_iter().enumerate() {

@@ -2,7 +2,7 @@
 //!
 //! Such a handler stops its lane, so another replica takes over the shard, the client retries there, and without help
 //! one node after another would stop. So the watchdog names the call to the other nodes before they can elect a
-//! leader: first as a suspect, which they put off, and then as guilty, which they reject. A thread can't be killed,
+//! leader: first as suspected, which they put off, and then as poisoned, which they reject. A thread can't be killed,
 //! so the process then starts itself again.
 //!
 //! Only the time that a handler spends computing or asleep counts against it. Time in which it waits for a page, or in
@@ -17,70 +17,70 @@ use loom_engine::{Culprit, Quarantine};
 
 use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
 use crate::node::{LaneHandle, Node, Notice};
-use crate::{clock, convictions, peers};
+use crate::{clock, peers, poisoned};
 
 /// How often the lanes are looked at: usually, and while one is in a handler.
-const GLANCE: Duration = Duration::from_millis(125);
-const STARE: Duration = Duration::from_millis(50);
-/// With a glance and a dial, this must stay well short of an election, which can come 400 ms after the handler began.
-const SUSPECT_AFTER_STARES: u32 = 3;
+const IDLE_POLL: Duration = Duration::from_millis(125);
+const BUSY_POLL: Duration = Duration::from_millis(50);
+/// With an idle poll and a dial, this must stay well short of an election, which can come 400 ms after the handler began.
+const SUSPECT_AFTER_POLLS: u32 = 3;
 /// A suspicion wears off, so it is renewed this often.
-const RENEW_AFTER_STARES: u32 = 20;
+const RENEW_AFTER_POLLS: u32 = 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the restart waits for the other nodes to hear of the quarantine.
 const TELLING_LIMIT: Duration = Duration::from_secs(1);
 
 /// What has been seen of one run of a handler.
-struct Case {
+struct WatchedRun {
     run: u64,
     thread: Option<ThreadState>,
     /// How often it was found in the handler, and not loading a page.
-    stares: u32,
+    polls: u32,
     /// The time that counts against it.
     charged: Duration,
-    /// The stares and the time charged, when it was last reported as a suspect.
+    /// The polls and the time charged, when it was last reported as suspected.
     reported: Option<(u32, Duration)>,
 }
 
-impl Case {
-    fn open(run: u64, thread: Option<ThreadState>) -> Self {
-        Self { run, thread, stares: 0, charged: Duration::ZERO, reported: None }
+impl WatchedRun {
+    fn new(run: u64, thread: Option<ThreadState>) -> Self {
+        Self { run, thread, polls: 0, charged: Duration::ZERO, reported: None }
     }
 
-    /// Takes in one more stare. It is charged at most its nominal length, so a pause of the whole process costs
+    /// Takes in one more poll. It is charged at most its nominal length, so a pause of the whole process costs
     /// nothing even where the thread's state is not known.
     fn observe(&mut self, is_loading: bool, thread: Option<ThreadState>, limit: Duration) -> Option<Quarantine> {
         let before = std::mem::replace(&mut self.thread, thread);
         if is_loading {
             return None;
         }
-        self.stares += 1;
+        self.polls += 1;
         self.charged += match (before, thread) {
             (Some(before), Some(now)) if !now.is_asleep => {
                 let ticks = now.cpu_ticks.saturating_sub(before.cpu_ticks);
-                Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()).min(STARE)
+                Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()).min(BUSY_POLL)
             }
-            _ => STARE,
+            _ => BUSY_POLL,
         };
-        if self.stares > SUSPECT_AFTER_STARES && self.charged >= limit {
+        if self.polls > SUSPECT_AFTER_POLLS && self.charged >= limit {
             return Some(Quarantine::Poisoned);
         }
         // A suspicion holds the call up on healthy nodes, so it is left to wear off if this one has simply stalled.
         let is_due = match self.reported {
-            None => self.stares >= SUSPECT_AFTER_STARES,
-            Some((stares, charged)) => self.stares >= stares + RENEW_AFTER_STARES && self.charged > charged,
+            None => self.polls >= SUSPECT_AFTER_POLLS,
+            Some((polls, charged)) => self.polls >= polls + RENEW_AFTER_POLLS && self.charged > charged,
         };
         if !is_due {
             return None;
         }
-        self.reported = Some((self.stares, self.charged));
+        self.reported = Some((self.polls, self.charged));
         Some(Quarantine::Suspected)
     }
 }
 
 /// Runs for as long as the process. Since it wakes often anyway, it also samples the node's history.
 pub(crate) fn run(node: &Arc<Node>) -> ! {
-    let mut cases: Vec<Option<Case>> = node.lanes.iter().map(|_| None).collect();
+    let mut runs: Vec<Option<WatchedRun>> = node.lanes.iter().map(|_| None).collect();
     let mut next_sample = clock::moment();
     loop {
         let now = clock::moment();
@@ -91,39 +91,39 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
             let sample = MachineSample::take();
             node.machine.lock().add(sample);
         }
-        std::thread::sleep(if cases.iter().any(Option::is_some) { STARE } else { GLANCE });
-        for (lane, case) in node.lanes.iter().zip(&mut cases) {
-            *case = watch(node, lane, case.take());
+        std::thread::sleep(if runs.iter().any(Option::is_some) { BUSY_POLL } else { IDLE_POLL });
+        for (lane, watched) in node.lanes.iter().zip(&mut runs) {
+            *watched = watch(node, lane, watched.take());
         }
     }
 }
 
-/// Looks at a lane, and returns the case that is then open there.
-fn watch(node: &Arc<Node>, lane: &LaneHandle, case: Option<Case>) -> Option<Case> {
+/// Looks at a lane, and returns what has been seen of the handler that it is in.
+fn watch(node: &Arc<Node>, lane: &LaneHandle, watched: Option<WatchedRun>) -> Option<WatchedRun> {
     let sample = lane.probe.look()?;
     let thread = lane.thread.get().and_then(ThreadProbe::read);
-    let Some(mut case) = case.filter(|case| case.run == sample.run) else {
-        return Some(Case::open(sample.run, thread));
+    let Some(mut watched) = watched.filter(|watched| watched.run == sample.run) else {
+        return Some(WatchedRun::new(sample.run, thread));
     };
-    match case.observe(sample.is_loading, thread, node.config.handler_limit) {
-        Some(Quarantine::Suspected) => suspect(node, &lane.probe.culprit(case.run)?, case.stares),
+    match watched.observe(sample.is_loading, thread, node.config.handler_limit) {
+        Some(Quarantine::Suspected) => suspect(node, &lane.probe.culprit(watched.run)?, watched.polls),
         Some(Quarantine::Poisoned) => {
-            convict(node, &lane.probe.culprit(case.run)?);
+            quarantine_and_restart(node, &lane.probe.culprit(watched.run)?);
             return None;
         }
         None => {}
     }
-    Some(case)
+    Some(watched)
 }
 
 /// This node's own lanes are not told. A handler that is only slow may have to be run again to finish its event.
-fn suspect(node: &Arc<Node>, culprit: &Culprit, stares: u32) {
+fn suspect(node: &Arc<Node>, culprit: &Culprit, polls: u32) {
     node.acceptor.spawn(peers::spread_quarantine(node.clone(), culprit.fingerprint, Quarantine::Suspected));
-    let ms = (STARE * stares).as_millis();
+    let ms = (BUSY_POLL * polls).as_millis();
     tracing::warn!(handler = culprit.label, ms, "a handler is still running, and holds up all else on its core");
 }
 
-fn convict(node: &Arc<Node>, culprit: &Culprit) {
+fn quarantine_and_restart(node: &Arc<Node>, culprit: &Culprit) {
     tracing::error!(
         handler = culprit.label,
         "a handler never returned, and the node restarts itself: a client's call will be rejected with \
@@ -132,7 +132,7 @@ fn convict(node: &Arc<Node>, culprit: &Culprit) {
     );
     let telling = peers::spread_quarantine(node.clone(), culprit.fingerprint, Quarantine::Poisoned);
     let _some_were_slow = node.acceptor.block_on(async { tokio::time::timeout(TELLING_LIMIT, telling).await });
-    if let Err(error) = convictions::add(&node.config, culprit.fingerprint) {
+    if let Err(error) = poisoned::add(&node.config, culprit.fingerprint) {
         tracing::error!(%error, "can't save the quarantine");
     }
     if node.is_stopping() {
@@ -155,22 +155,22 @@ fn restart() -> std::io::Error {
 mod tests {
     use super::*;
 
-    /// The quarantines of a minute in which the thread is always found the same, and gains so many ticks with each stare.
+    /// The quarantines of a minute in which the thread is always found the same, and gains so many ticks with each poll.
     fn quarantines(is_loading: bool, is_asleep: bool, ticks: u64) -> Vec<Quarantine> {
-        let thread = |stare| Some(ThreadState { is_asleep, cpu_ticks: stare * ticks });
-        let mut case = Case::open(1, thread(0));
-        (1..=1200).filter_map(|stare| case.observe(is_loading, thread(stare), Duration::from_secs(2))).collect()
+        let thread = |poll| Some(ThreadState { is_asleep, cpu_ticks: poll * ticks });
+        let mut watched = WatchedRun::new(1, thread(0));
+        (1..=1200).filter_map(|poll| watched.observe(is_loading, thread(poll), Duration::from_secs(2))).collect()
     }
 
     #[test]
-    fn a_handler_that_spins_or_sleeps_is_convicted_even_on_a_crowded_core() {
+    fn a_handler_that_spins_or_sleeps_is_found_poisoned_even_on_a_crowded_core() {
         for (is_asleep, ticks) in [(false, 5), (false, 1), (true, 0)] {
             assert!(quarantines(false, is_asleep, ticks).contains(&Quarantine::Poisoned));
         }
     }
 
     #[test]
-    fn a_thread_that_does_not_get_to_run_is_suspected_once_and_never_convicted() {
+    fn a_thread_that_does_not_get_to_run_is_suspected_once_and_never_found_poisoned() {
         assert_eq!(quarantines(false, false, 0), [Quarantine::Suspected]);
     }
 
@@ -187,7 +187,7 @@ mod tests {
         let first = probe.read().unwrap();
         assert!(!first.is_asleep);
         let began = clock::thread_cpu();
-        while clock::thread_cpu() - began < 2 * STARE {}
+        while clock::thread_cpu() - began < 2 * BUSY_POLL {}
         assert!(probe.read().unwrap().cpu_ticks > first.cpu_ticks);
         std::thread::spawn(move || while !probe.read().unwrap().is_asleep {}).join().unwrap();
     }

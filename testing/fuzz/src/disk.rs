@@ -54,7 +54,7 @@ fn page(run: &[u8]) {
 
 fn saved_state(bytes: &[u8]) {
     loom_replica::fuzzing::saved(bytes);
-    loom_node::fuzzing::convictions(bytes);
+    loom_node::fuzzing::poisoned(bytes);
 }
 
 /// The files of a small data folder.

@@ -86,16 +86,18 @@ impl Hub {
         loop {
             let wait = self.turn();
             tokio::select! {
-                count = commands.recv_many(&mut batch, COMMANDS_PER_TURN) => {
-                    if count == 0 {
-                        return;
-                    }
-                    let now = self.transport.clock.moment();
-                    batch.drain(..).for_each(|command| self.handle_command(now, command));
-                }
-                Some((node, news)) = news.recv() => self.handle_news(node, news),
-                () = tokio::time::sleep(wait) => {}
+                            count = commands.recv_many(&mut batch, COMMANDS_PER_TURN) => {
+                                if count == 0 {
+                                    return;
+                                }
+                                let now = self.transport.clock.moment();
+                                for command in batch.drain(..) {
+            self.handle_command(now, command);
             }
+                            }
+                            Some((node, news)) = news.recv() => self.handle_news(node, news),
+                            () = tokio::time::sleep(wait) => {}
+                        }
         }
     }
 

@@ -111,7 +111,9 @@ impl Nodes {
             strained_until: Moment(0),
             last_silence: None,
         };
-        addresses.iter().for_each(|address| _ = nodes.learn(address));
+        for address in &addresses {
+            nodes.learn(address);
+        }
         nodes
     }
 

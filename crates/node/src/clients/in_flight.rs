@@ -1,4 +1,4 @@
-//! Counts the calls that a connection has given its lane, which answers each of them once, repeats included.
+//! Counts the calls that a connection has given its lane, which answers each of them once, duplicates included.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -13,14 +13,14 @@ const LONGEST_CALL: Duration = Duration::from_secs(10);
 pub(super) struct InFlight {
     /// By a hash of the event's id.
     events: HashMap<u64, Event>,
-    repeats: usize,
+    duplicates: usize,
     bytes: usize,
 }
 
 struct Event {
     arrived: Moment,
     /// How many replies are owed beside the first.
-    repeats: u32,
+    duplicates: u32,
     /// The size of the arguments that the lane keeps.
     bytes: u32,
 }
@@ -35,17 +35,17 @@ impl InFlight {
     }
 
     /// Notes that a call is owed a reply. Returns false if that must be an error, since the connection has `limit` events
-    /// in flight or, if this is a repeat, that many repeats.
+    /// in flight or, if this is a duplicate, that many duplicates.
     #[inline]
     pub(super) fn add(&mut self, call: &Call, now: Moment, limit: usize) -> bool {
         let key = self.key(&call.client, call.seq);
         if let Some(event) = self.events.get_mut(&key) {
-            event.repeats += 1;
-            self.repeats += 1;
-            return self.repeats <= limit;
+            event.duplicates += 1;
+            self.duplicates += 1;
+            return self.duplicates <= limit;
         }
         self.bytes += call.args.bytes.len();
-        self.events.insert(key, Event { arrived: now, repeats: 0, bytes: call.args.bytes.len() as u32 });
+        self.events.insert(key, Event { arrived: now, duplicates: 0, bytes: call.args.bytes.len() as u32 });
         self.events.len() <= limit
     }
 
@@ -54,9 +54,9 @@ impl InFlight {
     pub(super) fn answer(&mut self, reply: &Reply) -> Option<Moment> {
         let key = self.key(&reply.client, reply.seq);
         let event = self.events.remove(&key)?;
-        if event.repeats > 0 {
-            self.repeats -= 1;
-            self.events.insert(key, Event { repeats: event.repeats - 1, ..event });
+        if event.duplicates > 0 {
+            self.duplicates -= 1;
+            self.events.insert(key, Event { duplicates: event.duplicates - 1, ..event });
         } else {
             self.bytes -= event.bytes as usize;
         }
@@ -65,7 +65,7 @@ impl InFlight {
 
     pub(super) fn review(&mut self, now: Moment) {
         for (_, event) in self.events.extract_if(|_, event| now - event.arrived >= LONGEST_CALL) {
-            self.repeats -= event.repeats as usize;
+            self.duplicates -= event.duplicates as usize;
             self.bytes -= event.bytes as usize;
         }
         if self.events.is_empty() {

@@ -119,7 +119,7 @@ impl Session {
         if self.calls.add(&call, cx.now.moment, limit) {
             cx.lane.handle_call(cx.now, self.id, caller, call);
         } else {
-            let why = format!("this connection may have {limit} calls in flight, and as many repeats of them");
+            let why = format!("this connection may have {limit} calls in flight, and as many duplicates of them");
             let error = CallError::new(ErrorCode::Overloaded, why);
             cx.lane.handle_refused_call(self.id, caller, &call.client, call.seq, error);
         }

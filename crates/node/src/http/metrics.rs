@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 
 use crate::metrics::{LaneMetrics, Latencies};
 use crate::node::Node;
-use crate::{clock, convictions, logging};
+use crate::{clock, logging, poisoned};
 
 pub(super) const CONTENT_TYPE: &str = prometheus_text::CONTENT_TYPE;
 
@@ -91,7 +91,7 @@ impl Snapshot {
         let sum = |part: &Part| lanes.iter().map(part).sum::<u64>();
         let serving = lanes.iter().all(|lane| lane.gauges.serving);
         let memory = memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem);
-        let hung = convictions::load(&node.config).len();
+        let hung = poisoned::load(&node.config).len();
         let connections = node.config.limits.client_connections;
 
         let mut gauges = vec![

@@ -1,4 +1,5 @@
-//! The calls whose handlers never returned, kept in the data folder so that a restarted node does not run them again.
+//! The poisoned calls, whose handlers never returned. They are kept in the data directory, so that a restarted node does
+//! not run them again.
 //!
 //! The file is a version byte, the CRC-32 of the rest, and then a fingerprint and a time in Unix ms for each, all
 //! little-endian. Losing it costs one more restart, so a damaged file counts as empty.
@@ -12,7 +13,7 @@ use crate::config::Config;
 const FILE: &str = "convictions";
 const VERSION: u8 = 1;
 /// The oldest are forgotten first.
-const MAX_CONVICTIONS: usize = 1024;
+const MAX_CALLS: usize = 1024;
 
 /// The fingerprints that a client may still retry.
 pub(crate) fn load(config: &Config) -> Vec<u64> {
@@ -22,11 +23,11 @@ pub(crate) fn load(config: &Config) -> Vec<u64> {
 pub(crate) fn add(config: &Config, fingerprint: u64) -> io::Result<()> {
     let mut all = current(config);
     all.push((fingerprint, clock::unix_ms()));
-    let (path, draft) = (config.data.join(FILE), config.data.join(FILE).with_extension("new"));
-    let mut file = File::create(&draft)?;
-    file.write_all(&encode(&all[all.len().saturating_sub(MAX_CONVICTIONS)..]))?;
+    let (path, temporary) = (config.data.join(FILE), config.data.join(FILE).with_extension("new"));
+    let mut file = File::create(&temporary)?;
+    file.write_all(&encode(&all[all.len().saturating_sub(MAX_CALLS)..]))?;
     file.sync_all()?;
-    fs::rename(draft, path)
+    fs::rename(temporary, path)
 }
 
 fn current(config: &Config) -> Vec<(u64, u64)> {
