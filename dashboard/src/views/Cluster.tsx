@@ -54,7 +54,7 @@ export function Cluster({ status, stale }: { status: Status; stale: boolean }) {
       {port && <Demo port={port} node={picked} unpick={() => pick(undefined)} />}
       <main class={stale ? "stale" : ""}>
         <Chart
-          title="Events per second"
+          title="Events/s"
           seconds={curves.seconds}
           show={rounded}
           marks={happenings}

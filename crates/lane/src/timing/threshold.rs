@@ -1,4 +1,4 @@
-//! Decides which calls are slow enough to explain. Explaining one costs about as much as running one.
+//! Decides which calls are slow enough to explain. Explaining one costs microseconds, and running one may cost no more.
 
 use std::time::Duration;
 
