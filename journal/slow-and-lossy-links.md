@@ -49,3 +49,20 @@ were still waiting after 350 ms.
 
 After both, none of 400 seeds had such an event. **Whether this is what happened on 50 machines is not known:** that run
 was not repeated. A survivor that takes over a dead node's shard on a full core also delays its own shard's events.
+
+### A map that is learnt once can be unlearnt
+On seven machines, three calls for rooms on a healthy shard waited 0.55 s, until the shard of `/` had failed over; two nodes
+had been cut off. We moved rooms, their region and sometimes `/` at random in the simulator, and then cut off the world's node and
+one drawn at random. In 10 of 2,400 seeds a bystander waited over 300 ms, and up to 680. The traces that we read had one cause. A silent shard's
+map was merged into the lane's routes, and then dropped. But a room that has moved on *with its region* has no entry in that map,
+so nothing outranked an old route to the silent shard when one came back: in a redirect, or in the map of a second silent shard.
+The next map was due a second later.
+
+- *Fetching the map in every round* was not tried. It would cost 100 ms each time, and two maps that come in the same order undo each other
+  in every round.
+- *Keeping the map while the silence lasts* was chosen. A route that ends at a silent shard is followed through that shard's map at each
+  lookup, so the order in which things were learnt no longer matters. Then none of the 2,400 seeds had such a wait.
+
+We first took a map to be out of date if the route that led to it was newer than all its entries. A test of random moves refuted that: a
+subtree that joins its owner's shard leaves no entry. Both ways of unlearning are scripts in `waits.rs`. The gateways' routes on the seven machines
+were not recorded, so that this is what held up those three calls is an inference from the same symptoms.

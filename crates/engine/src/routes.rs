@@ -24,12 +24,69 @@ pub struct Routes {
     /// The shard that owned `/` when the cluster was founded. Its redirects lead to every path.
     pub root: Option<ShardId>,
     known: HashMap<Path, (ShardId, u64)>,
+    /// The maps of silent shards, which answer in their stead. To learn from such a map once is not enough, since any later
+    /// redirect or map may bring back a stale route to its shard.
+    silent: HashMap<ShardId, SilentMap>,
+}
+
+/// The map of a shard that does not answer, as one of its replicas has it.
+#[derive(Debug)]
+struct SilentMap {
+    shard: ShardId,
+    routes: HashMap<Path, (ShardId, u64)>,
+    newest: u64,
+}
+
+/// A route whose prefix is borrowed from the path that is looked up.
+#[derive(Clone, Copy)]
+struct Hop<'a> {
+    prefix: &'a str,
+    shard: ShardId,
+    epoch: u64,
+}
+
+/// The routes that contain `path`, the longest first.
+fn hops<'a>(routes: &HashMap<Path, (ShardId, u64)>, path: &'a Path) -> impl Iterator<Item = Hop<'a>> {
+    path.lineage().filter_map(|prefix| routes.get(prefix).map(|&(shard, epoch)| Hop { prefix, shard, epoch }))
+}
+
+fn newest_epoch(map: &[Route]) -> u64 {
+    map.iter().map(|route| route.epoch).max().unwrap_or(0)
+}
+
+impl SilentMap {
+    /// Where something for `path` goes next, having come here by `arrival`. None if it may belong here.
+    fn next_hop<'a>(&self, path: &'a Path, arrival: Hop<'a>) -> Option<Hop<'a>> {
+        // It follows the subtree by which it came, or leaves that at a boundary. Other entries may lead in a circle.
+        let mut boundary = None;
+        for hop in hops(&self.routes, path) {
+            if hop.shard == self.shard {
+                return boundary;
+            }
+            if hop.prefix.len() <= arrival.prefix.len() {
+                // An older entry is from a replica that has not heard of the subtree's arrival.
+                return Some(hop).filter(|hop| hop.epoch >= arrival.epoch);
+            }
+            boundary = Some(hop);
+        }
+        None
+    }
 }
 
 impl Routes {
     /// The best guess for `path`.
     pub fn owner(&self, path: &Path) -> Option<ShardId> {
-        path.lineage().find_map(|prefix| self.known.get(prefix)).map(|&(shard, _)| shard).or(self.root)
+        let from_root = || Some(Hop { prefix: "/", shard: self.root?, epoch: 0 });
+        let mut hop = hops(&self.known, path).next().or_else(from_root)?;
+        if self.silent.is_empty() {
+            return Some(hop.shard);
+        }
+        // Maps of different ages may form a circle. Without one, no shard is reached twice by the same prefix.
+        for _ in 0..self.silent.len() * path.lineage().count() {
+            let Some(next) = self.silent.get(&hop.shard).and_then(|map| map.next_hop(path, hop)) else { break };
+            hop = next;
+        }
+        Some(hop.shard)
     }
 
     /// Takes in a route, unless a newer one is known.
@@ -59,8 +116,22 @@ impl Routes {
     /// Takes in the whole map of `shard`, as one of its copies has it.
     pub fn learn_map(&mut self, shard: ShardId, map: Vec<Route>) {
         // What the shard owns as a root of its own is in the map, so an older route to it is either that or stale.
-        let newest = map.iter().map(|route| route.epoch).max().unwrap_or(0);
+        let newest = newest_epoch(&map);
         self.known.retain(|_, known| known.0 != shard || known.1 > newest);
         map.into_iter().for_each(|route| self.learn(route));
+    }
+
+    /// Lets `map` answer for `shard` until its silence ends, unless another replica has sent a newer one.
+    pub fn keep_silent_map(&mut self, shard: ShardId, map: &[Route]) {
+        let newest = newest_epoch(map);
+        if self.silent.get(&shard).is_none_or(|kept| kept.newest <= newest) {
+            let routes = map.iter().map(|route| (route.prefix.clone(), (route.shard, route.epoch))).collect();
+            self.silent.insert(shard, SilentMap { shard, routes, newest });
+        }
+    }
+
+    /// The shard answers for itself again, or is no longer asked.
+    pub fn end_silence(&mut self, shard: ShardId) {
+        self.silent.remove(&shard);
     }
 }

@@ -149,7 +149,9 @@ impl Router {
     pub(crate) fn hear(&mut self, now: Moment, shard: ShardId, node: NodeId) {
         let contact = self.shards.entry(shard).or_insert_with(|| Contact { leader: Some(node), ..Contact::default() });
         if contact.leader == Some(node) {
-            contact.silence = None;
+            if contact.silence.take().is_some() {
+                self.routes.borrow_mut().end_silence(shard);
+            }
         } else if contact.silence.is_none() {
             // It may be the new leader or a deposed one.
             contact.silence = Some(Silence::since(now));
@@ -201,7 +203,10 @@ impl Router {
             }
             (contact.term, contact.leader) = (info.term, Some(from));
             // A leader on this node goes on answering for a while when both are cut off.
-            contact.silence.take_if(|silence| is_new || from != self.me || silence.most_replicas_answer());
+            let is_over = |silence: &mut Silence| is_new || from != self.me || silence.most_replicas_answer();
+            if contact.silence.take_if(is_over).is_some() {
+                self.routes.borrow_mut().end_silence(shard);
+            }
         } else if !info.serving && contact.leader == Some(from) {
             // Only a leader's own statement is taken for its term: a follower's may be stale, or that of a failed election.
             contact.leader = None;
@@ -210,10 +215,12 @@ impl Router {
             self.deadline = now;
         }
         if let Some(map) = info.map {
-            self.routes.borrow_mut().learn_map(shard, map);
+            let mut routes = self.routes.borrow_mut();
             if contact.silence.is_some() {
+                routes.keep_silent_map(shard, &map);
                 self.changed.push((shard, Change::Routes));
             }
+            routes.learn_map(shard, map);
         }
     }
 
@@ -251,7 +258,9 @@ impl Router {
         }
         self.deadline = Moment::NEVER;
         for (&shard, contact) in &mut self.shards {
-            contact.silence.take_if(|_| now - contact.last_sent > INTEREST_LASTS);
+            if contact.silence.take_if(|_| now - contact.last_sent > INTEREST_LASTS).is_some() {
+                self.routes.borrow_mut().end_silence(shard);
+            }
             let Some(silence) = &mut contact.silence else { continue };
             if now >= contact.ask_at {
                 contact.ask_at = now + SILENCE;

@@ -147,6 +147,7 @@ mod tests {
     use loom_units::Random;
 
     use super::*;
+    use crate::routes::Routes;
 
     const SHARDS: u64 = 5;
     const PATHS: [&str; 6] = ["/", "/a:1", "/a:1/b:1", "/a:1/b:1/c:1", "/a:1/b:1/c:1/d:1", "/a:1/b:2"];
@@ -157,24 +158,35 @@ mod tests {
         owners[0]
     }
 
+    fn founded() -> Vec<Map> {
+        let empty = |shard| Map { me: ShardId(shard), routes: BTreeMap::new(), version: 0 };
+        let mut maps: Vec<_> = (0..SHARDS).map(empty).collect();
+        maps[0].take(&Subtree::whole(Path::root()), 0, &mut Log::default());
+        maps
+    }
+
+    /// Moves one of the paths to any shard, and returns its route, unless it was there already.
+    fn move_any(maps: &mut [Map], paths: &[Path], epoch: u64, random: &mut Random) -> Option<Route> {
+        let (prefix, to) = (&paths[random.below(paths.len() as u64) as usize], random.below(SHARDS) as usize);
+        let (from, route) = (owner(maps, prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
+        if from == to {
+            return None;
+        }
+        let (subtree, log) = (maps[from].subtree(prefix), &mut Log::default());
+        maps[from].give(route.clone(), log);
+        maps[to].take(&subtree, epoch, log);
+        // Word of the move goes to whichever shard is thought to own the parent.
+        maps[random.below(SHARDS) as usize].shorten(&route, log);
+        Some(route)
+    }
+
     #[test]
     fn after_any_moves_the_redirects_lead_from_every_shard_to_the_owner() {
         let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
         for seed in 0..300 {
-            let (mut random, log) = (Random(seed), &mut Log::default());
-            let empty = |shard| Map { me: ShardId(shard), routes: BTreeMap::new(), version: 0 };
-            let mut maps: Vec<_> = (0..SHARDS).map(empty).collect();
-            maps[0].take(&Subtree::whole(Path::root()), 0, log);
+            let (mut random, mut maps) = (Random(seed), founded());
             for epoch in 1..40 {
-                let (prefix, to) = (&paths[random.below(paths.len() as u64) as usize], random.below(SHARDS) as usize);
-                let (from, route) = (owner(&maps, prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
-                if from != to {
-                    let subtree = maps[from].subtree(prefix);
-                    maps[from].give(route.clone(), log);
-                    maps[to].take(&subtree, epoch, log);
-                    // Word of the move goes to whichever shard is thought to own the parent.
-                    maps[random.below(SHARDS) as usize].shorten(&route, log);
-                }
+                move_any(&mut maps, &paths, epoch, &mut random);
                 for (path, first) in paths.iter().flat_map(|path| maps.iter().map(move |map| (path, map))) {
                     let hops = std::iter::successors(Some(first), |map| {
                         let next = map.redirect(path, random.below(2) == 0).map_or(0, |route| route.shard.0);
@@ -182,6 +194,43 @@ mod tests {
                     });
                     assert!(hops.take(200).any(|map| map.owns(path)), "seed {seed}: {path} is out of reach");
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn whatever_a_lane_learns_its_routes_pass_by_silent_shards() {
+        let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
+        for seed in 0..3000 {
+            let (mut random, mut maps) = (Random(seed), founded());
+            let mut routes = Routes::default();
+            routes.root = Some(ShardId(0));
+            for epoch in 1..30 {
+                if let Some(route) = move_any(&mut maps, &paths, epoch, &mut random)
+                    && random.below(3) == 0
+                {
+                    routes.learn(route);
+                }
+            }
+            let mut any = |count: usize| random.below(count as u64) as usize;
+            let whole = |shard: usize| maps[shard].routes().cloned().collect::<Vec<_>>();
+            let silent = [any(maps.len()), any(maps.len())];
+            for shard in silent {
+                routes.keep_silent_map(maps[shard].me, &whole(shard));
+            }
+            for path in &paths {
+                let teacher = any(maps.len());
+                routes.learn_map(maps[teacher].me, whole(teacher));
+                let is_reached = (0..200).any(|_| {
+                    let shard = routes.owner(path).unwrap().0 as usize;
+                    let map = &maps[shard];
+                    if !map.owns(path) {
+                        assert!(!silent.contains(&shard), "seed {seed}: a call for {path} waits for a silent shard");
+                        routes.correct(map.me, path, map.redirect(path, any(2) == 0).cloned());
+                    }
+                    map.owns(path)
+                });
+                assert!(is_reached, "seed {seed}: {path} is out of reach");
             }
         }
     }

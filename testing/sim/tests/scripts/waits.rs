@@ -199,3 +199,66 @@ fn stale_routes_through_a_machine_that_dies_cost_its_bystanders_little() -> Verd
     }
     Ok(())
 }
+
+fn audit_of_region_1() -> Event {
+    Event::Audit { on: Scope::Region(name(1)) }
+}
+
+/// Moves room 0 to the world's shard, and on from there with its region. The gateway still points at the room's first
+/// shard, and that at the world's, whose map no longer names the room.
+fn leave_a_stale_route(stage: &mut Stage) -> Verdict {
+    for event in [look(0), audit_of_region_1()] {
+        let lesson = stage.send(event);
+        stage.reply(lesson)?;
+    }
+    stage.place(&room_path(0), WORLD)?;
+    stage.place(&path("/region:0"), WORLD)?;
+    stage.place(&path("/region:0"), REGION)?;
+    stage.run_for(ms(1500))
+}
+
+#[test]
+fn a_redirect_to_a_shard_that_has_long_been_silent_costs_no_wait() -> Verdict {
+    let mut stage = stage()?;
+    leave_a_stale_route(&mut stage)?;
+    stage.cluster.set_isolated(WORLD, true);
+    let audit = stage.send(audit_of_region_1());
+    // By then the replicas have told the gateway the silent shard's map.
+    stage.run_for(ms(220))?;
+    let bystander = stage.send(look(0));
+    stage.run_for(ms(100))?;
+    assert!(stage.outcome(bystander).is_some() && stage.outcome(audit).is_none());
+    stage.cluster.set_isolated(WORLD, false);
+    stage.finish()
+}
+
+#[test]
+fn the_map_of_one_silent_shard_does_not_bring_back_a_stale_route_to_another() -> Verdict {
+    for is_reversed in [false, true] {
+        let mut stage = stage()?;
+        leave_a_stale_route(&mut stage)?;
+        stage.cluster.set_isolated(FIRST, true);
+        stage.cluster.set_isolated(WORLD, true);
+        stage.send(audit_of_region_1());
+        let bystander = stage.send(look(0));
+        // In each round of asking, the gateway gets both maps in one turn, in either order.
+        for _ in 0..2 {
+            stage.cluster.hold(|packet| packet.to == GATEWAY);
+            stage.run_for(ms(110))?;
+            stage.cluster.set_paused(GATEWAY, true);
+            let mut answers = stage.cluster.stop_holding();
+            if is_reversed {
+                answers.reverse();
+            }
+            stage.cluster.release(answers);
+            stage.run_for(ms(5))?;
+            stage.cluster.set_paused(GATEWAY, false);
+        }
+        stage.run_for(ms(100))?;
+        assert!(stage.outcome(bystander).is_some(), "reversed: {is_reversed}");
+        stage.cluster.set_isolated(FIRST, false);
+        stage.cluster.set_isolated(WORLD, false);
+        stage.finish()?;
+    }
+    Ok(())
+}
