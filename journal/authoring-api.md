@@ -13,8 +13,8 @@ Fields are identified by a 23-bit hash of their name, not by position or by a nu
 be added, removed and reordered freely. Two names of one type that collide fail the build.
 
 ## One method, three ways to call it
-An owner calls through `RoomRef`: on the same shard that is a direct call, with borrowed arguments and no encoding. On
-another shard the same generated method encodes them. Follow-ups, timers and the test kit all go through `RoomCalls<P>`,
+An owner calls through `RoomRef`: on the same shard that is a direct call, with borrowed arguments and no encoding
+([unless encoding might change a value](values-and-nesting.md#types-that-change-their-own-values)). On another shard the same generated method encodes them. Follow-ups, timers and the test kit all go through `RoomCalls<P>`,
 which only encodes. One generic type for all four would have put encoding on the hot path.
 
 An owner's call is dispatched as `^name`, and gets the whole `Result` back, where an event's error becomes a rejection.

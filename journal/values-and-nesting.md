@@ -60,8 +60,33 @@ and `from: "ada"` to the method. It was noticed before it was committed. Now the
 ## What is left to authors
 
 Serde's buffer has no 128-bit integers, in any format. A macro sees only one type's own fields, so it refuses the direct
-case. For the rest, a write that contained such an integer or a flattened field is decoded once before it is stored. Calls
-between contexts were at first not checked in that way, so such a type worked on one shard and failed the event across two. Now they are. The [guide](../docs/guide.md#values-come-back-as-they-were) has the whole list.
+case. For the rest, a write that contained such an integer or a flattened field is decoded once before it is stored. The
+[guide](../docs/guide.md#values-come-back-as-they-were) has the whole list.
+
+## Types that change their own values
+
+An untagged enum whose variants look alike, or a type with `into` and `try_from`, was passed as it was in a call within
+one shard, but came back changed or was not read at all across two. The first remedy decoded a call's values only if they
+held a 128-bit integer or a flattened field, and threw the outcome away. That made one kind of failure the same in both
+placements, and no answer.
+
+| option | why not, or why |
+| --- | --- |
+| Refuse such types at compile time | A macro can't see a hand-written impl, nor whether two variants look alike. |
+| Decide while the value is measured | The encoder is not told that an enum is untagged, or that a value went through `into`. |
+| Encode all but numbers and strings | Every `Result`, and every `Parcel` with all the state of its context, would be copied twice. This was not measured. |
+| Encode unless the type is known to be *exact* | **Chosen.** What Loom does not know about a type costs time, and never an answer. |
+
+The macros ask `Exactness::<T>::is_exact`, which is an inherent function if `T` has the trait `Exact`, and otherwise a
+trait's function that says no. So no author's type needs a new bound. A marker trait bounded by the fields' types, or a
+constant, would be a cycle for a recursive type, and a macro can't see recursion through a second type. So it is a function
+that counts eight levels down and then says no. Options such as `rename_all` count as inexact, since two names may become one.
+
+If one argument is not exact, all of them go through the very code that a call to another shard uses. A call to another shard
+also decodes such values once where they are made, so that an unreadable one fails with the same words, and is not taken
+for another build's. It still sends the bytes of the original, since a second trip might change the value again.
+
+Emberfall's calls pass only exact types. Under cachegrind, no event of its bench changed by more than 0.1% of its instructions.
 
 ## Cost
 

@@ -7,6 +7,7 @@ use syn::spanned::Spanned;
 use syn::{Error, Ident, ImplItem, ItemImpl, Result, Type};
 
 use crate::method::{Argument, Method, Role};
+use crate::round_trip::is_exact;
 
 pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
     let context = match &*block.self_ty {
@@ -45,7 +46,7 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
 
         #[allow(dead_code, unused_imports, unused_parens, unused_variables, clippy::too_many_arguments)]
         const _: () = {
-            use ::loom::generated::Plain as _;
+            use ::loom::generated::{Inexact as _, Plain as _};
             #(#structs)*
 
             impl ::loom::Events for #context {
@@ -165,10 +166,11 @@ fn run(context: &Ident, method: &Method, mode: &TokenStream) -> TokenStream {
     let read_only = method.event().is_some_and(|event| event.read_only);
     let call = method.call(context, &quote!(&::loom::generated::enter::<#context>(__scope)), true);
     let answer = quote_spanned!(method.returns.span()=> #returns::answer);
+    let is_result_exact = is_exact(&method.returns);
     quote! {
         #decode
         #mode.begin(__scope, #read_only);
-        ::std::result::Result::Ok(#answer(__scope, #mode, || #call))
+        ::std::result::Result::Ok(#answer(__scope, #mode, #is_result_exact, || #call))
     }
 }
 
@@ -222,29 +224,44 @@ fn signature(method: &Method, receiver: &TokenStream, returns: &TokenStream) -> 
     quote!(#[doc = #description] #visibility fn #ident(#receiver, #(#parameters),*) -> #returns)
 }
 
-/// The method of `RoomRef`: a direct call if the context is on this shard, and otherwise a message.
+/// The method of `RoomRef`: a direct call if the context is on this shard, and otherwise a message. Values that are
+/// not exact are encoded and decoded in either case.
 fn reference(context: &Ident, method: &Method) -> TokenStream {
     let (name, encode, returns, ty) = (method.name(), method.encode(), returns(method), &method.returns);
     let signature = signature(method, &quote!(&self), &quote!(#ty));
-    let call = method.call(context, &quote!(&::loom::generated::enter::<#context>(__scope)), false);
     let returns_nothing = matches!(ty, Type::Tuple(tuple) if tuple.elems.is_empty());
     let (kind, remote_call) =
         if returns_nothing { (quote!(OneWay), quote!(call_one_way)) } else { (quote!(Returning), quote!(call)) };
-    let carried = method.arguments().map(|argument @ Argument { ident, ty, .. }| {
-        let owned = argument.owned_type();
-        quote_spanned!(ty.span()=> __link.carry::<#owned>(&#ident);)
-    });
+    let carried =
+        method.arguments().map(|Argument { ident, ty, .. }| quote_spanned!(ty.span()=> __link.carry(&#ident);));
     let attempt = quote_spanned!(ty.span()=> #returns::attempt);
+    let (are_arguments_exact, is_result_exact) = (method.are_arguments_exact(), is_exact(ty));
+    let [call_as_given, call_decoded] = [false, true].map(|decoded| {
+        let call = method.call(context, &quote!(&::loom::generated::enter::<#context>(__scope)), decoded);
+        let attempt = quote!(#attempt(__scope, #is_result_exact, || #call));
+        quote!(::loom::generated::call_here(__scope, ::loom::generated::CallKind::#kind, || #attempt))
+    });
+    let (arguments, decode) = (method.arguments_type(), method.bind(&quote!(__link.read_back(#name, __args))));
     quote! {
         #signature {
             let __link = &self.0;
             #(#carried)*
+            let __are_exact = #are_arguments_exact;
+            if let (::loom::generated::Link::Here(__scope), true) = (__link, __are_exact) {
+                return #call_as_given;
+            }
+            let __args = #encode;
             match __link {
                 ::loom::generated::Link::Here(__scope) => {
-                    let __kind = ::loom::generated::CallKind::#kind;
-                    ::loom::generated::call_here(__scope, __kind, || #attempt(__scope, || #call))
+                    #decode
+                    #call_decoded
                 }
-                ::loom::generated::Link::Elsewhere(__remote) => __remote.#remote_call(#name, #encode),
+                ::loom::generated::Link::Elsewhere(__remote) => {
+                    if !__are_exact {
+                        let _: #arguments = __link.read_back(#name, __args.clone());
+                    }
+                    __remote.#remote_call(#name, __args)
+                }
             }
         }
     }

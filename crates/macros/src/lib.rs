@@ -72,6 +72,13 @@ pub fn refusal(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(item, |item| Ok(data::refusal(&item)))
 }
 
+/// Says whether a `#[loom::data]` type is exact. Only a derive sees an item after its `cfg` and `cfg_attr` are applied.
+#[doc(hidden)]
+#[proc_macro_derive(Exact, attributes(serde))]
+pub fn exact(item: TokenStream) -> TokenStream {
+    expand(item, |item| Ok(round_trip::exact(item)))
+}
+
 fn expand<T: syn::parse::Parse>(
     item: TokenStream,
     write: impl FnOnce(T) -> syn::Result<proc_macro2::TokenStream>,

@@ -6,6 +6,7 @@ use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Attribute, Error, Expr, FnArg, Ident, ImplItemFn, Meta, Pat, PatType, Result, ReturnType, Type, Visibility};
 
+use crate::round_trip::is_exact;
 use crate::{mentions, without_self};
 
 /// A method that Loom calls.
@@ -167,10 +168,25 @@ impl Method {
 
     /// A statement that decodes the payload `__args` into one variable for each argument.
     pub(crate) fn decode(&self) -> TokenStream {
+        self.bind(&quote!(::loom::generated::decode_arguments(__args)?))
+    }
+
+    /// A statement that splits `decoded`, of [`Self::arguments_type`], into one variable for each argument.
+    pub(crate) fn bind(&self, decoded: &TokenStream) -> TokenStream {
         let ty = self.arguments_type();
         let idents = self.arguments().map(|argument| &argument.ident);
         let pattern = if self.whole().is_some() { quote!(#(#idents)*) } else { quote!(#ty { #(#idents),* }) };
-        quote!(let #pattern: #ty = ::loom::generated::decode_arguments(__args)?;)
+        quote!(let #pattern: #ty = #decoded;)
+    }
+
+    /// An expression that says whether the arguments are sure to be decoded as they were encoded. An `#[args]` parameter
+    /// never is, since it is read by rules of its own: it must be an object, and null counts as an empty one.
+    pub(crate) fn are_arguments_exact(&self) -> TokenStream {
+        if self.whole().is_some() {
+            return quote!(false);
+        }
+        let each = self.arguments().map(|argument| is_exact(&argument.owned_type()));
+        quote!(true #(&& #each)*)
     }
 
     /// Like [`Self::decode`], but only for the arguments that `expression` mentions. The rest are passed over.

@@ -1,11 +1,11 @@
 //! Finds the serde attributes with which a value would not be read back as it was written.
 //!
-//! Such a value would change when it is stored or crosses shards, but not in a call within one shard.
+//! Those that are sure to lose something are errors. With most others, a type is merely not known to be exact.
 
 use proc_macro2::TokenStream;
-use quote::ToTokens;
+use quote::{ToTokens, quote};
 use syn::punctuated::Punctuated;
-use syn::{Attribute, Data, DeriveInput, Error, Field, Fields, Meta, MetaNameValue, Token, Type};
+use syn::{Attribute, Data, DeriveInput, Error, Field, Fields, Meta, MetaNameValue, Token, Type, parse_quote};
 
 use crate::mentions;
 
@@ -24,9 +24,56 @@ impl Options {
         self.get(name).is_some()
     }
 
+    /// Whether none of them has a say in how a value is written, or in how it is then read.
+    fn are_harmless(&self) -> bool {
+        let harmless = ["crate", "bound", "default", "deny_unknown_fields"];
+        self.0.iter().all(|option| harmless.iter().any(|name| option.path().is_ident(name)))
+    }
+
     fn get(&self, name: &str) -> Option<&Meta> {
         self.0.iter().find(|option| option.path().is_ident(name))
     }
+}
+
+/// The impl by which `item` is exact if its fields are, or nothing if one of its serde attributes might change a value.
+pub(crate) fn exact(mut item: DeriveInput) -> TokenStream {
+    let mut attributes = vec![&item.attrs];
+    let mut fields: Vec<&Field> = Vec::new();
+    match &item.data {
+        Data::Struct(data) => fields.extend(&data.fields),
+        Data::Enum(data) => {
+            for variant in &data.variants {
+                attributes.push(&variant.attrs);
+                fields.extend(&variant.fields);
+            }
+        }
+        Data::Union(_) => return TokenStream::new(),
+    }
+    attributes.extend(fields.iter().map(|field| &field.attrs));
+    if !attributes.iter().all(|attributes| Options::of(attributes).are_harmless()) {
+        return TokenStream::new();
+    }
+    for parameter in item.generics.type_params_mut() {
+        parameter.bounds.push(parse_quote!(::loom::generated::Exact));
+    }
+    let (name, types) = (&item.ident, fields.iter().map(|field| &field.ty));
+    let (parameters, arguments, bounds) = item.generics.split_for_impl();
+    quote! {
+        #[automatically_derived]
+        impl #parameters ::loom::generated::Exact for #name #arguments #bounds {
+            #[inline]
+            fn is_exact(__levels: u8) -> bool {
+                #[allow(unused_imports)]
+                use ::loom::generated::Inexact as _;
+                __levels > 0 #(&& ::loom::generated::Exactness::<#types>::is_exact(__levels - 1))*
+            }
+        }
+    }
+}
+
+/// An expression that says whether `ty` is exact. The trait `Inexact` must be in scope.
+pub(crate) fn is_exact(ty: &impl ToTokens) -> TokenStream {
+    quote!(::loom::generated::Exactness::<#ty>::is_exact(::loom::generated::EXACT_LEVELS))
 }
 
 /// A compile error for each mistake in `item`.

@@ -47,15 +47,29 @@ const RAW_JSON: &str = "$serde_json::private::RawValue";
 /// How much of a decoder's complaint is passed on. It may quote the input.
 const MAX_COMPLAINT_CHARS: usize = 300;
 
-/// Counts a value that passes between two contexts against the event's limits. One that could not cross to another
-/// shard, where it is read as a `T`, fails the event on one shard too.
+/// Counts a value that passes between two contexts against the event's limits, wherever they are.
 #[inline]
-pub(crate) fn carry<T: DeserializeOwned>(scope: &Scope, value: &impl Serialize) {
+pub(crate) fn carry(scope: &Scope, value: &impl Serialize) {
     let tally = measure(value).unwrap_or_else(|too_deep| reject(scope, too_deep));
     scope.carry(tally.length());
-    if tally.is_in_doubt() {
-        check_readable::<T>(scope, &encode(value), "passed");
+}
+
+/// What an owner on this shard gets for `result`, which is what it would get on another.
+#[inline]
+pub(crate) fn return_here<R: Serialize + DeserializeOwned>(scope: &Scope, result: R, is_exact: bool) -> R {
+    carry(scope, &result);
+    if is_exact { result } else { read_back(scope, &encode(&result), "passed") }
+}
+
+/// Encodes `result` for an owner on another shard. The event fails just where it would in [`return_here`].
+#[inline]
+pub(crate) fn return_elsewhere<R: Serialize + DeserializeOwned>(scope: &Scope, result: &R, is_exact: bool) -> Vec<u8> {
+    carry(scope, result);
+    let bytes = encode(result);
+    if !is_exact {
+        read_back::<R>(scope, &bytes, "passed");
     }
+    bytes
 }
 
 /// Counts at least as many bytes as `value` takes as an argument or a result of a call to another shard. If this
@@ -73,12 +87,12 @@ fn measure(value: &(impl Serialize + ?Sized)) -> Result<Tally, TooDeep> {
     }
 }
 
-/// Fails the event unless this build can read the arguments of its own follow-up or timer as a `T`. Their receiver
-/// would otherwise take them for another build's, and wait for that without end.
-pub(crate) fn check_arguments<T: DeserializeOwned>(scope: &Scope, method: &str, args: &Payload) {
-    if let Err(error) = decode_arguments::<T>(args) {
-        reject(scope, format_args!("the call of `{method}` could not be read back: {}", error.message));
-    }
+/// The arguments of this build's own call, follow-up or timer, as their receiver will read them. If it can't, the event
+/// fails. The receiver of a follow-up or a timer would otherwise take them for another build's, and wait without end.
+pub(crate) fn read_back_arguments<T: DeserializeOwned>(scope: &Scope, method: &str, args: &Payload) -> T {
+    decode_arguments(args).unwrap_or_else(|error| {
+        reject(scope, format_args!("the call of `{method}` could not be read back: {}", error.message))
+    })
 }
 
 /// Shows `value`, encoded for a cell, to `store`. If it could not be read back, the event fails instead.
@@ -89,16 +103,15 @@ pub(crate) fn with_stored<T: Serialize + DeserializeOwned>(scope: &Scope, value:
         unwritable(scope, &error, "STATE_DEPTH");
     }
     if buffer.is_in_doubt() {
-        check_readable::<T>(scope, buffer.bytes(), "stored");
+        read_back::<T>(scope, buffer.bytes(), "stored");
     }
     store(buffer.bytes());
 }
 
-#[cold]
-fn check_readable<T: DeserializeOwned>(scope: &Scope, bytes: &[u8], used: &str) {
-    if let Err(error) = decode::<T>(bytes) {
-        reject(scope, format_args!("a value was not {used}, because it could not be read back: {error}"));
-    }
+fn read_back<T: DeserializeOwned>(scope: &Scope, bytes: &[u8], used: &str) -> T {
+    decode(bytes).unwrap_or_else(|error| {
+        reject(scope, format_args!("a value was not {used}, because it could not be read back: {error}"))
+    })
 }
 
 /// Rejects an event for a value that it has made. Another build would do no better, so this uses up a timer or a

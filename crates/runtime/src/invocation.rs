@@ -9,7 +9,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::{EMPTY_MAP, carry, encode, encode_public};
+use crate::encoding::{EMPTY_MAP, encode_public, return_elsewhere, return_here};
 
 /// Why a method may fail. Written by [`#[loom::refusal]`](macro@crate::refusal).
 #[diagnostic::on_unimplemented(
@@ -57,28 +57,31 @@ impl Mode {
 pub struct Returns<R>(PhantomData<R>);
 
 impl<T, E> Returns<Result<T, E>> {
-    /// Runs a method for an owner.
+    /// Runs a method for an owner on this shard. `is_exact` says whether its return type is [exact](crate::exact).
     #[inline]
-    pub fn attempt(scope: &Scope, method: impl FnOnce() -> Result<T, E>) -> Result<T, E>
+    pub fn attempt(scope: &Scope, is_exact: bool, method: impl FnOnce() -> Result<T, E>) -> Result<T, E>
     where
         T: Serialize + DeserializeOwned,
         E: Serialize + DeserializeOwned,
     {
-        let result = scope.undo_on_error(method);
-        carry::<Result<T, E>>(scope, &result);
-        result
+        return_here(scope, scope.undo_on_error(method), is_exact)
     }
 
     /// Runs an invoked method, and encodes what it returns.
     #[inline]
-    pub fn answer(scope: &Scope, mode: Mode, method: impl FnOnce() -> Result<T, E>) -> Result<Vec<u8>, Rejection>
+    pub fn answer(
+        scope: &Scope,
+        mode: Mode,
+        is_exact: bool,
+        method: impl FnOnce() -> Result<T, E>,
+    ) -> Result<Vec<u8>, Rejection>
     where
         T: Serialize + DeserializeOwned + 'static,
         E: Refuse,
     {
         match mode {
             Mode::Event => method().map(|result| encode_result(scope, &result)).map_err(|refusal| refusal.rejection()),
-            Mode::Owner => Ok(encode(&Self::attempt(scope, method))),
+            Mode::Owner => Ok(return_elsewhere(scope, &scope.undo_on_error(method), is_exact)),
         }
     }
 
@@ -94,26 +97,24 @@ impl<T, E> Returns<Result<T, E>> {
 
 /// The functions of [`Returns`], for a method that can't fail.
 pub trait Plain<R> {
-    /// Runs a method for an owner.
+    /// Runs a method for an owner on this shard.
     #[inline]
-    fn attempt(scope: &Scope, method: impl FnOnce() -> R) -> R
+    fn attempt(scope: &Scope, is_exact: bool, method: impl FnOnce() -> R) -> R
     where
         R: Serialize + DeserializeOwned,
     {
-        let result = method();
-        carry::<R>(scope, &result);
-        result
+        return_here(scope, method(), is_exact)
     }
 
     /// Runs an invoked method, and encodes what it returns.
     #[inline]
-    fn answer(scope: &Scope, mode: Mode, method: impl FnOnce() -> R) -> Result<Vec<u8>, Rejection>
+    fn answer(scope: &Scope, mode: Mode, is_exact: bool, method: impl FnOnce() -> R) -> Result<Vec<u8>, Rejection>
     where
         R: Serialize + DeserializeOwned + 'static,
     {
         match mode {
             Mode::Event => Ok(encode_result(scope, &method())),
-            Mode::Owner => Ok(encode(&Self::attempt(scope, method))),
+            Mode::Owner => Ok(return_elsewhere(scope, &method(), is_exact)),
         }
     }
 

@@ -38,6 +38,7 @@ mod command;
 mod context;
 mod cx;
 mod encoding;
+mod exact;
 mod fields;
 mod finding;
 mod invocation;
@@ -73,6 +74,7 @@ pub mod prelude {
 #[doc(hidden)]
 pub mod generated {
     pub use loom_engine::{CallKind, FieldId, Scope};
+    pub use loom_macros::Exact;
     pub use loom_protocol::{Path, Payload};
 
     pub use crate::access::{Admission, home, permit};
@@ -81,6 +83,7 @@ pub mod generated {
     };
     pub use crate::cx::cx;
     pub use crate::encoding::{Arguments, decode_arguments, decode_boxed, encode};
+    pub use crate::exact::{EXACT_LEVELS, Exact, Exactness, Inexact};
     pub use crate::invocation::{Invocation, Mode, Plain, Returns};
     pub use crate::link::{Link, call_here};
     pub use crate::post::Post;

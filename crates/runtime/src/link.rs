@@ -1,18 +1,18 @@
 //! The inside of a typed reference: where an owned context is, and how to call it if that is another shard.
 
 use loom_engine::{CallKind, Reach, Scope};
-use loom_protocol::Path;
+use loom_protocol::{Encoding, Path, Payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::{carry, decode};
+use crate::encoding::{carry, decode, read_back_arguments};
 use crate::invocation::Mode;
 use crate::unable::fail;
 
 /// Where an owned context is.
 #[derive(Clone)]
 pub enum Link {
-    /// On this shard: its methods are called directly, and nothing is encoded.
+    /// On this shard: its methods are called directly, and [exact](crate::exact) values are not encoded.
     Here(Scope),
     /// On another.
     Elsewhere(Remote),
@@ -34,11 +34,21 @@ impl Link {
         }
     }
 
-    /// Counts an argument of a call to this context against the event's limits. The callee reads it as a `T`.
+    /// Counts an argument of a call to this context against the event's limits.
     #[inline]
-    pub fn carry<T: DeserializeOwned>(&self, argument: &impl Serialize) {
+    pub fn carry(&self, argument: &impl Serialize) {
+        carry(self.scope(), argument);
+    }
+
+    /// The arguments of a call to this context as they are read on another shard. If they can't be, the event fails.
+    pub fn read_back<A: DeserializeOwned>(&self, method: &str, args: Vec<u8>) -> A {
+        read_back_arguments(self.scope(), method, &Payload { encoding: Encoding::Binary, bytes: args })
+    }
+
+    #[inline]
+    fn scope(&self) -> &Scope {
         match self {
-            Self::Here(scope) | Self::Elsewhere(Remote { owner: scope, .. }) => carry::<T>(scope, argument),
+            Self::Here(scope) | Self::Elsewhere(Remote { owner: scope, .. }) => scope,
         }
     }
 }

@@ -11,7 +11,7 @@ use loom_protocol::{Encoding, Path, Payload};
 use serde::de::DeserializeOwned;
 
 use crate::Context;
-use crate::encoding::check_arguments;
+use crate::encoding::read_back_arguments;
 
 /// Takes a call, and delivers it.
 pub trait Post {
@@ -34,7 +34,7 @@ impl Post for FollowUp<'_> {
 
     fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
-        check_arguments::<A>(self.scope, method, &args);
+        read_back_arguments::<A>(self.scope, method, &args);
         self.scope.send(self.to, method, args.bytes, (self.handles_rejection)(self.to, method));
     }
 }
@@ -103,7 +103,7 @@ impl Post for Alarm<'_> {
 
     fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
-        check_arguments::<A>(self.scope, method, &args);
+        read_back_arguments::<A>(self.scope, method, &args);
         let timer = loom_engine::Timer { due: 0, every: None, method: method.into(), args, by_later_clock: None };
         match self.when {
             When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),

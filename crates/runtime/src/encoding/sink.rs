@@ -38,15 +38,6 @@ impl Sink for Vec<u8> {
 #[derive(Default)]
 pub(super) struct Tally {
     length: usize,
-    is_in_doubt: bool,
-}
-
-impl Tally {
-    /// See [`Buffer::is_in_doubt`].
-    #[inline]
-    pub(super) fn is_in_doubt(&self) -> bool {
-        self.is_in_doubt
-    }
 }
 
 impl Sink for Tally {
@@ -64,11 +55,6 @@ impl Sink for Tally {
 
     #[inline]
     fn move_header(&mut self, _: usize, _: usize) {}
-
-    #[inline]
-    fn doubt(&mut self) {
-        self.is_in_doubt = true;
-    }
 }
 
 /// The encoder writes a byte or two at a time. A `SmallVec` makes two calls to `memmove` of each such write.

@@ -6,6 +6,7 @@ mod forwarding;
 mod handlers;
 mod later;
 mod limits;
+mod lossy;
 mod nesting;
 mod placement;
 mod tree;
