@@ -41,7 +41,23 @@ read the clock once for all the packets of a turn, so after a slow read an event
   whenever a group had four voters, as one of three has while it replaces a member. It now asks for `tolerate` + 1, the same as before for `tolerate` 2.
 - Of 3,600 fresh seeds of the other kinds, one failed, for no reason of time: a subscription ended before outputs that the deleting event itself had held back.
 
+## A clock that is believed
+A lone node's clock, or a majority's, can be ahead for a whole window. Records with future dates have then really been forgotten, and one logged
+bound refused every call until the true time got there. We first left that, since a list of forgotten *ranges* needs a bound, and we saw no rule for which
+gap to keep. A check of the fixes against the protocol would not let it pass.
+
+A shard now logs two small sets of times: the seconds from which it has had calls, and those of them that have expired. Tracking only what was
+forgotten is not enough, because one floor stands for calls of many dates. Each set has at most 16 stretches and may only grow, so closing a gap is always
+safe, and a move takes the union.
+
+| which gap to close | what fools it |
+| --- | --- |
+| the oldest | 16 idle spells while the clock is wrong |
+| the shortest | 16 old idle spells that were longer than the error |
+| **the shortest for its age** | neither; a unit test has a hundred of the one and seventy of the other |
+
+The first two rows were reasoned, not run. A script puts every clock a day ahead for four windows, on one node and on three.
+
 ## Not solved
-A clock that is believed, and is ahead for a whole window, still sets the logged bound ([more](../docs/guarantees.md#clocks)). Records have then really been
-forgotten. Logging the *ranges* that were forgotten would spare the true present, but the list needs a bound, and we found no rule for which gap to keep that
-a long idle spell can't fool.
+- When the true time reaches the forgotten dates, new calls with those dates are refused. Only keeping every record for ever could tell them from retries.
+- Follow-ups still go by the one bound, and wait for it. Each sending is dated afresh, so a late duplicate may be from any second.

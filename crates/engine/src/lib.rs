@@ -30,6 +30,7 @@ mod commit_latency;
 mod core;
 mod engine;
 mod executor;
+mod expiry;
 mod heat;
 mod intake;
 mod job;

@@ -11,6 +11,7 @@ use loom_units::{LaneKey, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::expiry::Expiry;
 use crate::routes::Route;
 
 /// The gateway of one lane.
@@ -550,7 +551,7 @@ impl Chunk {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Seal {
-    pub(crate) expired_before: u64,
+    pub(crate) expiry: Expiry,
     pub(crate) contexts: u64,
     pub(crate) dead_letters: u64,
     /// What the subtree's retry records count for, by account.

@@ -80,6 +80,10 @@ impl Sweep {
         if end >= core.earliest_ms() {
             return false;
         }
+        // A later call has expired, so it has been settled before that this much time has passed.
+        if at < core.state.expiry.end() {
+            return true;
+        }
         let Sweep { progress, swept_at, .. } = self;
         let led = progress.led + (core.now.moment - *swept_at);
         let mut readings = progress.readings.iter();

@@ -70,7 +70,7 @@ pub(crate) fn read_chunk(
 /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
 /// This comes first in its subtree, and moves take the bound along from there.
 fn expiry_part(state: &State, root: &Path) -> Option<Part> {
-    let bound = Some(state.totals.expired_before).filter(|&bound| bound > 0)?;
+    let bound = Some(state.expiry.end()).filter(|&bound| bound > 0)?;
     let fragment = layout::encode(&Fragment { key: EXPIRED_BEFORE, value: &layout::encode(&bound), is_last: true });
     Some(Part { context: root.clone(), exists: false, sleeps: false, cells: fragment.into_vec().into() })
 }

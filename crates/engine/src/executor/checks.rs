@@ -85,6 +85,7 @@ fn call_of(job: &Job) -> &CallOrigin {
 /// Stops a call that has been applied before, may have been, or must not be yet.
 #[inline]
 fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Result<(), Stop> {
+    const TOO_OLD: &str = "the event was first sent longer ago than the retry window";
     let Parts { core, background, .. } = parts;
     let call = &call_of(job).id;
     let expired = |why| Outcome::from(CallError::new(ErrorCode::Expired, why));
@@ -105,12 +106,11 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
         }
         Known::GivenUp => expired("the client has acknowledged this event"),
-        Known::Nothing
-            if call.at < core.state.totals.expired_before || background.sweep.is_past_window(core, call.at) =>
-        {
+        Known::Nothing if records::may_be_forgotten(&core.state, call) => expired(TOO_OLD),
+        Known::Nothing if background.sweep.is_past_window(core, call.at) => {
             // Logged, so that no leader with a slower clock applies a late duplicate after the client has moved on.
-            core.state.totals.expired_before = core.state.totals.expired_before.max(call.at.saturating_add(1));
-            expired("the event was first sent longer ago than the retry window")
+            core.state.expiry.expire_up_to(call.at);
+            expired(TOO_OLD)
         }
         Known::Nothing if call.at > core.latest_at() => {
             CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()

@@ -157,10 +157,10 @@ impl OutgoingMove {
 
     fn freeze(&mut self, core: &mut Core) {
         core.state.tighten_barrier(self.attempt, Stops::Everything);
-        let expired_before = core.state.totals.expired_before;
+        let expiry = core.state.expiry.clone();
         let capture = core.state.log.capture_of(self.attempt);
         let seal = Seal {
-            expired_before,
+            expiry,
             contexts: contexts(capture),
             dead_letters: capture.dead_letters.values().sum(),
             charges: capture.share.charges().map(|(account, bytes)| (account.to_vec().into(), bytes)).collect(),

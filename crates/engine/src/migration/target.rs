@@ -211,7 +211,7 @@ impl IncomingMoves {
                 state.admit(&path, cells);
             }
         }
-        state.totals.expired_before = state.totals.expired_before.max(seal.expired_before);
+        state.expiry.merge(seal.expiry);
         state.totals.contexts += seal.contexts;
         background.dead_letters.change(0, seal.dead_letters, &mut state.log);
         for (account, bytes) in &seal.charges {

@@ -44,10 +44,9 @@ fn store(state: &mut State, home: Slot, client: &[u8], key: &[u8], value: &[u8])
     if key.len().max(own_key(client, 0).len()) >= Cells::MAX_KEY {
         return Err(Damaged);
     }
-    if key == client {
-        parse::<Head<'_>>(value)?;
-    } else {
-        parse::<Record<'_>>(value)?;
+    let at = if key == client { parse::<Head<'_>>(value)?.at } else { parse::<Record<'_>>(value)?.at };
+    state.expiry.note_calls_up_to(at);
+    if key != client {
         // The head may come later, or may have come and been forgotten since, as it had nothing to lead to.
         let old = head(state, home, client)?.unwrap_or_default();
         if !old.spilled {

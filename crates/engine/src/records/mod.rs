@@ -120,8 +120,16 @@ pub(crate) fn look_up(state: &mut State, home: Slot, client: &[u8], seq: u64) ->
     Ok(if seq <= floor { Known::GivenUp } else { Known::Nothing })
 }
 
+/// Whether a call that has no record may have had one, or may have been refused as too old.
+#[inline]
+pub(crate) fn may_be_forgotten(state: &State, call: &CallId) -> bool {
+    // Each sending of a follow-up is dated afresh, so a duplicate may be from a time of which the shard has seen nothing.
+    call.at < state.expiry.end() && (is_follow_up(&call.client) || state.expiry.covers(call.at))
+}
+
 /// Adds a call's record, and raises the client's floor to `ack` if that covers the record in its head.
 fn add(state: &mut State, home: Slot, client: &[u8], ack: u64, new: Record<'_>) -> Result<Remainder, Damaged> {
+    state.expiry.note_call(new.at);
     let old = head(state, home, client)?.unwrap_or_default();
     let mut remainder = Remainder { floor: old.floor.max(ack), lowest: None };
     if old.last.is_some_and(|last| last.seq > remainder.floor) {
@@ -226,7 +234,7 @@ fn forget(state: &mut State, home: Slot, page: Slot, cutoff: u64, effort: &mut E
             });
         }
         if !has_spilled {
-            state.totals.expired_before = state.totals.expired_before.max(at.saturating_add(1));
+            state.expiry.expire_up_to(at);
             state.remove_record(home, &key);
         }
     }

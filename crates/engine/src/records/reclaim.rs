@@ -204,8 +204,7 @@ impl Reclaimer {
     /// The answer to a new call whose subject is at its bound.
     pub(crate) fn refuse_at_bound(&mut self, core: &mut Core) -> CallError {
         core.counts.overloaded += 1;
-        let why =
-            "this subject has too many results that it has not acknowledged: send `ack`, or wait until they expire";
+        let why = "this subject has too many retry records here: send `ack`, use fewer client names, or wait until they expire";
         CallError { after_ms: Some(COME_BACK_AFTER_MS), ..CallError::new(ErrorCode::Overloaded, why) }
     }
 

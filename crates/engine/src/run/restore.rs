@@ -94,7 +94,7 @@ impl Run {
     /// A bound from a time when the old cluster's clocks were ahead must not expire the rest of the restore.
     fn import_expiry(&mut self, bound: u64) {
         let Origin::Call(call) = &self.job.origin else { unreachable!("only a call restores") };
-        self.state.totals.expired_before = self.state.totals.expired_before.max(bound.min(call.id.at));
+        self.state.expiry.expire_all_before(bound.min(call.id.at));
     }
 
     fn import(&mut self, slot: Slot, part: &Part) -> Result<(), Rejection> {

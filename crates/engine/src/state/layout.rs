@@ -18,6 +18,8 @@ use super::Damaged;
 pub(crate) type Key = SmallVec<[u8; 48]>;
 
 pub(crate) const SHARD_PAGE: &[u8] = b"!shard";
+/// A cell of that page, beside the totals.
+pub(crate) const EXPIRY: &[u8] = b"expiry";
 pub(crate) const MAP_PAGE: &[u8] = b"!map";
 pub(crate) const INTENTS_PAGE: &[u8] = b"!intents";
 pub(crate) const DECISIONS_PAGE: &[u8] = b"!decisions";

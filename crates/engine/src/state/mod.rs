@@ -33,7 +33,7 @@ pub(crate) use charges::{Share, charge};
 pub use handovers::Layout;
 pub(crate) use handovers::{Handovers, ROOT_SHARD};
 pub use layout::FieldId;
-use layout::{Key, SHARD_PAGE, chunk_key, decode, encode, page_key, record_page_number};
+use layout::{EXPIRY, Key, SHARD_PAGE, chunk_key, decode, encode, page_key, record_page_number};
 pub(crate) use listing::Listing;
 pub(crate) use locks::{Access, Barrier, Blocker, Holder, Locks, Stops, Usage};
 pub(crate) use log::{Capture, Log};
@@ -43,6 +43,7 @@ pub(crate) use scan::Scan;
 pub(crate) use subtree::Subtree;
 pub(crate) use write_set::{Effect, Kind, WriteSet};
 
+use crate::expiry::Expiry;
 use crate::message::AttemptId;
 use crate::probe::HandlerProbe;
 use crate::routes::Route;
@@ -85,6 +86,7 @@ pub(crate) type Slot = usize;
 pub(crate) struct State {
     pub(crate) me: ShardId,
     pub(crate) totals: Totals,
+    pub(crate) expiry: Expiry,
     pub(crate) map: Map,
     pub(crate) log: Log,
     pub(crate) accounts: Accounts,
@@ -113,8 +115,6 @@ pub(crate) struct Totals {
     /// A logical clock, passed along with every lock. It also advances with time, in nanoseconds, so that the priorities
     /// of events on different shards can be compared.
     pub(crate) clock: u64,
-    /// Calls first sent before this Unix ms are `expired`, unless they still have a record.
-    pub(crate) expired_before: u64,
     pub(crate) contexts: u64,
 }
 
@@ -170,9 +170,11 @@ impl State {
         probe: Arc<HandlerProbe>,
         limits: RecordLimits,
     ) -> Result<Self, Damaged> {
+        let shard_page = read_table(&*committed, SHARD_PAGE)?;
         Ok(Self {
             me,
-            totals: read_table(&*committed, SHARD_PAGE)?.get(&[]).map(decode).transpose()?.unwrap_or_default(),
+            totals: shard_page.get(&[]).map(decode).transpose()?.unwrap_or_default(),
+            expiry: shard_page.get(EXPIRY).map(decode).transpose()?.unwrap_or_default(),
             map: Map::load(me, &*committed)?,
             log: Log::default(),
             accounts: Accounts::new(limits),
@@ -397,6 +399,9 @@ impl State {
 
     pub(crate) fn seal(&mut self) -> Vec<u8> {
         self.accounts.log(&mut self.log);
+        if self.expiry.take_unlogged() {
+            self.log.write_table(SHARD_PAGE, Write::Put(EXPIRY, &encode(&self.expiry)));
+        }
         self.log.write_table(SHARD_PAGE, Write::Put(&[], &encode(&self.totals)));
         self.log.seal()
     }

@@ -4,7 +4,7 @@ use loom_sim::{Shape, Violation};
 use serde_json::json;
 
 use crate::belfry::*;
-use crate::stage::{Verdict, ms};
+use crate::stage::{Verdict, committed, ms};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -107,5 +107,34 @@ fn timers_that_are_set_while_a_lone_node_doubts_a_true_step_are_not_early() -> V
     town.run_for(ms(10_000))?;
     assert_eq!(diary(&mut town, NORTH)?, json!(["once"]));
     assert_eq!(diary(&mut town, SOUTH)?, json!(vec!["chimed"; 7]));
+    Ok(())
+}
+
+/// Every clock is believed for several retry windows, so the records of calls from the future are really forgotten.
+#[test]
+fn nor_do_clocks_that_were_all_ahead_for_longer_than_the_retry_window() -> Verdict {
+    for (nodes, tolerate) in [(1, 0), (3, 1)] {
+        let mut shape = Shape { tolerate, ..Shape::of(nodes) };
+        shape.tuning.retry_window = ms(15_000);
+        let mut town = town(&shape, &[NORTH])?;
+        for skew_ms in [DAY_MS, 0] {
+            for node in 0..nodes {
+                town.cluster.kill(node);
+                town.cluster.skew_clock(node, skew_ms);
+            }
+            for node in 0..nodes {
+                town.cluster.start(node);
+            }
+            town.run_for(ms(8000))?;
+            for _ in 0..40 {
+                let client = town.add_client(None);
+                town.skew_client(client, skew_ms);
+                let call = town.submit(client, (NORTH, "diary", json!({})));
+                town.run_for(ms(1500))?;
+                let outcome = town.outcome(call);
+                assert!(outcome.is_some_and(committed), "{nodes} nodes, off by {skew_ms}: {outcome:?}");
+            }
+        }
+    }
     Ok(())
 }
