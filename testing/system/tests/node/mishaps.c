@@ -35,6 +35,9 @@ __attribute__((constructor)) static void listen_for_orders(void) {
     struct orders *shared = mmap(NULL, sizeof *orders, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (shared == MAP_FAILED) abort();
     orders = shared;
+    // A node treats the clock that it starts with differently from a step, so this order can't wait for the file.
+    const char *ahead_s = getenv("CLOCK_AHEAD_S");
+    if (ahead_s != NULL) orders->clock_ahead_s = atoll(ahead_s);
     close(file);
 }
 

@@ -11,7 +11,7 @@ use loom_local::{LocalCluster, Options};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{Fixture, PROGRAM, eventually};
+use crate::support::{Fixture, PROGRAM, code, eventually};
 
 /// Together they are far larger than the page store's cache.
 const VAULTS: u32 = 250;
@@ -35,15 +35,18 @@ pub(crate) struct Mishaps {
 
 impl Mishaps {
     pub(crate) fn start(nodes: usize) -> Self {
+        // Checkpoints come early, so that pages are on the disk.
+        Self::start_with(Options { nodes, flags: vec!["--pending-mib=1".into()], ..Options::new(PROGRAM) })
+    }
+
+    fn start_with(mut options: Options) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let library = folder.path().join("mishaps.so");
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/mishaps.c");
         assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
         let variables = [("LD_PRELOAD", library.as_path()), ("MISHAPS", folder.path())];
-        let environment = variables.map(|(name, path)| (name.into(), path.display().to_string())).into();
-        // Checkpoints come early, so that pages are on the disk.
-        let flags = vec!["--pending-mib".into(), "1".into()];
-        let cluster = LocalCluster::start(Options { nodes, environment, flags, ..Options::new(PROGRAM) }).unwrap();
+        options.environment.extend(variables.map(|(name, path)| (name.into(), path.display().to_string())));
+        let cluster = LocalCluster::start(options).unwrap();
         Self { fixture: Fixture { cluster, keys: None }, folder }
     }
 
@@ -149,4 +152,43 @@ fn one_wrong_clock_of_two_fires_no_timer_early_and_expires_no_call() {
 #[test]
 fn nor_does_the_clock_of_a_lone_node() {
     check_a_wrong_clock(&Mishaps::start(1), 0);
+}
+
+#[test]
+fn calls_work_at_once_after_a_lone_node_has_believed_a_wrong_clock_for_several_windows() {
+    const WINDOW: Duration = Duration::from_secs(3);
+    const AHEAD: &str = "CLOCK_AHEAD_S";
+    let flags = vec![format!("--retry-window={}", WINDOW.as_secs())];
+    let environment = vec![(AHEAD.into(), (24 * HOUR_S).to_string())];
+    let mut mishaps = Mishaps::start_with(Options { nodes: 1, flags, environment, ..Options::new(PROGRAM) });
+    let fixture = &mut mishaps.fixture;
+    let mut total = 0;
+    let mut count_for = |fixture: &Fixture, time: Duration| {
+        let start = Instant::now();
+        while start.elapsed() < time {
+            total += 1;
+            assert_eq!(fixture.socket(0, &format!("visitor{total}")).count(), total);
+            total += 1;
+            let without_id = fixture.http("POST /v1/call", None, r#"{"to":"/","event":"count","args":{}}"#);
+            assert_eq!(without_id.json()["ok"], total, "{}", without_id.body);
+            sleep(Duration::from_millis(100));
+        }
+    };
+
+    let mut socket = fixture.socket(0, "early");
+    assert!(socket.hello["time"].as_i64().unwrap() > unix_ms() + 23_000 * HOUR_S);
+    let forgotten = socket.prepare("/", "whoami", json!({}));
+    assert_ok(&socket.settle(&forgotten).unwrap());
+    count_for(fixture, 4 * WINDOW);
+    eventually("the record to be forgotten", || code(&socket.settle(&forgotten).unwrap()) == "expired");
+
+    fixture.cluster.kill(0);
+    fixture.cluster.options_mut().environment.retain(|(name, _)| name != AHEAD);
+    fixture.cluster.restart(0).unwrap();
+    fixture.cluster.await_health().unwrap();
+    // This lasts until records with true dates have been forgotten too.
+    count_for(fixture, 3 * WINDOW);
+    let mut socket = fixture.socket(0, "early");
+    assert!(socket.hello["time"].as_i64().unwrap() < unix_ms() + 1000 * HOUR_S);
+    assert_eq!(code(&socket.settle(&forgotten).unwrap()), "expired");
 }
