@@ -70,6 +70,7 @@ impl Core {
     pub(crate) fn set_time(&mut self, now: Now) {
         self.state.totals.clock += now.moment.0.saturating_sub(self.now.moment.0);
         self.now = Now { moment: now.moment.max(self.now.moment), ..now };
+        self.state.expiry.set_time(now.unix_ms);
     }
 
     /// The Unix ms that has certainly been reached. Timers fire and ids expire by this, since neither can be undone.

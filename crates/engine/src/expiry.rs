@@ -17,15 +17,22 @@ const MAX_STRETCHES: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Expiry {
-    /// Has the `at` of every call that has taken effect at one of the shard's addresses.
+    /// Has the `at` of every call that has taken effect at one of the shard's addresses, or was refused there as given up.
     seen: Times,
     /// Has the `at` of every call whose record has been forgotten, or that has been refused as too old.
     expired: Times,
     #[serde(skip)]
     is_unlogged: bool,
+    #[serde(skip)]
+    now_ms: u64,
 }
 
 impl Expiry {
+    #[inline]
+    pub(crate) fn set_time(&mut self, now_ms: u64) {
+        self.now_ms = now_ms;
+    }
+
     /// Whether it has changed since this was last asked.
     pub(crate) fn take_unlogged(&mut self) -> bool {
         std::mem::take(&mut self.is_unlogged)
@@ -42,41 +49,41 @@ impl Expiry {
         self.expired.contains(at)
     }
 
-    /// A call with this `at` has got a record.
+    /// A call with this `at` has got a record, or its client's floor stands for one.
     #[inline]
     pub(crate) fn note_call(&mut self, at: u64) {
         if !self.seen.contains(at) {
             let start = at - at % GRAIN_MS;
-            self.is_unlogged |= self.seen.insert(start..start.saturating_add(GRAIN_MS));
+            self.is_unlogged |= self.seen.insert(start..start.saturating_add(GRAIN_MS), self.now_ms);
         }
     }
 
     /// Calls from any time up to `at` may have taken effect. A restored record does not say which.
     pub(crate) fn note_calls_up_to(&mut self, at: u64) {
-        self.is_unlogged |= self.seen.insert(0..at.saturating_add(1));
+        self.is_unlogged |= self.seen.insert(0..at.saturating_add(1), self.now_ms);
     }
 
     /// Expires the calls with this `at`, and all earlier ones that have taken effect.
     pub(crate) fn expire_up_to(&mut self, at: u64) {
         let end = at.saturating_add(1);
         for stretch in &self.seen.0 {
-            self.is_unlogged |= self.expired.insert(stretch.start..stretch.end.min(end));
+            self.is_unlogged |= self.expired.insert(stretch.start..stretch.end.min(end), self.now_ms);
         }
-        self.is_unlogged |= self.expired.insert(at..end);
+        self.is_unlogged |= self.expired.insert(at..end, self.now_ms);
     }
 
     /// Expires every call before `bound`.
     pub(crate) fn expire_all_before(&mut self, bound: u64) {
-        self.is_unlogged |= self.expired.insert(0..bound);
+        self.is_unlogged |= self.expired.insert(0..bound, self.now_ms);
     }
 
     /// Takes in the history of a shard from which addresses have moved here.
     pub(crate) fn merge(&mut self, other: Self) {
         for stretch in other.seen.0 {
-            self.is_unlogged |= self.seen.insert(stretch);
+            self.is_unlogged |= self.seen.insert(stretch, self.now_ms);
         }
         for stretch in other.expired.0 {
-            self.is_unlogged |= self.expired.insert(stretch);
+            self.is_unlogged |= self.expired.insert(stretch, self.now_ms);
         }
     }
 }
@@ -97,7 +104,7 @@ impl Times {
     }
 
     /// Returns whether the set has grown.
-    fn insert(&mut self, mut new: Range<u64>) -> bool {
+    fn insert(&mut self, mut new: Range<u64>, now_ms: u64) -> bool {
         if new.is_empty() || self.0.iter().any(|stretch| stretch.start <= new.start && new.end <= stretch.end) {
             return false;
         }
@@ -107,20 +114,24 @@ impl Times {
         }
         self.0.insert(touched.start, new);
         if self.0.len() > MAX_STRETCHES {
-            self.close_a_gap();
+            self.close_a_gap(now_ms);
         }
         true
     }
 
     /// Closes the gap that is shortest for its age. The one that a clock has jumped over is long and recent, so neither
     /// the short idle spells after it nor the long ones of the distant past push it out.
-    fn close_a_gap(&mut self) {
+    ///
+    /// The gap that the present is in stays open, since any client can make others by sending calls with old dates.
+    fn close_a_gap(&mut self, now_ms: u64) {
         let worth = |after: usize| {
             let (start, end) = (self.0[after - 1].end, self.0[after].start);
             (end - start) as f64 / (self.end() - start) as f64
         };
-        let least = (1..self.0.len()).min_by(|&one, &other| worth(one).total_cmp(&worth(other)));
-        let after = least.expect("several stretches have a gap");
+        let closable =
+            (1..self.0.len()).filter(|&after| !(self.0[after - 1].end..self.0[after].start).contains(&now_ms));
+        let least = closable.min_by(|&one, &other| worth(one).total_cmp(&worth(other)));
+        let after = least.expect("the present is in only one of several gaps");
         self.0[after - 1].end = self.0.remove(after).end;
     }
 }

@@ -105,7 +105,12 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         Known::GivenUp if records::is_follow_up(&call.client) => {
             Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
         }
-        Known::GivenUp => expired("the client has acknowledged this event"),
+        Known::GivenUp => {
+            // It may never have had a record, and must stay expired when its client's floor is forgotten.
+            let at = call.at.min(core.latest_at());
+            core.state.expiry.note_call(at);
+            expired("the client has acknowledged this event")
+        }
         Known::Nothing if records::may_be_forgotten(&core.state, call) => expired(TOO_OLD),
         Known::Nothing if background.sweep.is_past_window(core, call.at) => {
             // Logged, so that no leader with a slower clock applies a late duplicate after the client has moved on.

@@ -502,6 +502,46 @@ fn a_forgotten_call_stays_expired_after_a_restore_with_a_longer_window() {
     assert!(is_ok(&restored.call(call("c", 2, 0, 1))));
 }
 
+/// The shard has no record from the second of that call, since it was given up before it arrived.
+#[test]
+fn a_call_that_expired_by_an_ack_stays_expired_when_the_clock_goes_back() {
+    let mut shard = roomy();
+    let given_up = call("c", 1, 0, 1).at(START_MS);
+    shard.wait(Duration::from_secs(2));
+    assert!(is_ok(&shard.call(call("c", 2, 1, 1))));
+    assert!(has_code(&shard.call(given_up.clone()), ErrorCode::Expired));
+    shard.fail_over();
+    shard.wait(2 * WINDOW);
+    assert_eq!(shard.stored_bytes(), 0);
+
+    shard.now.unix_ms = START_MS + 3000;
+    shard.fail_over();
+    let outcome = shard.call(given_up);
+    assert!(has_code(&outcome, ErrorCode::Expired), "{outcome:?}");
+}
+
+#[test]
+fn old_dates_from_one_client_do_not_expire_the_calls_of_others_after_a_clock_was_ahead() {
+    let (mut shard, window_ms) = (roomy(), WINDOW.as_millis() as u64);
+    let error_ms = 10 * window_ms;
+    shard.now.unix_ms = 1_800_000_000_000 + error_ms;
+    shard.fail_over();
+    for seq in 1..=80 {
+        assert!(is_ok(&shard.call(call(&format!("visitor{seq}"), 1, 0, 1))));
+        shard.wait(WINDOW / 10);
+    }
+    shard.now.unix_ms -= error_ms;
+    shard.fail_over();
+    assert!(is_ok(&shard.call(call("honest", 1, 0, 1))));
+
+    for doublings in 0..20 {
+        let at = shard.now.unix_ms - ((2 * window_ms) << doublings);
+        shard.call(call("hostile", 1, 0, 1).by("another", Role::Player).at(at));
+    }
+    let outcome = shard.call(call("honest", 2, 1, 1));
+    assert!(is_ok(&outcome), "{outcome:?}");
+}
+
 /// The cells are as a release of layout 1 backed them up, after the calls 5, 6 and 38 of the client `c` of the subject
 /// `s`. The first acknowledged all before it.
 #[test]
