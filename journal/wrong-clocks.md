@@ -56,8 +56,13 @@ safe, and a move takes the union.
 | the shortest | 16 old idle spells that were longer than the error |
 | **the shortest for its age** | neither; a unit test has a hundred of the one and seventy of the other |
 
-The first two rows were reasoned, not run. A script puts every clock a day ahead for four windows, on one node and on three.
+The first two rows were reasoned, not run. A script puts every clock a day ahead for four windows, on one node and on three, and a test does so on a real node.
+
+We had thought the first version safe, and a review found three faults in it. A call that an `ack` had given up before it arrived was in neither set.
+One client could close the gap that the present is in, by sending twenty old dates. And a restore cut the bound down to the present, as it had before,
+so that a forgotten call from the future would have run again on its date. A backup now carries the stretches.
 
 ## Not solved
 - When the true time reaches the forgotten dates, new calls with those dates are refused. Only keeping every record for ever could tell them from retries.
-- Follow-ups still go by the one bound, and wait for it. Each sending is dated afresh, so a late duplicate may be from any second.
+- Follow-ups still go by one bound of their own, and wait for it. Each sending is dated afresh, so a late duplicate may be from any second.
+- While the clock is still ahead, nothing tells which gap holds the true present, and a client can close it.

@@ -21,6 +21,9 @@ pub(crate) struct Expiry {
     seen: Times,
     /// Has the `at` of every call whose record has been forgotten, or that has been refused as too old.
     expired: Times,
+    /// Follow-ups that were sent before this have expired. Each sending is dated afresh, so a late duplicate may be from
+    /// a time of which the shard has seen nothing, and only a plain bound will do.
+    follow_ups_before: u64,
     #[serde(skip)]
     is_unlogged: bool,
     #[serde(skip)]
@@ -45,8 +48,19 @@ impl Expiry {
     }
 
     /// Whether a call with this `at` and no record may have been applied or refused before.
+    #[inline]
     pub(crate) fn covers(&self, at: u64) -> bool {
-        self.expired.contains(at)
+        at < self.end() && self.expired.contains(at)
+    }
+
+    /// The same for a follow-up.
+    pub(crate) fn covers_follow_up(&self, at: u64) -> bool {
+        at < self.follow_ups_before
+    }
+
+    /// The times of the calls that have expired.
+    pub(crate) fn expired_stretches(&self) -> &[Range<u64>] {
+        &self.expired.0
     }
 
     /// A call with this `at` has got a record, or its client's floor stands for one.
@@ -72,9 +86,15 @@ impl Expiry {
         self.is_unlogged |= self.expired.insert(at..end, self.now_ms);
     }
 
-    /// Expires every call before `bound`.
-    pub(crate) fn expire_all_before(&mut self, bound: u64) {
-        self.is_unlogged |= self.expired.insert(0..bound, self.now_ms);
+    /// Expires the follow-ups that were sent up to `at`.
+    pub(crate) fn expire_follow_ups_up_to(&mut self, at: u64) {
+        self.is_unlogged |= at >= self.follow_ups_before;
+        self.follow_ups_before = self.follow_ups_before.max(at.saturating_add(1));
+    }
+
+    /// Expires every call from these times.
+    pub(crate) fn expire_all_in(&mut self, stretch: Range<u64>) {
+        self.is_unlogged |= self.expired.insert(stretch, self.now_ms);
     }
 
     /// Takes in the history of a shard from which addresses have moved here.
@@ -83,7 +103,10 @@ impl Expiry {
             self.is_unlogged |= self.seen.insert(stretch, self.now_ms);
         }
         for stretch in other.expired.0 {
-            self.is_unlogged |= self.expired.insert(stretch, self.now_ms);
+            self.expire_all_in(stretch);
+        }
+        if let Some(at) = other.follow_ups_before.checked_sub(1) {
+            self.expire_follow_ups_up_to(at);
         }
     }
 }

@@ -10,7 +10,9 @@ use serde_bytes::ByteBuf;
 
 use super::{Fragment, arguments, attempt_of, lost, malformed, result};
 use crate::records;
-use crate::state::layout::{self, EXISTS, EXPIRED_BEFORE, FOLLOW_UP, TIMER, is_record_page, page_key, parse_page_key};
+use crate::state::layout::{
+    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, TIMER, is_record_page, page_key, parse_page_key,
+};
 use crate::state::{Listing, Snapshot, SomeKeys, State, Subtree};
 use crate::txn::{SnapshotReads, SnapshotStatus};
 
@@ -68,11 +70,14 @@ pub(crate) fn read_chunk(
 }
 
 /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
-/// This comes first in its subtree, and moves take the bound along from there.
+/// This comes first in its subtree, and moves take it along from there. No follow-up is on its way to a new cluster, so
+/// their bound stays behind.
 fn expiry_part(state: &State, root: &Path) -> Option<Part> {
     let bound = Some(state.expiry.end()).filter(|&bound| bound > 0)?;
-    let fragment = layout::encode(&Fragment { key: EXPIRED_BEFORE, value: &layout::encode(&bound), is_last: true });
-    Some(Part { context: root.clone(), exists: false, sleeps: false, cells: fragment.into_vec().into() })
+    let stretches = layout::encode(&state.expiry.expired_stretches());
+    let fragments = [(EXPIRED_BEFORE, &layout::encode(&bound)), (EXPIRED_STRETCHES, &stretches)]
+        .map(|(key, value)| layout::encode(&Fragment { key, value, is_last: true }));
+    Some(Part { context: root.clone(), exists: false, sleeps: false, cells: fragments.concat().into() })
 }
 
 fn page_after(state: &mut State, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {

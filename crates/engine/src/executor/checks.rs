@@ -114,7 +114,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         Known::Nothing if records::may_be_forgotten(&core.state, call) => expired(TOO_OLD),
         Known::Nothing if background.sweep.is_past_window(core, call.at) => {
             // Logged, so that no leader with a slower clock applies a late duplicate after the client has moved on.
-            core.state.expiry.expire_up_to(call.at);
+            records::expire_up_to(&mut core.state, &call.client, call.at);
             expired(TOO_OLD)
         }
         Known::Nothing if call.at > core.latest_at() => {

@@ -123,8 +123,12 @@ pub(crate) fn look_up(state: &mut State, home: Slot, client: &[u8], seq: u64) ->
 /// Whether a call that has no record may have had one, or may have been refused as too old.
 #[inline]
 pub(crate) fn may_be_forgotten(state: &State, call: &CallId) -> bool {
-    // Each sending of a follow-up is dated afresh, so a duplicate may be from a time of which the shard has seen nothing.
-    call.at < state.expiry.end() && (is_follow_up(&call.client) || state.expiry.covers(call.at))
+    if is_follow_up(&call.client) { state.expiry.covers_follow_up(call.at) } else { state.expiry.covers(call.at) }
+}
+
+/// Expires what was sent up to `at`: calls or follow-ups, as the key of a client or a record says.
+pub(crate) fn expire_up_to(state: &mut State, key: &[u8], at: u64) {
+    if is_follow_up(key) { state.expiry.expire_follow_ups_up_to(at) } else { state.expiry.expire_up_to(at) }
 }
 
 /// Adds a call's record, and raises the client's floor to `ack` if that covers the record in its head.
@@ -234,7 +238,7 @@ fn forget(state: &mut State, home: Slot, page: Slot, cutoff: u64, effort: &mut E
             });
         }
         if !has_spilled {
-            state.expiry.expire_up_to(at);
+            expire_up_to(state, &key, at);
             state.remove_record(home, &key);
         }
     }

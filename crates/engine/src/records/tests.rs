@@ -542,6 +542,24 @@ fn old_dates_from_one_client_do_not_expire_the_calls_of_others_after_a_clock_was
     assert!(is_ok(&outcome), "{outcome:?}");
 }
 
+#[test]
+fn a_forgotten_call_from_the_future_is_not_applied_again_when_its_date_comes_after_a_restore() {
+    let (mut shard, day) = (roomy(), Duration::from_secs(86_400));
+    shard.now.unix_ms += day.as_millis() as u64;
+    shard.fail_over();
+    let at = shard.now.unix_ms;
+    assert!(is_ok(&shard.call(call("c", 1, 0, 1))));
+    shard.wait(3 * WINDOW);
+    assert_eq!(shard.stored_bytes(), 0);
+    let imports = shard.back_up(|_| {});
+
+    let mut restored = roomy();
+    restored.restore(crate::backup::LAYOUT, &imports);
+    assert!(is_ok(&restored.call(call("other", 1, 0, 1))));
+    restored.pass(day);
+    assert!(has_code(&restored.call(call("c", 1, 0, 1).at(at)), ErrorCode::Expired));
+}
+
 /// The cells are as a release of layout 1 backed them up, after the calls 5, 6 and 38 of the client `c` of the subject
 /// `s`. The first acknowledged all before it.
 #[test]

@@ -13,7 +13,8 @@ use crate::backup::{Fragment, LAYOUT, malformed, result};
 use crate::job::Origin;
 use crate::records;
 use crate::state::layout::{
-    DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, EXPIRED_BEFORE, STAGED, STATE, decode, is_never_backed_up,
+    DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, STAGED, STATE, decode,
+    is_never_backed_up,
 };
 use crate::state::{Kind, Slot, Usage};
 
@@ -91,10 +92,11 @@ impl Run {
         Ok(())
     }
 
-    /// A bound from a time when the old cluster's clocks were ahead must not expire the rest of the restore.
+    /// A bound from a time when the old cluster's clocks were ahead must not expire the present. Of the future,
+    /// only the stretches that come with the bound are expired.
     fn import_expiry(&mut self, bound: u64) {
         let Origin::Call(call) = &self.job.origin else { unreachable!("only a call restores") };
-        self.state.expiry.expire_all_before(bound.min(call.id.at));
+        self.state.expiry.expire_all_in(0..bound.min(call.id.at));
     }
 
     fn import(&mut self, slot: Slot, part: &Part) -> Result<(), Rejection> {
@@ -110,6 +112,12 @@ impl Run {
             rest = later;
             if key == EXPIRED_BEFORE {
                 self.import_expiry(decode(value).map_err(malformed)?);
+                continue;
+            }
+            if key == EXPIRED_STRETCHES {
+                for stretch in decode::<Vec<_>>(value).map_err(malformed)? {
+                    self.state.expiry.expire_all_in(stretch);
+                }
                 continue;
             }
             // A long value is gathered aside, so that nobody ever reads half of it.

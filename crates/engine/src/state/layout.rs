@@ -42,6 +42,8 @@ pub(crate) const JOURNEY: &[u8] = &[0, 0x10];
 // The cells of the address, which stay when the context is deleted or changes owner.
 /// Only in a backup: the time before which the calls to the address are `expired`.
 pub(crate) const EXPIRED_BEFORE: &[u8] = &[0x0e];
+/// Only in a backup: the stretches of time before that from which calls really were forgotten.
+pub(crate) const EXPIRED_STRETCHES: &[u8] = &[0x0e, 1];
 pub(crate) const RECORD_POINTER: &[u8] = &[0x0f];
 pub(crate) const CLIENT: &[u8] = &[0x10];
 pub(crate) const SENDER: &[u8] = &[0x11];
