@@ -2,13 +2,14 @@
 
 use std::process::ExitCode;
 
-use loom_test_apps::{guild, harbor, market};
+use loom_test_apps::{caravan, guild, harbor, market};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     match std::env::var("LOOM_TEST_APP").as_deref() {
+        Ok("caravan") => loom::main::<caravan::Caravan>(),
         Ok("guild-first") => loom::main::<guild::first::Guild>(),
         Ok("guild-added") => loom::main::<guild::added::Guild>(),
         Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
