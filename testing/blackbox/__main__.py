@@ -7,7 +7,8 @@ import pathlib
 import signal
 import sys
 
-from . import check, crowds, drills, floods, local, losses, machine, play, record
+from . import caravan, check, crowds, drills, floods, local, losses, machine, play, record
+from .wire import securing
 
 COMMANDS = """run: start nodes here, play and disturb them, and check the record; record: play against --cluster;
 check: check a record; falsify: show that the checks fail on falsified copies of a (short) record;
@@ -26,22 +27,34 @@ def parse():
     add("--rooms", type=int, default=8, help="in each region")
     add("--move-every", type=float, default=2, help="seconds; 0 for no moves during play")
     add("--seed", type=int, default=1)
-    add("--cluster", help="HOST:PORT,... of every node of a founded, insecure cluster")
+    add("--cluster", help="HOST:PORT,... of every node of a founded cluster, which is insecure but for --caravan")
     add("--shared-world", action="store_true", help="other regions are being played, with constant totals")
+    add("--caravan", action="store_true", help="play the caravan on secure nodes, instead of Emberfall")
+    add("--keys", type=pathlib.Path, help="the folder of keys, for `record --caravan`")
     add("--only", help="the one drill to make, such as a_zone_is_lost")
-    add("--binary", default="target/release/emberfall")
+    add("--binary", help="target/release/emberfall, or test-app there for --caravan")
     add("--nodes", type=int, default=7)
     add("--cores", type=int, default=1, help="of each node")
     options = parser.parse_args()
     if options.command == "record" and not options.cluster:
         parser.error("`record` needs --cluster")
+    if options.command == "record" and options.caravan and not options.keys:
+        parser.error("`record --caravan` needs --keys")
+    options.binary = options.binary or f"target/release/{'test-app' if options.caravan else 'emberfall'}"
     return options
+
+
+def record_cluster(options):
+    addresses = options.cluster.split(",")
+    if options.caravan:
+        addresses = map(securing(options, "checker", "operator"), addresses)
+    (caravan if options.caravan else play).play(options, asyncio.run(play.name_nodes(addresses)))
 
 
 def run_here(options):
     with machine.watched(options.record), local.Cluster(options, options.nodes + 1) as cluster:  # One joins later.
         asyncio.run(cluster.found(options.nodes))
-        play.play(options, cluster.addresses, cluster.disturb)
+        (caravan if options.caravan else play).play(options, cluster.addresses, cluster.disturb)
 
 
 def run_drill(options, script):
@@ -57,7 +70,7 @@ def main():
     if options.command not in ("check", "falsify"):
         options.record.mkdir(parents=True)
     if options.command == "record":
-        return play.play(options, asyncio.run(play.name_nodes(options.cluster.split(","))))
+        return record_cluster(options)
     if options.command == "run":
         run_here(options)
     if options.command == "drill":

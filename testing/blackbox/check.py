@@ -2,7 +2,7 @@
 
 import copy
 
-from . import safety, timing
+from . import caravan_checks, safety, timing
 from .verdict import Event, Verdict
 
 
@@ -12,6 +12,19 @@ def check(record):
     manners = Verdict("interface")
     for probe in record["probe"]:
         manners.expect(probe["got"] == probe["expected"], lambda: f"{probe}"[:400])
+    if "caravan" in record["run"][0]:
+        return [
+            caravan_checks.letters(record, serial),
+            caravan_checks.subscriptions(record, serial),
+            caravan_checks.scoped_ids(serial),
+            caravan_checks.bounded_records(record),
+            safety.outcomes(record, events),
+            safety.retries(record, events),
+            manners,
+            timing.answers(record, events),
+            timing.waits(record, events),
+            timing.tolerates(record),
+        ]
     return [
         safety.replay(record, serial),
         safety.one_order(serial),
@@ -139,7 +152,8 @@ def falsify(record):
         return {verdict.name: len(verdict.breaches) for verdict in check(record)}
 
     verdict, before = Verdict("falsified records are caught"), breaches(record)
-    for falsification, name in FALSIFICATIONS.items():
+    falsifications = caravan_checks.FALSIFICATIONS if "caravan" in record["run"][0] else FALSIFICATIONS
+    for falsification, name in falsifications.items():
         falsified = copy.deepcopy(record)
         falsification(falsified)
         verdict.expect(breaches(falsified)[name] > before[name], lambda: f"`{name}` missed {falsification.__name__}")

@@ -11,7 +11,8 @@ import subprocess
 import tempfile
 import time
 
-from .wire import BROKEN, http
+from .caravan import PLAYER_RECORDS_MIB
+from .wire import BROKEN, http, securing
 
 CALM = 12  # Seconds before the first fault, and the least between the starts of two.
 HEALING = 60
@@ -51,7 +52,19 @@ class Cluster:
         self.options, self.random = options, random.Random(options.seed)
         self.folder = pathlib.Path(tempfile.mkdtemp(dir=options.record)).resolve()
         self.nodes = [Node(f"n{index}", self.folder) for index in range(size)]
+        self.flags, self.environment = ["--insecure"], {}
+        if options.caravan:
+            self._secure()
         self.addresses = {node.name: node.address for node in self.nodes}
+
+    def _secure(self):
+        self.options.keys = self.folder / "keys"
+        subprocess.check_output([self.options.binary, "keys", "--keys", self.options.keys])
+        self.flags = ["--keys", self.options.keys, f"--player-records-mib={PLAYER_RECORDS_MIB}"]
+        self.environment = {"LOOM_TEST_APP": "caravan"}
+        secure = securing(self.options, "checker", "operator")
+        for node in self.nodes:
+            node.address = secure(node.address)
 
     def __enter__(self):
         return self
@@ -65,10 +78,10 @@ class Cluster:
         node.guard.mkdir(exist_ok=True)
         command = [self.options.binary, "node", "--name", node.name, "--data", node.data, *node.labels]
         command += ["--listen", node.address, "--peer-listen", node.peer_address, "--cores", str(self.options.cores)]
-        command += ["--seeds", ",".join(seed.peer_address for seed in self.nodes[:3]), "--insecure"]
+        command += ["--seeds", ",".join(seed.peer_address for seed in self.nodes[:3]), *self.flags]
         with open(self.options.record / f"{node.name}.log", "a") as log:
             node.process = subprocess.Popen(
-                command, stderr=log, env={**os.environ, "LOOM_WITNESS_DIR": str(node.guard)}
+                command, stderr=log, env={**os.environ, **self.environment, "LOOM_WITNESS_DIR": str(node.guard)}
             )
 
     def running(self):

@@ -8,9 +8,9 @@ from .wire import BROKEN, http
 
 
 class Operator:
-    def __init__(self, nodes, recorder, layout):
+    def __init__(self, nodes, recorder, contexts):
         self.nodes, self.recorder = nodes, recorder
-        self.contexts = ["/"] + layout.regions + layout.rooms
+        self.contexts = ["/"] + contexts
 
     async def ask(self, path, body=None, timeout=1.0):
         """The answer of any one node, or None."""

@@ -30,7 +30,8 @@ async def name_nodes(addresses):
 async def _conduct(options, nodes, disturb):
     random.seed(options.seed)
     layout, recorder = traffic.Layout(options.regions, options.rooms), Recorder(options.record, "conductor")
-    operator, caller = Operator(nodes, recorder, layout), Caller(nodes, Client("checker", recorder, False, []))
+    operator = Operator(nodes, recorder, layout.regions + layout.rooms)
+    caller = Caller(nodes, Client("checker", recorder, False, []))
     for event in layout.set_up():
         await caller.call(*event)
     for context in operator.contexts[1:]:
@@ -60,7 +61,7 @@ async def _conduct(options, nodes, disturb):
     await asyncio.sleep(6)  # The restless subscriber may be away for 3 s.
     finished.set()
     await asyncio.to_thread(listener.join)
-    await _stop(watching)
+    await stop(watching)
     if any(process.exitcode for process in [listener, *players]):
         raise SystemExit("one of the checker's processes failed, so the record is not whole")
 
@@ -69,7 +70,7 @@ def _run(work, *args):
     asyncio.run(work(*args))
 
 
-async def _stop(tasks):
+async def stop(tasks):
     """Ends background tasks, and raises what any of them died of."""
     tasks.cancel()
     try:
@@ -93,7 +94,7 @@ async def _listen(options, nodes, finished):
         subscribe("steady", rooms, addresses, recorder, False), subscribe("restless", rooms, addresses, recorder, True)
     )
     await asyncio.to_thread(finished.wait)
-    await _stop(reading)
+    await stop(reading)
 
 
 async def _play_share(options, nodes, index, end):
@@ -128,6 +129,6 @@ async def _play_share(options, nodes, index, end):
     work = asyncio.gather(*senders, *(link.run() for link in links), repeat_answered(addresses, recorder, answered))
     while time.time() < end + 2 or (any(client.open for client in clients) and time.time() < end + SETTLING):
         await asyncio.sleep(0.2)
-    await _stop(work)
+    await stop(work)
     for client in clients:
         client.give_up()

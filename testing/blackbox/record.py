@@ -10,6 +10,7 @@
 | `status`, `placement`, `move` | what the operator's calls said |
 | `fault` | what was done to which nodes, from when until when; each time may really be up to `slack` later |
 | `probe` | a single question, the answer that the documents give, and the one that came |
+| `subscription`, `hoard`, `closing` | the caravan's: one subscription from start to end; one climb to the bound on retry records; all diaries and dead letters |
 | `machine` | how long a flush took, or how late a sleeper woke, where the nodes ran; evidence, which no check reads |
 
 Times are seconds on the checker's clock, so all its processes must run on one machine.
@@ -19,6 +20,8 @@ import json
 import pathlib
 
 from .wire import encode
+
+KINDS = "run event again silence stream status placement move fault probe subscription hoard closing machine"
 
 
 class Recorder:
@@ -31,7 +34,7 @@ class Recorder:
 
 def load(folder):
     """The record's lines, by kind."""
-    record = {kind: [] for kind in "run event again silence stream status placement move fault probe machine".split()}
+    record = {kind: [] for kind in KINDS.split()}
     for path in sorted(pathlib.Path(folder).glob("*.jsonl")):
         with open(path) as file:
             for line in file:

@@ -5,7 +5,9 @@ import base64
 import email.utils
 import json
 import os
+import ssl
 import struct
+import subprocess
 import time
 
 SILENCE = 1.0  # A client leaves a node that has been silent this long.
@@ -16,9 +18,31 @@ BROKEN = (OSError, EOFError, asyncio.TimeoutError)
 encode = json.JSONEncoder(separators=(",", ":")).encode
 
 
+class SecureAddress(str):
+    """A `host:port` that is dialled with TLS and a token. A plain string is an insecure node's."""
+
+    def __new__(cls, address, tls, token):
+        self = super().__new__(cls, address)
+        self.tls, self.token = tls, token
+        return self
+
+
+def securing(options, subject, role):
+    """A function that turns addresses into those that this caller dials."""
+    command = [options.binary, "token", "--keys", options.keys, "--subject", subject, "--role", role]
+    token = subprocess.check_output(command, text=True).strip()
+    tls = ssl.create_default_context(cafile=options.keys / "ca.pem")
+    return lambda address: SecureAddress(address, tls, token)
+
+
+def _headers(address):
+    authorization = f"Authorization: Bearer {address.token}\r\n" if isinstance(address, SecureAddress) else ""
+    return f"Host: {address}\r\n{authorization}"
+
+
 async def dial(address):
     host, port = address.rsplit(":", 1)
-    return await asyncio.open_connection(host, int(port), limit=1 << 22)
+    return await asyncio.open_connection(host, int(port), limit=1 << 22, ssl=getattr(address, "tls", None))
 
 
 class Socket:
@@ -41,7 +65,7 @@ class Socket:
         self.reader, self.writer = await dial(self.address)
         key = base64.b64encode(os.urandom(16)).decode()
         self.writer.write(
-            f"GET /v1/ws HTTP/1.1\r\nHost: {self.address}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            f"GET /v1/ws HTTP/1.1\r\n{_headers(self.address)}Upgrade: websocket\r\nConnection: Upgrade\r\n"
             f"Sec-WebSocket-Key: {key}\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: loom.json\r\n\r\n".encode()
         )
         if not (await self.reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 101"):
@@ -109,7 +133,7 @@ async def _exchange(address, path, body):
     try:
         payload = b"" if body is None else encode(body).encode()
         writer.write(
-            f"{'GET' if body is None else 'POST'} {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n"
+            f"{'GET' if body is None else 'POST'} {path} HTTP/1.1\r\n{_headers(address)}Connection: close\r\n"
             f"Content-Type: application/json\r\nContent-Length: {len(payload)}\r\n\r\n".encode()
             + payload
         )

@@ -75,6 +75,7 @@ pub struct Wagon {
 pub struct Rider {
     diary: Value<Diary>,
     asleep: Value<bool>,
+    verses: Outputs<u64>,
 }
 
 #[loom::events]
@@ -186,6 +187,13 @@ impl Rider {
     #[event]
     pub fn rest(&self, asleep: bool) {
         self.asleep.set(asleep);
+    }
+
+    /// Emits a verse, and returns it with so many bytes of padding. Anyone may call this.
+    #[event(allow = true)]
+    pub fn sing(&self, verse: u64, bytes: u32) -> (u64, String) {
+        self.verses.emit(verse);
+        (verse, "a".repeat(bytes as usize))
     }
 
     /// Sets a timer that fires at once, and is rejected.
