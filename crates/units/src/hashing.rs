@@ -17,7 +17,8 @@ pub type HashMap<K, V> = hashbrown::HashMap<K, V, TableHashing>;
 pub type HashSet<K> = hashbrown::HashSet<K, TableHashing>;
 
 static SECRET: OnceLock<Secret> = OnceLock::new();
-static NO_SECRET: Secret = Secret::new([0; 4]);
+/// The seeds for numbers must look random, as these digits of pi do. With zeros, keys of small numbers often collide.
+static NO_SECRET: Secret = Secret::new([0, 0, 0x243f_6a88_85a3_08d3, 0x1319_8a2e_0370_7344]);
 
 struct Secret {
     for_bytes: (u64, u64),

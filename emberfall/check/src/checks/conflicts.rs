@@ -137,3 +137,28 @@ impl Lists {
         &self.nodes[list.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[list]]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+    use crate::{Name, Room};
+
+    /// A long run has tens of millions of cells, and a look-up walks all those that share its hash.
+    #[test]
+    fn cells_that_differ_little_have_different_hashes() {
+        let stripe = Stripe::default();
+        let (mut cells, mut hashes) = (0, HashSet::new());
+        for room in 0..200_u32 {
+            for player in 0..100_u32 {
+                for item in 0..20_u32 {
+                    let cell = Cell::Item(Room::new(room % 3, room), Name::from(player), Name::from(item));
+                    hashes.insert(stripe.cells.hasher().hash_one(cell));
+                    cells += 1;
+                }
+            }
+        }
+        assert_eq!(hashes.len(), cells);
+    }
+}
