@@ -1,7 +1,7 @@
 """Plays the caravan (testing/apps/src/caravan.rs) on secure nodes, for the promises that Emberfall never reaches.
 
 Riders keep changing owner while letters, which are follow-ups, are sent to their present and former addresses, and
-subscribers follow them. Callers who share a name use the same ids, and a player keeps meeting its bound on retry records.
+subscribers follow them. Callers who share a name use the same ids, and a player keeps meeting its bound on records.
 """
 
 import asyncio
