@@ -4,7 +4,7 @@
 //! by holding the UDP port of the same number, which the kernel frees however the holder ends.
 
 use std::hash::{BuildHasher, RandomState};
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -26,7 +26,9 @@ impl Port {
 
     pub(crate) fn exactly(number: u16) -> Result<Self> {
         let address = (Ipv4Addr::LOCALHOST, number);
-        let claim = UdpSocket::bind(address).and_then(|claim| TcpListener::bind(address).map(|_| claim));
+        // Listening would also show that it is free, but a process that another thread is starting could inherit the
+        // listener, and still have it when the node starts.
+        let claim = UdpSocket::bind(address).ok().filter(|_| TcpStream::connect(address).is_err());
         Ok(Self { number, _claim: claim.with_context(|| format!("port {number} is in use; choose another"))? })
     }
 

@@ -89,7 +89,8 @@ pub(super) async fn answer(
     if is_minted {
         names.give_back(caller, &reply);
     }
-    Ok(encode(&reply))
+    // A retry's body is the same as the first one, byte for byte, and stages differ from one to the next.
+    Ok(encode(&Reply { stages: None, ..reply }))
 }
 
 fn encode(reply: &Reply) -> Response {
