@@ -35,6 +35,20 @@ The simulator's scripts and seeds passed unchanged in the first run after the sp
 tripped a new assertion. It played a coordinator and resolved intents with a stamp of zero, which no coordinator can send. It now sends a
 possible one.
 
+## What it costs
+
+These are for the whole preparation: this split, the gateway's type, the assertions, overflow checks and the account of time. Old and new ran alternately
+on a machine that did nothing else, with `emberfall play scenarios/trade.toml --server-cpus 0-7 --load-cpus 8-15 --seconds 30 --rate-scale 0.33`.
+
+| commit | µs an event | worst p99, ms |
+| --- | --- | --- |
+| 804290b, before | 31.7, 32.2, 32.0, 32.6 | 37.9, 22.0, 18.2, 18.7 |
+| d465a39, after | 33.6, 33.2, 34.3, 33.4 | 41.5, 30.0, 39.4, 31.5 |
+| a4603a2, which has overflow checks but no split and no account | 34.4, 32.9, 32.1 | 48.6, 24.8, 18.7 |
+| after, with slow calls sharing their explanations | 33.7, 33.7, 33.3 | 28.4, 28.9, 25.1 |
+
+So the CPU rose by 4.4% at first. The p99 probably rose too, though the ranges overlap; the nodes use 6.5 of their 8 cores at this rate.
+
 ## What is left
 
 - The routes are still an `Rc<RefCell<_>>` that a lane shares with its engines, beside the messages.
