@@ -1,8 +1,13 @@
 import { defineConfig } from "vitest/config";
 
 export default defineConfig({
-  // Fixed names keep the committed build's history readable.
-  build: { rolldownOptions: { output: { entryFileNames: "assets/app.js", assetFileNames: "assets/app[extname]" } } },
+  build: {
+    // The build is part of the node's package.
+    outDir: "../crates/node/dashboard",
+    emptyOutDir: true,
+    // Fixed names keep the committed build's history readable.
+    rolldownOptions: { output: { entryFileNames: "assets/app.js", assetFileNames: "assets/app[extname]" } },
+  },
   server: { proxy: { "/v1": process.env.LOOM_URL ?? "http://127.0.0.1:7700" } },
   test: { testTimeout: 120_000, hookTimeout: 120_000 },
 });

@@ -18,12 +18,12 @@ function digests(folder: string) {
   );
 }
 
-test("dist is what the sources build to", () => {
+test("the committed build is what the sources build to", () => {
   const fresh = mkdtempSync(join(tmpdir(), "loom-dashboard-"));
   onTestFinished(() => rmSync(fresh, { recursive: true }));
   execFileSync("npx", ["vite", "build", "--outDir", fresh], {
     env: { ...process.env, NODE_ENV: "production" },
     stdio: "pipe",
   });
-  expect(digests("dist"), "run `npm run build` and commit dist").toEqual(digests(fresh));
+  expect(digests("../crates/node/dashboard"), "run `npm run build` and commit the result").toEqual(digests(fresh));
 });

@@ -58,7 +58,7 @@ test("800 nodes and 60,000 rooms fit on one screen, and the hot region is one cl
     const file = url.pathname === "/" ? "/index.html" : url.pathname;
     response
       .writeHead(200, { "content-type": types[file.split(".").pop()!] ?? "text/html" })
-      .end(readFileSync(`dist${file}`));
+      .end(readFileSync(`../crates/node/dashboard${file}`));
   });
   await new Promise<void>((listening) => server.listen(0, "127.0.0.1", listening));
   onTestFinished(() => void server.close());

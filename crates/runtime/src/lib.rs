@@ -27,6 +27,9 @@
 //!
 //! Handlers do no I/O and may be run more than once: they take time, randomness and the caller from [`Cx`], and must
 //! not catch panics, since Loom suspends them by unwinding. An error or a panic undoes everything that they did.
+//!
+//! The `node` feature, which is on by default, holds all that [`main`] starts: the network, the disk and the command
+//! line. Rules, and their tests in a [`testing::Sandbox`], build without it and without a C compiler.
 
 #[cfg(not(panic = "unwind"))]
 compile_error!("Loom suspends handlers by unwinding: remove `panic = \"abort\"` from the profile in Cargo.toml");
@@ -34,6 +37,7 @@ compile_error!("Loom suspends handlers by unwinding: remove `panic = \"abort\"` 
 mod access;
 mod application;
 mod cell;
+#[cfg(feature = "node")]
 mod command;
 mod context;
 mod cx;
@@ -51,6 +55,7 @@ mod values;
 
 pub use access::Applicant;
 pub use application::application;
+#[cfg(feature = "node")]
 pub use command::{Command, main};
 pub use context::{Address, BadAddress, Beneath, Context, Events, OwnedBy, Ref, Root, Undelivered};
 pub use cx::Cx;
@@ -62,6 +67,14 @@ pub use loom_protocol::{Caller, Path, Rejection, Role};
 pub use post::{Alarm, FollowUp, Timer};
 pub use values::{Bounded, Name, OutOfRange, Text};
 pub use {schemars, serde};
+
+/// Without the `node` feature there is no node to start, and this only says so. It is here so that an application
+/// whose rules and `main` share a file can still run its unit tests.
+#[cfg(not(feature = "node"))]
+pub fn main<R: Root>() -> std::process::ExitCode {
+    eprintln!("error: this program was built without a node: build it with the `node` feature of `loom-runtime`");
+    std::process::ExitCode::FAILURE
+}
 
 /// What nearly every application uses.
 pub mod prelude {
@@ -90,5 +103,5 @@ pub mod generated {
 }
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/guide.md")]
+#[doc = include_str!("../guide.md")]
 struct Guide;

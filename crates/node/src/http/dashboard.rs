@@ -8,8 +8,7 @@ use hyper::header::{self, HeaderValue};
 use super::{Request, Response, respond};
 
 #[derive(rust_embed::Embed)]
-#[folder = "../../dashboard/dist"]
-#[allow_missing = true]
+#[folder = "dashboard"]
 struct Files;
 
 pub(super) fn file(path: &str, request: &Request) -> Response {
