@@ -118,6 +118,7 @@ impl Core {
             seed: self.fixed_seed.unwrap_or_else(|| self.random.next_u64()),
             client_hash,
             upgrades: false,
+            missed_periods: 0,
         }
     }
 

@@ -433,6 +433,8 @@ pub(crate) struct EventFacts {
     pub(crate) client_hash: u64,
     /// It is read-only, but has met state that must be upgraded.
     pub(crate) upgrades: bool,
+    /// If it is a repeating timer's event, how many periods that timer skips.
+    pub(crate) missed_periods: u64,
 }
 
 /// One call of one job, at the shard that made it.

@@ -136,6 +136,13 @@ impl Standalone {
         }
     }
 
+    /// Moves the clock on in one step, as if the world had been stopped, and then fires the timers that are overdue.
+    pub fn jump(&mut self, by: Duration) {
+        self.now.unix_ms += by.as_millis() as u64;
+        self.pass_time(self.now.moment + by);
+        self.settle();
+    }
+
     /// The outputs that `context` still keeps, from number `from` on.
     pub fn outputs(&mut self, context: &Path, mut from: u64) -> Vec<Output> {
         let mut outputs = Vec::new();

@@ -42,6 +42,12 @@ impl<C> Cx<C> {
         self.scope.now_ms()
     }
 
+    /// How many periods the timer that caused this event has [skipped](Timer::every) since it last fired. It is the same
+    /// in every context that the event calls, and zero in any other event.
+    pub fn missed_periods(&self) -> u64 {
+        self.scope.missed_periods()
+    }
+
     /// 64 random bits, the same however often the handler is run. Not for secrets.
     pub fn random(&self) -> u64 {
         self.scope.random()

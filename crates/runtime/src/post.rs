@@ -41,7 +41,7 @@ impl Post for FollowUp<'_> {
 
 /// One of a context's durable timers. Setting it replaces what it was set to, if the event commits.
 ///
-/// It fires exactly once for each time that it is due, as an event of its own, whether or not its context is in memory.
+/// It never fires early, or twice for one time. It fires as an event of its own, whether or not its context is in memory.
 #[must_use = "a timer is set by `after`, `at` or `every`, and then the method that it is to call"]
 pub struct Timer<'a, C> {
     scope: &'a Scope,
@@ -65,8 +65,18 @@ impl<'a, C: Context> Timer<'a, C> {
     }
 
     /// Fires after each `period`, until it is cancelled.
+    ///
+    /// If several periods have ended by the time that it can fire, as after an outage, it fires once, and
+    /// [`Cx::missed_periods`](crate::Cx::missed_periods) gives the number of the others. Later periods end when they
+    /// would have anyway.
     pub fn every(self, period: Duration) -> C::Calls<Alarm<'a>> {
-        self.alarm(When::Every(whole_ms(period).max(1)))
+        self.alarm(When::Every { period: whole_ms(period).max(1), never_skips: false })
+    }
+
+    /// Like [`Self::every`], but it fires once for each period that it has missed, as fast as it can. Use it only for
+    /// long periods: at 20 Hz, a day's outage leaves 1,728,000 events to run.
+    pub fn every_without_skipping(self, period: Duration) -> C::Calls<Alarm<'a>> {
+        self.alarm(When::Every { period: whole_ms(period).max(1), never_skips: true })
     }
 
     /// Cancels the timer. False if it was not set.
@@ -83,7 +93,7 @@ impl<'a, C: Context> Timer<'a, C> {
 enum When {
     At(u64),
     After(u64),
-    Every(u64),
+    Every { period: u64, never_skips: bool },
 }
 
 /// Rounded up, so that no timer is early.
@@ -104,12 +114,20 @@ impl Post for Alarm<'_> {
     fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         read_back_arguments::<A>(self.scope, method, &args);
-        let timer = loom_engine::Timer { due: 0, every: None, method: method.into(), args, by_later_clock: None };
+        let timer = loom_engine::Timer {
+            due: 0,
+            every: None,
+            method: method.into(),
+            args,
+            by_later_clock: None,
+            never_skips: false,
+        };
         match self.when {
             When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),
             When::After(delay) => self.scope.set_timer_after(self.name, delay, timer),
-            When::Every(period) => {
-                self.scope.set_timer_after(self.name, period, loom_engine::Timer { every: Some(period), ..timer })
+            When::Every { period, never_skips } => {
+                let timer = loom_engine::Timer { every: Some(period), never_skips, ..timer };
+                self.scope.set_timer_after(self.name, period, timer);
             }
         }
     }

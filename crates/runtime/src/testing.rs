@@ -111,6 +111,11 @@ impl<R: Root> Sandbox<R> {
         self.engine.borrow_mut().advance(by);
     }
 
+    /// Moves the clock on in one step, as an outage or the restore of an old backup does. Overdue timers then fire.
+    pub fn jump(&self, by: Duration) {
+        self.engine.borrow_mut().jump(by);
+    }
+
     /// The same world under another build of the application, to test that its state survives the change.
     pub fn upgrade<New: Root>(self) -> Sandbox<New> {
         *self.code.0.write().expect("nothing panics while the build is replaced") = application::<New>();

@@ -37,13 +37,16 @@ pub struct Timer {
     pub args: Payload,
     /// If it was set to wait while another clock was far ahead of the event's: the start and the end of that wait by
     /// the other clock. Should that one prove right, the time will jump to the start, and the timer must wait on.
-    #[serde(deserialize_with = "none_if_absent")]
+    #[serde(deserialize_with = "default_if_absent")]
     pub by_later_clock: Option<Range<u64>>,
+    /// If it repeats, whether it fires for each period that it has missed. Otherwise it skips them.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub never_skips: bool,
 }
 
-/// Timers that were stored before they had their last field end without it.
-fn none_if_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Range<u64>>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or(None))
+/// Timers that were stored before they had their last fields end without them.
+fn default_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 impl Timer {
@@ -67,12 +70,24 @@ impl Timer {
         true
     }
 
+    /// How many periods it skips if it fires at `reached_ms`. That must be a time which has certainly been reached, or a
+    /// clock that is wrongly ahead would silence the timer for as long as its error.
+    pub(crate) fn missed_periods(&self, reached_ms: u64) -> u64 {
+        match self.every {
+            Some(every) if !self.never_skips => reached_ms.saturating_sub(self.due) / every.max(1),
+            _ => 0,
+        }
+    }
+
     /// What is left of it once it has fired at this event.
     pub(crate) fn next(self, event: &EventFacts) -> Option<Self> {
         let every = self.every?.max(1);
+        let skipped_ms = every.saturating_mul(event.missed_periods);
+        let period_after =
+            |due: u64| due.saturating_add(skipped_ms)..due.saturating_add(skipped_ms).saturating_add(every);
         let wait = self.by_later_clock.filter(|_| event.maybe_later_ms > SLIGHT_MS);
-        let by_later_clock = wait.map(|wait| wait.end..wait.end.saturating_add(every));
-        Some(Self { due: self.due.saturating_add(every), by_later_clock, ..self })
+        let by_later_clock = wait.map(|wait| period_after(wait.end));
+        Some(Self { due: period_after(self.due).end, by_later_clock, ..self })
     }
 }
 
@@ -288,5 +303,6 @@ impl Timers {
 #[test]
 fn a_timer_that_was_stored_without_its_last_field_is_read() {
     let timer: Timer = decode(&[7, 1, 8, 1, b'm', 1, 1, 0x80]).unwrap();
+    assert_eq!(timer.missed_periods(7 + 2 * 8), 2);
     assert_eq!((timer.due, timer.every, timer.method.as_str(), timer.by_later_clock), (7, Some(8), "m", None));
 }

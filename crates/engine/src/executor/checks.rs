@@ -24,6 +24,7 @@ pub(super) enum Stop {
 /// The page of the job's home, if the job may run now.
 #[inline]
 pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Result<Slot, Stop> {
+    let earliest_ms = parts.core.earliest_ms();
     let state = &mut parts.core.state;
     if state.log.is_full() {
         return Err(Stop::Wait(Blocker::Batch));
@@ -44,6 +45,10 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
         Origin::Call(_) => check_call(parts, jobs, job, slot)?,
         Origin::Timer(entry) => {
             let timer = entry.read_timer(state, slot).ok_or(Stop::Over)?;
+            // Other shards may have run their parts with the number that the first run had.
+            if job.attempt.is_none() {
+                job.facts.missed_periods = timer.missed_periods(earliest_ms.min(job.facts.time_ms));
+            }
             job.method = timer.method.into();
             job.args = timer.args;
         }

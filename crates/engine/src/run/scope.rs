@@ -84,6 +84,11 @@ impl Scope {
         self.run().job.facts.time_ms
     }
 
+    /// If this is a repeating timer's event, how many periods that timer skips. Otherwise zero.
+    pub fn missed_periods(&self) -> u64 {
+        self.run().job.facts.missed_periods
+    }
+
     /// What the event's random numbers are made from, for [repeating](crate::Standalone::set_facts) the event.
     pub fn seed(&self) -> u64 {
         self.run().job.facts.seed

@@ -79,6 +79,8 @@ impl Shard {
             let unix_ms = now.unix_ms.min(last.unix_ms + pause.as_millis() as u64);
             self.turn(Now { moment: last.moment + pause, unix_ms });
         }
+        // The rest is skipped, or the next call would go on from here, and might fire a timer at a time that is past.
+        self.engine.parts.core.set_time(now);
     }
 
     /// Gives `path` away if it belongs to another shard.

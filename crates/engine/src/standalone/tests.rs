@@ -44,6 +44,7 @@ impl Application for Obliging {
                     method: "reply".into(),
                     args: args.clone(),
                     by_later_clock: None,
+                    never_skips: false,
                 };
                 (0..limits::TIMERS).for_each(|number| scope.set_timer(&number.to_string(), &timer));
                 Vec::new()
@@ -151,6 +152,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 seed: 0,
                 client_hash: 0,
                 upgrades: false,
+                missed_periods: 0,
             },
             to: Path::root(),
             method: "store".into(),

@@ -9,6 +9,7 @@ mod limits;
 mod lossy;
 mod nesting;
 mod placement;
+mod ticks;
 mod tree;
 mod values;
 

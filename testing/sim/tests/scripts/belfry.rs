@@ -76,6 +76,17 @@ pub(crate) mod new {
         }
 
         #[event]
+        fn keep_time(&self, cx: &Cx<Self>, ms: u64) -> u64 {
+            cx.timer("beat").every(Duration::from_millis(ms)).beat();
+            cx.now_ms()
+        }
+
+        #[internal]
+        fn beat(&self, cx: &Cx) {
+            self.note(format!("{} {}", cx.now_ms(), cx.missed_periods()));
+        }
+
+        #[event]
         fn write(&self, cx: &Cx<Self>, to: Address<Self>, numbers: Vec<u64>) {
             for number in numbers {
                 cx.send(&to).receive(number);

@@ -16,4 +16,5 @@ mod retries;
 mod sequences;
 mod spanning;
 mod stage;
+mod ticks;
 mod waits;
