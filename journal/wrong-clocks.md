@@ -62,6 +62,22 @@ We had thought the first version safe, and a review found three faults in it. A 
 One client could close the gap that the present is in, by sending twenty old dates. And a restore cut the bound down to the present, as it had before,
 so that a forgotten call from the future would have run again on its date. A backup now carries the stretches.
 
+## Setting the time back at once
+Seed 923369 cut the power of six nodes. The first three to start were a year ahead, an hour ahead and right, so each took the middle one. All
+clocks were right a second later, but the time stayed an hour ahead for the 5 s in which late packets might have been the cause, and a timer that was set meanwhile was an hour late.
+
+There were two faults. With an odd number of clocks, the middle one counted as *confirmed* even if no other agreed with it. And the 5 s were
+waited out for gaps that no packet could explain.
+
+| option | why not, or why |
+| --- | --- |
+| Set a timer by the earlier time, and correct it as for a later clock. | Packets that go from 60 s late to 30 s late would fire it early, with no clock wrong. |
+| Set the time back at once for any gap over a minute. | A node that was paused for an hour reads packets that are an hour old. |
+| Do so only if the node's own clock agrees with the majority. | A leader whose own clock is one of the wrong ones still waits. |
+| **That, for gaps over 10 s; and at any node for a gap longer than it has run, plus a minute.** | No packet can have waited for longer. That covers every large error as a cluster starts. |
+
+The first three rows were reasoned, not run. Two scripts in `clocks.rs` fail without the change.
+
 ## Not solved
 - When the true time reaches the forgotten dates, new calls with those dates are refused. Only keeping every record for ever could tell them from retries.
 - Follow-ups still go by one bound of their own, and wait for it. Each sending is dated afresh, so a late duplicate may be from any second.

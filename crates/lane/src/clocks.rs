@@ -19,8 +19,10 @@ const READINGS_LAST: Duration = Duration::from_secs(10);
 const SHARE_EVERY: Duration = Duration::from_secs(1);
 /// How long a node that has just started waits to hear another's clock, before it makes do with its own.
 const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
-/// The time is set back only if most clocks have been behind it for this long. Until then their packets may be late.
+/// Where late packets could explain that most clocks are behind the time, it is set back only once that has lasted this long.
 const OUTVOTED_AFTER: Duration = Duration::from_secs(5);
+/// A packet may be late by as long as this node has run, since the node may have been paused, and by this much more.
+const LONGEST_TRANSIT: Duration = Duration::from_secs(60);
 /// A node that hears no other believes a step of its own clock once that has lasted this long.
 const STEP_BELIEVED_AFTER: Duration = Duration::from_secs(600);
 /// Clocks that are closer than this agree.
@@ -156,7 +158,11 @@ impl Clocks {
         self.ceiling = own_or(high, TOLERANCE);
 
         self.agreed = if self.is_confirmed { self.agreed.max(floor) } else { floor };
-        self.is_confirmed |= high - low < TOLERANCE;
+        let majority = offsets.len() / 2 + 1;
+        self.is_confirmed |= offsets.windows(majority).any(|most| most[majority - 1] - most[0] < TOLERANCE);
+        if self.agreed - self.ceiling > self.plausible_lateness(now, own) {
+            self.agreed = self.ceiling;
+        }
         if self.agreed <= self.ceiling {
             self.outvoted = None;
         } else {
@@ -169,6 +175,14 @@ impl Clocks {
         }
         self.earliest = low;
         self.latest = self.agreed.max(own_or(high, READINGS_LAST.as_micros() as Offset));
+    }
+
+    /// By how much most clocks may seem to be behind the time only because their packets are late.
+    fn plausible_lateness(&self, now: Moment, own: Offset) -> Offset {
+        // This node's own reading is never late. If it agrees with theirs, it would have to be wrong by just their delay.
+        let is_backed_by_own = (own - self.ceiling).abs() < TOLERANCE;
+        let lateness = if is_backed_by_own { READINGS_LAST } else { now - self.started + LONGEST_TRANSIT };
+        lateness.as_micros() as Offset
     }
 
     /// `now`, with the cluster's time in place of this node's.
@@ -256,6 +270,18 @@ mod tests {
     #[test]
     fn late_packets_do_not_set_the_time_back() {
         assert_eq!(after(&[(1, &[0, 0, 0]), (4, &[0, -60_000, -60_000])]), [-60_000, 0, 0]);
+    }
+
+    #[test]
+    fn nor_do_those_that_have_waited_through_a_long_pause_whatever_the_own_clock_says() {
+        for own in [-DAY, 0, DAY] {
+            assert_eq!(after(&[(700, &[own, 0, 0]), (4, &[own, -600_000, -600_000])])[1], 0);
+        }
+    }
+
+    #[test]
+    fn the_middle_of_three_clocks_that_all_differ_is_only_a_guess() {
+        assert_eq!(after(&[(1, &[0, 5000, DAY]), (0, &[0, 0, DAY])]), [0; 3]);
     }
 
     #[test]

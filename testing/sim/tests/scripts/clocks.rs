@@ -138,3 +138,49 @@ fn nor_do_clocks_that_were_all_ahead_for_longer_than_the_retry_window() -> Verdi
     }
     Ok(())
 }
+
+/// Sets a short timer at each tower, and demands that both fire in time.
+fn check_timers_are_on_time(town: &mut Town, case: &str) -> Verdict {
+    for tower in [NORTH, SOUTH] {
+        result(town, tower, "arm", json!({"method": "soon", "ms": 1000}))?;
+    }
+    town.run_for(ms(8000))?;
+    for tower in [NORTH, SOUTH] {
+        assert_eq!(diary(town, tower)?, json!(["soon"]), "{case}, at {tower}");
+    }
+    Ok(())
+}
+
+#[test]
+fn two_wrong_clocks_that_outvote_a_third_as_the_cluster_starts_make_no_later_timer_late() -> Verdict {
+    for skews_ms in [[365 * DAY_MS, DAY_MS], [DAY_MS, DAY_MS]] {
+        let mut town = town(&Shape::of(5), &[NORTH, SOUTH])?;
+        for node in 0..5 {
+            town.cluster.power_off(node);
+        }
+        for (node, skew_ms) in skews_ms.into_iter().enumerate() {
+            town.cluster.skew_clock(node, skew_ms);
+        }
+        for starting in [0..3, 3..5] {
+            for node in starting {
+                town.cluster.start(node);
+            }
+            town.run_for(ms(1500))?;
+        }
+        check_timers_are_on_time(&mut town, &format!("off by {skews_ms:?}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_do_most_clocks_that_were_ahead_for_a_moment_of_a_long_run() -> Verdict {
+    let mut town = town(&Shape { tolerate: 1, ..Shape::of(3) }, &[NORTH, SOUTH])?;
+    town.run_for(ms(60_000))?;
+    for skew_ms in [30_000, 0] {
+        for node in 1..3 {
+            town.cluster.skew_clock(node, skew_ms);
+        }
+        town.run_for(ms(500))?;
+    }
+    check_timers_are_on_time(&mut town, "after two of three clocks were ahead")
+}
