@@ -124,6 +124,17 @@ Test, in `loom-replica`: `a_copy_that_says_it_has_caught_up_is_not_stale_again_a
 That was the one failure of `350000..400000` at 01e0312. With it fixed, `400000..412000` passed at 687fe6a. A fix changes the course of a
 seed, so that these seeds now pass proves little; each test above was seen to fail without its fix.
 
+**18. A timer was an hour late** (seed 923369), because the time of two wrong clocks outlasted them. [Wrong clocks](wrong-clocks.md#setting-the-time-back-at-once) has the story.
+
+**19. Moves starved a long event** (`waits`; seed 2000921384). An event made 398 calls in sequence, which took 2.5 s, and the operator moved one of its two
+calling contexts about once a second. A move waited for intents, but a caller holds none until it ends. So the move went ahead, and the event
+started over at the new shard, five times in 10 s. Worse, a coordinator whose home had moved only found that out when its callee had finished, and
+until then its locks kept out its own retry.
+Carrying a job along with its context would need its remembered answers and its attempt to change coordinator. Counting it as a lock would
+fail every move of a context that always has such events. So a move now waits, with nothing paused, for the sequences that were under way when it became
+ready, and for no later ones. A job that it does leave behind is sent on at once. Events of one round, as all of Emberfall's are, delay no move.
+Test: `a_long_sequence_ends_though_its_callers_are_moved_again_and_again`.
+
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
 ## Bugs in the simulator

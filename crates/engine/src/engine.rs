@@ -238,7 +238,8 @@ impl Engine {
         has_more |= executor.fire_timers(parts);
         executor.run_ready_jobs(parts);
         has_more |= self.intake.drain(parts, executor);
-        has_more |= parts.outgoing_moves.advance(&mut parts.core, &parts.participant, &parts.snapshot_reads);
+        has_more |=
+            parts.outgoing_moves.advance(&mut parts.core, &parts.participant, &parts.snapshot_reads, executor.jobs());
         has_more |= parts.incoming_moves.advance(&mut parts.core);
         executor.deliver_follow_ups(parts);
         has_more | parts.background.collect_garbage(&mut parts.core)
@@ -247,6 +248,7 @@ impl Engine {
     /// Sends on the calls that are queued for subtrees which have just moved away.
     fn redirect_queued_calls(&mut self) {
         for subtree in self.parts.outgoing_moves.take_handed_over() {
+            self.executor.jobs_mut().wake_moved(self.parts.core.now.moment, &subtree);
             self.intake.send_queued_calls_on(&mut self.parts, &mut self.executor, &subtree);
         }
     }

@@ -58,7 +58,6 @@ impl Executor {
         &self.jobs
     }
 
-    #[cfg(test)]
     pub(crate) fn jobs_mut(&mut self) -> &mut Jobs {
         &mut self.jobs
     }

@@ -86,6 +86,7 @@ impl Job {
         let deadline = core.now.moment + self.allowance(core);
         let attempt = self.attempt_mut();
         attempt.deadline = attempt.deadline.max(deadline);
+        attempt.has_progressed = true;
         if let Some(branch) = self.branch() {
             branch.answer(core, PrepareResult::Working);
             self.renew_branch(core);

@@ -87,6 +87,8 @@ pub(crate) struct Attempt {
     pub(crate) cut: Option<Box<Cut>>,
     /// Whether it counts against its home's limit of attempts.
     is_counted: bool,
+    /// Whether it has got beyond its first round of calls, here or at a callee.
+    has_progressed: bool,
 }
 
 /// What a job has learnt from its earlier runs and attempts.

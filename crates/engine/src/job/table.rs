@@ -15,8 +15,8 @@ use super::{Attempt, Awaited, History, Job, JobState, Origin};
 use crate::core::Core;
 use crate::lent::Lent;
 use crate::message::{AttemptId, EventFacts, JobId, Mode, Priority};
-use crate::state::Blocker;
 use crate::state::layout::Key;
+use crate::state::{Blocker, Subtree};
 use crate::wait_log::WaitLog;
 
 pub(crate) struct Jobs {
@@ -127,6 +127,25 @@ impl Jobs {
     /// The job that coordinates `attempt`, if that is still alive.
     pub(crate) fn coordinator_of(&self, attempt: AttemptId) -> Option<JobId> {
         self.of_attempt(attempt).find(|job| !job.is_branch()).map(|job| job.id)
+    }
+
+    /// The jobs that are in an attempt, and whose homes are in `subtree`.
+    fn attempting_in(&self, subtree: &Subtree) -> impl Iterator<Item = &Job> {
+        let jobs = self.by_attempt.keys().flat_map(|&attempt| self.of_attempt(attempt));
+        jobs.filter(|job| subtree.covers(job.home().as_str()))
+    }
+
+    /// Whether a job in `subtree` is within a sequence of calls that it had begun by `time`.
+    pub(crate) fn has_sequence_in(&self, subtree: &Subtree, time: Moment) -> bool {
+        let mut attempts = self.attempting_in(subtree).flat_map(|job| &job.attempt);
+        attempts.any(|attempt| attempt.has_progressed && attempt.began <= time)
+    }
+
+    /// Wakes the jobs that await other shards in a subtree which has moved away, so that they follow it at once.
+    pub(crate) fn wake_moved(&mut self, now: Moment, subtree: &Subtree) {
+        for id in self.attempting_in(subtree).map(|job| job.id).collect::<Vec<_>>() {
+            self.wake(now, id);
+        }
     }
 
     #[inline]
@@ -259,7 +278,7 @@ impl Jobs {
         if is_counted {
             self.change_load(job.home(), |load| load.attempts += 1);
         }
-        job.attempt = Some(Attempt { id, began: now, deadline, cut: None, is_counted });
+        job.attempt = Some(Attempt { id, began: now, deadline, cut: None, is_counted, has_progressed: false });
         self.by_attempt.entry(id).or_default().push(job.id);
     }
 

@@ -12,6 +12,7 @@ use loom_units::{HashMap, Moment, ShardId};
 use super::ERASE_BUDGET;
 use crate::background::{Background, Outputs};
 use crate::core::Core;
+use crate::job::Jobs;
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, ReplyTo, Response, Seal};
 use crate::routes::Route;
 use crate::state::layout::{Key, page_key, parse_page_key};
@@ -34,6 +35,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(2);
 const MAX_DRAIN: Duration = Duration::from_millis(100);
 const TURNS_OF_AN_INTENT: u32 = 6;
 const MAX_DRAINS: u32 = 10;
+/// How often a move looks whether the sequences of calls that it waits for have ended.
+const AWAIT_SEQUENCES: Duration = Duration::from_millis(20);
 /// The pause is about three round trips to the target's log, so the subtree is frozen only after a quick one. Each
 /// slow one lets the next take a little longer. The source's own turns are not counted: if those are long, it is saturated,
 /// and the pause is the lesser evil.
@@ -82,6 +85,8 @@ struct OutgoingMove {
     stored: u64,
     last_sent: Moment,
     last_heard: Moment,
+    /// When it was first ready for its next drain.
+    ready_since: Option<Moment>,
     drains: u32,
     slow_trips: u32,
 }
@@ -112,6 +117,7 @@ impl OutgoingMove {
         core: &mut Core,
         turn_length: Duration,
         copies: &mut usize,
+        jobs: &Jobs,
         is_in_use: impl Fn(&Subtree) -> bool,
     ) -> bool {
         let now = core.now.moment;
@@ -129,7 +135,13 @@ impl OutgoingMove {
                 self.phase = Phase::CatchingUp(self.sent, now);
                 self.slow_trips += 1;
             }
+            // A job can't move, and one that had to start a long sequence of calls over after each move would never end.
+            // Only those that are under way are waited for, or the move would not.
+            Phase::CatchingUp(..) if jobs.has_sequence_in(&self.subtree, *self.ready_since.get_or_insert(now)) => {
+                self.phase = Phase::CatchingUp(0, now + AWAIT_SEQUENCES);
+            }
             Phase::CatchingUp(..) => {
+                self.ready_since = None;
                 let (subtree, priority) = (self.subtree.clone(), Priority::default());
                 core.state.barriers.push(Barrier { owner: self.attempt, subtree, priority, stops: Stops::NewIntents });
                 self.phase = Phase::Draining(now);
@@ -256,6 +268,7 @@ impl OutgoingMoves {
             stored: 0,
             last_sent: now,
             last_heard: now,
+            ready_since: None,
             drains: 0,
             slow_trips: 0,
         };
@@ -336,6 +349,7 @@ impl OutgoingMoves {
         core: &mut Core,
         participant: &Participant,
         snapshot_reads: &SnapshotReads,
+        jobs: &Jobs,
     ) -> bool {
         if self.is_empty() && core.state.arriving.is_empty() {
             self.turn_length = Duration::ZERO;
@@ -355,7 +369,7 @@ impl OutgoingMoves {
         for outgoing in self.moves.values_mut() {
             let is_in_use =
                 |subtree: &Subtree| participant.has_locks_in(subtree) || snapshot_reads.pin(&subtree.prefix);
-            more |= outgoing.advance(core, self.turn_length, &mut copies, is_in_use);
+            more |= outgoing.advance(core, self.turn_length, &mut copies, jobs, is_in_use);
         }
         more || !self.litter.is_empty()
     }

@@ -107,3 +107,21 @@ fn no_event_ends_on_provisional_answers_that_are_then_lost() -> Verdict {
     assert!(committed(&stage.reply(event)?));
     stage.finish()
 }
+
+#[test]
+fn a_long_sequence_ends_though_its_callers_are_moved_again_and_again() -> Verdict {
+    for context in [TOP, MIDDLE] {
+        let mut stage = stage_in(&Shape { latency: ms(2), ..Shape::of(7) })?;
+        let event = stage.send(run(TOP, vec![call_child(sequence(400))]));
+        let (sent, mut moves) = (stage.cluster.time(), 0);
+        while stage.outcome(event).is_none() {
+            assert!(stage.cluster.time() - sent < ms(10_000), "the event has starved while {context} was moved");
+            stage.run_for(ms(500))?;
+            stage.place(&path(context), 3 + moves % 2)?;
+            moves += 1;
+        }
+        assert!(committed(&stage.reply(event)?));
+        stage.finish()?;
+    }
+    Ok(())
+}
