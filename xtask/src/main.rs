@@ -1,6 +1,7 @@
 //! The repository's chores, as `cargo xtask`. `.ci/run` has everything that a change must pass.
 
 mod cycles;
+mod packages;
 
 use std::path::Path;
 use std::process::Command;
@@ -21,6 +22,8 @@ enum Task {
     Check,
     /// Check that no crate in `crates/` has a cycle between its modules
     Cycles,
+    /// Make the packages of a release in `target/package`, then build and run the guide's application from them alone
+    Packages,
 }
 
 fn main() -> Result<()> {
@@ -29,6 +32,7 @@ fn main() -> Result<()> {
     match task {
         Task::Check => check(),
         Task::Cycles => check_cycles(),
+        Task::Packages => packages::check(),
     }
 }
 

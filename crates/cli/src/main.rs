@@ -10,6 +10,7 @@ mod look;
 mod new;
 mod screen;
 mod status;
+mod vendor;
 mod why;
 
 use std::process::ExitCode;
@@ -38,6 +39,8 @@ struct Cli {
 enum Command {
     /// Start a new application in a folder of its own
     New(new::NewArgs),
+    /// Replace the copy of Loom in an application's folder with another version
+    Vendor(vendor::Source),
     /// Show the cluster's health and nodes
     Status(status::StatusArgs),
     /// Show the busiest contexts and nodes, live
@@ -129,6 +132,7 @@ async fn main() -> ExitCode {
 async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<()> {
     match command {
         Command::New(args) => new::create(&args, screen),
+        Command::Vendor(source) => vendor::update(&source, screen),
         Command::Status(args) => status::status(args, cluster, screen).await,
         Command::Top(args) => status::top(args, cluster, screen).await,
         Command::Call(args) => events::call(args, cluster, screen).await,

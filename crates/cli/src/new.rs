@@ -1,21 +1,24 @@
 //! `new`: a project that builds, passes its test and starts a local cluster, for its author to change.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
 
 use crate::screen::Screen;
+use crate::vendor;
 
 #[derive(Args)]
 pub(crate) struct NewArgs {
     /// The folder to create. Its last part names the package and the binary
     folder: PathBuf,
-    /// The checkout of Loom to depend on; by default, the one that this command was built from
-    #[arg(long, env = "LOOM_SOURCE", value_name = "FOLDER")]
-    source: Option<PathBuf>,
+    #[command(flatten)]
+    source: vendor::Source,
+    /// Copy nothing of Loom into the project, and depend on this version of it in Cargo's registry
+    #[arg(long)]
+    no_vendor: bool,
 }
 
 const FILES: [(&str, &str); 4] = [
@@ -37,24 +40,27 @@ pub(crate) fn create(args: &NewArgs, screen: Screen) -> Result<()> {
     ensure!(!TAKEN.contains(&name), "the name `{name}` is taken by Rust or Loom: choose another");
     ensure!(!folder.exists(), "{} exists already: choose another name, or remove it", folder.display());
 
-    let source = args.source.clone().unwrap_or_else(|| Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
-    let runtime = source.join("crates/runtime").canonicalize().with_context(|| {
-        format!("Loom's source is not at {}: name a checkout of it with --source", source.display())
-    })?;
-    // A JSON string is also a TOML string.
-    let runtime = serde_json::to_string(&runtime)?;
-
     fs::create_dir_all(folder.join("src")).with_context(|| format!("{} can't be created", folder.display()))?;
-    for (file, template) in FILES {
-        fs::write(folder.join(file), template.replace("{{name}}", name).replace("\"{{runtime}}\"", &runtime))?;
-    }
-    // The project then starts from the versions that Loom was tested with. Cargo drops what it does not need.
-    if source.join("Cargo.lock").exists() {
-        fs::copy(source.join("Cargo.lock"), folder.join("Cargo.lock"))?;
+    if let Err(error) = fill(args, name) {
+        fs::remove_dir_all(folder)?;
+        return Err(error);
     }
     screen.show(&json!({"name": name, "folder": folder}), |_| {
-        let test = "cargo test            # its events, without a cluster";
-        let run = "cargo run -- dev      # five nodes on this machine";
+        let test = "cargo test --no-default-features    # its events, without building a node";
+        let run = "cargo run -- dev                    # five nodes on this machine";
         format!("Created {name}. Next:\n\n  cd {}\n  {test}\n  {run}", folder.display())
     })
+}
+
+fn fill(args: &NewArgs, name: &str) -> Result<()> {
+    let runtime = if args.no_vendor {
+        format!("version = \"{}\"", env!("CARGO_PKG_VERSION"))
+    } else {
+        vendor::copy(&args.source, &args.folder)?;
+        vendor::dependency()
+    };
+    for (file, template) in FILES {
+        fs::write(args.folder.join(file), template.replace("{{name}}", name).replace("{{runtime}}", &runtime))?;
+    }
+    Ok(())
 }

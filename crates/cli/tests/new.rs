@@ -49,6 +49,70 @@ fn a_new_project_builds_passes_its_test_and_serves_from_five_nodes() {
     assert_eq!(call(&["/room:lobby", "say", r#"{"name": "ada", "text": "hello"}"#]).trim(), "1");
 }
 
+/// The packages that a project is built from, each with its folder unless it comes from the registry.
+fn packages_of(project: &Path, flags: &[&str]) -> String {
+    let mut cargo = Command::new(env!("CARGO"));
+    succeed(cargo.args(["tree", "--offline", "--prefix", "none"]).args(flags).current_dir(project))
+}
+
+#[test]
+fn a_new_project_needs_nothing_outside_its_folder_and_its_rules_need_no_node() {
+    let parent = tempfile::tempdir().unwrap();
+    succeed(loom().args(["new", "chat"]).current_dir(&parent));
+    let project = parent.path().canonicalize().unwrap().join("elsewhere");
+    std::fs::rename(parent.path().join("chat"), &project).unwrap();
+
+    let packages = packages_of(&project, &[]);
+    assert!(packages.contains("loom-node "));
+    for package in packages.lines().filter(|package| package.starts_with("loom-")) {
+        assert!(package.contains(project.to_str().unwrap()), "{package}");
+    }
+    let packages = packages_of(&project, &["--no-default-features"]);
+    for heavy in ["loom-node ", "tokio ", "cc "] {
+        assert!(!packages.lines().any(|package| package.starts_with(heavy)), "{heavy} is in {packages}");
+    }
+}
+
+#[test]
+fn a_copy_of_loom_is_replaced_whole_or_not_at_all() {
+    let parent = tempfile::tempdir().unwrap();
+    let (newer, older) = (parent.path().join("newer"), parent.path().join("older"));
+    succeed(loom().arg("new").arg(&newer));
+    succeed(loom().arg("new").arg(&older).arg("--source").arg(newer.join("vendor/loom")));
+    let (added, removed) = ("vendor/loom/loom-runtime/src/added.rs", "vendor/loom/loom-runtime/src/removed.rs");
+    std::fs::write(newer.join(added), "").unwrap();
+    std::fs::write(older.join(removed), "").unwrap();
+
+    std::fs::write(parent.path().join("loom-runtime-9.0.0.crate"), "damaged").unwrap();
+    let output = loom().args(["vendor", "--source", ".."]).current_dir(&older).output().unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("can't be read"),
+        "{output:?}"
+    );
+    assert!(older.join(removed).exists());
+
+    succeed(loom().args(["vendor", "--source", "../newer/vendor/loom"]).current_dir(&older));
+    assert!(older.join(added).exists() && !older.join(removed).exists());
+    // Cargo decides by dates what to build again.
+    let written = |file: std::path::PathBuf| file.metadata().unwrap().modified().unwrap();
+    assert!(written(older.join(added)) >= written(newer.join(added)));
+}
+
+#[test]
+fn a_project_without_a_source_is_not_made_unless_it_asks_for_no_copy() {
+    let parent = tempfile::tempdir().unwrap();
+    let new = ["new", "chat", "--source", "nowhere"];
+    let output = loom().args(new).current_dir(&parent).output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--source"), "{output:?}");
+    assert!(!parent.path().join("chat").exists());
+
+    succeed(loom().args(new).arg("--no-vendor").current_dir(&parent));
+    let manifest = std::fs::read_to_string(parent.path().join("chat/Cargo.toml")).unwrap();
+    let manifest: toml::Table = manifest.parse().unwrap();
+    assert_eq!(manifest["dependencies"]["loom-runtime"]["version"].as_str(), Some(env!("CARGO_PKG_VERSION")));
+    assert!(!parent.path().join("chat/vendor").exists());
+}
+
 #[test]
 fn a_bad_or_taken_name_is_refused_and_nothing_is_written() {
     let parent = tempfile::tempdir().unwrap();
