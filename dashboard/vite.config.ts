@@ -5,6 +5,8 @@ export default defineConfig({
     // The build is part of the node's package.
     outDir: "../crates/node/dashboard",
     emptyOutDir: true,
+    // The libraries in the bundle ask that their notices go with it.
+    license: { fileName: "licenses.md" },
     // Fixed names keep the committed build's history readable.
     rolldownOptions: { output: { entryFileNames: "assets/app.js", assetFileNames: "assets/app[extname]" } },
   },

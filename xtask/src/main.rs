@@ -1,6 +1,7 @@
 //! The repository's chores, as `cargo xtask`. `.ci/run` has everything that a change must pass.
 
 mod cycles;
+mod examples;
 mod packages;
 
 use std::path::Path;
@@ -22,6 +23,8 @@ enum Task {
     Check,
     /// Check that no crate in `crates/` has a cycle between its modules
     Cycles,
+    /// Check that every public type's documentation has an example
+    Examples,
     /// Make the packages of a release in `target/package`, then build and run the guide's application from them alone
     Packages,
 }
@@ -32,6 +35,7 @@ fn main() -> Result<()> {
     match task {
         Task::Check => check(),
         Task::Cycles => check_cycles(),
+        Task::Examples => examples::check(),
         Task::Packages => packages::check(),
     }
 }

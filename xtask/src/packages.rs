@@ -65,7 +65,7 @@ fn make_packages(workspace: &Value, packages: &Path) -> Result<()> {
         fs::remove_dir_all(packages)?;
     }
     // Cargo would verify each package by a build of its own. `build` does that for all of them in two.
-    let mut package = cargo("package --quiet --locked --no-verify --allow-dirty");
+    let mut package = cargo("package --quiet --offline --locked --no-verify --allow-dirty");
     for member in workspace["packages"].as_array().context("Cargo named no packages")? {
         if member["publish"].is_null() {
             package.args(["--package", member["name"].as_str().unwrap_or_default()]);

@@ -1,0 +1,43 @@
+name: CI
+
+on:
+  push:
+    branches: [main]
+  pull_request:
+
+permissions:
+  contents: read
+
+concurrency:
+  group: ${{ github.workflow }}-${{ github.ref }}
+  cancel-in-progress: true
+
+jobs:
+  checks:
+    runs-on: ubuntu-latest
+    timeout-minutes: 120
+    container:
+      # The oldest compiler that Loom supports. The recorded compiler errors are in its words.
+      image: rust:1.95.0-bookworm
+      # Tests kill nodes, and something must reap them.
+      options: --init
+    steps:
+      - uses: actions/checkout@v4
+      - uses: actions/setup-node@v4
+        with:
+          node-version: 20
+      - run: rustup component add clippy rustfmt
+      # Vite does not install with the npm that comes with Node 20.
+      - run: npm install --global npm@11
+      - run: bash .ci/run
+
+  dependencies:
+    runs-on: ubuntu-latest
+    container: rust:1.95.0-bookworm
+    steps:
+      - uses: actions/checkout@v4
+      - run: cargo install --locked cargo-deny@0.22.3
+      - run: cargo deny check bans licenses sources
+      # An advisory can appear on any day, and is no fault of the change that happens to be next.
+      - run: cargo deny check advisories
+        continue-on-error: true
