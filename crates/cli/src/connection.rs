@@ -19,6 +19,9 @@ pub(crate) struct Connection {
     /// Use TLS, and trust this authority: the cluster's ca.pem. With only a token, the system's are trusted
     #[arg(long, global = true, env = "LOOM_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// Be this player, at a cluster that `dev` runs
+    #[arg(long = "as", global = true, value_name = "SUBJECT", conflicts_with_all = ["token", "ca"])]
+    player: Option<String>,
 }
 
 impl Connection {
@@ -30,9 +33,12 @@ impl Connection {
         Ok(Client::connect(self.settings()?.encoding(encoding)).await?)
     }
 
-    /// A token is never sent in the clear: a node without TLS has no use for one.
+    /// A real token is never sent in the clear.
     fn settings(&self) -> Result<Settings> {
         let mut settings = Settings::new(&self.address);
+        if let Some(player) = &self.player {
+            settings = settings.token(format!("player:{player}"));
+        }
         if let Some(token) = &self.token {
             settings = settings.token(token.trim()).system_authorities();
         }

@@ -118,6 +118,12 @@ impl<'a> Overview<'a> {
         let capacity = Capacity::of(directory, &nodes, wanted);
         Self { ready, tolerates: spare.filter(|_| ready).unwrap_or(0), shards, nodes, awaited, capacity }
     }
+
+    /// Whether every context is served, and all the replicas that a node has are healthy.
+    pub fn has_caught_up(&self, node: NodeId) -> bool {
+        let mut founded = self.shards.iter().filter(|shard| shard.state != ShardState::Founding);
+        self.ready && founded.all(|shard| !shard.record.members.contains(&node) || shard.healthy.contains(&node))
+    }
 }
 
 impl<'a> ShardSummary<'a> {

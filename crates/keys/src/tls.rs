@@ -6,10 +6,13 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 
-use crate::folder::{self, AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, PUBLIC_CERTIFICATE, PUBLIC_KEY};
+use crate::folder::{
+    self, AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, PUBLIC_CERTIFICATE, PUBLIC_KEY,
+};
 
 /// A node's TLS settings.
 #[derive(Clone)]
@@ -30,11 +33,7 @@ impl Tls {
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
         let provider = Arc::new(provider);
 
-        let mut roots = RootCertStore::empty();
-        for certificate in certificates(folder, AUTHORITY_CERTIFICATE)? {
-            roots.add(certificate).with_context(|| format!("{AUTHORITY_CERTIFICATE} is damaged"))?;
-        }
-        let roots = Arc::new(roots);
+        let roots = Arc::new(authorities(folder)?);
         let (chain, key) = (certificates(folder, NODE_CERTIFICATE)?, private_key(folder, NODE_KEY)?);
         let (public_chain, public_key) = if folder.join(PUBLIC_CERTIFICATE).exists() {
             (certificates(folder, PUBLIC_CERTIFICATE)?, private_key(folder, PUBLIC_KEY)?)
@@ -43,11 +42,14 @@ impl Tls {
         };
 
         let mismatch = "a certificate and its key don't belong together";
+        let shown = ShownToClients {
+            own: CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider).context(mismatch)?.into(),
+            public: CertifiedKey::from_der(public_chain, public_key, &provider).context(mismatch)?.into(),
+        };
         let for_clients = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(public_chain, public_key)
-            .context(mismatch)?;
+            .with_cert_resolver(Arc::new(shown));
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut for_peers = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&version::TLS13])?
@@ -63,6 +65,35 @@ impl Tls {
             .context(mismatch)?;
         Ok(Self { for_clients: Arc::new(for_clients), for_peers: Arc::new(for_peers), to_peers: Arc::new(to_peers) })
     }
+
+    /// For dialling a node's client port under [`NODE_NAME`]. It needs only the folder's `ca.pem`.
+    pub fn to_client_port(folder: &Path) -> anyhow::Result<Arc<ClientConfig>> {
+        let builder = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+        let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(authorities(folder)?);
+        Ok(Arc::new(builder.with_no_client_auth()))
+    }
+}
+
+/// Whoever asks for [`NODE_NAME`] gets the cluster's own certificate. So the cluster's tools can check a node that they
+/// reach by an inside address, which no public certificate names.
+#[derive(Debug)]
+struct ShownToClients {
+    own: Arc<CertifiedKey>,
+    public: Arc<CertifiedKey>,
+}
+
+impl ResolvesServerCert for ShownToClients {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(if hello.server_name() == Some(NODE_NAME) { self.own.clone() } else { self.public.clone() })
+    }
+}
+
+fn authorities(folder: &Path) -> anyhow::Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(folder, AUTHORITY_CERTIFICATE)? {
+        roots.add(certificate).with_context(|| format!("{AUTHORITY_CERTIFICATE} is damaged"))?;
+    }
+    Ok(roots)
 }
 
 fn certificates(folder: &Path, file: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {

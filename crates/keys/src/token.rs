@@ -134,6 +134,38 @@ struct Claims {
     nbf: Option<f64>,
 }
 
+impl Grant {
+    /// Takes a token at its word, for development. It is `ROLE:SUBJECT`, such as `player:ada`, or a JWT that anyone
+    /// may have signed.
+    pub fn believe(token: &str, unix_ms: u64) -> Result<Self, BadToken> {
+        let claims = match token.split_once(':') {
+            Some((role, subject)) => {
+                let role = parse_role(role).map_err(|_| BadToken::Malformed)?;
+                Claims { sub: subject.into(), role, exp: None, nbf: None }
+            }
+            None if token.len() > MAX_TOKEN_BYTES => return Err(BadToken::Malformed),
+            None => jsonwebtoken::dangerous::insecure_decode(token).map_err(|_| BadToken::Malformed)?.claims,
+        };
+        claims.grant(unix_ms)
+    }
+}
+
+impl Claims {
+    fn grant(self, unix_ms: u64) -> Result<Grant, BadToken> {
+        let Self { sub, role, exp, nbf } = self;
+        let expires_ms = exp.map_or(u64::MAX, |seconds| (seconds * 1000.0) as u64);
+        if expires_ms <= unix_ms {
+            Err(BadToken::Expired)
+        } else if nbf.is_some_and(|seconds| seconds - NOT_BEFORE_LEEWAY_S > unix_ms as f64 / 1000.0) {
+            Err(BadToken::Early)
+        } else if !is_subject(&sub) {
+            Err(BadToken::Subject)
+        } else {
+            Ok(Grant { caller: Caller { subject: sub.into(), role }, expires_ms })
+        }
+    }
+}
+
 impl TokenChecker {
     /// Reads a key folder.
     pub fn load(folder: &Path, rules: &TokenRules) -> anyhow::Result<Self> {
@@ -156,17 +188,7 @@ impl TokenChecker {
 
     /// Checks a token at the time `unix_ms`.
     pub fn check(&self, token: &str, unix_ms: u64) -> Result<Grant, BadToken> {
-        let Claims { sub, role, exp, nbf } = self.claims(token)?;
-        let expires_ms = exp.map_or(u64::MAX, |seconds| (seconds * 1000.0) as u64);
-        if expires_ms <= unix_ms {
-            Err(BadToken::Expired)
-        } else if nbf.is_some_and(|seconds| seconds - NOT_BEFORE_LEEWAY_S > unix_ms as f64 / 1000.0) {
-            Err(BadToken::Early)
-        } else if !is_subject(&sub) {
-            Err(BadToken::Subject)
-        } else {
-            Ok(Grant { caller: Caller { subject: sub.into(), role }, expires_ms })
-        }
+        self.claims(token)?.grant(unix_ms)
     }
 
     fn claims(&self, token: &str) -> Result<Claims, BadToken> {

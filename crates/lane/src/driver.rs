@@ -134,6 +134,10 @@ impl Default for Tuning {
 pub struct Gauges {
     /// Whether the node belongs to a founded cluster and its disk works.
     pub serving: bool,
+    /// Whether all the node's replicas have been healthy at once, since it started. Told by the first lane only.
+    pub has_caught_up: bool,
+    /// Whether the node is giving up its work. Told by the first lane only.
+    pub draining: bool,
     /// Shards that this lane leads now.
     pub shards_led: u64,
     /// Replicas that this lane holds now.

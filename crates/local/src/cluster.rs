@@ -121,6 +121,24 @@ impl LocalCluster {
         })
     }
 
+    /// Stops each node in turn and starts it with the present options, while the others serve.
+    pub fn rolling_restart(&mut self) -> Result<()> {
+        for node in self.all() {
+            let status = self.terminate(node)?;
+            ensure!(status.success(), "{} failed to stop ({status}):\n{}", self.name(node), self.log_tail(node));
+            self.restart(node)?;
+            self.await_that(&format!("{} to catch up", self.name(node)), |cluster| cluster.check_ready(node))?;
+        }
+        Ok(())
+    }
+
+    /// Passes if a node serves, and has caught up since it started.
+    pub(crate) fn check_ready(&self, node: usize) -> Result<()> {
+        let (status, text) = self.operator.within(ANSWER_TIME).request(&self.address(node), "/readyz", None)?;
+        ensure!(status == 200, "{}", text.trim());
+        Ok(())
+    }
+
     /// Starts one more node, which joins by itself. Returns its number once it answers.
     pub fn join(&mut self) -> Result<usize> {
         let node = self.add_node()?;
@@ -180,7 +198,7 @@ impl LocalCluster {
 
     /// A node's `--data`.
     pub fn data_directory(&self, node: usize) -> PathBuf {
-        self.folder.join(self.name(node))
+        self.options.data_folder.as_ref().unwrap_or(&self.folder).join(self.name(node))
     }
 
     /// Where everything that a node prints goes, over all its restarts.
@@ -196,7 +214,7 @@ impl LocalCluster {
         lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
     }
 
-    /// The options for nodes started from now on: change `binary` and restart each node for a rolling upgrade.
+    /// The options for nodes started from now on: change `binary` before a [rolling restart](Self::rolling_restart), to upgrade.
     pub fn options_mut(&mut self) -> &mut Options {
         &mut self.options
     }
@@ -246,6 +264,7 @@ impl LocalCluster {
             command.args(["--zone", &format!("z{}", node % options.zones)]);
         }
         command.args(options.access.is_none().then_some("--insecure"));
+        command.args(options.believe_tokens.then_some("--believe-tokens"));
         command.args(options.allow_faults.then_some("--allow-faults"));
         command.args(&options.flags).env("LOOM_WITNESS_DIR", self.rollback_guard_directory(node)).env("NO_COLOR", "1");
         command.envs(options.environment.iter().cloned());

@@ -13,7 +13,7 @@
 //! ```
 //!
 //! Nodes are numbered from 0, and node `i` is named `n{i}`. Every call blocks. However the owning process ends, even
-//! by `kill -9`, no node is left running and no file is left behind.
+//! by `kill -9`, no node is left running and no file is left behind but those that [`Options`] asks to keep.
 
 mod cluster;
 mod dev;

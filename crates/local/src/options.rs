@@ -28,6 +28,11 @@ pub struct Options {
     pub access: Option<Access>,
     /// Where the cluster's temporary folder is made; by default, in the system's.
     pub parent_folder: Option<PathBuf>,
+    /// Where the nodes' data goes and stays, so that a later cluster of as many nodes goes on from it. By default it is
+    /// removed with everything else.
+    pub data_folder: Option<PathBuf>,
+    /// Whether an insecure node takes a caller that presents a token, such as `player:ada`, for whoever that names.
+    pub believe_tokens: bool,
     /// Where the nodes' logs go and stay; by default they are removed with everything else.
     pub log_folder: Option<PathBuf>,
     /// The first node's client port, with the others following; by default, any free ones.
@@ -54,6 +59,8 @@ impl Default for Options {
             allow_faults: true,
             access: None,
             parent_folder: None,
+            data_folder: None,
+            believe_tokens: false,
             log_folder: None,
             first_port: None,
         }

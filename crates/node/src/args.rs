@@ -47,6 +47,12 @@ pub struct NodeArgs {
     /// Turns off TLS and tokens, and makes every caller an operator.
     #[arg(long, env = "LOOM_INSECURE", value_parser = BoolishValueParser::new())]
     pub insecure: bool,
+    /// On an insecure node, takes a caller that presents a token for whoever it names, such as `player:ada`.
+    #[arg(long, env = "LOOM_BELIEVE_TOKENS", value_parser = BoolishValueParser::new())]
+    pub believe_tokens: bool,
+    /// On SIGTERM, first drains this node, for at most so many seconds [default: 0]
+    #[arg(long, env = "LOOM_DRAIN_ON_STOP", value_name = "SECONDS")]
+    pub drain_on_stop: Option<u32>,
     /// The folder of this node's keys, as the `keys` command makes it. Required unless insecure.
     #[arg(long, env = "LOOM_KEYS", value_name = "DIR")]
     pub keys: Option<PathBuf>,
@@ -139,6 +145,8 @@ impl NodeArgs {
             zone: self.zone.or(file.zone),
             cores: self.cores.or(file.cores),
             insecure: self.insecure || file.insecure,
+            believe_tokens: self.believe_tokens || file.believe_tokens,
+            drain_on_stop: self.drain_on_stop.or(file.drain_on_stop),
             keys: self.keys.or(file.keys),
             token_issuer: self.token_issuer.or(file.token_issuer),
             token_audience: self.token_audience.or(file.token_audience),

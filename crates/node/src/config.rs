@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use loom_keys::{Tls, TokenChecker, TokenRules};
+use loom_keys::{Grant, Tls, TokenChecker, TokenRules};
 use loom_lane::{Identity, NodeSettings, Tuning};
+use loom_protocol::{CallError, ErrorCode};
 use loom_replica::Replication;
 use loom_units::GenerationId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -30,6 +31,9 @@ pub(crate) struct Config {
     pub(crate) data: PathBuf,
     /// Absent on an insecure node.
     pub(crate) keys: Option<Keys>,
+    /// Only on an insecure node.
+    pub(crate) believes_tokens: bool,
+    pub(crate) drain_on_stop: Duration,
     pub(crate) limits: Limits,
     pub(crate) handler_limit: Duration,
     pub(crate) longest_gathering: Duration,
@@ -51,6 +55,7 @@ impl Config {
     pub(crate) fn open(args: NodeArgs) -> anyhow::Result<(Self, Ports)> {
         let keys = keys(&args)?;
         ensure!(args.insecure || !args.allow_faults, "--allow-faults is for tests, and needs --insecure");
+        ensure!(args.insecure || !args.believe_tokens, "--believe-tokens is for development, and needs --insecure");
         let name = required(args.name.clone(), "name")?;
         ensure!(loom_protocol::is_name(&name), "a node's name is 1 to 64 of `A-Z a-z 0-9 _ . -`");
         let data = required(args.data.clone(), "data")?;
@@ -81,7 +86,8 @@ impl Config {
             client_address,
             peer_address,
             machine: args.machine.unwrap_or_else(host_name),
-            zone: args.zone,
+            // A container's variable is empty if the label that it comes from is missing.
+            zone: args.zone.filter(|zone| !zone.is_empty()),
             seeds: args.seeds,
             lanes,
             generation: GenerationId(rand::random()),
@@ -90,12 +96,25 @@ impl Config {
             settings: Arc::new(NodeSettings { identity, tuning }),
             data,
             keys,
+            believes_tokens: args.believe_tokens,
+            drain_on_stop: Duration::from_secs(args.drain_on_stop.unwrap_or(0).into()),
             limits,
             handler_limit: Duration::from_millis(args.handler_limit_ms.unwrap_or(2000)),
             longest_gathering: Duration::from_micros(args.gather_us.unwrap_or(1000)),
             allow_faults: args.allow_faults,
         };
         Ok((config, Ports { clients, peers }))
+    }
+
+    /// What a token grants at the time `unix_ms`. `None` on a node that ignores tokens.
+    pub(crate) fn grant(&self, token: &str, unix_ms: u64) -> Option<Result<Grant, CallError>> {
+        let grant = match &self.keys {
+            Some(keys) => keys.tokens.check(token, unix_ms).map_err(|why| why.to_string()),
+            None if self.believes_tokens => Grant::believe(token, unix_ms)
+                .map_err(|why| format!("{why}. This node also takes ROLE:SUBJECT, such as `player:ada`")),
+            None => return None,
+        };
+        Some(grant.map_err(|why| CallError::new(ErrorCode::Unauthorized, why)))
     }
 }
 

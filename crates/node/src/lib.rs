@@ -13,6 +13,8 @@ mod args;
 mod clients;
 mod clock;
 mod config;
+mod container;
+mod drain;
 mod faults;
 #[doc(hidden)]
 pub mod fuzzing;
@@ -32,5 +34,6 @@ mod watchdog;
 mod worker;
 
 pub use args::NodeArgs;
+pub use container::{InitArgs, ProbeArgs};
 pub use loom_keys::{KeysArgs, TokenArgs};
 pub use process::run;

@@ -6,9 +6,11 @@ use std::sync::{Arc, OnceLock, Weak, mpsc};
 use foldhash::{HashMap, HashSet};
 use loom_engine::{Application, HandlerProbe};
 use loom_keys::Tls;
+use loom_lane::{OperatorRequest, ResponseWriter};
 use loom_storage::Storage;
 use loom_units::NodeId;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::oneshot;
 
 use crate::clock;
 use crate::config::Config;
@@ -76,6 +78,7 @@ impl LaneHandle {
 
 /// What the main thread waits for.
 pub(crate) enum Notice {
+    /// SIGTERM, after any drain, or SIGINT.
     Signal,
     LaneStopped,
     /// The node can't go on, for a reason that tells its operator what to do.
@@ -133,6 +136,13 @@ impl Node {
         for lane in &self.lanes {
             lane.inbox.push(input());
         }
+    }
+
+    /// Puts an operator's request to the first lane. `None` if that has stopped.
+    pub(crate) async fn ask(&self, request: OperatorRequest) -> Option<ResponseWriter> {
+        let (answer, answered) = oneshot::channel();
+        self.lanes[0].inbox.push(Input::Operator(Box::new(request), answer));
+        answered.await.ok()
     }
 
     pub(crate) fn begin_stopping(&self) {

@@ -12,7 +12,7 @@ use loom_storage::Storage;
 use mio::{Poll, Waker};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::config::{Config, Ports};
 use crate::inbox::{Inbox, Input};
@@ -20,7 +20,7 @@ use crate::kernel::FlushTimer;
 use crate::node::{Node, Notice};
 use crate::socket::Source;
 use crate::worker::Worker;
-use crate::{NodeArgs, http, logging, peers, poisoned, watchdog};
+use crate::{NodeArgs, drain, http, logging, peers, poisoned, watchdog};
 
 /// The acceptor is idle unless clients use HTTP or connect in crowds.
 const LANES_PER_ACCEPTOR_THREAD: usize = 4;
@@ -134,15 +134,28 @@ fn open_acceptor(node: &Arc<Node>, ports: Ports) -> anyhow::Result<()> {
     let _in_runtime = node.acceptor.enter();
     tokio::spawn(http::serve(node.clone(), listen(ports.clients)?));
     tokio::spawn(peers::serve(node.clone(), listen(ports.peers)?));
-    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let (mut signals, node) = (signal(kind)?, node.clone());
-        tokio::spawn(async move {
-            while signals.recv().await.is_some() {
-                node.notify(Notice::Signal);
-            }
-        });
-    }
+    tokio::spawn(heed_signals(node.clone(), signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?));
     Ok(())
+}
+
+/// Each signal ends what the one before began: first the drain, if there is one, and then the handover.
+async fn heed_signals(node: Arc<Node>, mut terminate: Signal, mut interrupt: Signal) {
+    let mut next_signal = async || {
+        tokio::select! {
+            _ = terminate.recv() => SignalKind::terminate(),
+            _ = interrupt.recv() => SignalKind::interrupt(),
+        }
+    };
+    if next_signal().await == SignalKind::terminate() && !node.config.drain_on_stop.is_zero() {
+        tokio::select! {
+            () = drain::before_stop(&node) => {}
+            _ = next_signal() => tracing::warn!("stopping without a full drain, on a second signal"),
+        }
+    }
+    loop {
+        node.notify(Notice::Signal);
+        next_signal().await;
+    }
 }
 
 fn listen(port: socket2::Socket) -> anyhow::Result<TcpListener> {

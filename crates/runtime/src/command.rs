@@ -17,6 +17,10 @@ pub enum Command {
     Keys(loom_node::KeysArgs),
     /// Make a token for a player, a server or an operator
     Token(loom_node::TokenArgs),
+    /// Found a cluster once its first nodes have met, unless it is founded
+    Init(loom_node::InitArgs),
+    /// Ask a node for one of its health checks
+    Probe(loom_node::ProbeArgs),
 }
 
 impl Command {
@@ -28,6 +32,8 @@ impl Command {
             Self::Dev(args) => loom_local::dev(args),
             Self::Keys(args) => args.run(),
             Self::Token(args) => args.run(),
+            Self::Init(args) => args.run(),
+            Self::Probe(args) => args.run(),
         };
         result.map_or_else(
             |error| {

@@ -70,6 +70,11 @@ impl<R: Root> Sandbox<R> {
         C::calls(Direct { engine: &self.engine, to: address.path().clone() })
     }
 
+    /// The world as the player `subject` meets it: the typed methods of [`Self::at`], behind their access rules.
+    pub fn as_player(&self, subject: &str) -> Player<'_, R> {
+        Player { sandbox: self, caller: player(subject) }
+    }
+
     /// Sends an event in JSON, as one of the application's servers would.
     #[track_caller]
     pub fn call(&self, to: &str, event: &str, args: Value) -> Result<Value, Declined> {
@@ -135,19 +140,82 @@ impl<R: Root> Default for Sandbox<R> {
     }
 }
 
+/// One player of a [`Sandbox`]. Access rules apply to it, and handlers see it as `cx.caller()`.
+///
+/// ```
+/// use loom::prelude::*;
+/// use loom::testing::Sandbox;
+///
+/// #[loom::context]
+/// struct Door {}
+///
+/// #[loom::events]
+/// impl Door {
+///     #[event(allow = caller.is("ada"))]
+///     fn knock(&self, cx: &Cx) -> String {
+///         format!("Come in, {}.", cx.caller().subject)
+///     }
+/// }
+///
+/// # fn main() {
+/// let door = Sandbox::<Door>::new();
+/// assert_eq!(door.as_player("ada").root().knock().unwrap(), "Come in, ada.");
+/// assert_eq!(door.as_player("eve").root().knock().unwrap_err().code, "forbidden");
+/// # }
+/// ```
+pub struct Player<'a, R> {
+    sandbox: &'a Sandbox<R>,
+    caller: Caller,
+}
+
+impl<'a, R: Root> Player<'a, R> {
+    /// The root's events. See [`Self::at`].
+    pub fn root(&self) -> R::Calls<Checked<'a>> {
+        self.at::<R>("/")
+    }
+
+    /// The events of the context at `path`. Each gives what it is declared to return, its own refusals too, or else why
+    /// it did not run to its end, such as `forbidden`.
+    #[track_caller]
+    pub fn at<C: Context>(&self, path: &str) -> C::Calls<Checked<'a>> {
+        let address: Address<C> = parse(path);
+        let direct = Direct { engine: &self.sandbox.engine, to: address.path().clone() };
+        C::calls(Checked { direct, caller: self.caller.clone() })
+    }
+}
+
+/// Runs a [`Player`]'s call at once, if its access rule allows it.
+pub struct Checked<'a> {
+    direct: Direct<'a>,
+    caller: Caller,
+}
+
+impl Post for Checked<'_> {
+    type Answer<T> = Result<T, Declined>;
+
+    fn post<A: DeserializeOwned, T: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> Self::Answer<T> {
+        self.direct.run(&self.caller, method, args)
+    }
+}
+
 /// Runs a call at once, as an owner of the context would.
 pub struct Direct<'a> {
     engine: &'a RefCell<Standalone>,
     to: Path,
 }
 
+impl Direct<'_> {
+    fn run<T: DeserializeOwned>(&self, caller: &Caller, method: &str, args: Vec<u8>) -> Result<T, Declined> {
+        let args = Payload { encoding: Encoding::Binary, bytes: args };
+        settle(self.engine.borrow_mut().call(caller, &self.to, &[Mode::OWNER_PREFIX, method].concat(), args))
+    }
+}
+
 impl Post for Direct<'_> {
     type Answer<T> = T;
 
     fn post<A: DeserializeOwned, T: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> T {
-        let args = Payload { encoding: Encoding::Binary, bytes: args };
-        let outcome = self.engine.borrow_mut().call(&tester(), &self.to, &[Mode::OWNER_PREFIX, method].concat(), args);
-        settle(outcome).unwrap_or_else(|declined| panic!("`{method}` at {}: {declined}", self.to))
+        self.run(&tester(), method, args).unwrap_or_else(|declined| panic!("`{method}` at {}: {declined}", self.to))
     }
 }
 
@@ -200,7 +268,14 @@ impl Build {
 
 impl Application for Build {
     fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Result<Option<Path>, CallError> {
-        if *caller == tester() { Ok(None) } else { self.current().admit(caller, to, event, args) }
+        match event.strip_prefix(Mode::OWNER_PREFIX) {
+            _ if *caller == tester() => Ok(None),
+            // A player's typed call is admitted as the event that it is, and answered as an owner's, with its own types.
+            Some(event) if args.encoding == Encoding::Binary => {
+                self.current().admit(caller, to, event, args).map(|_| None)
+            }
+            _ => self.current().admit(caller, to, event, args),
+        }
     }
 
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {

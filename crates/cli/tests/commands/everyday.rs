@@ -30,6 +30,15 @@ pub(crate) fn a_cluster_is_founded_played_and_looked_into() {
     loom.says("completions bash", "complete -F _loom");
 }
 
+pub(crate) fn a_caller_can_be_any_player() {
+    let cluster = LocalCluster::start(Options { nodes: 1, believe_tokens: true, ..Options::default() }).unwrap();
+    let loom = Shell::of(&cluster);
+    loom.open_room();
+    let walk = r#"call /region:7/room:12/player:99 walk {"x":3,"y":4}"#;
+    loom.says(&format!("{walk} --as 99"), "steps");
+    loom.ends_with(1, &format!("{walk} --as 98"), "may not send `walk`");
+}
+
 fn explains_slow_calls(cluster: &mut LocalCluster, loom: &Shell) {
     cluster.delay_links(Duration::from_millis(50)).unwrap();
     loom.says("call /region:7 audit", "gold");

@@ -39,6 +39,7 @@ fn main() -> ExitCode {
         backups::long_values_and_long_listings_survive,
         dead_letters::they_are_kept_through_failures_and_a_restore_and_retried_once,
         everyday::a_cluster_is_founded_played_and_looked_into,
+        everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,
     ];

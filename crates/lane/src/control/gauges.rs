@@ -39,7 +39,10 @@ impl Lane {
             slow.repaired.insert(shard, (read, sent));
         }
         if self.outbox.me().1 == LaneKey::FIRST && now >= slow.next_overview {
-            let overview = Overview::of(self.control.membership.directory());
+            let (me, directory) = (self.outbox.me().0, self.control.membership.directory());
+            let overview = Overview::of(directory);
+            gauges.has_caught_up |= overview.has_caught_up(me);
+            gauges.draining = directory.node(me).is_some_and(|node| node.draining);
             slow.next_overview = now + OVERVIEW_INTERVAL_PER_SHARD * overview.shards.len() as u32;
             gauges.cluster_tolerates = overview.tolerates as u64;
             gauges.cluster_cores = overview.capacity.cores as u64;

@@ -40,6 +40,8 @@ pub(super) struct Session {
     prepaid: u64,
     /// When a token was last known to be valid, or the socket opened.
     trusted_at: Moment,
+    /// Whether it has sent a call or a subscription.
+    has_asked: bool,
     calls: InFlight,
 }
 
@@ -54,7 +56,7 @@ pub(super) enum Reaction {
 impl Session {
     pub(super) fn new(id: ConnectionId, grant: Option<Grant>, permit: Permit, now: Moment) -> Self {
         let prepaid = if grant.is_none() { cost::FIRST_MESSAGES } else { 0 };
-        Self { id, grant, permit, prepaid, trusted_at: now, calls: InFlight::default() }
+        Self { id, grant, permit, prepaid, trusted_at: now, has_asked: false, calls: InFlight::default() }
     }
 
     #[inline]
@@ -88,6 +90,7 @@ impl Session {
     }
 
     pub(super) fn receive(&mut self, cx: &mut SessionCx, message: Result<ClientMessage, Refusal>) -> Reaction {
+        self.has_asked |= matches!(message, Ok(ClientMessage::Call(_) | ClientMessage::Subscribe { .. }));
         match message {
             Ok(ClientMessage::Call(call)) => self.call(cx, call),
             Ok(ClientMessage::Subscribe { context, from, incarnation }) => {
@@ -147,9 +150,12 @@ impl Session {
     }
 
     fn authenticate(&mut self, cx: &SessionCx, token: &str) -> Result<(), CallError> {
-        let Some(keys) = &cx.node.config.keys else { return Ok(()) };
-        let grant = keys.tokens.check(token, cx.cluster_time).map_err(|why| unauthorized(why.to_string()))?;
+        let Some(grant) = cx.node.config.grant(token, cx.cluster_time).transpose()? else { return Ok(()) };
         match &self.grant {
+            // An insecure node takes a caller without a token for a nameless operator, who may still say who it is.
+            Some(earlier) if earlier.caller.subject.is_empty() && !self.has_asked => {
+                self.permit = cx.node.connection_limits.permit_for_caller(&grant.caller)?;
+            }
             None => {
                 let by_address =
                     std::mem::replace(&mut self.permit, cx.node.connection_limits.permit_for_caller(&grant.caller)?);

@@ -5,6 +5,7 @@ mod call;
 mod dashboard;
 mod metrics;
 mod operator;
+mod probes;
 mod upgrade;
 
 use std::convert::Infallible;
@@ -192,13 +193,17 @@ impl Visit {
                 sender?;
                 Ok(respond(200, JSON, node.application.schema()))
             }
-            (Method::GET | Method::HEAD, "/healthz") => Ok(operator::health(node)),
+            (Method::GET | Method::HEAD, "/healthz") => Ok(probes::answer(probes::serving(node))),
+            (Method::GET | Method::HEAD, "/livez") => Ok(probes::answer(probes::alive(node))),
+            (Method::GET | Method::HEAD, "/readyz") => Ok(probes::answer(probes::ready(node))),
             (Method::GET, "/metrics") => {
                 require_operator(sender?)?;
                 Ok(respond(200, metrics::CONTENT_TYPE, metrics::render(node)))
             }
             (Method::OPTIONS, _) => Ok(respond(204, JSON, "")),
-            (_, "/v1/call" | "/v1/ws" | "/v1/schema" | "/healthz" | "/metrics") => Ok(wrong_method()),
+            (_, "/v1/call" | "/v1/ws" | "/v1/schema" | "/healthz" | "/livez" | "/readyz" | "/metrics") => {
+                Ok(wrong_method())
+            }
             (Method::GET | Method::POST, path) if let Some(endpoint) = path.strip_prefix("/v1/") => {
                 operator::answer(node, require_operator(sender?)?, endpoint, request).await
             }
@@ -210,16 +215,16 @@ impl Visit {
 
 /// Who sent a request.
 fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
-    let Some(keys) = &node.config.keys else {
-        return Ok(Grant { caller: Caller { subject: "".into(), role: Role::Operator }, expires_ms: u64::MAX });
-    };
     let credentials =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-    let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
-        return Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`"));
-    };
-    let grant = keys.tokens.check(token.trim(), node.cluster_time());
-    grant.map_err(|why| CallError::new(ErrorCode::Unauthorized, why.to_string()))
+        request.headers().get(header::AUTHORIZATION).and_then(|value| str::from_utf8(value.as_bytes()).ok());
+    let bearer = credentials.and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
+    match bearer.and_then(|(_, token)| node.config.grant(token.trim(), node.cluster_time())) {
+        Some(grant) => grant,
+        None if node.config.keys.is_none() => {
+            Ok(Grant { caller: Caller { subject: "".into(), role: Role::Operator }, expires_ms: u64::MAX })
+        }
+        None => Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`")),
+    }
 }
 
 fn require_operator(sender: &Sender) -> Result<&Sender, CallError> {

@@ -1,21 +1,15 @@
 //! The operator's calls. The first lane answers all but the few that are about this process.
 
-use std::time::Duration;
-
 use hyper::Method;
 use loom_lane::OperatorRequest;
 use loom_protocol::{CallError, ErrorCode};
 use serde_json::{Value, json};
-use tokio::sync::oneshot;
 
 use super::{JSON, Request, Response, Sender, read_body, respond};
-use crate::clock;
 use crate::inbox::Input;
 use crate::node::Node;
 
 const MAX_BODY_BYTES: usize = 32 << 20;
-/// A lane that has published nothing for this long is stuck.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) async fn answer(
     node: &Node,
@@ -45,11 +39,9 @@ pub(super) async fn answer(
             (200, arguments)
         }
         _ => {
-            let (answer, answered) = oneshot::channel();
             let request = OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments };
-            node.lanes[0].inbox.push(Input::Operator(Box::new(request), answer));
             let stopped = || CallError::new(ErrorCode::Unavailable, "this node has stopped");
-            let write = answered.await.map_err(|_| stopped())?;
+            let write = node.ask(request).await.ok_or_else(stopped)?;
             let written = tokio::task::spawn_blocking(|| {
                 let response = write();
                 respond(response.status, JSON, response.body.to_string())
@@ -58,19 +50,4 @@ pub(super) async fn answer(
         }
     };
     Ok(respond(status, JSON, body.to_string()))
-}
-
-/// Needs no token, since load balancers have none.
-pub(super) fn health(node: &Node) -> Response {
-    let (now, lanes) = (clock::moment(), node.metrics());
-    let (status, state) = if node.is_stopping() {
-        (503, "stopping\n")
-    } else if !lanes.iter().all(|lane| lane.gauges.serving) {
-        (503, "not serving: the cluster is not founded yet, or this node's disk fails\n")
-    } else if lanes.iter().any(|lane| now - lane.at > STUCK_AFTER) {
-        (503, "a lane is stuck\n")
-    } else {
-        (200, "ok\n")
-    };
-    respond(status, "text/plain", state)
 }

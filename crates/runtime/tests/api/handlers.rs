@@ -94,6 +94,16 @@ fn players_may_do_only_what_a_rule_allows() {
 }
 
 #[test]
+fn a_players_typed_calls_meet_the_same_rules() {
+    let booth = Sandbox::<Booth>::new();
+    let sell = |by| booth.as_player(by).root().sell("ada".parse().unwrap(), 2.try_into().unwrap(), false, None);
+    assert_eq!(sell("bob").unwrap_err().code, "forbidden");
+    assert_eq!(sell("ada"), Ok(Ok(())));
+    assert_eq!(booth.inspect("/"), json!({"sold": 2}));
+    assert_eq!(booth.as_player("ada").root().cheat().unwrap_err().code, "forbidden");
+}
+
+#[test]
 fn a_context_of_an_unknown_kind_does_not_exist() {
     let booth = Sandbox::<Booth>::new();
     assert_eq!(booth.call("/tent:1", "sell", json!({})).unwrap_err().code, "no_such_context");

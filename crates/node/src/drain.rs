@@ -1,0 +1,58 @@
+//! `--drain-on-stop`: a node that is asked to stop first drains itself, as an operator would have done.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use loom_lane::{OperatorRequest, OperatorResponse};
+use loom_protocol::operator::Status;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::node::Node;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns when the node is drained, when it can't be, or when its time is up. The stop is safe in every case.
+pub(crate) async fn before_stop(node: &Node) {
+    tracing::info!("stopping: draining first");
+    let outcome = tokio::select! {
+        outcome = drain(node) => outcome.map_err(|why| why.to_string()),
+        () = until_last(node) => Err("no other node takes work".into()),
+        () = sleep(node.config.drain_on_stop) => Err("the time of --drain-on-stop is up".into()),
+    };
+    match outcome {
+        Ok(()) => tracing::info!("drained"),
+        Err(why) => tracing::warn!("stopping without a full drain: {why}"),
+    }
+}
+
+async fn drain(node: &Node) -> anyhow::Result<()> {
+    loop {
+        let answer = ask(node, true, "drain", json!({"node": node.config.settings.identity.name})).await?;
+        match answer.status {
+            200 => return Ok(()),
+            // A large drain outlasts one request.
+            429 | 503 => sleep(LOOK_INTERVAL).await,
+            _ => bail!("{}", answer.body["error"]["message"].as_str().unwrap_or_default()),
+        }
+    }
+}
+
+/// When a whole cluster is stopped at once, its nodes would otherwise all wait for each other.
+async fn until_last(node: &Node) {
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        if let Ok(answer) = ask(node, false, "status", json!({})).await
+            && let Ok(status) = serde_json::from_value::<Status>(answer.body)
+            && status.nodes.iter().all(|node| node.state != "up")
+        {
+            return;
+        }
+    }
+}
+
+async fn ask(node: &Node, changes: bool, endpoint: &str, arguments: Value) -> anyhow::Result<OperatorResponse> {
+    let request = OperatorRequest { changes, endpoint: endpoint.into(), arguments };
+    let write = node.ask(request).await.context("the first lane has stopped")?;
+    Ok(tokio::task::spawn_blocking(write).await?)
+}

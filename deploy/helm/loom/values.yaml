@@ -1,0 +1,57 @@
+image:
+  # Required: the application's image, as deploy/Dockerfile builds it.
+  repository: ""
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# Required: the name of a Secret with the files that `loom keys` makes. `ca.key` is never mounted, and is better left out.
+keysSecret: ""
+
+# How many nodes. A cluster needs 2 x `tolerate` + 1.
+replicas: 5
+
+founding:
+  # When the job runs that founds the cluster: on `install` only, `always` or `never`. It leaves a founded cluster alone.
+  when: install
+  # How many machines may be lost at once. It is fixed by the founding.
+  tolerate: 2
+  # Without `token.secret` among the keys: the name of a Secret whose `token` is an operator's.
+  tokenSecret: ""
+
+# Each node's cores, which it also requests. There is no CPU limit, since a throttled node is a slow one.
+cores: 2
+# Each node's request and limit. See "Sizing" in docs/operations.md.
+memory: 8Gi
+
+storage:
+  size: 50Gi
+  # Empty for the default class. Every reply waits for a flush, so choose a fast one.
+  className: ""
+
+# The longest that a node drains before it stops. With more than five nodes, allow for copying all its data.
+drainSeconds: 120
+# The longest that a node may take to read its disk, before it is restarted.
+startSeconds: 1800
+
+spread:
+  # One node to a machine. Turn it off only to try the chart: each pod then poses as a machine.
+  machines: true
+  # As many nodes in one zone as in another. Turn it off if the machines have no `topology.kubernetes.io/zone`.
+  zones: true
+
+# The address for clients. A load balancer must pass TCP through.
+service:
+  type: ClusterIP
+  port: 7700
+  annotations: {}
+
+clusterDomain: cluster.local
+
+# More settings for every node, as in `LOOM_RESIDENT_MIB: 4096`. `node --help` lists them.
+settings: {}
+
+podAnnotations: {}
+nodeSelector: {}
+tolerations: []
+priorityClassName: ""
