@@ -74,4 +74,5 @@ Entries tell what was known when they were written, so their figures are of that
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and what a cluster does when it is full.
 - [Testing the alerts](testing-the-alerts.md): an alert that could never fire, and why a test of names missed it.
+- [Subjects as names, and unique names](identity.md): a hash that no subject can pose as, and letters to a name.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.

@@ -3,4 +3,5 @@ export { Ended, LoomError, Refused, Rejected } from "./errors.js";
 export type { Options } from "./options.js";
 export type { AnyApplication, Application, ArgsOf, EventName, OutputOf, RejectionOf, ResultOf } from "./schema.js";
 export type { Committed, Session } from "./session.js";
+export { nameOfSubject } from "./subject.js";
 export type { Subscription, Update } from "./subscription.js";

@@ -1,4 +1,4 @@
-//! `call`, `find` and `watch`: the command as an ordinary client.
+//! `call`, `find`, `name` and `watch`: the command as an ordinary client.
 
 use std::time::Duration;
 
@@ -55,6 +55,11 @@ pub(crate) async fn find(kind: &str, name: &str, cluster: &Connection, screen: S
     let path = session.find(kind, name).await?.with_context(|| format!("no {kind} has the name {name}"))?;
     drop(spinner);
     screen.show(&json!({ "context": path }), |_| path.to_string())
+}
+
+pub(crate) fn name(subject: &str, screen: Screen) -> Result<()> {
+    let name = loom_client::name_of_subject(subject);
+    screen.show(&json!({ "subject": subject, "name": name }), |_| name.to_string())
 }
 
 #[derive(Args)]

@@ -56,6 +56,11 @@ enum Command {
         /// Its name
         name: String,
     },
+    /// Print the name that stands for a token's subject in paths. Needs no cluster
+    Name {
+        /// The subject, such as 'auth0|5f7c'
+        subject: String,
+    },
     /// Show a context's state
     Inspect {
         /// Its path, such as /region:7/room:12
@@ -138,6 +143,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Call(args) => events::call(args, cluster, screen).await,
         Command::Watch(args) => events::watch(args, cluster, screen).await,
         Command::Find { kind, name } => events::find(&kind, &name, cluster, screen).await,
+        Command::Name { subject } => events::name(&subject, screen),
         Command::Inspect { context } => look::inspect(&context, cluster, screen).await,
         Command::Tree(args) => look::tree(args, cluster, screen).await,
         Command::Where { context } => look::locate(&context, cluster, screen).await,

@@ -45,7 +45,9 @@ pub use client::Client;
 pub use error::Error;
 pub use hub::Update;
 pub use loom_protocol::operator::{NodeStatus, Placement, Status};
-pub use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Output, Path, Payload, Rejection, Stamp};
+pub use loom_protocol::{
+    CallError, Encoding, ErrorCode, Outcome, Output, Path, Payload, Rejection, Stamp, name_of_subject,
+};
 pub use operator::{Move, Operator};
 pub use outbox::{Outbox, Sending};
 pub use session::{Answer, Committed, MAX_OPEN_CALLS, Session};

@@ -17,6 +17,7 @@ struct Options {
     placement: Option<Expr>,
     subscribe: Option<Expr>,
     findable: Option<Expr>,
+    unique: bool,
     version: Option<LitInt>,
 }
 
@@ -39,9 +40,10 @@ impl Options {
                 "placement" => options.placement = Some(meta.value()?.parse()?),
                 "subscribe" => options.subscribe = Some(meta.value()?.parse()?),
                 "findable" => options.findable = Some(meta.value()?.parse()?),
+                "unique" => options.unique = true,
                 "version" => options.version = Some(meta.value()?.parse()?),
                 _ => {
-                    let known = "`owner`, `kind`, `placement`, `subscribe`, `findable` and `version`";
+                    let known = "`owner`, `kind`, `placement`, `subscribe`, `findable`, `unique` and `version`";
                     return Err(meta.error(format!("a context's options are {known}")));
                 }
             }
@@ -71,7 +73,12 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
 
     let placement = options.placement.map_or(quote!(Free), |placement| quote!(#placement));
     let subscribe = options.subscribe.map_or(quote!(false), |rule| quote!(#rule));
-    let findable = options.findable.is_some();
+    let unique = options.unique;
+    if unique && is_root {
+        return Err(Error::new_spanned(name, "the root has no name, so it can't be `unique`"));
+    }
+    let unique_marker = unique.then(|| quote!(impl ::loom::Unique for #name {}));
+    let findable = unique || options.findable.is_some();
     let find = options.findable.map_or(quote!(false), |rule| quote!(#rule));
     let version = options.version.map_or(quote!(1), |version| quote!(#version));
     let checks = [
@@ -94,6 +101,7 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
         #visibility struct #calls<P>(#[allow(dead_code)] P);
 
         #ownership
+        #unique_marker
 
         #(const _: () = if let ::std::result::Result::Err(mistake) = #checks { ::std::panic!("{}", mistake) };)*
 
@@ -104,6 +112,7 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
             const OWNERS: &[&str] = &[#(<#owners as ::loom::Context>::KIND),*];
             const VERSION: u32 = #version;
             const FINDABLE: bool = #findable;
+            const UNIQUE: bool = #unique;
             type Ref = #reference;
             type Calls<P> = #calls<P>;
 

@@ -179,7 +179,7 @@ fn rejection_test(method: &Method) -> Option<TokenStream> {
     let Role::OnRejected(subject) = &method.role else { return None };
     let Some((receiver, event)) = subject else { return Some(quote!(true)) };
     let name = event.unraw().to_string();
-    Some(quote!(__method == #name && <#receiver as ::loom::Context>::is_path(__to.as_str())))
+    Some(quote!(__method == #name && ::loom::generated::is_receiver::<#receiver>(__to)))
 }
 
 /// The handlers of rejected follow-ups, the specific ones first.

@@ -21,6 +21,7 @@ use quote::ToTokens;
 /// | `placement = Apart` | A `Placement`. | `Free` |
 /// | `subscribe = RULE` | Which players may subscribe to it. | none |
 /// | `findable = RULE` | Clients can find it by name alone; the rule says which players may. | not findable |
+/// | `unique` | It is findable, and no two have one name. See `Cx::create_unique` and `Cx::send_named`. | each owner has its own names |
 /// | `version = 2` | Older state goes through its `#[upgrade]` method on first use. | 1 |
 ///
 /// A rule is a `bool` expression in which `caller` is an `Applicant`. Servers and operators pass every rule.

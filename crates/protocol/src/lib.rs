@@ -16,6 +16,7 @@ mod payload;
 mod reading;
 mod refusal;
 mod stamp;
+mod subject;
 pub mod timing;
 mod transcode;
 
@@ -29,3 +30,4 @@ pub use payload::BadPayload;
 pub use reading::{BadFrame, FrameStep};
 pub use refusal::{MAX_CLIENT_BYTES, Refusal};
 pub use stamp::BadStamp;
+pub use subject::name_of_subject;

@@ -1,6 +1,6 @@
 //! Who may send an event, and where it runs. Both are decided from the call alone, never from state.
 
-use loom_protocol::{CallError, Caller, ErrorCode, Path, Role};
+use loom_protocol::{CallError, Caller, ErrorCode, Path, Role, is_name, name_of_subject};
 
 /// What an access rule sees as `caller`: who is asking, and at which context.
 #[derive(Clone, Copy, Debug)]
@@ -10,12 +10,14 @@ pub struct Applicant<'a> {
 }
 
 impl<'a> Applicant<'a> {
-    /// Whether the token's subject is `name`.
+    /// Whether `name` is the [name](crate::Name::of_subject) of the token's subject. Text that can't be a name, such as an
+    /// e-mail address, is compared with the subject itself.
     pub fn is(self, name: impl AsRef<str>) -> bool {
-        self.subject() == name.as_ref()
+        let name = name.as_ref();
+        if is_name(name) { name_of_subject(self.subject()) == name } else { self.subject() == name }
     }
 
-    /// Whether the token's subject is the name of the context that is asked.
+    /// Whether the context that is asked has the name of the token's subject.
     pub fn is_target(self) -> bool {
         self.target.last().is_some_and(|(_, name)| self.is(name))
     }

@@ -11,7 +11,7 @@ use crate::context::{CREATED, FieldVisitor, mark_current, stored_version};
 use crate::encoding::{EMPTY_MAP, check_depth, decode_arguments, encode};
 use crate::fields::inspect_names;
 use crate::invocation::{Invocation, Mode, flatten};
-use crate::{Applicant, Context, Root, Undelivered, finding, schema};
+use crate::{Applicant, Context, Root, Undelivered, finding, schema, unique};
 
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
 ///
@@ -119,12 +119,12 @@ impl Application for Kinds {
         check_depth(args)?;
         let caller = Applicant { caller, target: to };
         match self.at(to) {
+            _ if finding::is_in_directory(to) => Err(no_events(to)),
             Some(_) if event == finding::FIND && to.is_root() => self.admit_search(caller, args),
             Some(kind) if event == finding::HERE && kind.findable => {
                 permit(caller.is_trusted() || (kind.may_find)(caller), event).map(|()| None)
             }
             Some(kind) => (kind.admit)(caller, event, args),
-            None if finding::is_bucket(to) => Err(no_events(to)),
             // No context of an unknown kind exists, and saying so takes a place in the order.
             None => permit(caller.is_trusted(), event).map(|()| None),
         }
@@ -132,7 +132,8 @@ impl Application for Kinds {
 
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
         let caller = Applicant { caller, target: context };
-        caller.is_trusted() || self.at(context).is_some_and(|kind| (kind.may_subscribe)(caller))
+        let kind = self.at(context).filter(|_| !finding::is_in_directory(context));
+        caller.is_trusted() || kind.is_some_and(|kind| (kind.may_subscribe)(caller))
     }
 
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
@@ -145,6 +146,9 @@ impl Application for Kinds {
             }
             Some(kind) => (kind.invoke)(&scope, method, args),
             None if method == finding::RELIST && finding::is_bucket(&path) => finding::relist_at_bucket(&scope, args),
+            None if method.strip_prefix(Mode::OWNER_PREFIX) == Some(finding::CLAIM) => {
+                finding::claim_at_bucket(&scope, args)
+            }
             None => {
                 scope.begin(true);
                 Err(no_events(&path))
@@ -201,6 +205,8 @@ fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) -> Invocation
             scope.begin(false);
             encode(&finding::list_findable::<C>(scope))
         }
+        Some(finding::POINT) => return finding::point_at_alias(scope, args),
+        Some(unique::ADOPT) => return unique::adopt_for_root(scope, args),
         Some(method) => return C::invoke_method(scope, method, args, Mode::Owner),
     };
     Ok(Ok(result))

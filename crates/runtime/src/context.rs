@@ -4,7 +4,7 @@ mod address;
 mod event_schemas;
 mod undelivered;
 
-use loom_engine::{FieldId, Placement, Scope};
+use loom_engine::{CallKind, FieldId, Placement, Scope};
 use loom_protocol::{CallError, ErrorCode, Path, Payload};
 use loom_units::stable_hash;
 use schemars::JsonSchema;
@@ -15,8 +15,9 @@ pub use self::undelivered::{Undelivered, arguments_of};
 use crate::Applicant;
 use crate::access::Admission;
 use crate::cell::Cell;
+use crate::encoding::EMPTY_MAP;
 use crate::invocation::{Invocation, Mode};
-use crate::link::Link;
+use crate::link::{Link, call_here};
 use crate::unable::fail;
 
 /// An owner's way to call a context of type `C`, wherever it lives. It has `C`'s events and internal methods.
@@ -37,6 +38,8 @@ pub trait Context: Events {
     const VERSION: u32;
     /// Whether clients can find it by name.
     const FINDABLE: bool;
+    /// Whether only one context of its kind may have a name.
+    const UNIQUE: bool;
     /// See [`Ref`].
     type Ref;
     /// Its methods, each handing its arguments to a `P`.
@@ -155,6 +158,15 @@ pub(crate) fn mark_current<C: Context>(scope: &Scope) {
     Cell::new(scope, VERSION_FIELD, &[]).write(&C::VERSION);
 }
 
+/// Gives a context that has just been created the version of this build.
+pub(crate) fn mark_created<C: Context>(link: &Link) {
+    match link {
+        _ if C::VERSION == 1 => {}
+        Link::Here(child) => call_here(child, CallKind::OneWay, || mark_current::<C>(child)),
+        Link::Elsewhere(child) => child.call_one_way(CREATED, vec![EMPTY_MAP]),
+    }
+}
+
 /// The error for an event that `C` lacks.
 #[cold]
 pub fn unknown_event<C: Context>(event: &str) -> CallError {
@@ -165,6 +177,15 @@ pub fn unknown_event<C: Context>(event: &str) -> CallError {
 pub fn split_last(path: &str) -> Option<(&str, &str)> {
     let (owner, last) = path.rsplit_once('/')?;
     Some((owner, last.split_once(':')?.0))
+}
+
+/// Starts the path of each bucket of the directory of names, and of each alias.
+pub(crate) const DIRECTORY_PREFIX: &str = "/loom.names:";
+
+/// Whether a follow-up to `to` is for a `C`, by its address or by its unique name.
+pub fn is_receiver<C: Context>(to: &Path) -> bool {
+    let is_alias = || to.as_str().starts_with(DIRECTORY_PREFIX) && to.last().is_some_and(|(kind, _)| kind == C::KIND);
+    C::is_path(to.as_str()) || (C::UNIQUE && is_alias())
 }
 
 /// What is wrong, if two fields, each a name and a [`Field::SLOT`](crate::Field::SLOT), would share their storage.

@@ -6,7 +6,7 @@ use loom_engine::{FieldId, Scope};
 use loom_protocol::{Caller, Path};
 
 use crate::link::Link;
-use crate::{Address, Beneath, Context, Field, FollowUp, Ref, Timer};
+use crate::{Address, Beneath, Context, Field, FollowUp, Name, Ref, Root, Timer, Unique, finding, unique};
 
 /// The event that is running: its time, its randomness, its caller, and what it may send.
 ///
@@ -35,6 +35,11 @@ impl<C> Cx<C> {
     /// Who sent the event. For a follow-up or a timer, the subject is the path of the context that sent or set it.
     pub fn caller(&self) -> Caller {
         self.scope.caller()
+    }
+
+    /// The [name](Name::of_subject) of the caller's subject: that of the context for which it passes `is_target`.
+    pub fn caller_name(&self) -> Name {
+        Name::of_subject(&self.caller().subject)
     }
 
     /// The event's time, in Unix ms. It stands still during the event.
@@ -68,7 +73,16 @@ impl<C> Cx<C> {
     /// It leaves if this event commits, and is then applied exactly once, after this context's earlier follow-ups to
     /// the same receiver. If it is rejected, this context's `#[on_rejected]` method is told.
     pub fn send<'a, T: Context>(&'a self, to: &'a Address<T>) -> T::Calls<FollowUp<'a>> {
-        T::calls(FollowUp { scope: &self.scope, to: to.path(), handles_rejection: self.handles_rejection })
+        T::calls(FollowUp { scope: &self.scope, to: to.path().clone(), handles_rejection: self.handles_rejection })
+    }
+
+    /// Sends a follow-up to the context with a unique name, whoever owns it: `cx.send_named::<Account>(&to).deposit(5)`.
+    ///
+    /// It is like any other, and keeps its order among this context's follow-ups to that name. If no context has the name
+    /// when it arrives, it is rejected with `no_such_context`.
+    pub fn send_named<T: Unique>(&self, name: &Name) -> T::Calls<FollowUp<'_>> {
+        let to = finding::alias(T::KIND, name);
+        T::calls(FollowUp { scope: &self.scope, to, handles_rejection: self.handles_rejection })
     }
 }
 
@@ -98,5 +112,16 @@ impl<C: Context> Cx<C> {
     /// A field as an older version declared it, for an `#[upgrade]` to read and clear.
     pub fn former<F: Field<C>>(&self, name: &str) -> F {
         F::bind(&self.scope, FieldId::of(name))
+    }
+}
+
+impl<C: Root> Cx<C> {
+    /// Creates a context with a unique name at `address`, or returns `None` if a context of its kind has that name, under
+    /// any owner. If the owner is missing, the event is rejected with `no_such_context`.
+    ///
+    /// This uses none of the root's state, so give the event the new context's owner as its `home`. A deleted context's name
+    /// is free again a moment after the deletion.
+    pub fn create_unique<T: Unique>(&self, address: &Address<T>) -> Option<Ref<T>> {
+        unique::create::<T>(&self.scope, address.path()).map(T::reference)
     }
 }

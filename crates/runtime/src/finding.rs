@@ -6,6 +6,9 @@
 //! the old path and adds one to the new. Sums don't depend on order, and need neither clocks nor generations.
 //!
 //! What the directory says is a hint, a moment old. A client confirms it with [`HERE`], and follows `moved_to`.
+//!
+//! A [unique](crate::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
+//! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +17,7 @@ use loom_protocol::{Path, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::cell::Cell;
-use crate::context::FieldVisitor;
+use crate::context::{DIRECTORY_PREFIX, FieldVisitor};
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::invocation::Invocation;
 use crate::link::{Link, call_here};
@@ -31,10 +34,16 @@ pub(crate) const HERE: &str = "loom.here";
 pub(crate) const WITHIN: &str = "loom.within";
 /// The follow-up that changes an entry.
 pub(crate) const RELIST: &str = "loom.relist";
+/// Asks a bucket on another shard for [`claim`].
+pub(crate) const CLAIM: &str = "loom.claim";
+/// Tells an alias on another shard where to forward to.
+pub(crate) const POINT: &str = "loom.point";
 
 /// Part of the stored format. A bucket takes some 4,000 names for each million findable contexts.
 const BUCKETS: u64 = 256;
 const ENTRIES: FieldId = FieldId::of("entries");
+/// Where each unique name's alias forwards to.
+const ALIASES: FieldId = FieldId::of("aliases");
 
 /// A kind and a name: the arguments of [`FIND`].
 #[derive(Serialize, Deserialize)]
@@ -52,6 +61,12 @@ struct Found {
 struct Relisting {
     from: Option<Path>,
     to: Option<Path>,
+}
+
+/// The arguments of the methods that are about one path.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct About<P> {
+    pub(crate) path: P,
 }
 
 /// How often each path was listed, less how often it was struck off.
@@ -75,6 +90,10 @@ fn key((kind, name): (&str, &str)) -> String {
     [kind, ":", name].concat()
 }
 
+fn key_of(path: &Path) -> String {
+    path.last().map(key).unwrap_or_default()
+}
+
 fn bucket(key: &str) -> Path {
     let number = Name::from(loom_units::stable_hash(key.as_bytes()) % BUCKETS);
     Path::root().child(KIND, &number).expect("a number is a name")
@@ -82,6 +101,69 @@ fn bucket(key: &str) -> Path {
 
 pub(crate) fn is_bucket(path: &Path) -> bool {
     path.last().is_some_and(|(kind, _)| kind == KIND)
+}
+
+/// Whether `path` is that of a bucket or an alias, which no client has any business with.
+#[inline]
+pub(crate) fn is_in_directory(path: &Path) -> bool {
+    path.as_str().starts_with(DIRECTORY_PREFIX)
+}
+
+/// The address that forwards follow-ups to the context with this unique name.
+pub(crate) fn alias(kind: &str, name: &str) -> Path {
+    bucket(&key((kind, name))).child(kind, name).expect("kinds and names are checked when they are made")
+}
+
+/// Lists `path` under its unique name, within an event of the root. False if the name is taken.
+pub(crate) fn claim(root: &Scope, path: &Path) -> bool {
+    match Link::new(root, root.reach(&bucket(&key_of(path)))) {
+        // Unlike a context's methods, this runs whether or not the bucket exists.
+        Link::Here(bucket) => bucket.call_here(CallKind::Returning, || claim_here(&bucket, path)),
+        Link::Elsewhere(bucket) => bucket.call(CLAIM, encode(&About { path })),
+    }
+}
+
+/// Runs [`CLAIM`].
+pub(crate) fn claim_at_bucket(bucket: &Scope, args: &Payload) -> Invocation {
+    let About { path } = decode_arguments(args)?;
+    Ok(Ok(encode(&claim_here(bucket, &path))))
+}
+
+fn claim_here(bucket: &Scope, path: &Path) -> bool {
+    let key = key_of(path);
+    let cell = Cell::new(bucket, ENTRIES, key.as_bytes());
+    // Counts that add up to nothing still hold the name, until all the changes of its last context have come in.
+    if cell.read::<Entry>().is_some() {
+        return false;
+    }
+    cell.write(&Entry::from([(path.clone(), 1)]));
+    point_alias(bucket, &key, Some(path));
+    if !bucket.exists(&bucket.path()) {
+        // This changes no count, and has the root create the bucket.
+        let relisting = Relisting { from: Some(path.clone()), to: Some(path.clone()) };
+        bucket.send(&Path::root(), RELIST, encode(&relisting), false);
+    }
+    true
+}
+
+fn point_alias(bucket: &Scope, key: &str, to: Option<&Path>) {
+    let cell = Cell::new(bucket, ALIASES, key.as_bytes());
+    match to {
+        Some(to) => cell.write(to),
+        None => drop(cell.take::<Path>()),
+    }
+    let (kind, name) = key.split_once(':').expect("a key is a kind and a name");
+    match Link::new(bucket, bucket.reach_child(kind, name)) {
+        Link::Here(alias) => alias.call_here(CallKind::OneWay, || alias.alias(to)),
+        // The balancer may move any address that is busy.
+        Link::Elsewhere(alias) => alias.call_one_way(POINT, encode(&About { path: to })),
+    }
+}
+
+/// Runs [`POINT`].
+pub(crate) fn point_at_alias(alias: &Scope, args: &Payload) -> Invocation {
+    alias.alias(decode_arguments::<About<Option<Path>>>(args)?.path.as_ref());
+    Ok(Ok(encode(&())))
 }
 
 /// Tells the directory that the contexts at these `suffixes` of one path are now at those of another.
@@ -95,7 +177,7 @@ pub(crate) fn relist(scope: &Scope, suffixes: &[String], from: Option<&Path>, to
 
 impl Relisting {
     fn key(&self) -> String {
-        self.from.as_ref().or(self.to.as_ref()).and_then(Path::last).map(key).unwrap_or_default()
+        self.from.as_ref().or(self.to.as_ref()).map(key_of).unwrap_or_default()
     }
 
     fn apply(self, bucket: &Scope) {
@@ -110,6 +192,10 @@ impl Relisting {
         entry.retain(|_, count| *count != 0);
         if !entry.is_empty() {
             cell.write(&entry);
+        }
+        let forwards_to: Option<Path> = Cell::new(bucket, ALIASES, key.as_bytes()).read();
+        if forwards_to.is_some_and(|path| entry.get(&path).is_none_or(|count| *count < 0)) {
+            point_alias(bucket, &key, entry.iter().find(|(_, count)| **count > 0).map(|(path, _)| path));
         }
     }
 }

@@ -51,6 +51,7 @@ mod post;
 mod schema;
 pub mod testing;
 mod unable;
+mod unique;
 mod values;
 
 pub use access::Applicant;
@@ -65,6 +66,7 @@ pub use loom_engine::{Application, Placement};
 pub use loom_macros::{context, data, events, refusal};
 pub use loom_protocol::{Caller, Path, Rejection, Role};
 pub use post::{Alarm, FollowUp, Timer};
+pub use unique::Unique;
 pub use values::{Bounded, Name, OutOfRange, Text};
 pub use {schemars, serde};
 
@@ -92,7 +94,8 @@ pub mod generated {
 
     pub use crate::access::{Admission, home, permit};
     pub use crate::context::{
-        EventSchemas, FieldVisitor, Within, arguments_of, check_fields, check_version, enter, split_last, unknown_event,
+        EventSchemas, FieldVisitor, Within, arguments_of, check_fields, check_version, enter, is_receiver, split_last,
+        unknown_event,
     };
     pub use crate::cx::cx;
     pub use crate::encoding::{Arguments, decode_arguments, decode_boxed, encode};

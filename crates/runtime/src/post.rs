@@ -25,7 +25,7 @@ pub trait Post {
 /// Sends a call once the running event has committed. See [`Cx::send`](crate::Cx::send).
 pub struct FollowUp<'a> {
     pub(crate) scope: &'a Scope,
-    pub(crate) to: &'a Path,
+    pub(crate) to: Path,
     pub(crate) handles_rejection: fn(&Path, &str) -> bool,
 }
 
@@ -35,7 +35,7 @@ impl Post for FollowUp<'_> {
     fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         read_back_arguments::<A>(self.scope, method, &args);
-        self.scope.send(self.to, method, args.bytes, (self.handles_rejection)(self.to, method));
+        self.scope.send(&self.to, method, args.bytes, (self.handles_rejection)(&self.to, method));
     }
 }
 

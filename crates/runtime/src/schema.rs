@@ -37,6 +37,7 @@ fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut 
         "owners": C::OWNERS,
         "version": C::VERSION,
         "findable": C::FINDABLE,
+        "unique": C::UNIQUE,
         "fields": fields.shapes,
         "events": events,
         "outputs": fields.outputs,

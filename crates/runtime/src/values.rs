@@ -69,6 +69,13 @@ impl<const MIN: i64, const MAX: i64> Bounded<MIN, MAX> {
     }
 }
 
+impl Name {
+    /// The name that stands for a token's subject. A subject that is a name is its own, and no two subjects share one.
+    pub fn of_subject(subject: &str) -> Self {
+        Self(loom_protocol::name_of_subject(subject))
+    }
+}
+
 impl From<u64> for Name {
     fn from(number: u64) -> Self {
         Self(compact_str::ToCompactString::to_compact_string(&number))

@@ -7,4 +7,5 @@ pub mod caravan;
 pub mod guild;
 pub mod harbor;
 pub mod market;
+pub mod realm;
 pub mod unruly;

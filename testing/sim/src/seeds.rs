@@ -15,7 +15,7 @@ use crate::plan::Plan;
 use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::violation::Violation;
-use crate::workloads::{Caravan, Emberfall, Grove, Guild, Harbor, Programs, Workload};
+use crate::workloads::{Caravan, Emberfall, Grove, Guild, Harbor, Programs, Realm, Workload};
 
 /// What a run did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,6 +68,9 @@ pub const FIRST_PROGRAMS_SEED: u64 = 2_000_000_000;
 /// From here on, seeds play the caravan (follow-ups to contexts that change owner, and dead letters).
 pub const FIRST_CARAVAN_SEED: u64 = 7_000_000_000;
 
+/// These seeds play the realm (unique names, and follow-ups by name).
+pub const REALM_SEEDS: Range<u64> = 6_000_000_000..6_100_000_000;
+
 /// These seeds play the grove with one bad clock, hanging handlers and old builds, mostly with `tolerate` 1.
 pub const TIMER_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 
@@ -84,6 +87,7 @@ pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
 fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
+        _ if REALM_SEEDS.contains(&seed) => run::<Realm>(seed, backups),
         _ if TIMER_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         _ if seed >= FIRST_PROGRAMS_SEED => run::<Programs>(seed, backups),
         (true, true) => run::<Emberfall>(seed, backups),

@@ -2,7 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use loom_sim::{FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups};
+use loom_sim::{
+    FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, REALM_SEEDS, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -64,6 +66,16 @@ fn a_seed_reproduces_its_run_exactly() {
 fn names_are_found_and_state_is_upgraded_through_any_faults() {
     let mut failures = Vec::new();
     for_each_seed(FIRST_AUTHORING_SEED..FIRST_AUTHORING_SEED + 100, cores(), run_seed, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn names_stay_unique_and_lead_follow_ups_to_their_contexts_through_any_faults() {
+    let mut failures = Vec::new();
+    for_each_seed(REALM_SEEDS.start..REALM_SEEDS.start + 60, cores(), run_seed_with_backups, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));
         ControlFlow::Continue(())
     });

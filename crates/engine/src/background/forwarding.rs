@@ -6,6 +6,8 @@
 //!
 //! Contexts of one name may use an address one after another. A redirected follow-up therefore names the [`Journey`]
 //! of the context that it is after, and is applied to no other.
+//!
+//! An *alias* is an address where no context lives, and whose forwarding address the application keeps up to date.
 
 use loom_pages::{Cells, Write};
 use loom_protocol::{Outcome, Path, Rejection};
@@ -27,6 +29,13 @@ pub(crate) struct Forwarding {
     pub(crate) since_ms: u64,
 }
 
+impl Forwarding {
+    /// The [`FORWARDING`] cell of an alias for whatever lives at `to`. It never grows old.
+    pub(crate) fn of_alias(to: &Path) -> Departure {
+        (Self { to: to.clone(), since_ms: u64::MAX }, Journey::ANY)
+    }
+}
+
 /// Tells a context that has changed owner from others of its name, and counts its changes of owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Journey {
@@ -37,6 +46,9 @@ pub(crate) struct Journey {
 }
 
 impl Journey {
+    /// A follow-up that comes from an alias is after no context in particular, like one that was sent to the address.
+    const ANY: Self = Self { id: 0, leg: 0 };
+
     /// The journey of the context in `cells` once it has left `from`. `seed` is that of the event that takes it away.
     pub(crate) fn on_leaving(cells: &Cells, from: &Path, seed: u64) -> Self {
         match Self::of_resident(cells) {
@@ -105,7 +117,7 @@ impl Receiver {
     /// `sought` is the journey that the follow-up is after, if it has been redirected.
     pub(crate) fn of(cells: &Cells, sought: Option<Journey>) -> Self {
         let moved = |(forwarding, journey): Departure| Self::Moved(Redirect { to: forwarding.to, journey });
-        let Some(sought) = sought else {
+        let Some(sought) = sought.filter(|sought| *sought != Journey::ANY) else {
             let departure = if cells.get(EXISTS).is_some() { None } else { latest_departure(cells) };
             return departure.map_or(Self::Here, moved);
         };

@@ -70,6 +70,17 @@ impl Scope {
         Some(forwarding.ok()?.to)
     }
 
+    /// Makes this address, where no context lives, an alias whose follow-ups go on to `to`. With `None` it ceases to be one.
+    pub fn alias(&self, to: Option<&Path>) {
+        let (mut run, slot) = self.own_page();
+        // This is the lock for which a follow-up waits before it looks for its receiver.
+        run.access(slot, EXISTS, Usage::Write);
+        match to {
+            Some(to) => run.write(slot, Kind::Put, FORWARDING, &layout::encode(&Forwarding::of_alias(to))),
+            None => run.write(slot, Kind::Remove, FORWARDING, &[]),
+        }
+    }
+
     /// Whether this context directly owns `kind:name`. Never leaves the shard. False for a malformed name.
     pub fn has_child(&self, kind: &str, name: &str) -> bool {
         let ((mut run, slot), key) = (self.own_page(), listing(kind, name));

@@ -2,7 +2,7 @@
 
 use loom_protocol::{Path, Payload, Rejection};
 
-use super::{Address, Context};
+use super::{Address, Context, is_receiver};
 
 /// A follow-up that its receiver rejected, as an `#[on_rejected]` method is told of it.
 #[derive(Clone, Debug)]
@@ -14,7 +14,12 @@ impl Undelivered {
         &self.0.to
     }
 
-    /// The receiver, if it is a `C`.
+    /// The receiver's own name.
+    pub fn name(&self) -> &str {
+        self.to().last().map_or("", |(_, name)| name)
+    }
+
+    /// The receiver, if it is a `C` and the follow-up was sent to its address, not to its name.
     pub fn address<C: Context>(&self) -> Option<Address<C>> {
         self.to().clone().try_into().ok()
     }
@@ -31,7 +36,7 @@ impl Undelivered {
 
     /// Whether it was this method of a `C`.
     pub fn was<C: Context>(&self, method: &str) -> bool {
-        self.event() == method && C::is_path(self.to().as_str())
+        self.event() == method && is_receiver::<C>(self.to())
     }
 }
 

@@ -2,14 +2,13 @@
 
 use std::marker::PhantomData;
 
-use loom_engine::{CallKind, FieldId, Scope};
+use loom_engine::{FieldId, Scope};
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
 use super::{Field, FieldVisitor};
-use crate::context::{CREATED, mark_current};
-use crate::encoding::EMPTY_MAP;
-use crate::link::{Link, call_here};
+use crate::context::mark_created;
+use crate::link::Link;
 use crate::{Address, Context, Name, OwnedBy, Ref, finding};
 
 /// The contexts of one kind that this context owns directly.
@@ -21,6 +20,7 @@ pub struct Children<T> {
 /// A context with all its state, its timers and all that it owns, between two owners.
 ///
 /// It may be passed to and returned from `#[internal]` methods, and must be attached in the event that detached it.
+/// Dropping it deletes its contexts, but only [`Children::delete`] frees their unique names.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
 #[must_use = "a context that is detached and not attached is deleted"]
@@ -66,15 +66,12 @@ impl<T: Context> Children<T> {
     /// Creates a child whose fields have their defaults, or returns `None` if the name is taken. A method called on
     /// the result gives it its first state, in the same event.
     pub fn create(&self, name: &Name) -> Option<Ref<T>> {
+        const { assert!(!T::UNIQUE, "a context with a unique name is made by the root, with `cx.create_unique`") };
         if !self.scope.create_child(T::KIND, name) {
             return None;
         }
         let link = self.link(name);
-        match &link {
-            _ if T::VERSION == 1 => {}
-            Link::Here(child) => call_here(child, CallKind::OneWay, || mark_current::<T>(child)),
-            Link::Elsewhere(child) => child.call_one_way(CREATED, vec![EMPTY_MAP]),
-        }
+        mark_created::<T>(&link);
         if T::FINDABLE {
             finding::relist(&self.scope, &[String::new()], None, Some(&self.path(name)));
         }

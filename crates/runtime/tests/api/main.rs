@@ -4,6 +4,7 @@ mod evolution;
 mod fields;
 mod forwarding;
 mod handlers;
+mod identity;
 mod later;
 mod limits;
 mod lossy;

@@ -6,6 +6,7 @@ mod grove;
 mod guild;
 mod harbor;
 mod programs;
+mod realm;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub use self::grove::{Grove, GroveEvent, Step};
 pub use self::guild::{Guild, GuildEvent};
 pub use self::harbor::{Harbor, HarborEvent};
 pub use self::programs::{Compared, Method, Op, ProgramEvent, Programs, Target, compare_layouts};
+pub use self::realm::{Realm, RealmEvent};
 pub use crate::cluster::UnaskedRun;
 pub use crate::outside::{Exchange, Feed, Request};
 use crate::violation::Violation;

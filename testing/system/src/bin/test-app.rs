@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use loom_test_apps::{caravan, guild, harbor, market};
+use loom_test_apps::{caravan, guild, harbor, market, realm};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -14,6 +14,7 @@ fn main() -> ExitCode {
         Ok("guild-added") => loom::main::<guild::added::Guild>(),
         Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
         Ok("market") => loom::main::<market::Market>(),
+        Ok("realm") => loom::main::<realm::Realm>(),
         _ => loom::main::<harbor::Harbor>(),
     }
 }

@@ -2,6 +2,7 @@
 
 mod finding;
 mod follow_ups;
+mod identity;
 mod placement;
 mod support;
 mod timers;

@@ -1,0 +1,55 @@
+//! Names that only one context of a kind has, whoever owns it.
+//!
+//! The root owns every bucket of the [directory](crate::finding) and every owner, so one of its events can take a name
+//! and create the context together. Changes of owner and deletions reach the directory later, as for any findable type.
+//! They can't free a name too soon: the counts of an entry add up to one until its context is deleted.
+
+use loom_engine::{CallKind, Scope};
+use loom_protocol::{Path, Payload};
+
+use crate::Context;
+use crate::context::mark_created;
+use crate::encoding::{decode_arguments, encode};
+use crate::finding::{self, About};
+use crate::invocation::Invocation;
+use crate::link::{Link, call_here};
+
+/// A type of context whose names are unique. Written by `#[loom::context(unique)]`.
+#[diagnostic::on_unimplemented(
+    message = "several contexts of type `{Self}` may have one name",
+    note = "to rule that out, say so on `{Self}`: `#[loom::context(unique)]`"
+)]
+pub trait Unique: Context {}
+
+/// Asks an owner on another shard to create a child whose name has been taken for it.
+pub(crate) const ADOPT: &str = "loom.adopt";
+
+/// Takes the name at the end of `path`, and creates a `T` there. `None` if the name is taken.
+pub(crate) fn create<T: Unique>(root: &Scope, path: &Path) -> Option<Link> {
+    let owner = path.parent().expect("the root is not unique among others");
+    if !finding::claim(root, path) {
+        return None;
+    }
+    let is_new = match Link::new(root, root.reach(&owner)) {
+        Link::Here(owner) => call_here(&owner, CallKind::Returning, || adopt(&owner, path)),
+        Link::Elsewhere(owner) => owner.call(ADOPT, encode(&About { path })),
+    };
+    // The directory lacks a context only if that was restored without it. The name is then rightly listed here.
+    if !is_new {
+        return None;
+    }
+    let child = Link::new(root, root.reach(path));
+    mark_created::<T>(&child);
+    Some(child)
+}
+
+fn adopt(owner: &Scope, child: &Path) -> bool {
+    child.last().is_some_and(|(kind, name)| owner.create_child(kind, name))
+}
+
+/// Runs [`ADOPT`].
+pub(crate) fn adopt_for_root(owner: &Scope, args: &Payload) -> Invocation {
+    let About { path } = decode_arguments(args)?;
+    owner.begin(false);
+    Ok(Ok(encode(&adopt(owner, &path))))
+}
