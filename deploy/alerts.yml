@@ -69,11 +69,11 @@ groups:
         annotations:
           summary: "A flush at {{ $labels.instance }} takes over 10 ms."
       - alert: LoomHandlerFailing
-        expr: increase(loom_handler_panics_total[5m]) > 0 or loom_hung_calls > 0
+        expr: increase(loom_handler_failures_total[5m]) > 0 or increase(loom_handler_panics_total[5m]) > 0 or loom_hung_calls > 0
         for: 0m
         labels: { severity: warning }
         annotations:
-          summary: "A handler panicked or never returned at {{ $labels.instance }}."
+          summary: "A handler failed, panicked or never returned at {{ $labels.instance }}."
       - alert: LoomDeadLetters
         expr: sum(loom_dead_letters) > 0
         for: 0m

@@ -8,9 +8,13 @@ use serde_json::{Value, json};
 use crate::connection::Connection;
 use crate::screen::{Column, Form, Screen, rows, table, text};
 
-pub(crate) async fn inspect(context: &Path, cluster: &Connection, screen: Screen) -> Result<()> {
-    let answer = cluster.operator()?.get("inspect", &[("context", context.as_str())]).await?;
-    screen.show(&answer, |answer| format!("{context} on {}\n{:#}", text(&answer["node"]), answer["fields"]))
+pub(crate) async fn inspect(context: &Path, stored: bool, cluster: &Connection, screen: Screen) -> Result<()> {
+    let query = [("context", context.as_str()), ("stored", if stored { "true" } else { "false" })];
+    screen.show(&cluster.operator()?.get("inspect", &query).await?, |answer| {
+        let failure =
+            answer["upgrade_error"].as_str().map(|why| format!(", as it is stored. Its upgrade fails: {why}"));
+        format!("{context} on {}{}\n{:#}", text(&answer["node"]), failure.unwrap_or_default(), answer["fields"])
+    })
 }
 
 pub(crate) async fn locate(context: &Path, cluster: &Connection, screen: Screen) -> Result<()> {

@@ -65,6 +65,9 @@ enum Command {
     Inspect {
         /// Its path, such as /region:7/room:12
         context: Path,
+        /// Show it as it is stored, and not as it would be after an upgrade that is due
+        #[arg(long)]
+        stored: bool,
     },
     /// Show where the contexts beneath one live, and their load
     Tree(look::TreeArgs),
@@ -144,7 +147,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Watch(args) => events::watch(args, cluster, screen).await,
         Command::Find { kind, name } => events::find(&kind, &name, cluster, screen).await,
         Command::Name { subject } => events::name(&subject, screen),
-        Command::Inspect { context } => look::inspect(&context, cluster, screen).await,
+        Command::Inspect { context, stored } => look::inspect(&context, stored, cluster, screen).await,
         Command::Tree(args) => look::tree(args, cluster, screen).await,
         Command::Where { context } => look::locate(&context, cluster, screen).await,
         Command::Waits { limit } => look::waits(limit, cluster, screen).await,

@@ -63,6 +63,8 @@ pub struct Counts {
     pub overloaded: u64,
     /// Timers whose events were rejected.
     pub timers_rejected: u64,
+    /// Events rejected with `handler_failed`.
+    pub handler_failures: u64,
 }
 
 impl Core {

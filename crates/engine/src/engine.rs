@@ -255,6 +255,7 @@ impl Engine {
 
     fn tick(&mut self, log_has_room: bool) {
         self.executor.time_out_jobs(&mut self.parts, log_has_room);
+        self.executor.log_failures(self.parts.core.now.moment);
         let Parts {
             core, background, coordinator, participant, snapshot_reads, incoming_moves, outgoing_moves, ..
         } = &mut self.parts;

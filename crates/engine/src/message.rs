@@ -239,7 +239,7 @@ pub enum Purpose {
 pub enum AdminOp {
     /// Does nothing. The stamp names the shard that owns the context.
     Locate,
-    /// Gives the context's fields.
+    /// Gives the context's fields, as an event would find them.
     Inspect,
     /// Moves the context, and gives `{"pause_ms":…}`. A target that refuses rejects it with `refused`.
     Move {
@@ -257,6 +257,8 @@ pub enum AdminOp {
         /// What to do with them.
         remedy: Remedy,
     },
+    /// Gives the context's fields without upgrading them.
+    InspectStored,
 }
 
 /// What became of a [`Request`].

@@ -160,6 +160,8 @@ pub struct Gauges {
     pub overloaded: u64,
     /// Timers whose events were rejected.
     pub timers_rejected: u64,
+    /// Events rejected with `handler_failed`.
+    pub handler_failures: u64,
     /// Elections that it won.
     pub elections: u64,
     /// Subtrees that it moved away.

@@ -357,5 +357,6 @@ impl Gauges {
         self.cross_shard_events += counts.cross_shard_events;
         self.overloaded += counts.overloaded;
         self.timers_rejected += counts.timers_rejected;
+        self.handler_failures += counts.handler_failures;
     }
 }

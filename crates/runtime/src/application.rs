@@ -1,17 +1,22 @@
 //! An author's types as the engine sees them: a table of kinds, found by walking down from the root.
 
 use std::any::TypeId;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use loom_engine::{Application, Failure, FieldId, Placement, RETURNED, Scope};
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload, Rejection};
+use schemars::JsonSchema;
 
 use crate::access::{Admission, permit};
-use crate::context::{CREATED, FieldVisitor, mark_current, stored_version};
+use crate::context::{CREATED, FieldVisitor, enter, mark_current, stored_version};
 use crate::encoding::{EMPTY_MAP, check_depth, decode_arguments, encode};
 use crate::fields::inspect_names;
 use crate::invocation::{Invocation, Mode, flatten};
 use crate::{Applicant, Context, Root, Undelivered, finding, schema, unique};
+
+/// Every context's event that only upgrades its state, and tells whether that was due.
+const UPGRADE: &str = "loom.upgrade";
 
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
 ///
@@ -41,6 +46,7 @@ struct Kind {
     invoke: fn(&Scope, &str, &Payload) -> Invocation,
     report: fn(&Scope, &Undelivered) -> Option<Invocation>,
     inspect: fn(&Scope) -> serde_json::Value,
+    inspect_upgraded: fn(&Scope) -> serde_json::Value,
 }
 
 impl Kind {
@@ -56,6 +62,7 @@ impl Kind {
             invoke: invoke::<C>,
             report: C::report_rejection,
             inspect: inspect::<C>,
+            inspect_upgraded: inspect_upgraded::<C>,
         }
     }
 }
@@ -124,6 +131,7 @@ impl Application for Kinds {
             Some(kind) if event == finding::HERE && kind.findable => {
                 permit(caller.is_trusted() || (kind.may_find)(caller), event).map(|()| None)
             }
+            Some(_) if event == UPGRADE => permit(caller.is_trusted(), event).map(|()| None),
             Some(kind) => (kind.admit)(caller, event, args),
             // No context of an unknown kind exists, and saying so takes a place in the order.
             None => permit(caller.is_trusted(), event).map(|()| None),
@@ -179,10 +187,15 @@ impl Application for Kinds {
     fn inspect(&self, scope: Scope) -> String {
         self.at(&scope.path()).map_or_else(|| serde_json::json!({}), |kind| (kind.inspect)(&scope)).to_string()
     }
+
+    fn inspect_upgraded(&self, scope: Scope) -> String {
+        self.at(&scope.path()).map_or_else(|| serde_json::json!({}), |kind| (kind.inspect_upgraded)(&scope)).to_string()
+    }
 }
 
+/// No handler has failed, and no client sees this. The message becomes the dead letter's reason.
 fn unhandled(why: &str) -> Rejection {
-    Rejection::new("handler_failed", why)
+    Rejection::new("unhandled", why)
 }
 
 fn no_events(path: &Path) -> CallError {
@@ -194,6 +207,12 @@ fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) -> Invocation
         None if method == finding::HERE => {
             scope.begin(true);
             vec![EMPTY_MAP]
+        }
+        None if method == UPGRADE => {
+            scope.begin(false);
+            let upgraded = stored_version(scope) < C::VERSION;
+            enter::<C>(scope);
+            encode(&serde_json::json!({ "upgraded": upgraded }))
         }
         None => return C::invoke_method(scope, method, args, Mode::Event),
         Some(CREATED) => {
@@ -212,12 +231,31 @@ fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) -> Invocation
     Ok(Ok(result))
 }
 
+/// Shows what an event would find, and changes nothing.
+fn inspect_upgraded<C: Context>(scope: &Scope) -> serde_json::Value {
+    let stored = stored_version(scope);
+    if stored >= C::VERSION {
+        return inspect::<C>(scope);
+    }
+    let Err(mut fields) = scope.undo_on_error::<Infallible, _>(|| {
+        enter::<C>(scope);
+        Err(inspect::<C>(scope))
+    });
+    fields["$stored_version"] = stored.into();
+    fields
+}
+
 /// Shows what is stored, without upgrading it.
 fn inspect<C: Context>(scope: &Scope) -> serde_json::Value {
     struct Inspector<'a>(&'a Scope, serde_json::Map<String, serde_json::Value>);
 
     impl<C> FieldVisitor<C> for Inspector<'_> {
-        fn data(&mut self, name: &'static str, _: &'static str, inspect: fn(&Scope, FieldId) -> serde_json::Value) {
+        fn data<K: JsonSchema, V: JsonSchema>(
+            &mut self,
+            name: &'static str,
+            _: &'static str,
+            inspect: fn(&Scope, FieldId) -> serde_json::Value,
+        ) {
             self.1.insert(name.to_owned(), inspect(self.0, FieldId::of(name)));
         }
 

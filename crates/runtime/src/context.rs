@@ -87,8 +87,15 @@ pub trait Events: Sized + 'static {
 
 /// Walks a context's fields, without any state at hand.
 pub trait FieldVisitor<C> {
-    /// A field that holds data. `inspect` shows it to people, and never fails.
-    fn data(&mut self, _name: &'static str, _shape: &'static str, _inspect: fn(&Scope, FieldId) -> serde_json::Value) {}
+    /// A field that holds values of type `V`, under keys of type `K` unless that is `()`. `inspect` shows it to people, and
+    /// never fails.
+    fn data<K: JsonSchema, V: JsonSchema>(
+        &mut self,
+        _name: &'static str,
+        _shape: &'static str,
+        _inspect: fn(&Scope, FieldId) -> serde_json::Value,
+    ) {
+    }
     /// A field of children.
     fn children<T: Context>(&mut self, name: &'static str);
     /// The field of outputs.

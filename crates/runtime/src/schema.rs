@@ -53,7 +53,12 @@ struct FieldSchemas<'a> {
 }
 
 impl<C> FieldVisitor<C> for FieldSchemas<'_> {
-    fn data(&mut self, name: &'static str, shape: &'static str, _: fn(&Scope, FieldId) -> Value) {
+    fn data<K: JsonSchema, V: JsonSchema>(
+        &mut self,
+        name: &'static str,
+        shape: &'static str,
+        _: fn(&Scope, FieldId) -> Value,
+    ) {
         self.shapes.insert(name.to_owned(), shape.into());
     }
 

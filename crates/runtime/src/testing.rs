@@ -99,11 +99,22 @@ impl<R: Root> Sandbox<R> {
         self.engine.borrow_mut().outputs(&parse(context), 1).iter().map(|output| read(&output.data)).collect()
     }
 
-    /// The fields of `context`, as `loom inspect` shows them.
+    /// The fields of `context`, as `loom inspect` shows them: as an event would find them, after any upgrade that is due.
     #[track_caller]
     pub fn inspect(&self, context: &str) -> Value {
+        self.inspect_by(INSPECT, context)
+    }
+
+    /// The fields of `context` as they are stored, as `loom inspect --stored` shows them.
+    #[track_caller]
+    pub fn inspect_stored(&self, context: &str) -> Value {
+        self.inspect_by(INSPECT_STORED, context)
+    }
+
+    #[track_caller]
+    fn inspect_by(&self, method: &'static str, context: &str) -> Value {
         let direct = Direct { engine: &self.engine, to: parse(context) };
-        serde_json::from_str(&direct.post::<(), String>(INSPECT, Vec::new())).expect("an application inspects in JSON")
+        serde_json::from_str(&direct.post::<(), String>(method, Vec::new())).expect("an application inspects in JSON")
     }
 
     /// The follow-ups that were rejected and not handled, as `loom dead-letters --json` shows them.
@@ -256,6 +267,7 @@ fn settle<T: DeserializeOwned>(outcome: Outcome) -> Result<T, Declined> {
 }
 
 const INSPECT: &str = "loom.inspect";
+const INSPECT_STORED: &str = "loom.inspect_stored";
 
 /// The application under test, which can be replaced, and which lets the [`tester`] in.
 struct Build(std::sync::RwLock<Arc<dyn Application>>);
@@ -283,11 +295,13 @@ impl Application for Build {
     }
 
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
-        if method.strip_prefix(Mode::OWNER_PREFIX) == Some(INSPECT) {
-            scope.begin(true);
-            return Ok(crate::encoding::encode(&self.inspect(scope)));
-        }
-        self.current().invoke(scope, method, args)
+        let inspect = match method.strip_prefix(Mode::OWNER_PREFIX) {
+            Some(INSPECT) => Self::inspect_upgraded,
+            Some(INSPECT_STORED) => Self::inspect,
+            _ => return self.current().invoke(scope, method, args),
+        };
+        scope.begin(true);
+        Ok(crate::encoding::encode(&inspect(self, scope)))
     }
 
     fn report(&self, scope: Scope, undelivered: &Undelivered) -> Result<(), Failure> {
@@ -304,5 +318,9 @@ impl Application for Build {
 
     fn inspect(&self, scope: Scope) -> String {
         self.current().inspect(scope)
+    }
+
+    fn inspect_upgraded(&self, scope: Scope) -> String {
+        self.current().inspect_upgraded(scope)
     }
 }

@@ -56,6 +56,12 @@ impl Executor {
             Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
         };
         let Parts { core, background, outgoing_moves, .. } = parts;
+        if let Outcome::Rejected(_, why) = &outcome
+            && why.code == "handler_failed"
+        {
+            self.failure_log.note(core.now.moment, &job.to, &job.method, &why.message);
+            core.counts.handler_failures += 1;
+        }
         match (&job.origin, &outcome) {
             (Origin::Call(call), _) => background.reclaimer.remember(core, slot, &call.id, &outcome),
             (Origin::Admin { reply_to, operation }, Outcome::Ok(..)) => {
@@ -69,7 +75,9 @@ impl Executor {
             }
             (Origin::Report { key, .. }, _) => background.follow_ups.remove(core, slot, key),
             (Origin::Timer(timer), Outcome::Rejected(_, why)) => {
-                tracing::warn!(context = %job.to, timer = timer.name(), method = %job.method, code = %why.code, why.message, "a timer's event was rejected");
+                if why.code != "handler_failed" {
+                    tracing::warn!(context = %job.to, timer = timer.name(), method = %job.method, code = %why.code, why.message, "a timer's event was rejected");
+                }
                 core.counts.timers_rejected += 1;
             }
             (Origin::Timer(_) | Origin::Admin { .. }, _) => {}

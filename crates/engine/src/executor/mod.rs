@@ -5,6 +5,7 @@
 
 mod attempts;
 mod checks;
+mod failure_log;
 mod finish;
 mod waiting;
 
@@ -15,6 +16,7 @@ use loom_units::{HashMap, Moment};
 use smallvec::smallvec;
 
 use self::checks::Stop;
+use self::failure_log::FailureLog;
 use crate::background::{Due, Journey, Report};
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
@@ -46,12 +48,20 @@ pub(crate) struct Executor {
     jobs: Jobs,
     /// By the calls' fingerprint, each with its end.
     quarantines: HashMap<u64, (Quarantine, Moment)>,
+    failure_log: FailureLog,
 }
 
 impl Executor {
     pub(crate) fn new(core: &mut Core, application: Arc<dyn Application>, probe: Arc<HandlerProbe>) -> Self {
         let jobs = Jobs::new(&mut core.random);
-        Self { application, probe, runner: Runner::new(), jobs, quarantines: HashMap::default() }
+        Self {
+            application,
+            probe,
+            runner: Runner::new(),
+            jobs,
+            quarantines: HashMap::default(),
+            failure_log: FailureLog::default(),
+        }
     }
 
     pub(crate) fn jobs(&self) -> &Jobs {
@@ -86,6 +96,10 @@ impl Executor {
             self.quarantines.insert(fingerprint, (quarantine, until));
             self.jobs.wake_blocked_by(now, Blocker::Quarantine);
         }
+    }
+
+    pub(crate) fn log_failures(&mut self, now: Moment) {
+        self.failure_log.tick(now);
     }
 
     /// Starts a call, a follow-up or an operator's request. A duplicate of an open call joins that call's job instead,

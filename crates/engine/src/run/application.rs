@@ -34,8 +34,13 @@ pub trait Application: Send + Sync {
     /// The answer to `GET /v1/schema`, as JSON text.
     fn schema(&self) -> String;
 
-    /// A context's fields for people to read, as JSON text.
+    /// A context's fields as they are stored, for people to read, as JSON text.
     fn inspect(&self, scope: Scope) -> String;
+
+    /// The same after any upgrade that is due, which is then undone. It fails if the upgrade does.
+    fn inspect_upgraded(&self, scope: Scope) -> String {
+        self.inspect(scope)
+    }
 }
 
 /// Where a context should live.

@@ -164,7 +164,7 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, application: &dyn Applic
         Restore,
         Timer(String),
         Report(Box<crate::background::Undelivered>),
-        AdminOp { inspect: bool },
+        AdminOp(Box<AdminOp>),
     }
     let restores = method.starts_with(RESTORE) && scope.caller().role == Role::Operator;
     let task = match &scope.run().job.origin {
@@ -173,7 +173,7 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, application: &dyn Applic
         Origin::Call(_) | Origin::Branch(_) => Task::Invoke,
         Origin::Timer(hint) => Task::Timer(hint.name().into()),
         Origin::Report { undelivered, .. } => Task::Report(undelivered.clone()),
-        Origin::Admin { operation, .. } => Task::AdminOp { inspect: **operation == AdminOp::Inspect },
+        Origin::Admin { operation, .. } => Task::AdminOp(operation.clone()),
     };
     scope.check_receiver().map_err(Failure::Rejected)?;
     if let Task::Timer(name) = &task {
@@ -191,9 +191,13 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, application: &dyn Applic
         Task::Restore => scope.restore(method, args).map_err(Failure::Rejected),
         Task::BuiltIn => Ok(scope.built_in(method, &args.bytes)),
         Task::Report(undelivered) => application.report(scope, &undelivered).map(|()| Vec::new()),
-        Task::AdminOp { inspect } => {
+        Task::AdminOp(operation) => {
             scope.begin(true);
-            Ok(if inspect { application.inspect(scope).into_bytes() } else { b"{}".to_vec() })
+            Ok(match *operation {
+                AdminOp::Inspect => application.inspect_upgraded(scope).into_bytes(),
+                AdminOp::InspectStored => application.inspect(scope).into_bytes(),
+                _ => b"{}".to_vec(),
+            })
         }
     }
 }

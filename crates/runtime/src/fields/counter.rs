@@ -39,6 +39,6 @@ impl<C> Field<C> for Counter {
     }
 
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
-        visitor.data(name, "counter", |scope, id| Cell::new(scope, id, &[]).inspect::<i64>());
+        visitor.data::<(), i64>(name, "counter", |scope, id| Cell::new(scope, id, &[]).inspect::<i64>());
     }
 }

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::marker::PhantomData;
 
 use loom_engine::{FieldId, Scope};
+use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -86,14 +87,14 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     }
 }
 
-impl<C, K: Key, V: Serialize + DeserializeOwned> Field<C> for Map<K, V> {
+impl<C, K: Key + JsonSchema, V: Serialize + DeserializeOwned + JsonSchema> Field<C> for Map<K, V> {
     #[inline]
     fn bind(scope: &Scope, id: FieldId) -> Self {
         Self { scope: scope.clone(), id, entries: PhantomData }
     }
 
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
-        visitor.data(name, "map", |scope, id| {
+        visitor.data::<K, V>(name, "map", |scope, id| {
             let (mut shown, mut more) = (serde_json::Map::new(), 0);
             scope.scan(id, |key, value| {
                 if shown.len() < MAX_INSPECTED {

@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 
 use loom_engine::{FieldId, Scope};
+use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -65,14 +66,14 @@ fn each_slot(scope: &Scope, id: FieldId, mut visit: impl FnMut(&[u8])) {
     });
 }
 
-impl<C, T: Serialize + DeserializeOwned, const N: u32> Field<C> for Recent<T, N> {
+impl<C, T: Serialize + DeserializeOwned + JsonSchema, const N: u32> Field<C> for Recent<T, N> {
     #[inline]
     fn bind(scope: &Scope, id: FieldId) -> Self {
         Self { scope: scope.clone(), id, entries: PhantomData }
     }
 
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
-        visitor.data(name, "recent", |scope, id| {
+        visitor.data::<(), T>(name, "recent", |scope, id| {
             let mut entries = Vec::new();
             each_slot(scope, id, |bytes| entries.push(inspect::<(u64, T)>(bytes)));
             entries.sort_by_key(|entry| entry[0].as_u64());

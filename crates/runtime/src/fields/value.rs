@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 
 use loom_engine::{FieldId, Scope};
+use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -49,13 +50,13 @@ impl<T: Serialize + DeserializeOwned + Default> Value<T> {
     }
 }
 
-impl<C, T: Serialize + DeserializeOwned + Default> Field<C> for Value<T> {
+impl<C, T: Serialize + DeserializeOwned + JsonSchema + Default> Field<C> for Value<T> {
     #[inline]
     fn bind(scope: &Scope, id: FieldId) -> Self {
         Self { scope: scope.clone(), id, value: PhantomData }
     }
 
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
-        visitor.data(name, "value", |scope, id| Cell::new(scope, id, &[]).inspect::<T>());
+        visitor.data::<(), T>(name, "value", |scope, id| Cell::new(scope, id, &[]).inspect::<T>());
     }
 }

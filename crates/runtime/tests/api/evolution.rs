@@ -112,12 +112,28 @@ fn upgraded() -> Sandbox<second::Guild> {
 fn an_upgrade_runs_once_on_first_use_even_by_a_read_and_not_for_new_contexts() {
     let guild = upgraded();
     guild.root().enlist(name("cy"));
-    assert_eq!(guild.inspect("/hero:ada")["$version"], 1);
+    assert_eq!(guild.inspect_stored("/hero:ada")["$version"], 1);
     assert_eq!(guild.call("/hero:ada", "copper", json!({})), Ok(json!(301)));
-    assert_eq!(guild.inspect("/hero:ada")["$version"], 2);
+    assert_eq!(guild.inspect_stored("/hero:ada")["$version"], 2);
     for _ in 0..2 {
         assert_eq!(guild.call("/", "copper", json!({})), Ok(json!([301, 501, 0])));
     }
+}
+
+#[test]
+fn inspecting_shows_upgraded_state_and_stores_nothing() {
+    let guild = upgraded();
+    for _ in 0..2 {
+        let shown = guild.inspect("/hero:ada");
+        assert_eq!([&shown["copper"], &shown["$version"], &shown["$stored_version"]], [301, 2, 1]);
+        assert_eq!(guild.inspect_stored("/hero:ada")["copper"], 0);
+    }
+    assert_eq!(guild.call_as("ada", "/hero:ada", "loom.upgrade", json!({})).unwrap_err().code, "forbidden");
+    for was_due in [true, false] {
+        assert_eq!(guild.call("/hero:ada", "loom.upgrade", json!({})), Ok(json!({ "upgraded": was_due })));
+    }
+    assert_eq!(guild.inspect("/hero:ada"), guild.inspect_stored("/hero:ada"));
+    assert_eq!(guild.inspect("/hero:ada")["copper"], 301);
 }
 
 #[test]

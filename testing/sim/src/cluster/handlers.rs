@@ -109,6 +109,10 @@ impl Application for Governed {
     fn inspect(&self, scope: Scope) -> String {
         self.application.inspect(scope)
     }
+
+    fn inspect_upgraded(&self, scope: Scope) -> String {
+        self.application.inspect_upgraded(scope)
+    }
 }
 
 impl Cluster {

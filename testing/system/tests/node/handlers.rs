@@ -21,6 +21,31 @@ fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
 }
 
 #[test]
+fn every_handler_failed_is_counted_and_logged_and_a_flood_of_one_hides_no_other() {
+    const FLOOD: u64 = 500;
+    let fixture = Fixture::insecure(1);
+    let mut socket = fixture.socket(0, "c");
+    assert_eq!(code(&socket.call("refuse", json!({}))), "no");
+    let started = std::time::Instant::now();
+    let mut calls: Vec<_> = (0..FLOOD).map(|_| socket.prepare("/", "explode", json!({}))).collect();
+    calls.push(socket.prepare("/", "answer", json!({"bytes": 65 << 20})));
+    socket.send(&calls.clone().into());
+    for _ in &calls {
+        assert_eq!(code(&socket.next().unwrap()), "handler_failed");
+    }
+
+    let counts = |text: &str| -> Vec<u64> {
+        let log = fixture.log(0);
+        let lines = log.lines().filter(|line| line.contains("rejected with handler_failed") && line.contains(text));
+        lines.filter_map(|line| line.split_once(" count=")?.1.split(' ').next()?.parse().ok()).collect()
+    };
+    eventually("every failure in the log", || counts("boom").iter().sum::<u64>() == FLOOD);
+    assert!(counts("boom").len() as u64 <= 1 + started.elapsed().as_secs());
+    assert_eq!(counts("EVENT_BYTES"), [1]);
+    eventually("the count", || fixture.metric("loom_handler_failures_total") == FLOOD as f64 + 1.0);
+}
+
+#[test]
 fn an_access_rule_that_panics_forbids() {
     let fixture = Fixture::secure(1, &[]);
     let mut player = fixture.player("alice");

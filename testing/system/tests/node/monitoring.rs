@@ -52,6 +52,7 @@ const CAUSES: &[(&str, &[Course])] = &[
         "LoomDiskSlow",
         &[("loom_log_flushes_total", RISING_FAST, RISING), ("loom_log_flush_seconds_total", "0+1x40", "0+1x40")],
     ),
+    ("LoomHandlerFailing", &[("loom_handler_failures_total", STILL, RISING)]),
     ("LoomHandlerFailing", &[("loom_handler_panics_total", STILL, RISING)]),
     ("LoomHandlerFailing", &[("loom_hung_calls", "0x40", "1x40")]),
     ("LoomDeadLetters", &[("loom_dead_letters", "0x40", "1x40")]),

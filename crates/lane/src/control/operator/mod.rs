@@ -58,7 +58,8 @@ enum Work {
     /// With the membership's outcome, once there is one.
     Init(Option<Result<(), InitError>>),
     Where(Path, OpState),
-    Inspect(Path, OpState),
+    /// With the reason why the upgrade failed, once that has made it fall back to the stored state.
+    Inspect(Path, AdminOp, Option<String>, OpState),
     Move(Path, String, OpState),
     DeadLetters(Path, AdminOp, OpState),
     Drain(Drain),
@@ -104,7 +105,7 @@ impl OperatorApi {
         // The task may have run out of time meanwhile.
         let work = self.tasks.get_mut(&task_id).map(|task| &mut task.work);
         if let Some(
-            Work::Where(_, state) | Work::Inspect(_, state) | Work::Move(.., state) | Work::DeadLetters(.., state),
+            Work::Where(_, state) | Work::Inspect(.., state) | Work::Move(.., state) | Work::DeadLetters(.., state),
         ) = work
         {
             if matches!(&outcome, Outcome::Error(error) if error.code.is_retryable()) {
@@ -179,7 +180,10 @@ impl OperatorApi {
             Request::Lost(name) => return declare_lost(now, &name, membership),
             Request::Salvage(shard) => return salvage(directory, &shard, effects),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
-            Request::Inspect(context) => (Work::Inspect(context, OpState::ToSend), LOOKUP_LIMIT),
+            Request::Inspect { context, as_stored } => {
+                let op = if as_stored { AdminOp::InspectStored } else { AdminOp::Inspect };
+                (Work::Inspect(context, op, None, OpState::ToSend), LOOKUP_LIMIT)
+            }
             Request::Move { context, node } => (Work::Move(context, node, OpState::ToSend), MOVE_LIMIT),
             Request::DeadLetters { sender, numbers, remedy } => {
                 (Work::DeadLetters(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)
@@ -222,10 +226,23 @@ impl Task {
             Work::Where(context, state) => {
                 send_once(state, context, AdminOp::Locate)?.and_then(|(shard, _)| status::placement(directory, shard))
             }
-            Work::Inspect(context, state) => send_once(state, context, AdminOp::Inspect)?.map(|(shard, fields)| {
-                let node = directory.shard(shard).map(|shard| name_of(directory, shard.leader));
-                json!({ "context": context, "node": node, "fields": fields })
-            }),
+            Work::Inspect(context, op, upgrade_error, state) => {
+                if let (AdminOp::Inspect, OpState::Done(Outcome::Rejected(_, why))) = (&op, &state)
+                    && why.code == "handler_failed"
+                {
+                    *upgrade_error = Some(why.message.clone());
+                    *op = AdminOp::InspectStored;
+                    *state = OpState::ToSend;
+                }
+                send_once(state, context, op.clone())?.map(|(shard, fields)| {
+                    let node = directory.shard(shard).map(|shard| name_of(directory, shard.leader));
+                    let mut answer = json!({ "context": context, "node": node, "fields": fields });
+                    if let Some(why) = upgrade_error.take() {
+                        answer["upgrade_error"] = why.into();
+                    }
+                    answer
+                })
+            }
             Work::Move(context, node, state @ OpState::ToSend) => match destination(directory, node)? {
                 Some(to) => send_once(state, context, AdminOp::Move { to, why: Why::Operator.name().into() })?
                     .map(|(_, body)| body),

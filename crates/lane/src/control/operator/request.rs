@@ -27,7 +27,7 @@ pub(super) enum Request {
     Init { tolerate: u8 },
     Status,
     Where(Path),
-    Inspect(Path),
+    Inspect { context: Path, as_stored: bool },
     Move { context: Path, node: String },
     Drain(String),
     Lost(String),
@@ -67,7 +67,10 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "rules") => Self::Rules,
             (false, "status") => Self::Status,
             (false, "where") => Self::Where(arguments.path("context")?),
-            (false, "inspect") => Self::Inspect(arguments.path("context")?),
+            (false, "inspect") => Self::Inspect {
+                context: arguments.path("context")?,
+                as_stored: matches!(arguments.text("stored"), Ok("true" | "1")),
+            },
             (false, "moves") => {
                 let whole_cluster = matches!(arguments.text("all"), Ok("true" | "1"));
                 Self::Query { question: Question::Moves, whole_cluster }
