@@ -116,7 +116,9 @@ class Socket:
                 text += payload
                 if first & 128:
                     messages = json.loads(text)
-                    return messages if isinstance(messages, list) else [messages]
+                    messages = messages if isinstance(messages, list) else [messages]
+                    # These clients set their own pace, so they have no use for a connection's window.
+                    return [message for message in messages if message.get("op") != "window"]
 
     def close(self):
         self.pinger.cancel()

@@ -51,7 +51,7 @@ export class Client<A extends Application<A> = AnyApplication> {
   /** A new sender of events, with an order of its own. It costs no message, and needs no closing. */
   session(): Session<A> {
     const outbox = new Outbox(this.pool, this.busy);
-    return new Session((to, fields) => (this.closed ? Promise.reject(this.closed) : outbox.push(to, fields)));
+    return new Session((...call) => (this.closed ? Promise.reject(this.closed) : outbox.push(...call)));
   }
 
   /**

@@ -2,7 +2,10 @@
 export class LoomError extends Error {
   override name = "LoomError";
 
-  /** `code` is for programs. The client's own are `unreachable`, `closed`, `backlog` and `already_subscribed`. */
+  /**
+   * `code` is for programs. The client's own are `unreachable`, `closed`, `backlog`, `given_up` and
+   * `already_subscribed`.
+   */
   constructor(
     readonly code: string,
     message: string,

@@ -52,6 +52,11 @@ export class Link {
   private frame = "";
   private presented?: string;
   private owedReplies = 0;
+  private window = Infinity;
+  /** Whom to call, in this order, when the window has room. */
+  private readonly waiting = new Set<() => void>();
+  /** The one that may send a call ahead of those. */
+  private resumed?: () => void;
   private beatsSinceCall = 0;
   private beatsSinceHeard = 0;
   /** The beat at which the node was pinged, until it speaks. One ping is enough, since TCP repeats it. */
@@ -76,6 +81,15 @@ export class Link {
     this.owedReplies++;
     this.beatsSinceCall = 0;
     this.send(call);
+  }
+
+  /** Whether the window has room for a call. If not, `resume` is called when its turn has come. */
+  hasRoom(resume: () => void): boolean {
+    const isItsTurn = this.waiting.size === 0 || this.resumed === resume;
+    this.resumed = undefined;
+    if (isItsTurn && this.owedReplies < this.window) return true;
+    this.waiting.add(resume);
+    return false;
   }
 
   close(why: string): void {
@@ -111,8 +125,19 @@ export class Link {
     }
     for (const message of messages) {
       if (message.op === "reply" && this.owedReplies > 0) this.owedReplies--;
+      if (message.op === "window") this.window = Math.max(message.calls, 1);
       if (message.op === "hello" && this.state !== "closed") this.handleHello(message.time);
       else if (this.state === "open") this.owner.handleMessage(this, message);
+    }
+    this.resumeWaiting();
+  }
+
+  private resumeWaiting(): void {
+    for (const resume of this.waiting) {
+      if (this.owedReplies >= this.window || this.state !== "open") return;
+      this.waiting.delete(resume);
+      this.resumed = resume;
+      resume();
     }
   }
 
@@ -131,6 +156,7 @@ export class Link {
     this.beats++;
     this.beatsSinceHeard++;
     if (++this.beatsSinceCall > BEATS_TO_FORGET_CALLS) this.owedReplies = 0;
+    this.resumeWaiting();
     if (this.pingedAt === undefined) {
       // The first beat after a frame may come at once, so it is the second that ends a quiet beat.
       const quietBeats = (this.owedReplies > 0 ? 2 : BEATS_PER_SILENCE) * this.owner.patience();

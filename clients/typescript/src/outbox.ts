@@ -1,15 +1,17 @@
-// The client's half of the protocol's "Order" rule: one session's unanswered calls, and the connection that they use.
+// The client's half of the protocol's rules on order and overload: one session's unanswered calls, and their connection.
 // It changes connection in two cases only: it has nothing in flight, or it sends everything unanswered again.
 
 import { LoomError } from "./errors.js";
 import type { Link } from "./link.js";
 import type { Pool } from "./pool.js";
-import type { Reply } from "./protocol.js";
+import type { CallError, Reply } from "./protocol.js";
 
 /** The most unanswered calls that a session holds. A further one fails with `backlog`. */
 const MAX_OPEN_CALLS = 4096;
-/** Only this many are on the wire. The rest wait their turn, unsent. */
-const WINDOW = 256;
+/** A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent. */
+const WIDEST_WINDOW = 256;
+/** A timer can't be set for longer. */
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
 /** The wait before sending again doubles from the first to the last of these, unless the node asks for longer. */
 const FIRST_WAIT_MS = 10;
 const LONGEST_WAIT_MS = 200;
@@ -19,9 +21,13 @@ const PATIENCE_MS = 2000;
 const OVERDUE_MS = 6000;
 
 interface OpenCall {
-  seq: number;
-  /** Chosen when the call is first sent. */
-  at?: number;
+  /** Chosen when the call is first sent, so giving up an unsent one leaves no hole. */
+  id?: { seq: number; at: number };
+  /** The copies that were sent and not declined. While there is none, the event has certainly not been applied. */
+  copies: number;
+  deadline: number;
+  /** Runs until the deadline, or until the call is first sent. */
+  timer?: ReturnType<typeof setTimeout>;
   to: string;
   /** The other fields as JSON, so that the caller's later changes to its arguments can't alter a repeat. */
   fields: string;
@@ -32,7 +38,7 @@ interface OpenCall {
 export class Outbox {
   /** Being random, no name is ever used twice. */
   readonly name = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(12))));
-  /** In `seq` order. */
+  /** In `seq` order, with the unsent ones last. */
   private open: OpenCall[] = [];
   private latestSeq = 0;
   /** How many of `open`, from the front, have been sent since the last retryable error or new connection. */
@@ -41,7 +47,13 @@ export class Outbox {
   private setbacks = 0;
   /** While this runs nothing is sent, since the node would refuse it. */
   private wait?: ReturnType<typeof setTimeout>;
+  /** Nothing is sent before this, on any connection, since a call was declined. */
+  private pausedUntil = 0;
+  private window = WIDEST_WINDOW;
   private link?: Link;
+  /** When it last sent a call while it had none in flight. */
+  private sentAt = 0;
+  private readonly resume = () => this.send();
   /** When it last had an outcome, became busy or changed connection. */
   private progressAt = 0;
 
@@ -52,33 +64,30 @@ export class Outbox {
   ) {}
 
   /** Queues an event at once. The reply is never a retryable error. */
-  push(to: string, fields: string): Promise<Reply> {
+  push(to: string, fields: string, deadlineMs = Infinity): Promise<Reply> {
     if (this.open.length === MAX_OPEN_CALLS) throw new LoomError("backlog", "too many calls are unanswered");
     if (this.open.length === 0) {
       this.use(this.pool.route(to) ?? this.pool.ifSound(this.link));
       this.busy.set(this.name, this);
     }
     return new Promise((resolve, reject) => {
-      this.open.push({ seq: ++this.latestSeq, to, fields, resolve, reject });
+      const call: OpenCall = { copies: 0, deadline: performance.now() + deadlineMs, to, fields, resolve, reject };
+      this.open.push(call);
       this.send();
+      if (!call.id && deadlineMs <= LONGEST_TIMER_MS) call.timer = setTimeout(() => this.giveUp(call), deadlineMs);
     });
   }
 
   handleReply(link: Link, reply: Reply): void {
-    const index = this.open.findIndex((call) => call.seq === reply.seq);
-    const call = this.open[index];
+    const call = this.open.find((call) => call.id?.seq === reply.seq);
     // An error speaks only of one copy of a call, and the copy that counts is on the session's connection.
-    if (call?.at === undefined || (reply.error && link !== this.link)) return;
+    if (!call || (reply.error && link !== this.link)) return;
     if (reply.via) this.pool.handleVia(reply.via, reply.error ? undefined : call.to);
-    if (reply.error?.retry) return this.resendLater(link, reply.error.after_ms ?? 0, reply.error.code);
-    this.open.splice(index, 1);
-    if (index < this.sent) this.sent--;
+    if (reply.window && link === this.link) this.window = Math.min(reply.window, WIDEST_WINDOW);
+    if (reply.error?.retry) return this.handleRetryable(link, call, reply.error);
+    this.remove(call);
     this.setbacks = 0;
     this.progressAt = performance.now();
-    if (this.open.length === 0) {
-      this.use(this.link);
-      this.busy.delete(this.name);
-    }
     this.send();
     call.resolve(reply);
   }
@@ -87,7 +96,7 @@ export class Outbox {
   review(): void {
     if (this.link?.state === "closed") {
       this.use(undefined);
-    } else if (this.link && !this.wait && performance.now() - this.progressAt > OVERDUE_MS) {
+    } else if (this.link && this.sent > 0 && performance.now() - Math.max(this.progressAt, this.sentAt) > OVERDUE_MS) {
       this.pool.suspect(this.link);
       this.use(undefined);
     }
@@ -96,13 +105,40 @@ export class Outbox {
 
   abandon(error: Error): void {
     this.use(undefined);
-    for (const call of this.open.splice(0)) call.reject(error);
+    for (const call of this.open.splice(0)) {
+      clearTimeout(call.timer);
+      call.reject(error);
+    }
+  }
+
+  private remove(call: OpenCall): void {
+    const index = this.open.indexOf(call);
+    this.open.splice(index, 1);
+    if (index < this.sent) this.sent--;
+    if (this.open.length === 0) {
+      this.use(this.link);
+      this.busy.delete(this.name);
+    }
+  }
+
+  private giveUp(call: OpenCall): void {
+    this.remove(call);
+    call.reject(new LoomError("given_up", "the call could not be sent before its deadline"));
+  }
+
+  private handleRetryable(link: Link, call: OpenCall, error: CallError): void {
+    if (error.taken === false) {
+      call.copies--;
+      this.pausedUntil = Math.max(this.pausedUntil, performance.now() + (error.after_ms ?? 0));
+    }
+    this.resendLater(link, error.after_ms ?? 0, error.code);
+    this.send();
   }
 
   /** One error usually brings others for the calls behind it, and those share the wait. */
   private resendLater(link: Link, afterMs: number, code: string): void {
     if (this.wait) return;
-    // The node is keeping the session's place in a line, which no other node would shorten.
+    // No other node would shorten the wait for an overloaded shard.
     if (code === "overloaded") this.progressAt = performance.now() + afterMs;
     this.sent = 0;
     const resend = () => {
@@ -126,11 +162,24 @@ export class Outbox {
   }
 
   private send(): void {
+    const now = performance.now();
+    // A declined call goes only once it is the oldest, so that the next `ack` covers it.
+    const isLate = (call?: OpenCall) =>
+      call?.id && call.copies === 0 && call.deadline < Math.max(now, this.pausedUntil);
+    while (isLate(this.open[0])) this.giveUp(this.open[0]!);
+    if (this.open.length === 0) return;
     if (!this.link) this.use(this.pool.home);
-    while (this.link && !this.wait && this.sent < Math.min(this.open.length, WINDOW)) {
+    if (this.link && !this.wait && now < this.pausedUntil) {
+      this.resendLater(this.link, Math.ceil(this.pausedUntil - now), "overloaded");
+    }
+    while (this.link && !this.wait && this.sent < Math.min(this.open.length, this.window)) {
+      if (!this.link.hasRoom(this.resume)) return;
+      if (this.sent === 0) this.sentAt = now;
       const call = this.open[this.sent++]!;
-      call.at ??= this.pool.clock.now();
-      const id = `"client":"${this.name}","seq":${call.seq},"at":${call.at},"ack":${this.open[0]!.seq - 1}`;
+      clearTimeout(call.timer);
+      call.id ??= { seq: ++this.latestSeq, at: this.pool.clock.now() };
+      call.copies++;
+      const id = `"client":"${this.name}","seq":${call.id.seq},"at":${call.id.at},"ack":${this.open[0]!.id!.seq - 1}`;
       this.link.sendCall(`{"op":"call",${id},"to":"${call.to}",${call.fields}}`);
     }
   }

@@ -8,6 +8,8 @@ export interface CallError {
   retry: boolean;
   after_ms?: number;
   moved_to?: string;
+  /** False if this copy of the call was declined: it was not applied, and never will be. */
+  taken?: boolean;
 }
 
 export interface Reply {
@@ -19,6 +21,7 @@ export interface Reply {
   rejected?: { code: string; message: string; moved_to?: string };
   error?: CallError;
   via?: string;
+  window?: number;
 }
 
 export type SubscriptionMessage =
@@ -27,7 +30,8 @@ export type SubscriptionMessage =
   | { op: "output"; context: string; n: number; stamp: string; data: unknown }
   | { op: "error"; context?: string; error: CallError; ended?: boolean };
 
-export type NodeMessage = { op: "hello"; node: string; time: number } | Reply | SubscriptionMessage;
+export type NodeMessage =
+  { op: "hello"; node: string; time: number } | { op: "window"; calls: number } | Reply | SubscriptionMessage;
 
 export function isPath(text: string): boolean {
   return /^(\/|(\/[\w.-]{1,64}:[\w.-]{1,64})+)$/.test(text);

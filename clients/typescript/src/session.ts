@@ -23,7 +23,19 @@ export interface Committed<Result> {
  */
 export class Session<A> {
   /** @internal */
-  constructor(private readonly push: (to: string, fields: string) => Promise<Reply>) {}
+  constructor(private readonly push: (to: string, fields: string, deadlineMs?: number) => Promise<Reply>) {}
+
+  /**
+   * The same session, but a call fails with `given_up` if no node has taken it so long after it was made. Such an event
+   * was not applied, and never will be.
+   *
+   * An overloaded cluster has its clients hold calls back, and recovers sooner if they drop those that have lost their
+   * point: a step in a game after a second, say, but not a purchase. A call that a node may have taken is never given
+   * up, so this does not bound the wait for an outcome.
+   */
+  withDeadline(ms: number): Session<A> {
+    return new Session((to, fields, deadlineMs = ms) => this.push(to, fields, deadlineMs));
+  }
 
   /** Sends an event. Throws `Rejected` if it changed nothing, and `Refused` for a final error. */
   async call<Path extends string, Name extends EventName<A, Path>>(

@@ -263,3 +263,36 @@ test("what can never be sent fails at once, and closing leaves nothing running",
   await expect(open).rejects.toMatchObject({ code: "closed" });
   expect(vi.getTimerCount()).toBe(0);
 });
+
+test.each(["session", "connection"])("calls beyond the %s's window are held until their deadline", async (whose) => {
+  const { session, node } = await start();
+  void session.call("/", "e", {});
+  if (whose === "connection") node.tell({ op: "window", calls: 1 });
+  node.reply((await node.take())[0]!, { ok: 1, window: whose === "session" ? 1 : 100 });
+
+  void session.call("/", "second", {});
+  const hasty = expect(session.withDeadline(100).call("/", "hasty", {})).rejects.toMatchObject({ code: "given_up" });
+  void session.call("/", "patient", {});
+  const sent = await node.take(100);
+  expect(sent).toMatchObject([{ event: "second" }]);
+  await hasty;
+  node.reply(sent[0]!, { ok: 2 });
+  expect(await node.take()).toMatchObject([{ event: "patient", seq: 3, ack: 2 }]);
+});
+
+test.each([false, true])("a declined call is given up unless another copy is about: %s", async (hasOtherCopy) => {
+  const { session, node } = await start();
+  const answer = session.withDeadline(200).call("/", "e", {});
+  let code: string | undefined;
+  answer.catch((error) => (code = error.code));
+  const [call] = await node.take();
+  if (hasOtherCopy) {
+    node.reply(call!, UNAVAILABLE);
+    await node.take(50);
+  }
+  node.reply(call!, { error: { code: "overloaded", message: "", retry: true, after_ms: 500, taken: false } });
+  void session.call("/", "next", {});
+  expect(await node.take(499)).toEqual([]);
+  expect(code).toBe(hasOtherCopy ? undefined : "given_up");
+  expect((await node.take(1))[0]).toMatchObject(hasOtherCopy ? { seq: 1, ack: 0 } : { seq: 2, ack: 1 });
+});

@@ -34,6 +34,10 @@ pub enum Error {
     /// The session has [`MAX_OPEN_CALLS`](crate::MAX_OPEN_CALLS) unanswered calls, so this one was not sent.
     #[error("the session has too many unanswered calls; await some before sending more")]
     Backlog,
+    /// The cluster was overloaded or out of reach until the call's [deadline](crate::Session::with_deadline). The event
+    /// was not applied, and never will be.
+    #[error("the call could not be sent before its deadline, and was given up")]
+    GivenUp,
     /// One client has one subscription to a context at a time.
     #[error("this client is already subscribed to {0}")]
     AlreadySubscribed(Path),

@@ -1,6 +1,7 @@
 //! One sender of events: what the protocol calls a `client`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use loom_protocol::{CallError, Encoding, ErrorCode, MAX_CALL_BYTES, Outcome, Path, Payload, Stamp};
 use serde::Serialize;
@@ -22,7 +23,10 @@ const MAX_HOPS: usize = 8;
 /// cancel the event: it is repeated until it has an outcome, so that the session's later events never pass it. To
 /// stop waiting, wrap the future in a timeout.
 #[derive(Clone)]
-pub struct Session(Arc<Shared>);
+pub struct Session {
+    shared: Arc<Shared>,
+    deadline: Option<Duration>,
+}
 
 struct Shared {
     hub: Handle,
@@ -42,7 +46,18 @@ pub struct Committed<R> {
 
 impl Session {
     pub(crate) fn new(hub: Handle, encoding: Encoding, id: SessionId) -> Self {
-        Self(Arc::new(Shared { hub, encoding, id, places: Arc::new(Semaphore::new(MAX_OPEN_CALLS)) }))
+        let places = Arc::new(Semaphore::new(MAX_OPEN_CALLS));
+        Self { shared: Arc::new(Shared { hub, encoding, id, places }), deadline: None }
+    }
+
+    /// A clone whose calls fail with [`Error::GivenUp`] if no node has taken them so long after they were made.
+    ///
+    /// An overloaded cluster has its clients hold calls back, and recovers sooner if they drop those that have lost their
+    /// point: a step in a game after a second, say, but not a purchase. A call that a node may have taken is never given
+    /// up, so this does not bound the wait for an outcome.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        Self { shared: self.shared.clone(), deadline: Some(deadline) }
     }
 
     /// Sends an event, and reads its result as `R`.
@@ -52,7 +67,7 @@ impl Session {
         event: &str,
         args: &(impl Serialize + ?Sized),
     ) -> Answer<R> {
-        let args = Payload::from_value(self.0.encoding, args).map_err(Error::BadArguments);
+        let args = Payload::from_value(self.shared.encoding, args).map_err(Error::BadArguments);
         let sent = args.map(|args| self.send(to, event, args));
         Box::pin(async move { typed(sent?.await?) })
     }
@@ -65,7 +80,7 @@ impl Session {
         event: &str,
         args: &(impl Serialize + ?Sized),
     ) -> Result<Committed<R>, Error> {
-        let args = Payload::from_value(self.0.encoding, args).map_err(Error::BadArguments)?;
+        let args = Payload::from_value(self.shared.encoding, args).map_err(Error::BadArguments)?;
         let mut outcome = self.send(to, event, args.clone()).await?;
         for _ in 0..MAX_HOPS {
             let Outcome::Rejected(_, rejection) = &outcome else { break };
@@ -79,15 +94,16 @@ impl Session {
     /// Sends an event whose arguments are already encoded. The outcome is never a retryable error.
     pub fn send(&self, to: &Path, event: &str, args: Payload) -> impl Future<Output = Result<Outcome, Error>> + use<> {
         let queued = self.sendable(event, args).and_then(|args| {
-            let permit = self.0.places.clone().try_acquire_owned().map_err(|_| Error::Backlog)?;
+            let permit = self.shared.places.clone().try_acquire_owned().map_err(|_| Error::Backlog)?;
             let (waiter, outcome) = oneshot::channel();
-            let request = Request { to: to.clone(), event: event.into(), args, waiter, permit };
-            self.0.hub.send(Command::Call(self.0.id, request));
+            let request =
+                Request { to: to.clone(), event: event.into(), args, deadline: self.deadline, waiter, permit };
+            self.shared.hub.send(Command::Call(self.shared.id, request));
             Ok(outcome)
         });
-        let keeps_running = self.0.hub.clone();
+        let keeps_running = self.shared.hub.clone();
         async move {
-            let outcome = queued?.await.map_err(|_| Error::Stopped);
+            let outcome = queued?.await.unwrap_or(Err(Error::Stopped));
             drop(keeps_running);
             outcome
         }
@@ -95,7 +111,7 @@ impl Session {
 
     /// Catches what would make a node close the connection, for then the call would be repeated for ever.
     fn sendable(&self, event: &str, mut args: Payload) -> Result<Payload, Error> {
-        let encoding = self.0.encoding;
+        let encoding = self.shared.encoding;
         if args.encoding != encoding {
             let mut bytes = Vec::new();
             args.write_as(encoding, &mut bytes).map_err(Error::BadArguments)?;

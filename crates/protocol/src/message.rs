@@ -3,7 +3,9 @@
 //! The serde derives here serve messages between nodes. The forms that clients see are written by the codecs.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,8 @@ pub enum NodeMessage {
     },
     /// Answers a call.
     Reply(Reply),
+    /// How many calls the whole connection should have in flight, until it is told otherwise.
+    Window(NonZeroU32),
     /// Confirms a subscription.
     Subscribed {
         /// Whose outputs.
@@ -114,6 +118,13 @@ pub struct Reply {
     pub via: Option<CompactString>,
     /// Where the time went, if the call was slow and its caller is no player. Calls that went the same way share it.
     pub stages: Option<Arc<Stages>>,
+    /// How many calls this client should have in flight, until it is told otherwise.
+    pub window: Option<NonZeroU32>,
+}
+
+/// The nearest window to a number that a node has sent.
+pub(crate) fn window_of(calls: u64) -> NonZeroU32 {
+    NonZeroU32::new(calls.try_into().unwrap_or(u32::MAX)).unwrap_or(NonZeroU32::MIN)
 }
 
 /// What became of a call.
@@ -159,12 +170,23 @@ pub struct CallError {
     /// never passes between nodes.
     #[serde(skip)]
     pub moved_to: Option<Box<Path>>,
+    /// With `overloaded`, in a reply: this copy of the call was not applied, and never will be. Clients see it as
+    /// `"taken":false`. Only a gateway can know this, so it never passes between nodes.
+    #[serde(skip)]
+    pub is_declined: bool,
 }
 
 impl CallError {
     /// An error with this code and message, and the usual wait if it is retryable.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), after_ms: code.is_retryable().then_some(50), moved_to: None }
+        let after_ms = if code.is_retryable() { Some(50) } else { None };
+        Self { code, message: message.into(), after_ms, moved_to: None, is_declined: false }
+    }
+
+    /// Declines a copy of a call for good, and asks its client to send nothing new for `pause`.
+    pub fn declined(message: impl Into<String>, pause: Duration) -> Self {
+        let after_ms = Some(pause.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX));
+        Self { after_ms, is_declined: true, ..Self::new(ErrorCode::Overloaded, message) }
     }
 }
 

@@ -27,9 +27,14 @@ impl Refusal {
     /// The answer to send: a reply if there is an event, or else `error`.
     pub fn into_message(self) -> NodeMessage {
         match self.event {
-            Some((client, seq)) => {
-                NodeMessage::Reply(Reply { client, seq, outcome: self.error.into(), via: None, stages: None })
-            }
+            Some((client, seq)) => NodeMessage::Reply(Reply {
+                client,
+                seq,
+                outcome: self.error.into(),
+                via: None,
+                stages: None,
+                window: None,
+            }),
             None => NodeMessage::Error { context: None, error: self.error },
         }
     }

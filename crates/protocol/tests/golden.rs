@@ -9,7 +9,14 @@ use serde_json::json;
 const STAMP: Stamp = Stamp { clock: 0xa41f2, shard: 3 };
 
 fn reply(outcome: Outcome, via: Option<&str>) -> NodeMessage {
-    NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: via.map(Into::into), stages: None })
+    NodeMessage::Reply(Reply {
+        client: "c".into(),
+        seq: 17,
+        outcome,
+        via: via.map(Into::into),
+        stages: None,
+        window: None,
+    })
 }
 
 fn alone(encoding: Encoding, message: &NodeMessage) -> Vec<u8> {
@@ -83,12 +90,33 @@ fn a_slow_replys_stages_are_as_documented() {
     stages.push(Span::new(Stage::Behind, Cause::EarlierCall, "n1".into(), 300).on("call 16"));
     stages.push(Span::new(Stage::Replicating, Cause::Flush, "n3".into(), 7));
     let outcome = Outcome::Ok(STAMP, Payload::empty_object(Encoding::Binary));
-    let slow =
-        NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: None, stages: Some(stages.into()) });
+    let slow = NodeMessage::Reply(Reply {
+        client: "c".into(),
+        seq: 17,
+        outcome,
+        via: None,
+        stages: Some(stages.into()),
+        window: None,
+    });
     let spans = r#"[["behind","earlier_call","n1",300,"call 16"],["replicating","flush","n3",7]]"#;
     assert!(String::from_utf8(alone(Encoding::Json, &slow)).unwrap().ends_with(&format!(r#","stages":{spans}}}"#)));
     let binary = alone(Encoding::Binary, &slow);
     assert!(binary[..binary.len() - 4].ends_with(b"\x01\x80\x02\x03\x11\x02n1\xac\x02\x07call 16\x09\x16\x02n3\x07\0"));
+}
+
+#[test]
+fn windows_and_a_declined_call_are_as_documented() {
+    let outcome = CallError::declined("m", std::time::Duration::from_millis(100)).into();
+    let window = 3.try_into().ok();
+    let declined = NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: None, stages: None, window });
+    let error = r#"{"code":"overloaded","message":"m","retry":true,"after_ms":100,"taken":false}"#;
+    let expected = format!(r#"{{"op":"reply","client":"c","seq":17,"error":{error},"window":3}}"#);
+    assert_eq!(String::from_utf8(alone(Encoding::Json, &declined)).unwrap(), expected);
+    assert!(alone(Encoding::Binary, &declined).starts_with(b"\x01\x13\x0d\x01c\x11\0\x01\x01\x01\x64\x01m\0\x03\x01"));
+
+    let window = NodeMessage::Window(500.try_into().unwrap());
+    assert_eq!(alone(Encoding::Json, &window), br#"{"op":"window","calls":500}"#);
+    assert!(alone(Encoding::Binary, &window).starts_with(b"\x01\x18\x02\xf4\x03"));
 }
 
 #[test]

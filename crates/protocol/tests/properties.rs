@@ -1,5 +1,6 @@
 //! What holds for all messages and all input.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use loom_protocol::timing::{Cause, Span, Stage, Stages};
@@ -12,7 +13,7 @@ use serde_json::Value;
 
 fn stages() -> impl Strategy<Value = Arc<Stages>> {
     let span = (select(Stage::ALL), select(Cause::ALL), ".*", any::<u32>(), option::of(".+"));
-    vec(span, 0..4).prop_map(|spans| {
+    vec(span, 1..4).prop_map(|spans| {
         let mut stages = Stages::default();
         for (stage, cause, node, micros, on) in spans {
             stages.push(Span { stage, cause, node: node.into(), micros, on: on.map(Into::into) });
@@ -57,6 +58,7 @@ fn error() -> impl Strategy<Value = CallError> {
         message,
         after_ms,
         moved_to: None,
+        is_declined: false,
     })
 }
 
@@ -95,21 +97,22 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
     let outcome = prop_oneof![
         (stamp(), payload(encoding)).prop_map(|(stamp, result)| Outcome::Ok(stamp, result)),
         (stamp(), rejection).prop_map(|(stamp, rejection)| Outcome::Rejected(stamp, rejection)),
-        error().prop_map(Outcome::from),
+        (error(), any::<bool>()).prop_map(|(error, is_declined)| CallError { is_declined, ..error }.into()),
     ];
-    let reply = (".*", any::<u64>(), outcome, option::of(".+"), option::of(stages())).prop_map(
-        |(client, seq, outcome, via, stages)| Reply {
+    let reply = (".*", any::<u64>(), outcome, option::of(".+"), option::of(stages()), any::<Option<NonZeroU32>>())
+        .prop_map(|(client, seq, outcome, via, stages, window)| Reply {
             client: client.into(),
             seq,
             outcome,
             via: via.map(Into::into),
             stages,
-        },
-    );
+            window,
+        });
     let output = (path(), any::<u64>(), stamp(), payload(encoding))
         .prop_map(|(context, n, stamp, data)| Arc::new(Output { context, n, stamp, data }));
     prop_oneof![
         3 => reply.prop_map(NodeMessage::Reply),
+        1 => any::<NonZeroU32>().prop_map(NodeMessage::Window),
         1 => output.prop_map(NodeMessage::Output),
         1 => (".*", any::<u64>()).prop_map(|(node, time)| NodeMessage::Hello { node, time }),
         1 => (path(), any::<[u64; 2]>())

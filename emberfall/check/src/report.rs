@@ -96,6 +96,7 @@ impl fmt::Display for Ending {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Decided(stamp, answer) => write!(f, "{answer:?}, stamp {stamp}"),
+            Self::GivenUp => write!(f, "declined, and given up"),
             Self::Refused(code) => write!(f, "refused as {code:?}"),
             Self::Unknown => f.write_str("no final reply"),
         }

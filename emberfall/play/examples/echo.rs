@@ -70,6 +70,7 @@ fn echo(stream: TcpStream) -> Result<()> {
                     outcome,
                     via: None,
                     stages: None,
+                    window: None,
                 }));
             }
             Ok(ClientMessage::Subscribe { context, .. }) => {

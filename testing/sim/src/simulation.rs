@@ -100,6 +100,11 @@ impl<W: Workload> Simulation<W> {
         self.clients.len() - 1
     }
 
+    /// Has a client give up each event of which every copy is declined.
+    pub fn give_up_when_declined(&mut self, client: usize) {
+        self.clients[client].give_up_when_declined();
+    }
+
     /// Sets how far ahead a client dates its calls.
     pub fn skew_client(&mut self, client: usize, skew_ms: i64) {
         self.clients[client].skew_ms = skew_ms;
@@ -304,7 +309,10 @@ impl<W: Workload> Simulation<W> {
     /// After [`Self::finish`], restores and judges each backup, and returns how many. None can be judged if an event
     /// expired, since nobody knows whether that came before it.
     pub fn check_backups(&self) -> Result<u64, Violation> {
-        let is_known = self.exchanges.iter().all(|exchange| !matches!(exchange.ending, Some((_, Outcome::Error(_)))));
+        let is_known = self
+            .exchanges
+            .iter()
+            .all(|exchange| exchange.is_given_up() || !matches!(exchange.ending, Some((_, Outcome::Error(_)))));
         let mut backups = self.backup_taker.iter().flat_map(|backup_taker| &backup_taker.finished).filter(|_| is_known);
         backups.try_fold(0, |count, backup| {
             restoration::check(

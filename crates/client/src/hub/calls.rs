@@ -1,9 +1,11 @@
 //! Every session's unanswered calls, and the one connection that each session uses.
 //!
 //! A session changes connection in two cases only: it has nothing in flight, or it sends everything unanswered again.
+//!
+//! Sessions take turns at their connection, one call at a time, so they share its window evenly when that is full.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -14,9 +16,9 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::CONGESTION_WAIT;
 use super::nodes::Nodes;
-use crate::Outbox;
 use crate::clock::Clock;
 use crate::link::NodeIndex;
+use crate::{Error, Outbox};
 
 /// After retryable errors and nothing else for this long, a session tries another node.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -31,14 +33,15 @@ pub(crate) struct Request {
     pub(crate) to: Path,
     pub(crate) event: CompactString,
     pub(crate) args: Payload,
-    pub(crate) waiter: oneshot::Sender<Outcome>,
+    pub(crate) deadline: Option<Duration>,
+    pub(crate) waiter: oneshot::Sender<Result<Outcome, Error>>,
     /// Counts against the session's bound until the call is answered.
     pub(crate) permit: OwnedSemaphorePermit,
 }
 
 struct OpenCall {
     call: Call,
-    waiter: oneshot::Sender<Outcome>,
+    waiter: oneshot::Sender<Result<Outcome, Error>>,
     permit: OwnedSemaphorePermit,
 }
 
@@ -48,7 +51,11 @@ struct SessionState {
     node: Option<NodeIndex>,
     /// When it last had an outcome, became busy or changed connection.
     progress_at: Moment,
+    /// When it last sent a call while it had none in flight.
+    sent_at: Moment,
     is_ready: bool,
+    /// The connection at which it waits for its turn.
+    waits_at: Option<NodeIndex>,
     /// Its handles are gone, so it is forgotten once its calls are answered.
     has_ended: bool,
 }
@@ -59,7 +66,10 @@ pub(super) struct Calls {
     sessions: HashMap<SessionId, SessionState>,
     /// Sessions that may have something to send.
     ready: Vec<SessionId>,
+    /// The sessions that wait for their turn at each connection. Some may have left it since.
+    turns: HashMap<NodeIndex, VecDeque<SessionId>>,
     resends: BinaryHeap<Reverse<(Moment, SessionId)>>,
+    deadlines: BinaryHeap<Reverse<(Moment, SessionId)>>,
     next_overdue_check: Moment,
 }
 
@@ -74,6 +84,30 @@ impl SessionState {
         self.node = None;
         self.outbox.handle_new_connection();
     }
+
+    fn send_one(&mut self, now: Moment, unix_ms: u64, node: NodeIndex, nodes: &mut Nodes) {
+        self.give_up_late(now);
+        let is_idle = self.outbox.in_flight() == 0;
+        let Some(sending) = self.outbox.poll_send(now) else { return };
+        let call = &mut sending.call.call;
+        if sending.is_first {
+            call.seq = sending.seq;
+            call.at = unix_ms;
+        }
+        call.ack = sending.ack;
+        nodes.send_call(node, call);
+        // The time for which a window has held it back is not the node's silence.
+        if is_idle {
+            self.sent_at = now;
+        }
+    }
+
+    fn give_up_late(&mut self, now: Moment) {
+        self.outbox.give_up_late(now, |OpenCall { waiter, permit, .. }| {
+            drop(permit);
+            let _ = waiter.send(Err(Error::GivenUp));
+        });
+    }
 }
 
 impl Calls {
@@ -82,20 +116,25 @@ impl Calls {
             name_prefix: BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 12]>()),
             sessions: HashMap::new(),
             ready: Vec::new(),
+            turns: HashMap::new(),
             resends: BinaryHeap::new(),
+            deadlines: BinaryHeap::new(),
             next_overdue_check: Moment(0),
         }
     }
 
     pub(super) fn handle_request(&mut self, now: Moment, id: SessionId, request: Request, nodes: &Nodes) {
-        let Request { to, event, args, waiter, permit } = request;
+        let Request { to, event, args, deadline, waiter, permit } = request;
         let session = self.sessions.entry(id).or_default();
         if session.outbox.is_empty() {
             session.node = nodes.route(now, &to).or(session.node.filter(|&node| nodes.is_sound(now, node)));
             session.progress_at = now;
         }
         let client = format_compact!("{}{id:x}", self.name_prefix);
-        session.outbox.push(OpenCall { call: Call { client, seq: 0, at: 0, ack: 0, to, event, args }, waiter, permit });
+        let call = Call { client, seq: 0, at: 0, ack: 0, to, event, args };
+        let deadline = deadline.map(|deadline| now + deadline);
+        session.outbox.push(OpenCall { call, waiter, permit }, deadline.unwrap_or(Moment::NEVER));
+        self.deadlines.extend(deadline.map(|deadline| Reverse((deadline, id))));
         session.make_ready(id, &mut self.ready);
     }
 
@@ -107,22 +146,27 @@ impl Calls {
     }
 
     pub(super) fn handle_reply(&mut self, now: Moment, node: NodeIndex, reply: Reply, nodes: &mut Nodes) {
+        nodes.note_reply(node);
         let id = reply.client.strip_prefix(&self.name_prefix).and_then(|id| SessionId::from_str_radix(id, 16).ok());
         // A duplicate's reply may come after its session has ended.
         let Some((id, session)) = id.and_then(|id| Some((id, self.sessions.get_mut(&id)?))) else { return };
+        if let Some(window) = reply.window.filter(|_| session.node == Some(node)) {
+            session.outbox.handle_window(window);
+        }
         if let Outcome::Error(error) = &reply.outcome {
             // An error speaks only of one sending of a call, and the one that counts is on the session's connection.
             if session.node != Some(node) {
                 return;
             }
             if error.code.is_retryable() {
-                if let Some(resend_at) = session.outbox.handle_retryable(now, reply.seq, error.after_ms) {
+                if let Some(resend_at) = session.outbox.handle_retryable(now, reply.seq, error) {
                     self.resends.push(Reverse((resend_at, id)));
-                    // The node is keeping the session's place in its retry schedule, which no other node would shorten.
+                    // No other node would shorten the wait for an overloaded shard.
                     if error.code == ErrorCode::Overloaded {
                         session.progress_at = resend_at;
                     }
                 }
+                session.make_ready(id, &mut self.ready);
                 if let Some(via) = reply.via {
                     nodes.handle_via(now, None, &via);
                 }
@@ -140,7 +184,7 @@ impl Calls {
             nodes.handle_via(now, Some(call.to), &via);
         }
         drop(permit);
-        let _ = waiter.send(reply.outcome);
+        let _ = waiter.send(Ok(reply.outcome));
     }
 
     pub(super) fn handle_closed(&mut self, node: NodeIndex) {
@@ -157,8 +201,10 @@ impl Calls {
         }
         self.next_overdue_check = now + OVERDUE_CHECK_INTERVAL;
         for (id, session) in &mut self.sessions {
-            let awaits_answer = !session.outbox.is_empty() && session.outbox.resend_at().is_none();
-            if let Some(node) = session.node.filter(|_| awaits_answer && now - session.progress_at > OVERDUE) {
+            let awaits_answer = session.outbox.in_flight() > 0;
+            if let Some(node) =
+                session.node.filter(|_| awaits_answer && now - session.progress_at.max(session.sent_at) > OVERDUE)
+            {
                 nodes.suspect(now, node);
                 session.leave_node();
                 session.make_ready(*id, &mut self.ready);
@@ -169,30 +215,60 @@ impl Calls {
     /// Puts calls on the wire, and returns when there may be more.
     pub(super) fn send(&mut self, now: Moment, clock: &Clock, nodes: &mut Nodes) -> Moment {
         self.end_waits(now, nodes);
-        let next_resend = self.resends.peek().map_or(Moment::NEVER, |Reverse((at, _))| *at);
-        let Some(primary) = nodes.primary() else { return next_resend };
+        // The hub's tick is often enough for these.
+        while let Some(&Reverse((_, id))) = self.deadlines.peek().filter(|Reverse((at, _))| *at < now) {
+            self.deadlines.pop();
+            if let Some(session) = self.sessions.get_mut(&id) {
+                session.give_up_late(now);
+                session.make_ready(id, &mut self.ready);
+            }
+        }
+        if let Some(primary) = nodes.primary() {
+            self.line_up(now, primary);
+        }
+        let mut next = self.resends.peek().map_or(Moment::NEVER, |Reverse((at, _))| *at);
         let unix_ms = clock.unix_ms();
-        self.ready.retain(|id| {
-            let Some(session) = self.sessions.get_mut(id) else { return false };
+        for (&node, turns) in &mut self.turns {
+            while !turns.is_empty() && !nodes.is_window_full(node) {
+                if !nodes.has_room(now, node) {
+                    next = next.min(now + CONGESTION_WAIT);
+                    break;
+                }
+                let Some(id) = turns.pop_front() else { break };
+                let Some(session) = self.sessions.get_mut(&id) else { continue };
+                if session.waits_at.take_if(|at| *at == node).is_none() || session.node != Some(node) {
+                    continue;
+                }
+                session.send_one(now, unix_ms, node, nodes);
+                if session.outbox.can_send(now) {
+                    session.waits_at = Some(node);
+                    turns.push_back(id);
+                } else if session.has_ended && session.outbox.is_empty() {
+                    self.sessions.remove(&id);
+                }
+            }
+        }
+        next
+    }
+
+    /// Has each ready session that can send wait for its turn at its connection.
+    fn line_up(&mut self, now: Moment, primary: NodeIndex) {
+        for id in self.ready.drain(..) {
+            let Some(session) = self.sessions.get_mut(&id) else { continue };
+            session.is_ready = false;
+            session.give_up_late(now);
+            if session.has_ended && session.outbox.is_empty() {
+                self.sessions.remove(&id);
+                continue;
+            }
             let node = *session.node.get_or_insert_with(|| {
                 session.progress_at = now;
                 primary
             });
-            while nodes.has_room(now, node) {
-                let Some(sending) = session.outbox.poll_send(now) else {
-                    session.is_ready = false;
-                    break;
-                };
-                let call = &mut sending.call.call;
-                if sending.is_first {
-                    (call.seq, call.at) = (sending.seq, unix_ms);
-                }
-                call.ack = sending.ack;
-                nodes.send_call(node, call);
+            if session.outbox.can_send(now) && session.waits_at.replace(node) != Some(node) {
+                self.turns.entry(node).or_default().push_back(id);
             }
-            session.is_ready
-        });
-        if self.ready.is_empty() { next_resend } else { now + CONGESTION_WAIT }
+        }
     }
 
     fn end_waits(&mut self, now: Moment, nodes: &mut Nodes) {

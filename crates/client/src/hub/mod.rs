@@ -125,6 +125,7 @@ impl Hub {
                 for message in messages {
                     match message {
                         NodeMessage::Reply(reply) => self.calls.handle_reply(now, node, reply, &mut self.nodes),
+                        NodeMessage::Window(calls) => self.nodes.handle_window(node, calls),
                         other => self.watches.handle_message(node, other, &mut self.nodes),
                     }
                 }

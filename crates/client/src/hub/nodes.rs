@@ -7,6 +7,7 @@
 //! one that works, and a client that has seen its network *strained* is slower to look for one.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -65,6 +66,10 @@ struct Node {
     state: State,
     frame: Vec<u8>,
     calls_in_frame: u32,
+    /// The calls on this connection that have had no reply. A node answers each copy once.
+    in_flight: u32,
+    /// The connection's, if the node has told of one.
+    window: Option<NonZeroU32>,
     used_at: Moment,
     suspect_until: Moment,
     redial_at: Moment,
@@ -220,6 +225,8 @@ impl Nodes {
         node.failures = node.failures.saturating_add(1);
         (node.state, node.frame, node.last_fault) = (State::Closed, Vec::new(), Some(why));
         node.calls_in_frame = 0;
+        node.in_flight = 0;
+        node.window = None;
         self.unflushed.retain(|other| *other != index);
         self.choose_primary(now);
     }
@@ -245,6 +252,19 @@ impl Nodes {
         }
     }
 
+    pub(super) fn handle_window(&mut self, node: NodeIndex, calls: NonZeroU32) {
+        self.nodes[node].window = Some(calls);
+    }
+
+    pub(super) fn note_reply(&mut self, node: NodeIndex) {
+        self.nodes[node].in_flight = self.nodes[node].in_flight.saturating_sub(1);
+    }
+
+    /// Whether the node wants no further call on its connection until it has answered one.
+    pub(super) fn is_window_full(&self, node: NodeIndex) -> bool {
+        self.nodes[node].window.is_some_and(|window| self.nodes[node].in_flight >= window.get())
+    }
+
     /// Whether the node's connection can take another call now.
     pub(super) fn has_room(&mut self, now: Moment, node: NodeIndex) -> bool {
         if self.nodes[node].frame.len() >= FULL_FRAME_BYTES && self.flush_one(now, node) {
@@ -256,6 +276,7 @@ impl Nodes {
     pub(super) fn send_call(&mut self, node: NodeIndex, call: &Call) {
         self.transport.settings.encoding.append_call(call, self.open_frame(node));
         self.nodes[node].calls_in_frame += 1;
+        self.nodes[node].in_flight += 1;
     }
 
     pub(super) fn send(&mut self, node: NodeIndex, message: &ClientMessage) {

@@ -247,3 +247,41 @@ async fn what_can_never_be_sent_fails_at_once() {
     (0..MAX_OPEN_CALLS).for_each(|_| drop(call(&session)));
     assert_eq!(call(&session).await, Err(Error::Backlog));
 }
+
+#[tokio::test]
+async fn calls_beyond_a_window_are_held_and_given_up_at_their_deadline() {
+    for is_of_connection in [false, true] {
+        let (_node, client, mut connection) = Node::with_client().await;
+        let session = client.session();
+        let first = call(&session);
+        let sent = connection.receive().await;
+        if is_of_connection {
+            connection.send(json!({"op": "window", "calls": 1}));
+        }
+        connection.reply(&sent, json!({"ok": 1, "window": if is_of_connection { 100 } else { 1 }}));
+        first.await.unwrap();
+
+        let _second = call(&session);
+        let hasty = call(&session.with_deadline(Duration::from_millis(20)));
+        let patient = call(&session);
+        let sent = connection.receive().await;
+        assert_eq!(hasty.await, Err(Error::GivenUp));
+        connection.reply(&sent, json!({"ok": 2}));
+        let sent = connection.receive().await;
+        assert_eq!((&sent["seq"], &sent["ack"]), (&json!(3), &json!(2)));
+        connection.reply(&sent, json!({"ok": 3}));
+        assert_eq!(patient.await.unwrap().value, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_declined_call_is_given_up_only_if_it_has_a_deadline_that_the_pause_passes() {
+    let (_node, client, mut connection) = Node::with_client().await;
+    let declined = |ms: u32| json!({"error": {"code": "overloaded", "retry": true, "after_ms": ms, "taken": false}});
+    let answer = call(&client.session().with_deadline(Duration::from_secs(600)));
+    let sent = connection.receive().await;
+    connection.reply(&sent, declined(20));
+    assert_eq!(connection.receive().await, sent);
+    connection.reply(&sent, declined(700_000));
+    assert_eq!(answer.await, Err(Error::GivenUp));
+}

@@ -170,7 +170,11 @@ impl Calls {
         error: CallError,
     ) {
         let is_retryable = error.code.is_retryable();
-        clients.reply(key.0, Reply { client: key.1.clone(), seq, outcome: error.into(), via: None, stages: None }, 0);
+        clients.reply(
+            key.0,
+            Reply { client: key.1.clone(), seq, outcome: error.into(), via: None, stages: None, window: None },
+            0,
+        );
         let blocked = self.connections.entry(key.0).or_default();
         if is_retryable {
             self.open_gap(timing, clients, key, seq);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_protocol::{CallError, ErrorCode, Reply};
+use loom_protocol::{CallError, Reply};
 use loom_units::Moment;
 
 use super::client_outbox::ClientOutbox;
@@ -78,9 +78,9 @@ impl Refusals {
 
 impl Refusal {
     fn send(self, now: Moment, clients: &mut ClientOutbox) {
-        let after_ms = Some((self.come_back_at - now).as_millis() as u32);
-        let error = CallError { after_ms, ..CallError::new(ErrorCode::Overloaded, "too many calls are waiting") };
-        let reply = Reply { client: self.client, seq: self.seq, outcome: error.into(), via: None, stages: None };
+        let error = CallError::declined("too many calls are waiting", self.come_back_at - now);
+        let reply =
+            Reply { client: self.client, seq: self.seq, outcome: error.into(), via: None, stages: None, window: None };
         clients.reply(self.connection, reply, 0);
     }
 }

@@ -24,4 +24,5 @@ mod tag {
     pub(super) const OUTPUT: u8 = 21;
     pub(super) const GAP: u8 = 22;
     pub(super) const ERROR: u8 = 23;
+    pub(super) const WINDOW: u8 = 24;
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{VERSION, tag};
+use crate::message::window_of;
 use crate::refusal::{checked_call, malformed};
 use crate::timing::{Cause, Span, Stage, Stages};
 use crate::{
@@ -133,6 +134,7 @@ impl<'a> Reader<'a> {
                 data: self.payload()?,
             })),
             tag::HELLO => NodeMessage::Hello { node: self.string()?.into(), time: self.number()? },
+            tag::WINDOW => NodeMessage::Window(window_of(self.number()?)),
             tag::SUBSCRIBED => NodeMessage::Subscribed {
                 context: self.path()?,
                 next: self.number()?,
@@ -146,7 +148,7 @@ impl<'a> Reader<'a> {
 
     fn reply(&mut self, tag: u8) -> Result<Reply, Fault> {
         let (client, seq, via) = (self.string()?.into(), self.number()?, self.string()?);
-        let outcome = match tag {
+        let mut outcome = match tag {
             tag::OK => Outcome::Ok(self.stamp()?, self.payload()?),
             tag::REJECTED => {
                 let (stamp, code, message) = (self.stamp()?, self.string()?.into(), self.string()?.into());
@@ -154,18 +156,21 @@ impl<'a> Reader<'a> {
             }
             _ => self.error()?.into(),
         };
-        Ok(Reply {
-            client,
-            seq,
-            outcome,
-            via: (!via.is_empty()).then(|| via.into()),
-            stages: self.added(Self::stages)?,
-        })
+        let stages = self.added(Self::stages)?;
+        let window = Some(self.added(Self::number)?).filter(|&calls| calls > 0).map(window_of);
+        if let Outcome::Error(error) = &mut outcome {
+            error.is_declined = self.added(Self::byte)? == 1;
+        }
+        Ok(Reply { client, seq, outcome, via: (!via.is_empty()).then(|| via.into()), stages, window })
     }
 
     fn stages(&mut self) -> Result<Option<Arc<Stages>>, Fault> {
+        let count = self.number()?;
+        if count == 0 {
+            return Ok(None);
+        }
         let mut stages = Stages::default();
-        for _ in 0..self.number()? {
+        for _ in 0..count {
             let (stage, cause) = (Stage::from_number(self.byte()?), Cause::from_number(self.byte()?));
             let span = Span::new(stage, cause, self.string()?.into(), self.number()?);
             stages.push(match self.string()? {
@@ -198,6 +203,7 @@ impl<'a> Reader<'a> {
             message: self.string()?.into(),
             after_ms: after_ms.map(|ms| ms.try_into().unwrap_or(u32::MAX)),
             moved_to: None,
+            is_declined: false,
         })
     }
 

@@ -46,6 +46,7 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             body.string(node);
             body.number(*time);
         }),
+        NodeMessage::Window(calls) => writer.message(tag::WINDOW, |body| body.number(calls.get().into())),
         NodeMessage::Subscribed { context, next, incarnation } => writer.message(tag::SUBSCRIBED, |body| {
             body.string(context.as_str());
             body.number(*next);
@@ -92,8 +93,19 @@ impl Writer<'_> {
                 }
                 Outcome::Error(error) => body.error(error),
             }
-            if let Some(stages) = &reply.stages {
-                body.stages(stages);
+            // The message stops short of the fields that would say nothing.
+            let is_declined = matches!(&reply.outcome, Outcome::Error(error) if error.is_declined);
+            let has_window = is_declined || reply.window.is_some();
+            match &reply.stages {
+                Some(stages) => body.stages(stages),
+                None if has_window => body.number(0),
+                None => {}
+            }
+            if has_window {
+                body.number(reply.window.map_or(0, |window| window.get().into()));
+            }
+            if is_declined {
+                body.0.push(1);
             }
         });
     }

@@ -1,6 +1,7 @@
 //! Makes messages from the raw text of their fields.
 
 use std::borrow::Cow;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use compact_str::CompactString;
@@ -8,6 +9,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::fields::Fields;
+use crate::message::window_of;
 use crate::refusal::{checked_call, malformed};
 use crate::timing::{Cause, Span, Stage, Stages};
 use crate::{
@@ -75,6 +77,7 @@ impl Fields<'_> {
                 stamp: self.stamp()?,
                 data: payload(self.data.unwrap_or("null")),
             })),
+            "window" => NodeMessage::Window(window("calls", self.calls)?),
             "hello" => NodeMessage::Hello { node: string("node", self.node)?.into(), time: time("time", self.time)? },
             "subscribed" => NodeMessage::Subscribed {
                 context: context()?,
@@ -99,7 +102,8 @@ impl Fields<'_> {
         };
         let via = optional("via", self.via, string)?.map(CompactString::from);
         let (client, seq) = (string("client", self.client)?.into(), number("seq", self.seq)?);
-        Ok(Reply { client, seq, outcome, via, stages: optional("stages", self.stages, stages)? })
+        let (stages, window) = (optional("stages", self.stages, stages)?, optional("window", self.window, window)?);
+        Ok(Reply { client, seq, outcome, via, stages, window })
     }
 
     fn stamp(&self) -> Result<Stamp, Fault> {
@@ -107,13 +111,14 @@ impl Fields<'_> {
     }
 
     fn error(&self) -> Result<CallError, Fault> {
-        let Reason { code, message, retry, after_ms, moved_to } = reason("error", self.error)?;
+        let Reason { code, message, retry, after_ms, moved_to, taken } = reason("error", self.error)?;
         let known = ErrorCode::ALL.into_iter().find(|known| known.as_str() == code);
         Ok(CallError {
             code: known.unwrap_or(ErrorCode::unknown(retry)),
             message,
             after_ms,
             moved_to: moved_to.map(Box::new),
+            is_declined: taken == Some(false),
         })
     }
 }
@@ -128,6 +133,7 @@ struct Reason {
     retry: bool,
     after_ms: Option<u32>,
     moved_to: Option<Path>,
+    taken: Option<bool>,
 }
 
 fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {
@@ -174,6 +180,10 @@ fn string<'a>(name: &str, raw: Option<&'a str>) -> Result<Cow<'a, str>, Fault> {
 
 fn number(name: &str, raw: Option<&str>) -> Result<u64, Fault> {
     raw.and_then(|raw| raw.parse().ok()).ok_or_else(|| format!("`{name}` must be a whole number, and not negative"))
+}
+
+fn window(name: &str, raw: Option<&str>) -> Result<NonZeroU32, Fault> {
+    number(name, raw).map(window_of)
 }
 
 /// A corrected clock often has a fraction, which is dropped.

@@ -45,6 +45,7 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             text.string(r#"{"op":"hello","node":"#, node);
             text.number(r#","time":"#, *time);
         }
+        NodeMessage::Window(calls) => text.number(r#"{"op":"window","calls":"#, calls.get().into()),
         NodeMessage::Subscribed { context, next, incarnation } => {
             text.path(r#"{"op":"subscribed","context":"#, context);
             text.number(r#","next":"#, *next);
@@ -100,6 +101,9 @@ pub(crate) fn write_reply(reply: &Reply, out: &mut Vec<u8>) {
     }
     if let Some(via) = &reply.via {
         text.string(r#","via":"#, via);
+    }
+    if let Some(window) = reply.window {
+        text.number(r#","window":"#, window.get().into());
     }
     if let Some(stages) = &reply.stages {
         text.stages(stages);
@@ -190,6 +194,9 @@ impl Text<'_> {
         self.literal(if error.code.is_retryable() { r#","retry":true"# } else { r#","retry":false"# });
         if let Some(after_ms) = error.after_ms {
             self.number(r#","after_ms":"#, after_ms.into());
+        }
+        if error.is_declined {
+            self.literal(r#","taken":false"#);
         }
         if let Some(path) = &error.moved_to {
             self.path(r#","moved_to":"#, path);

@@ -99,5 +99,6 @@ named! {
         Overloaded "overloaded" "The node turned the call away for lack of room.",
         Disconnected "disconnected" "The client's connection broke, or it had none.",
         SilentNode "silent_node" "The node fell silent, until the client left it.",
+        Window "window" "The client held the call back, since its own window or its connection's was full.",
     }
 }

@@ -18,7 +18,7 @@ pub(super) fn check(run: &Run<'_>) -> Check {
         let Ok(original) = found.map(|at| run.record(run.by_client[at])) else { continue };
         match repeat.ending {
             _ if original.stamp().is_none() => {}
-            Ending::Unknown | Ending::Refused(ErrorCode::Unauthorized | ErrorCode::Forbidden) => {}
+            Ending::Unknown | Ending::GivenUp | Ending::Refused(ErrorCode::Unauthorized | ErrorCode::Forbidden) => {}
             Ending::Refused(ErrorCode::Expired) if repeat.may_expire => expired += 1,
             again => {
                 check.examined += 1;

@@ -20,6 +20,8 @@ pub enum Ending {
     Refused(ErrorCode),
     /// No final reply came, so the event may or may not have been applied.
     Unknown,
+    /// Every copy was declined, and the client gave the event up. It must never be applied.
+    GivenUp,
 }
 
 impl Ending {
@@ -28,6 +30,7 @@ impl Ending {
         match outcome {
             Outcome::Ok(stamp, result) => Self::Decided(*stamp, Answer::read(event, result).unwrap_or(Answer::Garbled)),
             Outcome::Rejected(stamp, why) => Self::Decided(*stamp, Answer::Rejected(Code::of(&why.code))),
+            Outcome::Error(error) if error.is_declined => Self::GivenUp,
             Outcome::Error(error) if error.code.is_retryable() => Self::Unknown,
             Outcome::Error(error) => Self::Refused(error.code),
         }

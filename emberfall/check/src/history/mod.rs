@@ -65,7 +65,7 @@ pub struct Record {
     pub event: Event,
     /// The name of the node that it was first sent to. Without it, any failure may excuse a wait of a second or so.
     pub node: Option<Name>,
-    /// Read just before it was first sent.
+    /// Read just before it was first sent, not counting copies that were declined.
     pub sent: Time,
     /// Read just after the final reply came, or when the client gave up.
     pub ended: Time,

@@ -44,6 +44,16 @@ fn only_malformed_events_may_be_refused() {
 }
 
 #[test]
+fn an_event_that_was_given_up_must_leave_no_trace() {
+    for (steps, broken) in [(1, &[][..]), (2, &["replay"])] {
+        let mut story = Story::new();
+        story.add(1, (1, 2), walk(1, 1)).ending = Ending::GivenUp;
+        story.add(2, (3, 4), walk(1, steps));
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn an_unknown_outcome_excuses_only_what_it_may_have_changed() {
     for (player, when, broken) in [(1, (7, 8), &[][..]), (3, (7, 8), &["replay"]), (1, (1, 2), &["replay"])] {
         let mut story = Story::new();

@@ -1,23 +1,26 @@
-//! The client's side of the rules on retry and order in `docs/protocol.md`, for all the clients of one thread.
+//! The client's side of the rules on retry, order and overload in `docs/protocol.md`, for all the clients of one thread.
 //!
 //! An idle client is a few words, so that a thread can hold hundreds of thousands. Open calls live in one slab, each
-//! client's chained in the order of `seq`.
+//! client's chained in the order in which they were made: first those in flight, then those that are held back. A
+//! client whose shared link has a full window waits for its turn there, and then sends one call.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
 use emberfall_check::{Event, Time};
+use loom_protocol::timing::Cause;
 use loom_protocol::{Call, CallError, ErrorCode, Outcome, Reply};
 use loom_units::HashMap;
 use slab::Slab;
 
+use super::habits::{Habits, Shares};
 use super::network::{LinkId, Network, NodeIndex};
 use super::routes::{Routes, home_of};
 use super::timing::CallClock;
 use crate::clock;
-use crate::scenario::Kind;
+use crate::scenario::{Clients, Kind};
 
 /// The wait when no node can be reached.
 const USUAL_WAIT: Duration = Duration::from_millis(50);
@@ -29,7 +32,11 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 const MAX_DETOURS: u8 = 32;
 /// A duplicate that gets no reply in this time is forgotten.
 const DUPLICATE_PATIENCE: Duration = Duration::from_secs(6);
+/// A client's window until a node tells it another, as the Rust client's is.
+const FIRST_WINDOW: u32 = 256;
 const NONE: u32 = u32::MAX;
+/// The `seq` of an event that has never been sent. It gets its own only then, so giving it up leaves no hole.
+const UNSENT: u64 = u64::MAX;
 
 /// Why an event is sent.
 #[derive(Clone, Copy)]
@@ -49,12 +56,40 @@ pub(super) struct Open {
     pub seq: u64,
     pub event: Event,
     pub purpose: Purpose,
+    /// When it was handed to its client.
+    pub made: Time,
+    /// When the first copy was sent that has not been declined.
     pub sent: Time,
     /// The node that it was first sent to.
     pub node: Option<NodeIndex>,
     pub clock: CallClock,
     at: u64,
+    /// The copies that were sent and not declined. While there is none, the event has certainly not been applied.
+    copies: u32,
     next: u32,
+}
+
+impl Open {
+    pub(super) fn was_sent(&self) -> bool {
+        self.seq != UNSENT
+    }
+
+    /// Half a respawn would lose the player.
+    fn may_be_given_up(&self) -> bool {
+        self.copies == 0 && matches!(self.purpose, Purpose::Play { kind, .. } if kind != Kind::Respawn)
+    }
+}
+
+/// What a client that has nothing open takes along to another thread.
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    next_seq: u64,
+    /// It sends nothing before this, if it is paused.
+    paused_until: Option<Time>,
+}
+
+impl Progress {
+    pub(super) const NEW: Self = Self { next_seq: 1, paused_until: None };
 }
 
 /// What a reply turned out to be.
@@ -70,76 +105,92 @@ struct Client {
     next_seq: u64,
     /// The highest `ack` that was sent.
     acked: u64,
-    sends_acks: bool,
+    habits: Habits,
     first: u32,
     last: u32,
+    /// The first of its open calls that is not in flight.
+    next_to_send: u32,
     open: u32,
+    in_flight: u32,
+    window: u32,
     /// Where its open calls are. A shared link means nothing while there are none.
     link: LinkId,
     owns_link: bool,
-    /// All its open calls are to be sent again, and new ones stay behind them.
-    waiting: bool,
+    /// The link at which it waits for its turn.
+    waits_at: Option<LinkId>,
+    /// All its open calls are to be sent again at this time, and new ones stay behind them.
+    waiting_until: Option<Time>,
     detours: u8,
     setbacks: u8,
-}
-
-impl Client {
-    fn acknowledge_before(&mut self, first_open: u64) {
-        if self.sends_acks {
-            self.acked = first_open - 1;
-        }
-    }
 }
 
 pub(super) struct Calls {
     /// Makes the clients' names unlike those of other runs and machines.
     prefix: CompactString,
-    /// The share of clients that never send `ack`.
-    never_ack: f64,
+    shares: Shares,
+    /// For how long a player holds an event back. Clients from `players` on are servers, which have no deadline.
+    deadline: Option<Duration>,
+    players: u32,
     clients: HashMap<u32, Client>,
     open: Slab<Open>,
     retries: BinaryHeap<Reverse<(Time, u32)>>,
+    /// The clients that wait for their turn at each link. Some may have left it since.
+    turns: HashMap<LinkId, VecDeque<u32>>,
+    /// When each event that was held back is late, with its client.
+    deadlines: VecDeque<(Time, u32)>,
+    /// The clients whose oldest call may have to be given up.
+    declined: Vec<u32>,
     duplicates: HashMap<(LinkId, u32, u64), Open>,
     pub(super) routes: Routes,
 }
 
 impl Calls {
-    pub(super) fn new(prefix: &str, never_ack: f64) -> Self {
+    pub(super) fn new(prefix: &str, clients: &Clients, players: u32) -> Self {
         Self {
             prefix: prefix.into(),
-            never_ack,
+            shares: Shares::of(clients),
+            deadline: clients.deadline(),
+            players,
             clients: HashMap::default(),
             open: Slab::new(),
             retries: BinaryHeap::new(),
+            turns: HashMap::default(),
+            deadlines: VecDeque::new(),
+            declined: Vec::new(),
             duplicates: HashMap::default(),
             routes: Routes::default(),
         }
     }
 
     /// Takes on a client that has nothing open.
-    pub(super) fn admit(&mut self, number: u32, next_seq: u64, own_link: Option<LinkId>) {
-        let (link, owns_link) = (own_link.unwrap_or_default(), own_link.is_some());
-        let sends_acks = sends_acks(number, self.never_ack);
-        let acked = if sends_acks { next_seq - 1 } else { 0 };
+    pub(super) fn admit(&mut self, number: u32, progress: Progress, own_link: Option<LinkId>) {
+        let Progress { next_seq, paused_until } = progress;
+        let habits = self.shares.habits_of(number);
         let client = Client {
             next_seq,
-            acked,
-            sends_acks,
+            acked: if habits.sends_acks { next_seq - 1 } else { 0 },
+            habits,
             first: NONE,
             last: NONE,
+            next_to_send: NONE,
             open: 0,
-            link,
-            owns_link,
-            waiting: false,
+            in_flight: 0,
+            window: if habits.ignores_windows { u32::MAX } else { FIRST_WINDOW },
+            link: own_link.unwrap_or_default(),
+            owns_link: own_link.is_some(),
+            waits_at: None,
+            waiting_until: paused_until,
             detours: 0,
             setbacks: 0,
         };
+        self.retries.extend(paused_until.map(|until| Reverse((until, number))));
         self.clients.insert(number, client);
     }
 
-    /// Gives up a client that has nothing open. Returns its next `seq` and its own link.
-    pub(super) fn release(&mut self, number: u32) -> Option<(u64, Option<LinkId>)> {
-        self.clients.remove(&number).map(|client| (client.next_seq, client.owns_link.then_some(client.link)))
+    /// Lets go of a client that has nothing open. Returns how far it has got, and its own link.
+    pub(super) fn release(&mut self, number: u32) -> Option<(Progress, Option<LinkId>)> {
+        let Client { next_seq, waiting_until, owns_link, link, .. } = self.clients.remove(&number)?;
+        Some((Progress { next_seq, paused_until: waiting_until }, owns_link.then_some(link)))
     }
 
     pub(super) fn total_open(&self) -> usize {
@@ -155,49 +206,120 @@ impl Calls {
         chain(&self.open, self.clients.get(&number).map_or(NONE, |client| client.first))
     }
 
+    /// Sends an event, or holds it back until its client may.
     pub(super) fn send(&mut self, number: u32, event: Event, purpose: Purpose, now: Time, network: &mut Network) {
         let Some(client) = self.clients.get_mut(&number) else { return };
-        let best = self.routes.node_for(home_of(&event), network);
-        let mut must_resend = false;
-        match best.and_then(|node| Some((node, network.link_to(node)?))) {
-            _ if client.waiting => {}
-            Some((node, _)) if client.owns_link => {
-                if client.open == 0 && network.node_of(client.link) != Some(node) {
-                    network.redirect_own(client.link, node);
-                }
-            }
-            Some((_, link)) if client.open == 0 || link == client.link => (client.link, client.detours) = (link, 0),
-            Some(_) => {
-                client.detours += 1;
-                must_resend = client.detours >= MAX_DETOURS;
-            }
-            None => must_resend = true,
-        }
-
-        let (seq, at, node) = (client.next_seq, network.cluster_ms(now), network.node_of(client.link));
-        let clock = CallClock::new(now, node.filter(|_| !client.waiting));
-        let key = self.open.insert(Open { client: number, seq, event, purpose, sent: now, node, clock, at, next: NONE })
-            as u32;
+        let cause = if client.waiting_until.is_some() { Cause::Backoff } else { Cause::Window };
+        let key = self.open.insert(Open {
+            client: number,
+            seq: UNSENT,
+            event,
+            purpose,
+            made: now,
+            sent: now,
+            node: None,
+            clock: CallClock::new(now, cause),
+            at: 0,
+            copies: 0,
+            next: NONE,
+        }) as u32;
         match client.open {
             0 => client.first = key,
             _ => self.open[client.last as usize].next = key,
         }
-        (client.last, client.open, client.next_seq) = (key, client.open + 1, seq + 1);
-        if must_resend {
-            self.resend(number, now, false, network);
-        } else if !client.waiting {
-            client.acknowledge_before(self.open[client.first as usize].seq);
-            transmit(&self.prefix, &self.open[key as usize], client.acked, client.link, network);
+        client.last = key;
+        client.open += 1;
+        if client.next_to_send == NONE {
+            client.next_to_send = key;
+            self.advance(number, None, now, network);
         }
+        if let Some(deadline) = self.deadline.filter(|_| number < self.players && !self.open[key as usize].was_sent()) {
+            self.deadlines.push_back((clock::after(now, deadline), number));
+        }
+    }
+
+    /// Sends as many of a client's held calls as the windows allow. One may pass those that wait at the link `turn`.
+    fn advance(&mut self, number: u32, mut turn: Option<LinkId>, now: Time, network: &mut Network) {
+        let Some(client) = self.clients.get_mut(&number) else { return };
+        while client.next_to_send != NONE && client.waiting_until.is_none() && client.in_flight < client.window {
+            let call = &self.open[client.next_to_send as usize];
+            if !call.was_sent() && !client.choose_link(self.routes.node_for(home_of(&call.event), network), network) {
+                return self.resend(number, now, false, network);
+            }
+            let link = client.link;
+            let others_wait = turn.take() != Some(link) && !self.turns.is_empty() && self.turns.contains_key(&link);
+            if !client.habits.ignores_windows && (others_wait || network.is_window_full(link)) {
+                if client.waits_at.replace(link) != Some(link) {
+                    self.turns.entry(link).or_default().push_back(number);
+                }
+                return;
+            }
+
+            let call = &mut self.open[client.next_to_send as usize];
+            if !call.was_sent() {
+                call.seq = client.next_seq;
+                call.at = network.cluster_ms(now);
+                client.next_seq += 1;
+            }
+            if call.copies == 0 {
+                call.sent = now;
+                call.node = network.node_of(link);
+            }
+            call.copies += 1;
+            call.clock.note_sent(now, network.node_of(link), network);
+            let key = std::mem::replace(&mut client.next_to_send, call.next);
+            client.in_flight += 1;
+            if client.habits.sends_acks {
+                client.acked = self.open[client.first as usize].seq - 1;
+            }
+            transmit(&self.prefix, &self.open[key as usize], client.acked, link, network);
+        }
+    }
+
+    /// Gives the clients that wait at each link their turns, for as long as its window has room.
+    pub(super) fn send_held(&mut self, now: Time, network: &mut Network) {
+        for link in self.turns.keys().copied().collect::<Vec<_>>() {
+            while !network.is_window_full(link) {
+                let Some(number) = self.turns.get_mut(&link).and_then(VecDeque::pop_front) else {
+                    self.turns.remove(&link);
+                    break;
+                };
+                if self.clients.get_mut(&number).and_then(|client| client.waits_at.take_if(|at| *at == link)).is_some()
+                {
+                    self.advance(number, Some(link), now, network);
+                }
+            }
+        }
+    }
+
+    /// Removes an event that its client gives up, because it was declined or has been held back past its deadline.
+    pub(super) fn next_given_up(&mut self, now: Time) -> Option<Open> {
+        while let Some(&number) = self.declined.last() {
+            let first = self.clients.get(&number).map_or(NONE, |client| client.first);
+            // Only the oldest can be covered by an `ack`.
+            if self.open.get(first as usize).is_some_and(|call| call.was_sent() && call.may_be_given_up()) {
+                return Some(self.remove(number, NONE, first));
+            }
+            self.declined.pop();
+        }
+        let deadline = self.deadline?;
+        while let Some((_, number)) = self.deadlines.pop_front_if(|(at, _)| *at <= now) {
+            let late = self.find(number, |call| !call.was_sent() && call.may_be_given_up());
+            if let Some((before, key)) = late.filter(|&(_, key)| now.since(self.open[key as usize].made) >= deadline) {
+                return Some(self.remove(number, before, key));
+            }
+        }
+        None
     }
 
     /// Sends an answered call once more, at another node.
     pub(super) fn duplicate(&mut self, call: &Open, now: Time, network: &mut Network) {
-        if let Some(link) = network.any_node(call.node).and_then(|node| network.link_to(node)) {
+        let link = network.any_node(call.node).and_then(|node| network.link_to(node));
+        if let Some(link) = link.filter(|&link| !network.is_window_full(link)) {
             transmit(&self.prefix, call, 0, link, network);
             self.duplicates.insert(
                 (link, call.client, call.seq),
-                Open { event: call.event.clone(), sent: now, clock: CallClock::new(now, None), ..*call },
+                Open { event: call.event.clone(), sent: now, clock: CallClock::new(now, Cause::Client), ..*call },
             );
         }
     }
@@ -210,47 +332,71 @@ impl Calls {
             Outcome::Error(error) if error.code.is_retryable() => Some(&**error),
             _ => None,
         };
-        let Some((before, key)) = self.find(number, reply.seq) else {
+        let Some((before, key)) = self.find(number, |call| call.seq == reply.seq) else {
             let duplicate = self.duplicates.remove(&(link, number, reply.seq)).filter(|_| retryable.is_none());
-            let may_expire = sends_acks(number, self.never_ack)
+            let may_expire = self.shares.habits_of(number).sends_acks
                 && self.clients.get(&number).is_none_or(|client| client.acked >= reply.seq);
             return duplicate.map_or(Answer::Nothing, |call| Answer::Repeat(call, may_expire));
         };
+        let Some(client) = self.clients.get_mut(&number) else { return Answer::Nothing };
+        // What comes on a link that the client has left is about a call that it has already sent again.
+        let is_current = client.link == link;
+        if let Some(window) = reply.window.filter(|_| is_current && !client.habits.ignores_windows) {
+            client.window = window.get();
+        }
+        if client.habits.gives_up && (client.waiting_until.is_some() || retryable.is_some()) {
+            self.declined.push(number);
+        }
         let home = home_of(&self.open[key as usize].event);
-        if let Some(error) = retryable {
-            if self.clients.get(&number).is_some_and(|client| client.link == link) {
-                self.open[key as usize].clock.note_retryable_error(now, reply, before != NONE, network);
-            }
-            self.back_off(key, link, error, now, network);
+        if let Some(error) = retryable.filter(|_| is_current) {
+            let call = &mut self.open[key as usize];
+            call.copies = call.copies.saturating_sub(error.is_declined.into());
+            call.clock.note_retryable_error(now, reply, before != NONE, network);
+            self.back_off(key, error, now, network);
         }
         if let Some(via) = &reply.via {
             self.routes.learn(home, network.node_at(via));
         }
-        match self.clients.get_mut(&number) {
-            Some(client) if retryable.is_none() => {
-                let call = self.open.remove(key as usize);
-                match before {
-                    NONE => client.first = call.next,
-                    _ => self.open[before as usize].next = call.next,
-                }
-                if client.last == key {
-                    client.last = before;
-                }
-                (client.open, client.setbacks) = (client.open - 1, 0);
-                Answer::Final(call)
-            }
-            _ => Answer::Nothing,
+        if retryable.is_some() {
+            return Answer::Nothing;
         }
+        let call = self.remove(number, before, key);
+        self.advance(number, None, now, network);
+        Answer::Final(call)
+    }
+
+    /// Takes an open call out of its client's chain, where it follows `before`.
+    fn remove(&mut self, number: u32, before: u32, key: u32) -> Open {
+        let client = self.clients.get_mut(&number).expect("an open call has a client");
+        let call = self.open.remove(key as usize);
+        match before {
+            NONE => client.first = call.next,
+            _ => self.open[before as usize].next = call.next,
+        }
+        if client.last == key {
+            client.last = before;
+        }
+        if client.next_to_send == key {
+            client.next_to_send = call.next;
+        } else if call.seq < self.open.get(client.next_to_send as usize).map_or(UNSENT, |next| next.seq) {
+            client.in_flight -= 1;
+        }
+        client.open -= 1;
+        if call.copies > 0 {
+            client.setbacks = 0;
+        }
+        call
     }
 
     /// Sends the calls that were on these links again. `broken` is in order.
     pub(super) fn handle_broken(&mut self, broken: &[LinkId], now: Time, network: &mut Network) {
         let stranded = self.open.iter().filter(|&(key, call)| {
             let client = &self.clients[&call.client];
-            client.first == key as u32 && !client.waiting && broken.binary_search(&client.link).is_ok()
+            client.first == key as u32 && client.waiting_until.is_none() && broken.binary_search(&client.link).is_ok()
         });
-        let stranded: Vec<u32> = stranded.map(|(_, call)| call.client).collect();
-        stranded.into_iter().for_each(|number| self.resend(number, now, true, network));
+        for number in stranded.map(|(_, call)| call.client).collect::<Vec<_>>() {
+            self.resend(number, now, true, network);
+        }
     }
 
     pub(super) fn retry_due(&mut self, now: Time, network: &mut Network) {
@@ -258,7 +404,7 @@ impl Calls {
             && at <= now
         {
             self.retries.pop();
-            if self.clients.get(&number).is_some_and(|client| client.waiting) {
+            if self.clients.get(&number).is_some_and(|client| client.waiting_until == Some(at)) {
                 self.resend(number, now, false, network);
             }
         }
@@ -273,72 +419,84 @@ impl Calls {
         self.open.drain().inspect(|call| _ = self.clients.remove(&call.client)).collect()
     }
 
-    /// The key of an open call, and of the one before it.
-    fn find(&self, number: u32, seq: u64) -> Option<(u32, u32)> {
+    /// The key of a client's first open call that is `wanted`, and of the one before it.
+    fn find(&self, number: u32, wanted: impl Fn(&Open) -> bool) -> Option<(u32, u32)> {
         let (mut before, mut key) = (NONE, self.clients.get(&number)?.first);
         loop {
             let call = self.open.get(key as usize)?;
-            if call.seq == seq {
+            if wanted(call) {
                 return Some((before, key));
             }
             (before, key) = (key, call.next);
         }
     }
 
-    fn back_off(&mut self, key: u32, link: LinkId, error: &CallError, now: Time, network: &mut Network) {
+    fn back_off(&mut self, key: u32, error: &CallError, now: Time, network: &mut Network) {
         let Open { client: number, ref event, .. } = self.open[key as usize];
-        // An error on a link that the client has left is about a call that it has already sent again.
-        let Some(client) = self.clients.get_mut(&number).filter(|client| client.link == link && !client.waiting) else {
+        let Some(client) = self.clients.get_mut(&number) else { return };
+        let asked = clock::after(now, Duration::from_millis(error.after_ms.unwrap_or(0).into()));
+        // Later errors share the wait, unless one brings a longer pause.
+        if client.waiting_until.is_some_and(|until| !error.is_declined || asked <= until) {
             return;
-        };
-        client.waiting = true;
+        }
         let backoff = (FIRST_BACKOFF * (1 << client.setbacks.min(8))).min(LONGEST_BACKOFF);
-        let wait = backoff.max(Duration::from_millis(error.after_ms.unwrap_or(0).into()));
+        let until = asked.max(clock::after(now, backoff));
+        client.waiting_until = Some(until);
         client.setbacks = client.setbacks.saturating_add(1);
-        self.retries.push(Reverse((clock::after(now, wait), number)));
+        self.retries.push(Reverse((until, number)));
         // The node may be the one that is cut off. An error for a later call may only mean that it came out of turn.
         if error.code == ErrorCode::Unavailable
             && client.first == key
-            && let Some(node) = network.node_of(link)
+            && let Some(node) = network.node_of(client.link)
         {
             self.routes.avoid(home_of(event), node, network);
         }
     }
 
-    /// Sends all of a client's open calls, lowest first, to the best node for the lowest. They `were_lost` if their link
-    /// has broken.
+    /// Begins to send all of a client's open calls again, lowest first, to the best node for the lowest. They `were_lost`
+    /// if their link has broken.
     fn resend(&mut self, number: u32, now: Time, were_lost: bool, network: &mut Network) {
         let Some(client) = self.clients.get_mut(&number) else { return };
-        (client.waiting, client.detours) = (false, 0);
+        client.waiting_until = None;
+        client.in_flight = 0;
+        client.next_to_send = client.first;
         let Some(first) = self.open.get(client.first as usize) else { return };
-        let first_seq = first.seq;
-        let best = self.routes.node_for(home_of(&first.event), network);
-        let best = best.and_then(|node| Some((node, network.link_to(node)?)));
+        let has_link = client.choose_link(self.routes.node_for(home_of(&first.event), network), network);
+        let cause = if has_link { Cause::Window } else { Cause::Disconnected };
         let mut key = client.first;
         while let Some(call) = self.open.get_mut(key as usize) {
-            call.clock.note_resend(now, best.map(|(node, _)| node), were_lost, key != client.first, network);
+            call.clock.note_kept(now, cause, were_lost, key != client.first, network);
             key = call.next;
         }
-        let Some((node, link)) = best else {
-            client.waiting = true;
-            self.retries.push(Reverse((clock::after(now, USUAL_WAIT), number)));
-            return;
-        };
-        if !client.owns_link {
-            client.link = link;
-        } else if network.node_of(client.link) != Some(node) {
-            network.redirect_own(client.link, node);
+        if has_link {
+            return self.advance(number, None, now, network);
         }
-        client.acknowledge_before(first_seq);
-        chain(&self.open, client.first)
-            .for_each(|call| transmit(&self.prefix, call, client.acked, client.link, network));
+        let until = clock::after(now, USUAL_WAIT);
+        client.waiting_until = Some(until);
+        self.retries.push(Reverse((until, number)));
     }
 }
 
-/// This depends on the number alone, so a player keeps its habit when it travels to another thread. Multiples of the
-/// golden ratio spread evenly, so every room starts with its share of each kind.
-fn sends_acks(client: u32, never_ack: f64) -> bool {
-    (f64::from(client) * 0.618_033_988_749_895).fract() >= never_ack
+impl Client {
+    /// Goes to the `best` node for its next call, if that costs nothing. False if it must send its open calls again.
+    fn choose_link(&mut self, best: Option<NodeIndex>, network: &mut Network) -> bool {
+        let Some(node) = best else { return false };
+        if self.owns_link {
+            if self.in_flight == 0 && network.node_of(self.link) != Some(node) {
+                network.redirect_own(self.link, node);
+            }
+            return true;
+        }
+        let link = if self.habits.ignores_windows { network.unruly_link_to(node) } else { network.link_to(node) };
+        let Some(link) = link else { return false };
+        if self.in_flight == 0 || link == self.link {
+            self.link = link;
+            self.detours = 0;
+        } else {
+            self.detours += 1;
+        }
+        self.detours < MAX_DETOURS
+    }
 }
 
 fn chain(open: &Slab<Open>, first: u32) -> impl Iterator<Item = &Open> {
@@ -359,12 +517,5 @@ fn transmit(prefix: &CompactString, open: &Open, ack: u64, link: LinkId, network
         event: CompactString::const_new(open.event.name()),
         args: open.event.args(network.encoding()),
     };
-    network.send(link, |encoding, frame| encoding.append_call(&call, frame));
-}
-
-#[test]
-fn the_given_share_of_any_run_of_clients_never_acknowledges() {
-    let silent = |share| (5000..5300).filter(|&client| !sends_acks(client, share)).count();
-    assert_eq!((silent(0.0), silent(1.0)), (0, 300));
-    assert!((96..=102).contains(&silent(0.33)));
+    network.send_call(link, &call);
 }

@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod calls;
+mod habits;
 mod network;
 mod players;
 mod recorder;
@@ -68,7 +69,7 @@ struct Yield {
 /// News for a thread, at any time. Its queue is bounded by the number of players.
 #[derive(Clone)]
 enum Notice {
-    Traveller { player: u32, next_seq: u64, room: u32 },
+    Traveller { player: u32, progress: calls::Progress, room: u32 },
     Outage(Option<Arc<Outage>>),
     Restart { stream: usize, from_second: f64 },
 }

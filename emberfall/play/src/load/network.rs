@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use emberfall_check::{Name, Time};
 use loom_protocol::timing::Cause;
-use loom_protocol::{Encoding, FrameStart, NodeMessage};
+use loom_protocol::{Call, Encoding, FrameStart, NodeMessage};
 use loom_units::HashMap;
 use mio::{Events, Poll, Token};
 use rand::RngExt;
@@ -64,6 +64,8 @@ struct Node {
     name: Option<Name>,
     clock_offset: Option<i64>,
     link: Option<LinkId>,
+    /// For the clients that ignore their windows. It is dialled again like a player's own.
+    unruly_link: Option<LinkId>,
     /// Whether the shared link has had its `hello`.
     ready: bool,
     redial_at: Time,
@@ -82,6 +84,9 @@ struct Link {
     pinged: Option<Time>,
     /// Calls sent here and not answered, as far as counting tells.
     owed: u32,
+    /// The calls among those. A node answers each copy once.
+    in_flight: u32,
+    window: u32,
 }
 
 impl Network {
@@ -128,6 +133,7 @@ impl Network {
                 name: None,
                 clock_offset: None,
                 link: None,
+                unruly_link: None,
                 ready: false,
                 redial_at: Time(0),
                 cause_of_loss: Cause::Disconnected,
@@ -159,6 +165,22 @@ impl Network {
         node.link.filter(|_| node.ready)
     }
 
+    /// The link to a node that the clients share which ignore their windows, if the node can be reached.
+    pub(super) fn unruly_link_to(&mut self, node: NodeIndex) -> Option<LinkId> {
+        self.link_to(node)?;
+        let id = self.nodes[usize::from(node)].unruly_link.unwrap_or_else(|| self.open_own(node));
+        self.nodes[usize::from(node)].unruly_link = Some(id);
+        if self.node_of(id) != Some(node) {
+            self.redirect_own(id, node);
+        }
+        Some(id)
+    }
+
+    /// Whether the node wants no further call on this link until it has answered one.
+    pub(super) fn is_window_full(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(|link| link.in_flight >= link.window)
+    }
+
     /// Some node that can be reached, and not `except` if there is another.
     pub(super) fn any_node(&mut self, except: Option<NodeIndex>) -> Option<NodeIndex> {
         let count = self.nodes.len();
@@ -183,6 +205,13 @@ impl Network {
         if let Some(link) = self.links.get_mut(&id) {
             link.node = node;
             self.abandon(id);
+        }
+    }
+
+    pub(super) fn send_call(&mut self, id: LinkId, call: &Call) {
+        self.send(id, |encoding, frame| encoding.append_call(call, frame));
+        if let Some(link) = self.links.get_mut(&id) {
+            link.in_flight += 1;
         }
     }
 
@@ -271,7 +300,9 @@ impl Network {
                 NodeMessage::Hello { node, time } => {
                     hello = Some((Name::new(&node), time as i64 - (now.0 / MILLISECOND) as i64))
                 }
+                NodeMessage::Window(calls) => link.window = calls.get(),
                 message => {
+                    link.in_flight = link.in_flight.saturating_sub(matches!(message, NodeMessage::Reply(_)).into());
                     link.owed = link.owed.saturating_sub((!matches!(message, NodeMessage::Output(_))).into());
                     inbox.push((id, now, message));
                 }
@@ -342,6 +373,8 @@ impl Network {
             heard: clock::now(),
             pinged: None,
             owed: 0,
+            in_flight: 0,
+            window: u32::MAX,
         };
         self.links.insert(id, link);
     }

@@ -92,7 +92,27 @@ impl Recorder {
     }
 
     pub(super) fn unsent(&mut self, stream: u16, kind: Kind, due: Time) {
-        self.outcomes(stream, kind, due).unsent += 1;
+        self.dropped(stream, kind, due).unsent += 1;
+    }
+
+    pub(super) fn given_up(&mut self, call: Open, now: Time, network: &Network) {
+        if let Purpose::Play { stream, kind, due } = call.purpose {
+            self.dropped(stream, kind, due).given_up += 1;
+        }
+        // No node has seen one that was never sent. Of the others, the checker must find no trace.
+        if call.was_sent() {
+            let (client, node) = (self.client(call.client), call.node.and_then(|node| network.name_of(node)));
+            let Open { seq, event, sent, .. } = call;
+            if let Some(history) = self.piece() {
+                history.record(Record { client, seq, event, node, sent, ended: now, ending: Ending::GivenUp });
+            }
+        }
+    }
+
+    fn dropped(&mut self, stream: u16, kind: Kind, due: Time) -> &mut Outcomes {
+        let second = self.second(due);
+        *slot(&mut slot(&mut self.tally.streams, stream.into()).dropped, second) += 1;
+        self.outcomes(stream, kind, due)
     }
 
     /// `reply` is the final one, if it came.
@@ -116,7 +136,7 @@ impl Recorder {
             let profile = slot(&mut self.tally.profiles, window);
             profile.count(1);
             if now.since(due) >= SLOW {
-                profile.record(call.clock.explain(due, call.sent, now, reply, network).spans());
+                profile.record(call.clock.explain(due, call.made, now, reply, network).spans());
             }
         }
         let (client, Open { seq, event, sent, .. }) = (self.client(call.client), call);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use emberfall_check::{Event, Time};
 
-use super::calls::{Calls, Purpose};
+use super::calls::{Calls, Progress, Purpose};
 use super::network::Network;
 use super::routes::home_of;
 
@@ -31,7 +31,7 @@ impl Servers {
         self.idle.pop().or_else(|| {
             let number = (self.count < MAX_SERVERS).then_some(self.first + self.count)?;
             self.count += 1;
-            calls.admit(number, 1, None);
+            calls.admit(number, Progress::NEW, None);
             Some(number)
         })
     }

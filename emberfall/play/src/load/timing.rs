@@ -75,21 +75,23 @@ fn micros_between(from: Time, to: Time) -> u64 {
 }
 
 impl CallClock {
-    /// A new call is sent at once, unless its client is waiting to send an earlier one again.
-    pub(super) fn new(now: Time, sent_to: Option<NodeIndex>) -> Self {
-        Self { place: sent_to.map_or(Place::Kept(Cause::Backoff), Place::Sent), since: now, detours: None }
+    /// Unless the call is sent at once, it is kept for this cause.
+    pub(super) fn new(now: Time, cause: Cause) -> Self {
+        Self { place: Place::Kept(cause), since: now, detours: None }
     }
 
-    /// The call is sent again, or kept because no node can be reached. If it was on its way, it `was_lost` with its
-    /// connection, or else the runner has stopped waiting for it. It `is_behind` if an earlier call of its client is open.
-    pub(super) fn note_resend(
-        &mut self,
-        now: Time,
-        to: Option<NodeIndex>,
-        was_lost: bool,
-        is_behind: bool,
-        network: &Network,
-    ) {
+    /// A call that was kept is sent, on a link that leads `to` a node unless it is gone.
+    pub(super) fn note_sent(&mut self, now: Time, to: Option<NodeIndex>, network: &Network) {
+        self.move_on(now, to.map_or(Place::Kept(Cause::Disconnected), Place::Sent), false, false, network);
+    }
+
+    /// The call is kept for this `cause`, to be sent again. If it was on its way, it `was_lost` with its connection, or else
+    /// the runner has stopped waiting for it. It `is_behind` if an earlier call of its client is open.
+    pub(super) fn note_kept(&mut self, now: Time, cause: Cause, was_lost: bool, is_behind: bool, network: &Network) {
+        self.move_on(now, Place::Kept(cause), was_lost, is_behind, network);
+    }
+
+    fn move_on(&mut self, now: Time, to: Place, was_lost: bool, is_behind: bool, network: &Network) {
         let micros = micros_between(self.since, now);
         let span = match self.place {
             Place::Kept(cause) => Span::new(Stage::Client, cause, RUNNER, micros),
@@ -103,7 +105,7 @@ impl CallClock {
             detours.push(span);
             detours.condense();
         }
-        self.place = to.map_or(Place::Kept(Cause::Disconnected), Place::Sent);
+        self.place = to;
         self.since = now;
     }
 
@@ -116,13 +118,13 @@ impl CallClock {
         }
     }
 
-    /// The stages of a call that was `due`, first `sent`, and has `now` got its `reply` or been given up.
-    pub(super) fn explain(&self, due: Time, sent: Time, now: Time, reply: Option<&Reply>, network: &Network) -> Stages {
+    /// The stages of a call that was `due`, was `made`, and has `now` got its `reply` or been given up.
+    pub(super) fn explain(&self, due: Time, made: Time, now: Time, reply: Option<&Reply>, network: &Network) -> Stages {
         let mut stages = self.explain_rest(now, reply, false, network);
         if let Some(detours) = &self.detours {
             stages.append(detours);
         }
-        stages.push(Span::new(Stage::Client, Cause::Client, RUNNER, micros_between(due, sent)));
+        stages.push(Span::new(Stage::Client, Cause::Client, RUNNER, micros_between(due, made)));
         stages
     }
 
@@ -142,7 +144,6 @@ impl CallClock {
             stages.push(Span::new(Stage::Client, Cause::Client, RUNNER, unsent));
             match (&reply.stages, &reply.outcome) {
                 (Some(at_node), _) => stages.append(at_node),
-                // A node keeps such an error back for as long as it wants its client to stay away.
                 (None, Outcome::Error(error)) if error.code == ErrorCode::Overloaded => rest = Cause::Overloaded,
                 (None, _) => rest = unexplained(is_behind),
             }

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// Each doubling has 64 buckets, so a percentile errs by at most 1.6%, and always upwards.
 const PRECISION_BITS: u32 = 6;
 
+/// The latency of an event that was given up or left unsent. It is a number, so that scripts can compare it.
+pub(crate) const NEVER_MS: f64 = 1e9;
+
 /// Counts of durations. Only the buckets between the shortest and the longest take memory.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Histogram {
@@ -34,7 +37,16 @@ impl Histogram {
 
     /// The duration that this share of all are within, in ms. Zero if there are none.
     pub(crate) fn quantile_ms(&self, share: f64) -> f64 {
-        let mut wanted = (self.count() as f64 * share).ceil() as u64;
+        self.quantile_beside_ms(0, share)
+    }
+
+    /// The same, if so many `dropped` events count as slower than any other.
+    pub(crate) fn quantile_beside_ms(&self, dropped: u64, share: f64) -> f64 {
+        let count = self.count();
+        let mut wanted = ((count + dropped) as f64 * share).ceil() as u64;
+        if wanted > count {
+            return NEVER_MS;
+        }
         let reached = self.counts.iter().position(|&count| {
             wanted = wanted.saturating_sub(count);
             wanted == 0
@@ -72,5 +84,7 @@ fn merged_percentiles_err_slightly_and_only_upwards() {
     for share in [0.0005, 0.5, 0.99, 1.0] {
         assert!((100.0 * share..=101.6 * share).contains(&all.quantile_ms(share)), "{share}");
     }
+    assert_eq!(all.quantile_beside_ms(2000, 0.99), NEVER_MS);
+    assert_eq!(all.quantile_beside_ms(100_000, 0.25), all.quantile_ms(0.5));
     assert_eq!((all.count(), Histogram::default().quantile_ms(0.99)), (100_000, 0.0));
 }

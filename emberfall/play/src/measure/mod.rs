@@ -4,7 +4,7 @@ mod histogram;
 
 use std::collections::BTreeMap;
 
-pub(crate) use histogram::Histogram;
+pub(crate) use histogram::{Histogram, NEVER_MS};
 use loom_protocol::timing::Profile;
 use serde::{Deserialize, Serialize};
 
@@ -44,19 +44,25 @@ pub(crate) struct Tally {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StreamTally {
     pub seconds: Vec<Histogram>,
+    /// By second: the events that were given up or left unsent.
+    #[serde(default)]
+    pub dropped: Vec<u64>,
     /// By kind and window.
     pub kinds: BTreeMap<Kind, Vec<Outcomes>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
-    /// Of every event that was sent. One that was never answered counts with the time until the runner gave up.
+    /// Of every event that was sent and not given up. One that was never answered counts with the time until the runner gave up.
     pub latency: Histogram,
     pub rejected: u64,
     /// Ended with a final error, or never answered.
     pub failed: u64,
     /// Due but not sent, since the client had too many events open.
     pub unsent: u64,
+    /// Declined, or held back past its deadline.
+    #[serde(default)]
+    pub given_up: u64,
 }
 
 /// Something that adds up.
@@ -100,12 +106,14 @@ impl Absorb for Outcomes {
         self.rejected += other.rejected;
         self.failed += other.failed;
         self.unsent += other.unsent;
+        self.given_up += other.given_up;
     }
 }
 
 impl Absorb for StreamTally {
     fn absorb(&mut self, other: &Self) {
         self.seconds.absorb(&other.seconds);
+        self.dropped.absorb(&other.dropped);
         self.kinds.absorb(&other.kinds);
     }
 }

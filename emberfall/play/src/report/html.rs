@@ -82,12 +82,13 @@ fn plots(raw: &Measurements) -> Vec<(&'static str, Scale, Vec<Line>)> {
     };
     let sent = streams().map(|(name, stream)| line(name, &stream.seconds, |second| Some(second.count() as f64)));
     let replies = line("all replies", &tally.answered, |&count| Some(count as f64));
+    let dropped = streams().map(|(name, stream)| line(name, &stream.dropped, |&count| Some(count as f64)));
     let spread = seen.spread.iter().map(|(region, counts)| {
         (region.clone(), counts.iter().map(|&(second, count)| (second, count as f64)).collect())
     });
     vec![
         (
-            "p99 of each second, by stream (ms)",
+            "p99 of each second, by stream, without the events that were given up or unsent (ms)",
             Scale::Logarithmic,
             streams().map(|(name, stream)| p99(name, &stream.seconds)).collect(),
         ),
@@ -106,6 +107,7 @@ fn plots(raw: &Measurements) -> Vec<(&'static str, Scale, Vec<Line>)> {
         ("Cores used, by node", Scale::Linear, by_node(|second| second.cpu)),
         ("Memory, by node (MB)", Scale::Linear, by_node(|second| second.memory_bytes as f64 / 1e6)),
         ("Nodes hosting a region", Scale::Linear, spread.collect()),
+        ("Events given up or unsent in each second, by stream", Scale::Linear, dropped.collect()),
         ("The runner's own delay, p99 of each second (ms)", Scale::Logarithmic, vec![p99("runner", &tally.own_lag)]),
     ]
 }

@@ -1,4 +1,6 @@
 //! The figures of a run, as people and scripts read them. Latencies are in ms.
+//!
+//! An event that was given up or left unsent counts as slower than any other, except where a field says otherwise.
 
 use std::ops::Range;
 
@@ -35,7 +37,7 @@ pub(super) struct Summary {
     pub streams: Vec<StreamFigures>,
     pub windows: Vec<Window>,
     /// Over all events, by the second in which they were due.
-    pub seconds: Vec<Latency>,
+    pub seconds: Vec<Second>,
     pub faults: Vec<FaultFigures>,
     pub moves: Vec<MoveFigures>,
     pub output_lag: Latency,
@@ -56,14 +58,26 @@ pub(super) struct Latency {
 }
 
 #[derive(Serialize)]
+pub(super) struct Second {
+    #[serde(flatten)]
+    pub latency: Latency,
+    /// The events that were given up or left unsent, and the latency of all others.
+    pub dropped: u64,
+    pub sent: Latency,
+}
+
+#[derive(Serialize)]
 pub(super) struct Figures {
     /// Committed events, by when they were due.
     pub events_per_s: f64,
     pub rejected: u64,
     pub failed: u64,
     pub unsent: u64,
+    pub given_up: u64,
     #[serde(flatten)]
     pub latency: Latency,
+    /// Of the events that were neither given up nor left unsent.
+    pub sent: Latency,
     pub window_p99_ms: Vec<f64>,
     pub worst_window_p99_ms: f64,
 }
@@ -116,8 +130,15 @@ pub(super) struct Runner {
 
 impl From<&Histogram> for Latency {
     fn from(histogram: &Histogram) -> Self {
-        let [p50_ms, p99_ms, p999_ms, max_ms] = [0.5, 0.99, 0.999, 1.0].map(|share| histogram.quantile_ms(share));
-        Self { count: histogram.count(), p50_ms, p99_ms, p999_ms, max_ms }
+        Self::beside(0, histogram)
+    }
+}
+
+impl Latency {
+    fn beside(dropped: u64, histogram: &Histogram) -> Self {
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|share| histogram.quantile_beside_ms(dropped, share));
+        Self { count: histogram.count() + dropped, p50_ms, p99_ms, p999_ms, max_ms }
     }
 }
 
@@ -125,14 +146,17 @@ impl Figures {
     fn of(windows: &[Outcomes], seconds: usize) -> Self {
         let mut all = Outcomes::default();
         windows.iter().for_each(|window| all.absorb(window));
-        let p99 = |window: &Outcomes| window.latency.quantile_ms(0.99);
-        let telling = windows.iter().filter(|window| window.latency.count() >= EVENTS_FOR_A_P99);
+        let latency = |window: &Outcomes| Latency::beside(window.unsent + window.given_up, &window.latency);
+        let p99 = |window: &Outcomes| latency(window).p99_ms;
+        let telling = windows.iter().filter(|window| latency(window).count >= EVENTS_FOR_A_P99);
         Self {
             events_per_s: ratio((all.latency.count() - all.rejected - all.failed) as f64, seconds as f64),
             rejected: all.rejected,
             failed: all.failed,
             unsent: all.unsent,
-            latency: (&all.latency).into(),
+            given_up: all.given_up,
+            latency: latency(&all),
+            sent: (&all.latency).into(),
             window_p99_ms: windows.iter().map(p99).collect(),
             worst_window_p99_ms: telling.map(p99).fold(p99(&all), f64::max),
         }
@@ -143,15 +167,24 @@ impl Summary {
     pub(super) fn of(raw: &Measurements) -> Self {
         let (tally, seconds) = (&raw.tally, raw.about.seconds as usize);
         let (mut by_window, mut by_second) = (Vec::<Outcomes>::new(), Vec::<Histogram>::new());
+        let mut dropped = Vec::<u64>::new();
         let streams = raw.about.streams.iter().zip(&tally.streams).map(|(name, stream)| {
             let mut windows = Vec::new();
             stream.kinds.values().for_each(|kind| windows.absorb(kind));
             by_window.absorb(&windows);
             by_second.absorb(&stream.seconds);
+            dropped.absorb(&stream.dropped);
             let kinds = stream.kinds.iter().map(|(&kind, windows)| (kind, Figures::of(windows, seconds))).collect();
             StreamFigures { name: name.clone(), figures: Figures::of(&windows, seconds), kinds }
         });
         let streams = streams.collect();
+        by_second.resize_with(by_second.len().max(dropped.len()), Histogram::default);
+        dropped.resize(by_second.len(), 0);
+        let by_second = by_second.iter().zip(dropped).map(|(sent, dropped)| Second {
+            latency: Latency::beside(dropped, sent),
+            dropped,
+            sent: sent.into(),
+        });
 
         let nodes = || raw.observations.nodes.values();
         let answered = |range: &Range<usize>| part(&tally.answered, range).iter().sum::<u64>() as f64;
@@ -186,11 +219,11 @@ impl Summary {
             worst_window_p99_ms: total.worst_window_p99_ms,
             streams,
             windows: windows.collect(),
-            seconds: by_second.iter().map(Latency::from).collect(),
+            seconds: by_second.collect(),
             faults: raw.observations.marks.iter().map(|mark| FaultFigures::of(mark, raw)).collect(),
             moves: moves.map(|seen| MoveFigures::of(seen, raw)).collect(),
             output_lag: (&tally.output_lag).into(),
-            runner: Runner::of(raw, total.latency.count),
+            runner: Runner::of(raw, total.sent.count),
             slowest: profile.slowest(),
             notices: raw.observations.notices.len(),
             total,

@@ -7,6 +7,7 @@ use loom_protocol::timing::Share;
 
 use super::summary::{Figures, MoveFigures, Summary};
 use super::{Measurements, grouped};
+use crate::measure::NEVER_MS;
 
 const MAX_NOTICES: usize = 12;
 /// Of the slowest events' causes, this many are shown for the whole run, and this many for each window.
@@ -43,6 +44,7 @@ pub(super) fn headline(summary: &Summary) -> String {
         (summary.total.failed, "events failed"),
         (summary.notices as u64, "notices"),
         (summary.total.unsent, "events unsent"),
+        (summary.total.given_up, "events given up"),
         (summary.runner.lagged_seconds.len() as u64, "s of runner lag"),
     ] {
         if count > 0 {
@@ -58,6 +60,7 @@ pub(super) fn all(summary: &Summary, raw: &Measurements) -> Vec<Table> {
     let tables = [
         streams(summary),
         windows(summary),
+        overload(summary),
         causes(summary),
         causes_by_window(summary),
         faults(summary),
@@ -109,11 +112,12 @@ pub(super) fn remarks(summary: &Summary, raw: &Measurements) -> Vec<String> {
     remarks
 }
 
-const FIGURES: [&str; 8] = ["", "events/s", "rejected", "failed", "p50", "p99", "p99.9", "max"];
+const FIGURES: [&str; 9] = ["", "events/s", "rejected", "failed", "given up", "p50", "p99", "p99.9", "max"];
 
 fn figures(label: String, figures: &Figures) -> Vec<String> {
     let latency = figures.latency;
-    let counts = [figures.events_per_s, figures.rejected as f64, (figures.failed + figures.unsent) as f64].map(grouped);
+    let failed = figures.failed + figures.unsent;
+    let counts = [figures.events_per_s, figures.rejected as f64, failed as f64, figures.given_up as f64].map(grouped);
     [label]
         .into_iter()
         .chain(counts)
@@ -147,6 +151,23 @@ fn windows(summary: &Summary) -> Table {
     let mut table = Table::new("By 10 s window (ms)", &[&FIGURES[..], &["replies/s", "µs CPU"]].concat(), rows);
     table.header.extend(apart.iter().map(|stream| format!("p99 {}", stream.name)));
     table
+}
+
+/// Once events are dropped, the other tables say little of the rest.
+fn overload(summary: &Summary) -> Table {
+    let row = |label: String, figures: &Figures| {
+        let (sent, all) = (figures.sent, figures.latency.count.max(1) as f64);
+        let mut row = vec![label, percent(figures.given_up as f64 / all), percent(figures.unsent as f64 / all)];
+        row.extend([sent.p50_ms, sent.p99_ms, sent.p999_ms, sent.max_ms].map(ms));
+        row
+    };
+    let mut rows = Vec::new();
+    if summary.total.given_up + summary.total.unsent > 0 {
+        rows.extend(summary.windows.iter().map(|window| row(format!("{} s", window.from_second), &window.figures)));
+        rows.extend(summary.streams.iter().map(|stream| row(stream.name.clone(), &stream.figures)));
+    }
+    let header = ["", "given up", "unsent", "p50", "p99", "p99.9", "max"];
+    Table::new("Without the events that were given up or unsent (ms)", &header, rows)
 }
 
 fn causes(summary: &Summary) -> Table {
@@ -217,6 +238,7 @@ fn moves(summary: &Summary) -> Table {
 fn ms(value: f64) -> String {
     match value {
         0.0 => "-".to_owned(),
+        NEVER_MS => "never".to_owned(),
         ..100.0 => format!("{value:.1}"),
         _ => grouped(value),
     }

@@ -82,6 +82,9 @@ pub(crate) struct Watch {
 pub(crate) struct Clients {
     duplicate: Option<Spanned<f64>>,
     never_ack: Option<Spanned<f64>>,
+    ignore_window: Option<Spanned<f64>>,
+    give_up: Option<Spanned<f64>>,
+    deadline_ms: Option<u32>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -138,6 +141,21 @@ impl Clients {
     pub(crate) fn never_ack(&self) -> f64 {
         self.never_ack.as_ref().map_or(0.0, |share| *share.get_ref())
     }
+
+    /// The share of clients that ignore their windows.
+    pub(crate) fn ignore_window(&self) -> f64 {
+        self.ignore_window.as_ref().map_or(0.0, |share| *share.get_ref())
+    }
+
+    /// The share of clients that give an event up when it is declined.
+    pub(crate) fn give_up(&self) -> f64 {
+        self.give_up.as_ref().map_or(0.0, |share| *share.get_ref())
+    }
+
+    /// For how long a player holds an event back, unsent, before it gives it up.
+    pub(crate) fn deadline(&self) -> Option<std::time::Duration> {
+        self.deadline_ms.map(|ms| std::time::Duration::from_millis(ms.into()))
+    }
 }
 
 /// Where in the file, and what is wrong there.
@@ -164,7 +182,8 @@ impl Scenario {
             require(&stream.name, unique, "another stream has this name")?;
             stream.validate(&self.world)?;
         }
-        for share in self.clients.duplicate.iter().chain(&self.clients.never_ack) {
+        let Clients { duplicate, never_ack, ignore_window, give_up, .. } = &self.clients;
+        for share in [duplicate, never_ack, ignore_window, give_up].into_iter().flatten() {
             require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1")?;
         }
         self.happenings.iter().try_for_each(|happening| happening.validate(&self.world))
@@ -245,6 +264,7 @@ mod tests {
             ("do = \"kill\"", "do = \"maim\""),
             ("duplicate = 0.01", "duplicate = 2"),
             ("duplicate = 0.01", "never_ack = 1.5"),
+            ("duplicate = 0.01", "give_up = 2"),
         ] {
             let line = SMOKE.lines().position(|line| line.contains(right)).unwrap() + 1;
             let error = Scenario::parse(&SMOKE.replacen(right, wrong, 1)).unwrap_err().to_string();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_client::Outbox;
 use loom_lane::ConnectionId;
-use loom_protocol::{Call, ClientMessage, ErrorCode, Outcome, Path, Reply};
+use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, Outcome, Path, Reply};
 use loom_units::{Moment, Random};
 
 use super::{Exchange, Request, Uplink};
@@ -28,6 +28,8 @@ pub(crate) struct Client {
     /// All its exchanges, by `seq` from 1.
     places: Vec<usize>,
     sends_acks: bool,
+    /// Whether it gives up the events that are declined, as far as it may.
+    gives_up: bool,
     /// How far ahead it dates its calls.
     pub(crate) skew_ms: i64,
     /// It has met the bound on its retry records, and so acknowledges until it has nothing open.
@@ -48,6 +50,7 @@ impl Client {
             outbox: Outbox::default(),
             places: Vec::new(),
             sends_acks: pinned.is_none() && !random.one_in(3),
+            gives_up: false,
             skew_ms: 0,
             is_at_bound: false,
             times_at_bound: 0,
@@ -56,6 +59,12 @@ impl Client {
             refusals: 0,
             random,
         }
+    }
+
+    /// Only an `ack` tells that an event was given up, so it sends those too.
+    pub(crate) fn give_up_when_declined(&mut self) {
+        self.gives_up = true;
+        self.sends_acks = true;
     }
 
     pub(crate) fn open_calls(&self) -> usize {
@@ -75,8 +84,9 @@ impl Client {
     }
 
     pub(crate) fn submit(&mut self, request: Request, exchanges: &mut Vec<Exchange>) {
-        let seq = self.outbox.push((exchanges.len(), None));
+        self.outbox.push((exchanges.len(), None), Moment::NEVER);
         self.places.push(exchanges.len());
+        let seq = self.places.len() as u64;
         self.addresses.insert(request.to.clone());
         exchanges.push(Exchange { client: self.number, seq, request, at: 0, sent: Moment::NEVER, ending: None });
     }
@@ -91,8 +101,12 @@ impl Client {
     /// Sends an answered call once more, at any node: a recent one, or any.
     pub(crate) fn repeat(&mut self, cluster: &mut Cluster, exchanges: &[Exchange]) {
         let reach = if self.random.one_in(2) { 4 } else { usize::MAX };
-        let answered =
-            self.places.iter().rev().map(|&place| &exchanges[place]).filter(|exchange| exchange.ending.is_some());
+        let answered = self
+            .places
+            .iter()
+            .rev()
+            .map(|&place| &exchanges[place])
+            .filter(|exchange| exchange.ending.is_some() && !exchange.is_given_up());
         let Some(exchange) = self.random.any(answered.take(reach)) else { return };
         self.spare.hang_up(cluster);
         self.spare.maintain(cluster, &mut self.random);
@@ -130,7 +144,8 @@ impl Client {
         let ignored = self
             .outbox
             .iter()
-            .find(|(_, (_, sent))| sent.is_some_and(|sent| now - sent.max(running_since) > ANSWER_LIMIT));
+            .take(self.outbox.in_flight())
+            .find(|(_, sent)| sent.is_some_and(|sent| now - sent.max(running_since) > ANSWER_LIMIT));
         demand("answers", ignored.is_none(), || {
             format!("c{} got no answer within 5 s to {ignored:?} on {connection:?}", self.number)
         })
@@ -141,21 +156,29 @@ impl Client {
         &mut self,
         cluster: &mut Cluster,
         connection: ConnectionId,
-        Reply { seq, outcome, .. }: Reply,
+        Reply { seq, outcome, window, .. }: Reply,
         exchanges: &mut [Exchange],
         may_expire_before: Moment,
     ) -> Result<Option<usize>, Violation> {
         let (now, place) = (cluster.time(), self.places[seq as usize - 1]);
         let exchange = &mut exchanges[place];
         tracing::info!(target: "calls", "c{} gets for {seq} on {connection:?}: {}", self.number, describe(&outcome));
+        let is_current = self.uplink.connection == Some(connection);
+        if let Some(window) = window.filter(|_| is_current) {
+            self.outbox.handle_window(window);
+        }
         let error = if let Outcome::Error(error) = &outcome { Some(error) } else { None };
         if let Some(error) = error.filter(|error| error.code.is_retryable()) {
             if error.code == ErrorCode::Overloaded && error.message.contains("`ack`") {
                 self.is_at_bound = true;
                 self.times_at_bound += 1;
             }
-            let is_news = self.uplink.connection == Some(connection)
-                && self.outbox.handle_retryable(now, seq, error.after_ms).is_some();
+            let is_news = is_current && self.outbox.handle_retryable(now, seq, error).is_some();
+            if self.gives_up {
+                self.outbox.give_up_declined(|(place, _)| {
+                    exchanges[place].ending = Some((now, CallError::declined("given up", Duration::ZERO).into()));
+                });
+            }
             self.refusals += u32::from(is_news);
             if self.refusals >= REFUSALS_BEFORE_LEAVING {
                 self.wander(cluster);
@@ -174,6 +197,9 @@ impl Client {
             exchange.ending = Some((now, outcome));
             return Ok(Some(place));
         };
+        demand("declines", error.is_some() || !exchange.is_given_up(), || {
+            format!("{exchange}\n  and then got {}", describe(&outcome))
+        })?;
         let is_same = error.is_some() || matches!(original, Outcome::Error(_)) || *original == outcome;
         demand("retries", is_same, || format!("{exchange}\n  and then got {}", describe(&outcome))).map(|()| None)
     }

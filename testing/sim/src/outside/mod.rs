@@ -49,7 +49,12 @@ pub struct Exchange {
 impl Exchange {
     /// Whether it expired, so that nobody knows if it took effect.
     pub(crate) fn is_in_doubt(&self) -> bool {
-        matches!(self.ending, Some((_, Outcome::Error(_)))) && !self.request.is_malformed
+        matches!(self.ending, Some((_, Outcome::Error(_)))) && !self.request.is_malformed && !self.is_given_up()
+    }
+
+    /// Whether its client gave it up because every copy was declined, so that it must never take effect.
+    pub(crate) fn is_given_up(&self) -> bool {
+        matches!(&self.ending, Some((_, Outcome::Error(error))) if error.is_declined)
     }
 }
 

@@ -82,7 +82,7 @@ fn assert_receives(grove: &mut Stage, connection: ConnectionId, expected: &str) 
             let what = if matches!(message, NodeMessage::Ended { .. }) { "ended" } else { "refused" };
             error.moved_to.as_ref().map_or(what.into(), |to| format!("{what} for {to}"))
         }
-        NodeMessage::Hello { .. } | NodeMessage::Reply(_) => panic!("{message:?}"),
+        NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => panic!("{message:?}"),
     };
     assert_eq!(grove.received(connection).iter().map(word).collect::<Vec<_>>().join(", "), expected);
     Ok(())

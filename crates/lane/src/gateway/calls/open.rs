@@ -227,7 +227,14 @@ impl OpenCall {
         via: Option<CompactString>,
     ) {
         let request = self.request.expect("an open call has its request");
-        let reply = Reply { client: request.call.client.clone(), seq: request.call.seq, outcome, via, stages: None };
+        let reply = Reply {
+            client: request.call.client.clone(),
+            seq: request.call.seq,
+            outcome,
+            via,
+            stages: None,
+            window: None,
+        };
         times.note_reply(timing, clients.len(), request, self.clock);
         clients.reply(self.connection, reply, self.duplicates);
     }

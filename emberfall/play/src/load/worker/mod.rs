@@ -12,7 +12,7 @@ use emberfall_check::{Event, Time};
 use loom_protocol::NodeMessage;
 
 use super::arrivals::Source;
-use super::calls::{Calls, Purpose};
+use super::calls::{Calls, Progress, Purpose};
 use super::network::{LinkId, Network};
 use super::players::{Deed, Players};
 use super::recorder::Recorder;
@@ -70,7 +70,7 @@ impl Worker {
             notices,
             network: Network::new(settings.dialer.clone(), &settings.addresses, routing)?,
             inbox: Vec::new(),
-            calls: Calls::new(&shared.client_prefix, plan.scenario.clients.never_ack()),
+            calls: Calls::new(&shared.client_prefix, &plan.scenario.clients, plan.players),
             players: Players::new(plan.clone()),
             servers: Servers::new(plan.players, thread),
             watchers: Watchers::default(),
@@ -191,7 +191,13 @@ impl Worker {
                 ));
             }
             let now = clock::now();
-            unanswered.into_iter().for_each(|call| self.recorder.ended(call, None, now, &self.calls, &self.network));
+            for call in unanswered {
+                match call.purpose {
+                    Purpose::Play { stream, kind, due } if !call.was_sent() => self.recorder.unsent(stream, kind, due),
+                    Purpose::Chore if !call.was_sent() => {}
+                    _ => self.recorder.ended(call, None, now, &self.calls, &self.network),
+                }
+            }
         }
         Ok(())
     }
@@ -212,7 +218,11 @@ impl Worker {
     /// Sends what has gathered, then reads until the next tick, whose time it returns.
     fn tick(&mut self) -> Result<Time> {
         let mut now = clock::now();
+        while let Some(call) = self.calls.next_given_up(now) {
+            self.handle_given_up(call, now);
+        }
         self.calls.retry_due(now, &mut self.network);
+        self.calls.send_held(now, &mut self.network);
         self.servers.send_chores(now, &mut self.calls, &mut self.network);
         self.watchers.resume_stranded(&mut self.calls.routes, &mut self.network);
         self.network.flush(now);
@@ -245,7 +255,7 @@ impl Worker {
 
     fn handle_notice(&mut self, notice: Notice) {
         match notice {
-            Notice::Traveller { player, next_seq, room } => self.welcome(player, next_seq, room),
+            Notice::Traveller { player, progress, room } => self.welcome(player, progress, room),
             Notice::Outage(outage) => self.recorder.set_outage(outage),
             Notice::Restart { stream, from_second } => {
                 let origin = self.played - from_second;
@@ -257,7 +267,7 @@ impl Worker {
         }
     }
 
-    fn welcome(&mut self, player: u32, next_seq: u64, room: RoomId) {
+    fn welcome(&mut self, player: u32, progress: Progress, room: RoomId) {
         let own_link = self.shared.settings.socket_per_player.then(|| {
             let node = self.calls.routes.node_for(self.plan.place_of(room), &mut self.network);
             let link = self.network.open_own(node.unwrap_or_default());
@@ -265,7 +275,7 @@ impl Worker {
             self.watchers.add(self.plan.name_of(room), name, Some(link), &mut self.network);
             link
         });
-        self.calls.admit(player, next_seq, own_link);
+        self.calls.admit(player, progress, own_link);
         self.players.seat(player, room);
     }
 

@@ -72,6 +72,19 @@ impl Worker {
         }
         let client = call.client;
         self.recorder.ended(call, Some(reply), now, &self.calls, &self.network);
+        self.release_if_idle(client);
+    }
+
+    pub(super) fn handle_given_up(&mut self, call: Open, now: Time) {
+        if let Event::Travel { player, from, to, .. } = call.event {
+            self.players.turn_back(number_of(player), self.plan.id_of(from), self.plan.id_of(to));
+        }
+        let client = call.client;
+        self.recorder.given_up(call, now, &self.network);
+        self.release_if_idle(client);
+    }
+
+    fn release_if_idle(&mut self, client: u32) {
         if self.calls.count_open(client) > 0 {
             return;
         }
@@ -84,7 +97,7 @@ impl Worker {
 
     /// Passes a player who has nothing open to the thread that plays its new room.
     fn hand_over(&mut self, player: u32, left: RoomId, room: RoomId) {
-        let (Some((next_seq, own_link)), Some(thread)) = (self.calls.release(player), self.plan.thread_of(room)) else {
+        let (Some((progress, own_link)), Some(thread)) = (self.calls.release(player), self.plan.thread_of(room)) else {
             return;
         };
         if let Some(link) = own_link {
@@ -92,6 +105,6 @@ impl Worker {
             self.network.close_own(link);
         }
         // A thread stops listening only when the run is over.
-        let _ = self.shared.notices[thread].send(Notice::Traveller { player, next_seq, room });
+        let _ = self.shared.notices[thread].send(Notice::Traveller { player, progress, room });
     }
 }

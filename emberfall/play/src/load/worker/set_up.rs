@@ -7,6 +7,7 @@ use emberfall_check::Event;
 
 use super::Worker;
 use crate::clock;
+use crate::load::calls::Progress;
 use crate::plan::RoomId;
 use crate::scenario::Place;
 
@@ -45,7 +46,7 @@ impl Worker {
             self.watchers.add(plan.name_of(room), Some(name), None, &mut self.network);
         }
         for (count, (room, player)) in starters().enumerate() {
-            self.welcome(player, 1, room);
+            self.welcome(player, Progress::NEW, room);
             if self.shared.settings.socket_per_player && count.is_multiple_of(DIAL_BATCH) {
                 self.await_subscriptions()?;
             }
