@@ -104,10 +104,12 @@ fn build(project: &Path, built: &Path) -> Result<()> {
 
     // The copy starts from the lock file of `loom-runtime`, which leaves the command's own dependencies open.
     fs::copy("Cargo.lock", project.join("vendor/loom/Cargo.lock"))?;
-    let mut command = in_project("build --manifest-path vendor/loom/loom-cli/Cargo.toml");
-    // The project's profile, so that what the two have in common is not compiled twice.
-    command.args(["--config", "profile.dev.opt-level=1", "--config", "profile.dev.debug='line-tables-only'"]);
-    run(&mut command)
+    // With the project's profile, what the two have in common is not compiled twice.
+    let manifest = fs::read_to_string(project.join("Cargo.toml"))?;
+    let profile = manifest.split("\n\n").find(|table| table.contains("[profile.dev]")).unwrap_or_default();
+    let mut workspace = fs::OpenOptions::new().append(true).open(project.join("vendor/loom/Cargo.toml"))?;
+    writeln!(workspace, "{profile}")?;
+    run(&mut in_project("build --manifest-path vendor/loom/loom-cli/Cargo.toml"))
 }
 
 fn install_typescript_client(packages: &Path, folder: &Path) -> Result<PathBuf> {
