@@ -62,6 +62,7 @@ Entries tell what was known when they were written, so their figures are of that
 ## Testing and measuring
 - [The baseline](baseline.md): the commit that later versions are measured against.
 - [The folders, a quick check, and overflow checks](layout-and-overflow-checks.md): where tests live, cycles between modules, and 2% more instructions.
+- [Packages](packages.md): the node as a feature, and a project that holds its own copy of Loom.
 - [What an event costs](cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
 - [The worst window](the-worst-window.md): repair that hurt more than the failure, and the gaps between turns.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.

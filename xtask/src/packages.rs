@@ -35,7 +35,7 @@ pub(crate) fn check() -> Result<()> {
     make_packages(&workspace, &packages)?;
 
     let outside = tempfile::tempdir()?;
-    let project = outside.path().join("tavern");
+    let project = outside.path().join("chat");
     // With `--workspace`, this is the build that the other checks use.
     run(&mut cargo("build --quiet --locked --workspace --bin loom"))?;
     output_of(Command::new(target.join("debug/loom")).arg("new").arg(&project).arg("--source").arg(&packages))?;
@@ -64,7 +64,7 @@ fn make_packages(workspace: &Value, packages: &Path) -> Result<()> {
     if packages.exists() {
         fs::remove_dir_all(packages)?;
     }
-    // Cargo would verify each package by a build of its own. `build` does that for all of them in two.
+    // Cargo would verify each package by a build of its own. `build` does that for all of them in two builds.
     let mut package = cargo("package --quiet --offline --locked --no-verify --allow-dirty");
     for member in workspace["packages"].as_array().context("Cargo named no packages")? {
         if member["publish"].is_null() {
@@ -84,7 +84,7 @@ fn make_packages(workspace: &Value, packages: &Path) -> Result<()> {
     run(npm().args(["pack", "--pack-destination"]).arg(packages))
 }
 
-/// Runs the new project's own test without a node, and builds the guide's application in its place, and the command.
+/// Runs the new project's own test without a node, and builds the guide's application and the command into `built`.
 fn build(project: &Path, built: &Path) -> Result<()> {
     let in_project = |arguments| {
         let mut cargo = cargo(arguments);
@@ -95,12 +95,11 @@ fn build(project: &Path, built: &Path) -> Result<()> {
     let needed = BTreeSet::from_iter(tree.lines()).len();
     println!("An application's rules need {needed} packages.");
     ensure!(needed <= MOST_PACKAGES_FOR_RULES, "that is over {MOST_PACKAGES_FOR_RULES}");
-    run(&mut in_project("test --no-default-features"))?;
 
     let guide = fs::read_to_string(project.join("vendor/loom/loom-runtime/guide.md"))?;
     let application = guide.split("```rust,no_run\n").nth(1).and_then(|rest| rest.split("```").next());
-    fs::write(project.join("src/main.rs"), application.context("the guide has no application")?)?;
-    run(&mut in_project("build"))?;
+    fs::create_dir(project.join("src/bin"))?;
+    fs::write(project.join("src/bin/tavern.rs"), application.context("the guide has no application")?)?;
 
     // The copy starts from the lock file of `loom-runtime`, which leaves the command's own dependencies open.
     fs::copy("Cargo.lock", project.join("vendor/loom/Cargo.lock"))?;
@@ -109,7 +108,16 @@ fn build(project: &Path, built: &Path) -> Result<()> {
     let profile = manifest.split("\n\n").find(|table| table.contains("[profile.dev]")).unwrap_or_default();
     let mut workspace = fs::OpenOptions::new().append(true).open(project.join("vendor/loom/Cargo.toml"))?;
     writeln!(workspace, "{profile}")?;
-    run(&mut in_project("build --manifest-path vendor/loom/loom-cli/Cargo.toml"))
+
+    // Without the node, crates have other features, so there is little to share, and this can run meanwhile.
+    let mut rules = in_project("test --no-default-features --bin chat --config profile.dev.opt-level=0");
+    rules.env("CARGO_TARGET_DIR", project.join("target"));
+    std::thread::scope(|threads| {
+        let tested = threads.spawn(|| run(&mut rules));
+        run(&mut in_project("build --bin tavern"))?;
+        run(&mut in_project("build --manifest-path vendor/loom/loom-cli/Cargo.toml"))?;
+        tested.join().expect("running a command does not panic")
+    })
 }
 
 fn install_typescript_client(packages: &Path, folder: &Path) -> Result<PathBuf> {

@@ -62,5 +62,8 @@ fn fill(args: &NewArgs, name: &str) -> Result<()> {
     for (file, template) in FILES {
         fs::write(args.folder.join(file), template.replace("{{name}}", name).replace("{{runtime}}", &runtime))?;
     }
+    if !args.no_vendor {
+        vendor::trim_lock_file(&args.folder);
+    }
     Ok(())
 }

@@ -70,7 +70,7 @@ pub(crate) fn copy(source: &Source, project: &Path) -> Result<()> {
     fs::write(fresh.join("Cargo.toml"), WORKSPACE)?;
     if lock_file.exists() {
         fs::copy(&lock_file, fresh.join("Cargo.lock"))?;
-        // A new project starts from the versions that Loom was tested with. Cargo drops what it does not need.
+        // A new project starts from the versions that Loom was tested with.
         if !project.join("Cargo.lock").exists() {
             fs::copy(&lock_file, project.join("Cargo.lock"))?;
         }
@@ -83,6 +83,12 @@ pub(crate) fn copy(source: &Source, project: &Path) -> Result<()> {
     fs::create_dir_all(&folder)?;
     fs::rename(&folder, scratch.path().join("stale"))?;
     Ok(fs::rename(&fresh, &folder)?)
+}
+
+/// Drops from a new project's lock file what only Loom's checkout needs, so that `--locked` accepts it.
+pub(crate) fn trim_lock_file(project: &Path) {
+    // This fails on a machine that has never built Loom. The project's first build then does the same.
+    let _ = cargo(project).args(["update", "--workspace", "--offline"]).output();
 }
 
 /// Packages every crate that a checkout ships into `target/package`, and returns the checkout's top folder.

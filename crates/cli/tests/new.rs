@@ -52,7 +52,7 @@ fn a_new_project_builds_passes_its_test_and_serves_from_five_nodes() {
 /// The packages that a project is built from, each with its folder unless it comes from the registry.
 fn packages_of(project: &Path, flags: &[&str]) -> String {
     let mut cargo = Command::new(env!("CARGO"));
-    succeed(cargo.args(["tree", "--offline", "--prefix", "none"]).args(flags).current_dir(project))
+    succeed(cargo.args(["tree", "--offline", "--locked", "--prefix", "none"]).args(flags).current_dir(project))
 }
 
 #[test]
