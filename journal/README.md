@@ -77,3 +77,6 @@ Entries tell what was known when they were written, so their figures are of that
 - [Testing the alerts](testing-the-alerts.md): an alert that could never fire, and why a test of names missed it.
 - [Subjects as names, and unique names](identity.md): a hash that no subject can pose as, and letters to a name.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.
+- [Containers](containers.md): what readiness means, who founds and who drains, and testing a chart without Kubernetes.
+- [A better `dev`](a-better-dev.md): being any player, and rolling a rebuild in.
+- [One error for one mistake](one-error-for-one-mistake.md): making the compiler keep quiet.

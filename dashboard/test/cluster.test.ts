@@ -47,6 +47,9 @@ test("in the demo, a newcomer calls a room, opens a festival and kills the node 
   await page.getByText("Healthy · can lose 2 machines").waitFor();
 
   const context = page.getByRole("region", { name: "Context", exact: true });
+  await context.getByTitle("/region:0", { exact: true }).click();
+  await context.getByTitle("/region:0/room:1", { exact: true }).waitFor();
+  await screenshot(page, "children");
   await context.getByLabel("Path").fill("/region:0/room:1");
   await context.getByLabel("Path").press("Enter");
   await context.getByLabel("State").getByText("till").waitFor();

@@ -1,6 +1,7 @@
 import { expect, test, vi } from "vitest";
 import { fieldsOf, readArgs } from "../src/data/schema";
 import { merged, type Happening } from "../src/data/activity";
+import { labelsAmong } from "../src/data/names";
 import { combine } from "../src/data/series";
 import { absorb, Grid } from "../src/data/tree";
 
@@ -19,6 +20,12 @@ test("a room that goes idle keeps its place for a while, cold and with its owner
     tree(["/r:1/m:2", "a", 0], ["/r:1/m:10", "a", 4]).entries,
   );
   expect(absorb(first, "/", later, 500_000).groups[0]!.cells).toHaveLength(1);
+});
+
+test("tiles are labelled with their kinds only where those differ", () => {
+  const labels = (paths: string[]) => paths.map(labelsAmong(paths));
+  expect(labels(["/r:1/room:1", "/r:1/room:2"])).toEqual(["1", "2"]);
+  expect(labels(["/board:global", "/guild:global"])).toEqual(["board:global", "guild:global"]);
 });
 
 test("every box of a grid is found again by a point in it", () => {

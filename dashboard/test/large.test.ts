@@ -71,6 +71,10 @@ test("800 nodes and 60,000 rooms fit on one screen, and the hot region is one cl
   await screenshot(page, "large");
 
   const map = (await page.locator(".map canvas").boundingBox())!;
+  await page.mouse.move(map.x + 200, map.y + 100);
+  const tooltip = (await page.getByRole("tooltip").boundingBox())!;
+  expect(Math.hypot(tooltip.x - map.x - 200, tooltip.y - map.y - 100)).toBeLessThan(40);
+  await screenshot(page, "tooltip");
   await page.mouse.click(map.x + map.width * 0.51, map.y + map.height * 0.51);
   await page.getByText("200 contexts").waitFor();
   await screenshot(page, "large-region");

@@ -112,9 +112,7 @@ pub(crate) async fn schema(cluster: &Connection, screen: Screen) -> Result<()> {
         let mut events = Vec::new();
         for (kind, context) in fields(&schema["contexts"]) {
             for (name, event) in fields(&context["events"]) {
-                let definition = event["args"]["$ref"].as_str().and_then(|to| schema.pointer(to.strip_prefix('#')?));
-                let args = fields(&definition.unwrap_or(&event["args"])["properties"]);
-                let args: Vec<_> = args.map(|(name, _)| name).collect();
+                let args = arguments(schema, &event["args"]);
                 let about = event["description"].as_str().and_then(|text| text.lines().next());
                 events.push(json!({"kind": kind, "event": name, "args": args, "about": about}));
             }
@@ -129,8 +127,49 @@ pub(crate) async fn schema(cluster: &Connection, screen: Screen) -> Result<()> {
     })
 }
 
+/// Each as `name: type`. Those that are required come first, in the order that their author wrote.
+fn arguments(schema: &Value, args: &Value) -> Vec<String> {
+    let args = args["$ref"].as_str().and_then(|to| schema.pointer(to.strip_prefix('#')?)).unwrap_or(args);
+    let required = rows(&args["required"]);
+    let place = |name: &str| required.iter().position(|it| it == name);
+    let mut all: Vec<_> = fields(&args["properties"]).collect();
+    all.sort_by_key(|(name, _)| place(name).unwrap_or(required.len()));
+    let mark = |name: &str| if place(name).is_some() { "" } else { "?" };
+    all.into_iter().map(|(name, property)| format!("{name}{}: {}", mark(name), type_name(property))).collect()
+}
+
+/// A JSON Schema in a word or two. That a value may be null is left out.
+fn type_name(schema: &Value) -> String {
+    if let Some(definition) = schema["$ref"].as_str() {
+        return definition.rsplit('/').next().unwrap_or_default().into();
+    }
+    let variants = rows(&schema["anyOf"]).iter().chain(rows(&schema["oneOf"]));
+    let mut choices: Vec<_> = variants.filter(|variant| variant["type"] != "null").map(type_name).collect();
+    for kind in schema["type"].as_array().map_or(std::slice::from_ref(&schema["type"]), Vec::as_slice) {
+        choices.extend(match kind.as_str() {
+            Some("array") if schema["items"].is_object() => Some(format!("[{}]", type_name(&schema["items"]))),
+            kind => kind.map(String::from),
+        });
+    }
+    choices.retain(|choice| choice != "null");
+    choices.dedup();
+    if choices.is_empty() { "any".into() } else { choices.join("|") }
+}
+
 fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
     object.as_object().into_iter().flatten()
+}
+
+#[test]
+fn arguments_have_their_types_and_their_authors_order() {
+    let properties = json!({
+        "amount": {"type": "integer"},
+        "note": {"type": ["string", "null"]},
+        "skin": {"anyOf": [{"$ref": "#/$defs/Skin"}, {"type": "null"}]},
+        "to": {"type": "array", "items": {"type": "string"}},
+    });
+    let args = json!({"properties": properties, "required": ["to", "amount"]});
+    assert_eq!(arguments(&json!({}), &args), ["to: [string]", "amount: integer", "note?: string", "skin?: Skin"]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use syn::parse::Parser;
 use syn::spanned::Spanned;
 use syn::{Error, Expr, Fields, Ident, ItemStruct, LitInt, LitStr, Result, Token, Type};
 
-use crate::without_self;
+use crate::{rule, without_self};
 
 #[derive(Default)]
 struct Options {
@@ -38,9 +38,9 @@ impl Options {
                 }
                 "kind" => options.kind = Some(meta.value()?.parse()?),
                 "placement" => options.placement = Some(meta.value()?.parse()?),
-                "subscribe" => options.subscribe = Some(meta.value()?.parse()?),
-                "findable" => options.findable = Some(meta.value()?.parse()?),
                 "unique" => options.unique = true,
+                "subscribe" => options.subscribe = Some(rule::parse(meta.value()?)?),
+                "findable" => options.findable = Some(rule::parse(meta.value()?)?),
                 "version" => options.version = Some(meta.value()?.parse()?),
                 _ => {
                     let known = "`owner`, `kind`, `placement`, `subscribe`, `findable`, `unique` and `version`";

@@ -6,7 +6,7 @@ use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Error, Ident, ImplItem, ItemImpl, Result, Type};
 
-use crate::method::{Argument, Method, Role};
+use crate::method::{Method, Role};
 use crate::round_trip::is_exact;
 
 pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
@@ -30,6 +30,7 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
     };
     let callable = |method: &Method| matches!(method.role, Role::Event(_) | Role::Internal);
     let structs = each(&|method| method.arguments_struct().filter(|_| !matches!(method.role, Role::Upgrade)));
+    let data_checks = each(&|method| (!matches!(method.role, Role::Upgrade)).then(|| method.data_check()));
     let admissions = each(&admission);
     let descriptions = each(&description);
     let invocations = each(&|method| callable(method).then(|| invocation(context, method)));
@@ -47,7 +48,10 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
         #[allow(dead_code, unused_imports, unused_parens, unused_variables, clippy::too_many_arguments)]
         const _: () = {
             use ::loom::generated::{Inexact as _, Plain as _};
+            #(#data_checks)*
             #(#structs)*
+
+            impl ::loom::generated::OnlyOneEventsBlockForEachContext for #context {}
 
             impl ::loom::Events for #context {
                 #upgrade
@@ -127,8 +131,8 @@ fn upgrade(context: &Ident, method: &Method) -> TokenStream {
 }
 
 fn returns(method: &Method) -> TokenStream {
-    let ty = &method.returns;
-    quote_spanned!(ty.span()=> ::loom::generated::Returns::<#ty>)
+    let ty = method.checked_returns();
+    quote!(::loom::generated::Returns::<#ty>)
 }
 
 /// The arm that checks a client's call. Only the arguments that its rule or its home mentions are decoded.
@@ -230,10 +234,13 @@ fn reference(context: &Ident, method: &Method) -> TokenStream {
     let (name, encode, returns, ty) = (method.name(), method.encode(), returns(method), &method.returns);
     let signature = signature(method, &quote!(&self), &quote!(#ty));
     let returns_nothing = matches!(ty, Type::Tuple(tuple) if tuple.elems.is_empty());
-    let (kind, remote_call) =
-        if returns_nothing { (quote!(OneWay), quote!(call_one_way)) } else { (quote!(Returning), quote!(call)) };
-    let carried =
-        method.arguments().map(|Argument { ident, ty, .. }| quote_spanned!(ty.span()=> __link.carry(&#ident);));
+    let result = method.checked_returns();
+    let (kind, remote_call) = if returns_nothing {
+        (quote!(OneWay), quote!(call_one_way))
+    } else {
+        (quote!(Returning), quote!(call::<#result>))
+    };
+    let carried = method.arguments().map(|argument| method.checked_value(argument));
     let attempt = quote_spanned!(ty.span()=> #returns::attempt);
     let (are_arguments_exact, is_result_exact) = (method.are_arguments_exact(), is_exact(ty));
     let [call_as_given, call_decoded] = [false, true].map(|decoded| {
@@ -245,7 +252,7 @@ fn reference(context: &Ident, method: &Method) -> TokenStream {
     quote! {
         #signature {
             let __link = &self.0;
-            #(#carried)*
+            #(__link.carry(#carried);)*
             let __are_exact = #are_arguments_exact;
             if let (::loom::generated::Link::Here(__scope), true) = (__link, __are_exact) {
                 return #call_as_given;
@@ -271,6 +278,6 @@ fn reference(context: &Ident, method: &Method) -> TokenStream {
 fn call(method: &Method) -> TokenStream {
     let (name, encode, ty) = (method.name(), method.encode(), &method.returns);
     let signature = signature(method, &quote!(self), &quote!(__P::Answer<#ty>));
-    let arguments = method.arguments_type();
-    quote!(#signature { self.0.post::<#arguments, #ty>(#name, #encode) })
+    let (arguments, returns) = (method.arguments_type(), method.checked_returns());
+    quote!(#signature { self.0.post::<#arguments, #returns>(#name, #encode) })
 }

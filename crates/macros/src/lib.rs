@@ -8,6 +8,7 @@ mod data;
 mod events;
 mod method;
 mod round_trip;
+mod rule;
 
 use proc_macro::TokenStream;
 use quote::ToTokens;
@@ -34,6 +35,7 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 }
 
 /// Declares a context's methods. Each context type has one such `impl` block, in the module of its struct.
+/// Its handlers may call methods of plain `impl` blocks, which can be anywhere.
 ///
 /// | on a method | meaning |
 /// | --- | --- |

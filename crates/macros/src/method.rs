@@ -7,7 +7,7 @@ use syn::spanned::Spanned;
 use syn::{Attribute, Error, Expr, FnArg, Ident, ImplItemFn, Meta, Pat, PatType, Result, ReturnType, Type, Visibility};
 
 use crate::round_trip::is_exact;
-use crate::{mentions, without_self};
+use crate::{mentions, rule, without_self};
 
 /// A method that Loom calls.
 pub(crate) struct Method {
@@ -142,16 +142,59 @@ impl Method {
         self.arguments().find(|argument| argument.whole)
     }
 
+    /// A constant that compiles only if the arguments and the result are data. All code that needs them to be goes by way of it,
+    /// so that a mistake gives one error. See `Checked` in the library.
+    pub(crate) fn data_check(&self) -> TokenStream {
+        let check = if self.event().is_some() { "check_data" } else { "check_internal_data" };
+        let checks = self.arguments().map(|argument| {
+            let (check, ty) = (Ident::new(check, argument.ty.span()), argument.owned_type());
+            quote_spanned!(argument.ty.span()=> ::loom::generated::#check::<#ty>();)
+        });
+        let (name, returns) = (self.data_check_name(), &self.returns);
+        let bounded = Ident::new(if self.event().is_some() { "describe" } else { "check_internal" }, returns.span());
+        let result = quote_spanned!(returns.span()=> let _ = ::loom::generated::Returns::<#returns>::#bounded;);
+        quote!(#[allow(non_upper_case_globals)] const #name: bool = { #(#checks)* #result true };)
+    }
+
+    fn data_check_name(&self) -> Ident {
+        format_ident!("__is_data_{}", self.ident)
+    }
+
+    /// The type into which one argument is decoded.
+    fn checked_type(&self, argument: &Argument) -> TokenStream {
+        let (check, ty) = (self.data_check_name(), argument.owned_type());
+        quote!(<#ty as ::loom::generated::Checked<#check>>::Type)
+    }
+
+    /// The return type, for code that encodes, decodes or describes it.
+    pub(crate) fn checked_returns(&self) -> TokenStream {
+        let (check, ty) = (self.data_check_name(), &self.returns);
+        quote!(<#ty as ::loom::generated::Checked<#check>>::Type)
+    }
+
+    /// An expression that borrows the variable of an argument, for encoding.
+    pub(crate) fn checked_value(&self, argument: &Argument) -> TokenStream {
+        let (check, ident) = (self.data_check_name(), &argument.ident);
+        quote!(::loom::generated::checked::<#check, _>(&#ident))
+    }
+
+    /// An argument's field in a struct into which arguments are decoded.
+    fn field(&self, argument: &Argument) -> TokenStream {
+        let (ident, ty) = (&argument.ident, self.checked_type(argument));
+        let default = argument.optional.then(|| quote!(#[serde(default)]));
+        quote!(#default #ident: #ty)
+    }
+
     /// The type into which the arguments are decoded.
     pub(crate) fn arguments_type(&self) -> TokenStream {
         let ident = format_ident!("__{}", self.ident, span = self.ident.span());
-        self.whole().map_or(quote!(#ident), Argument::owned_type)
+        self.whole().map_or(quote!(#ident), |whole| self.checked_type(whole))
     }
 
     /// The definition of [`Self::arguments_type`], unless it is the author's.
     pub(crate) fn arguments_struct(&self) -> Option<TokenStream> {
         let ident = self.arguments_type();
-        let fields = self.arguments().map(Argument::field);
+        let fields = self.arguments().map(|argument| self.field(argument));
         let schema = self
             .event()
             .map(|_| quote!(#[derive(::loom::schemars::JsonSchema)] #[schemars(crate = "::loom::schemars", inline)]));
@@ -204,7 +247,7 @@ impl Method {
         let fields = self.arguments().map(|argument| {
             let ident = &argument.ident;
             if is_needed(&argument) {
-                argument.field()
+                self.field(argument)
             } else {
                 quote!(#[serde(default)] #ident: ::loom::serde::de::IgnoredAny)
             }
@@ -220,13 +263,14 @@ impl Method {
 
     /// An expression that encodes the variables of the arguments.
     pub(crate) fn encode(&self) -> TokenStream {
-        if let Some(Argument { ident, .. }) = self.whole() {
-            return quote!(::loom::generated::encode(&#ident));
+        if let Some(whole) = self.whole() {
+            let value = self.checked_value(whole);
+            return quote!(::loom::generated::encode(#value));
         }
         let count = self.arguments().count() as u32;
-        let each = self.arguments().map(|Argument { ident, ty, .. }| {
-            let name = ident.unraw().to_string();
-            quote_spanned!(ty.span()=> .with(#name, &#ident))
+        let each = self.arguments().map(|argument| {
+            let (name, value) = (argument.ident.unraw().to_string(), self.checked_value(argument));
+            quote!(.with(#name, #value))
         });
         quote!(::loom::generated::Arguments::new(#count) #(#each)* .finish())
     }
@@ -255,7 +299,7 @@ impl Role {
                 mark.parse_nested_meta(|meta| {
                     match meta.path.get_ident().map(Ident::to_string).unwrap_or_default().as_str() {
                         "read_only" => options.read_only = true,
-                        "allow" => options.allow = Some(meta.value()?.parse()?),
+                        "allow" => options.allow = Some(rule::parse(meta.value()?)?),
                         "home" => options.home = Some(meta.value()?.parse()?),
                         _ => return Err(meta.error("an event's options are `read_only`, `allow` and `home`")),
                     }
@@ -305,17 +349,10 @@ impl Parameter {
 }
 
 impl Argument {
-    /// Its field in a struct into which arguments are decoded.
-    fn field(&self) -> TokenStream {
-        let (ident, ty) = (&self.ident, self.owned_type());
-        let default = self.optional.then(|| quote!(#[serde(default)]));
-        quote!(#default #ident: #ty)
-    }
-
     pub(crate) fn owned_type(&self) -> TokenStream {
         match &self.ty {
             Type::Reference(reference) => match &*reference.elem {
-                Type::Slice(syn::TypeSlice { elem, .. }) => quote!(::std::vec::Vec<#elem>),
+                Type::Slice(syn::TypeSlice { elem, .. }) => quote_spanned!(self.ty.span()=> ::std::vec::Vec<#elem>),
                 Type::Path(ty) if ty.path.is_ident("str") => quote!(::std::string::String),
                 ty => quote!(#ty),
             },

@@ -19,11 +19,17 @@ pub struct Path(SmallString<[u8; 48]>);
 pub struct BadPath;
 
 /// Whether `text` may be a kind or a name.
-pub fn is_name(text: &str) -> bool {
-    (1..=64).contains(&text.len()) && text.bytes().all(is_name_byte)
+pub const fn is_name(text: &str) -> bool {
+    let mut rest = text.as_bytes();
+    while let [byte, others @ ..] = rest
+        && is_name_byte(*byte)
+    {
+        rest = others;
+    }
+    rest.is_empty() && matches!(text.len(), 1..=64)
 }
 
-fn is_name_byte(byte: u8) -> bool {
+const fn is_name_byte(byte: u8) -> bool {
     const TABLE: [bool; 256] = {
         let mut table = [false; 256];
         let mut byte = 0;
@@ -33,7 +39,7 @@ fn is_name_byte(byte: u8) -> bool {
         }
         table
     };
-    TABLE[usize::from(byte)]
+    TABLE[byte as usize]
 }
 
 fn is_path(text: &[u8]) -> bool {

@@ -25,6 +25,16 @@ pub trait ViewOf<C> {}
 impl<C: Context> ViewOf<C> for () {}
 impl<C: Context> ViewOf<C> for C {}
 
+/// The parameter of a `Cx<Self>`, as opposed to that of a plain `Cx`.
+#[diagnostic::on_unimplemented(
+    message = "a plain `&Cx` does not know its context, which this method needs",
+    label = "declare the parameter as `cx: &Cx<Self>`"
+)]
+pub trait Declared: Context {}
+
+#[diagnostic::do_not_recommend]
+impl<C: Context> Declared for C {}
+
 /// The `Cx` for a method of `C`.
 #[inline]
 pub fn cx<C: Context, V: ViewOf<C>>(scope: &Scope) -> Cx<V> {
@@ -86,31 +96,47 @@ impl<C> Cx<C> {
     }
 }
 
-impl<C: Context> Cx<C> {
+// The bounds are on the methods, since only there does the compiler give `Declared`'s message.
+impl<C> Cx<C> {
     /// This context's address.
-    pub fn address(&self) -> Address<C> {
+    pub fn address(&self) -> Address<C>
+    where
+        C: Declared,
+    {
         Address::trusted(self.scope.path())
     }
 
     /// Whether `address` lies beneath this context, whether or not anything exists there.
-    pub fn owns<T: Beneath<C>>(&self, address: &Address<T>) -> bool {
+    pub fn owns<T: Beneath<C>>(&self, address: &Address<T>) -> bool
+    where
+        C: Declared,
+    {
         let path = self.scope.path();
         path != *address.path() && path.contains(address.path())
     }
 
     /// The context at `address`, if it exists and lies beneath this one. The owners in between are not visited.
-    pub fn owned<T: Beneath<C>>(&self, address: &Address<T>) -> Option<Ref<T>> {
+    pub fn owned<T: Beneath<C>>(&self, address: &Address<T>) -> Option<Ref<T>>
+    where
+        C: Declared,
+    {
         let found = self.owns(address) && self.scope.exists(address.path());
         found.then(|| T::reference(Link::new(&self.scope, self.scope.reach(address.path()))))
     }
 
     /// This context's durable timer with this name: `cx.timer("close").after(minute).close()`.
-    pub fn timer<'a>(&'a self, name: &'a str) -> Timer<'a, C> {
+    pub fn timer<'a>(&'a self, name: &'a str) -> Timer<'a, C>
+    where
+        C: Declared,
+    {
         Timer::new(&self.scope, name)
     }
 
     /// A field as an older version declared it, for an `#[upgrade]` to read and clear.
-    pub fn former<F: Field<C>>(&self, name: &str) -> F {
+    pub fn former<F: Field<C>>(&self, name: &str) -> F
+    where
+        C: Declared,
+    {
         F::bind(&self.scope, FieldId::of(name))
     }
 }

@@ -9,6 +9,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::diagnosis::{Data, InternalData};
 use crate::encoding::{EMPTY_MAP, encode_public, return_elsewhere, return_here};
 
 /// Why a method may fail. Written by [`#[loom::refusal]`](macro@crate::refusal).
@@ -85,10 +86,18 @@ impl<T, E> Returns<Result<T, E>> {
         }
     }
 
+    /// Compiles only if a method that is no event may return this.
+    pub fn check_internal()
+    where
+        T: InternalData,
+        E: Refuse,
+    {
+    }
+
     /// The result's schema, and the codes of the rejections.
     pub fn describe(generator: &mut SchemaGenerator) -> (Schema, &'static [&'static str])
     where
-        T: JsonSchema + 'static,
+        T: Data + 'static,
         E: Refuse,
     {
         (result_schema::<T>(generator), E::CODES)
@@ -118,10 +127,17 @@ pub trait Plain<R> {
         }
     }
 
+    /// Compiles only if a method that is no event may return this.
+    fn check_internal()
+    where
+        R: InternalData,
+    {
+    }
+
     /// The result's schema, and no codes.
     fn describe(generator: &mut SchemaGenerator) -> (Schema, &'static [&'static str])
     where
-        R: JsonSchema + 'static,
+        R: Data + 'static,
     {
         (result_schema::<R>(generator), &[])
     }

@@ -41,10 +41,12 @@ mod cell;
 mod command;
 mod context;
 mod cx;
+mod diagnosis;
 mod encoding;
 mod exact;
 mod fields;
 mod finding;
+mod fixed_name;
 mod invocation;
 mod link;
 mod post;
@@ -90,7 +92,7 @@ pub mod prelude {
 pub mod generated {
     pub use loom_engine::{CallKind, FieldId, Scope};
     pub use loom_macros::Exact;
-    pub use loom_protocol::{Path, Payload};
+    pub use loom_protocol::{Path, Payload, is_name};
 
     pub use crate::access::{Admission, home, permit};
     pub use crate::context::{
@@ -98,6 +100,7 @@ pub mod generated {
         unknown_event,
     };
     pub use crate::cx::cx;
+    pub use crate::diagnosis::{Checked, OnlyOneEventsBlockForEachContext, check_data, check_internal_data, checked};
     pub use crate::encoding::{Arguments, decode_arguments, decode_boxed, encode};
     pub use crate::exact::{EXACT_LEVELS, Exact, Exactness, Inexact};
     pub use crate::invocation::{Invocation, Mode, Plain, Returns};

@@ -30,7 +30,7 @@ fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut 
     let mut events = EventSchemas { generator, events: Map::new() };
     C::describe_events(&mut events);
     let events = events.events;
-    let mut fields = FieldSchemas { generator, contexts, shapes: Map::new(), outputs: None };
+    let mut fields = FieldSchemas { generator, contexts, shapes: Map::new(), children: Map::new(), outputs: None };
     C::each_field(&mut fields);
     let context = json!({
         "description": C::DESCRIPTION,
@@ -39,6 +39,7 @@ fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut 
         "findable": C::FINDABLE,
         "unique": C::UNIQUE,
         "fields": fields.shapes,
+        "children": fields.children,
         "events": events,
         "outputs": fields.outputs,
     });
@@ -49,6 +50,8 @@ struct FieldSchemas<'a> {
     generator: &'a mut SchemaGenerator,
     contexts: &'a mut Map<String, Value>,
     shapes: Map<String, Value>,
+    /// The kind in each field of children.
+    children: Map<String, Value>,
     outputs: Option<Schema>,
 }
 
@@ -64,6 +67,7 @@ impl<C> FieldVisitor<C> for FieldSchemas<'_> {
 
     fn children<T: Context>(&mut self, name: &'static str) {
         self.shapes.insert(name.to_owned(), "children".into());
+        self.children.insert(name.to_owned(), T::KIND.into());
         describe_context::<T>(self.generator, self.contexts);
     }
 

@@ -8,6 +8,17 @@ export function lastSegment(path: string) {
   return path.slice(path.lastIndexOf("/") + 1) || "/";
 }
 
+export function kindOf(path: string) {
+  return lastSegment(path).split(":")[0]!;
+}
+
+/** Gives the shortest labels that tell siblings apart: their names, with their kinds if those differ. */
+export function labelsAmong(siblings: string[]): (path: string) => string {
+  const kind = kindOf(siblings[0] ?? "/");
+  const areAlike = siblings.every((path) => kindOf(path) === kind);
+  return (path) => lastSegment(path).slice(areAlike ? kind.length + 1 : 0);
+}
+
 /** The root, then each context down to `path`. */
 export function lineage(path: string): string[] {
   return path === "/" ? ["/"] : [...lineage(parentOf(path)), path];

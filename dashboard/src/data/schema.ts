@@ -1,7 +1,7 @@
 // The application's schema (`GET /v1/schema`), as far as a form needs it.
 
 import { parseExactly } from "./api";
-import { lastSegment } from "./names";
+import { kindOf } from "./names";
 
 export interface JsonSchema {
   $ref?: string;
@@ -19,7 +19,7 @@ export interface EventSchema {
 
 export interface Schema {
   root: string;
-  contexts: Record<string, { events: Record<string, EventSchema> }>;
+  contexts: Record<string, { events: Record<string, EventSchema>; children?: Record<string, string> }>;
   $defs?: Record<string, JsonSchema>;
 }
 
@@ -31,8 +31,17 @@ export interface Field {
   description?: string;
 }
 
+function contextAt(schema: Schema, path: string) {
+  return schema.contexts[path === "/" ? schema.root : kindOf(path)];
+}
+
 export function eventsAt(schema: Schema, path: string) {
-  return schema.contexts[path === "/" ? schema.root : lastSegment(path).split(":")[0]!]?.events ?? {};
+  return contextAt(schema, path)?.events ?? {};
+}
+
+/** The kind of the children in a field, if it holds children. */
+export function kindIn(schema: Schema, path: string, field: string) {
+  return contextAt(schema, path)?.children?.[field];
 }
 
 export function fieldsOf(schema: Schema, event: EventSchema): Field[] {

@@ -98,7 +98,11 @@ export function HeatMap({ status, palette, node, selected, select }: Props) {
           <p class="empty">{level ? "No context here has been busy yet." : (error?.message ?? "Asking the nodes…")}</p>
         )}
         {pointer && hovered && (
-          <div class="tip" role="tooltip" style={{ left: Math.min(pointer.x + 14, width - 250), top: pointer.y + 16 }}>
+          <div
+            class="tip"
+            role="tooltip"
+            style={{ left: `${Math.min(pointer.x + 14, width - 250)}px`, top: `${pointer.y + 16}px` }}
+          >
             <code>{hovered.context}</code>
             {rounded(hovered.events_per_s)} events/s on {hovered.node}
           </div>

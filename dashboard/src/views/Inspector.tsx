@@ -2,14 +2,15 @@
 
 import { useState } from "preact/hooks";
 import { api, Refusal } from "../data/api";
-import { isPath } from "../data/names";
+import { byName, isPath } from "../data/names";
 import { usePoll } from "../data/poll";
-import { eventsAt, fieldsOf, readArgs, type Schema } from "../data/schema";
+import { eventsAt, fieldsOf, kindIn, readArgs, type Schema } from "../data/schema";
 
 const STATE_MS = 2000;
 /** The schema changes only with an upgrade. */
 const SCHEMA_MS = 60_000;
 const SHOWN_CHARACTERS = 20_000;
+const SHOWN_CHILDREN = 12;
 
 export function Inspector({ path, select }: { path: string; select: (path: string) => void }) {
   const [calls, setCalls] = useState(0);
@@ -43,18 +44,53 @@ export function Inspector({ path, select }: { path: string; select: (path: strin
       <div class="scrolls">
         {error && <p class="trouble">{error.message}</p>}
         <dl aria-label="State">
-          {Object.entries((!gone && state?.fields) || {}).map(([name, value]) => (
-            <div key={name}>
-              <dt>{name}</dt>
-              <dd>
-                <Value value={value} />
-              </dd>
-            </div>
-          ))}
+          {Object.entries((!gone && state?.fields) || {}).map(([name, value]) => {
+            const kind = schema && kindIn(schema, path, name);
+            return (
+              <div key={name}>
+                <dt>{name}</dt>
+                <dd>
+                  {kind && Array.isArray(value) ? (
+                    <Children
+                      key={path}
+                      prefix={`${path === "/" ? "" : path}/${kind}:`}
+                      names={value}
+                      select={select}
+                    />
+                  ) : (
+                    <Value value={value} />
+                  )}
+                </dd>
+              </div>
+            );
+          })}
         </dl>
         {schema && <CallForm key={path} schema={schema} path={path} called={() => setCalls((calls) => calls + 1)} />}
       </div>
     </section>
+  );
+}
+
+/** A button for each child. A very long list ends in a remark on how many the node left out, which is no name. */
+function Children({ prefix, names, select }: { prefix: string; names: string[]; select: (path: string) => void }) {
+  const [isWhole, setWhole] = useState(false);
+  const children = names.filter((name) => isPath(prefix + name)).sort(byName);
+  const shown = isWhole ? children : children.slice(0, SHOWN_CHILDREN);
+  return (
+    <span class="children">
+      {shown.map((name) => (
+        <button key={name} title={prefix + name} onClick={() => select(prefix + name)}>
+          {name}
+        </button>
+      ))}
+      {shown.length < children.length ? (
+        <button class="quiet" onClick={() => setWhole(true)}>
+          more…
+        </button>
+      ) : (
+        <span class="quiet">{names.length ? names.slice(children.length) : "none"}</span>
+      )}
+    </span>
   );
 }
 

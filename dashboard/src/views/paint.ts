@@ -1,7 +1,7 @@
 // Lays out and paints the heat map. It is a canvas because 60,000 elements would not scroll, let alone update.
 
 import type { TreeEntry } from "../data/api";
-import { lastSegment, rounded } from "../data/names";
+import { labelsAmong, lastSegment, rounded } from "../data/names";
 import { type Box, Grid, type Group } from "../data/tree";
 import { ALARM, heatColour, type Palette, warmth } from "./colours";
 
@@ -54,10 +54,11 @@ export class Layout {
 }
 
 export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Look) {
+  const labelOfTile = labelsAmong(tiles.map((tile) => tile.group.context));
   const scale = pen.getTransform().a;
   const stripes = alarmStripes(pen);
   const snap = (value: number) => Math.round(value * scale) / scale;
-  const fill = (entry: TreeEntry, { x, y, width, height }: Box) => {
+  const fill = (entry: TreeEntry, { x, y, width, height }: Box, label: (path: string) => string) => {
     const warm = warmth(entry.events_per_s, look.hottest);
     const down = look.down.has(entry.node);
     const gap = width > 14 ? 2 : width > TINY_CELL ? 1 : 0;
@@ -68,10 +69,7 @@ export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Lo
     const bright = pen.globalAlpha > 0.2 && !down && (look.by === "node" || warm > 0.75);
     const ink = bright ? "#14101c" : "#eef1fb";
     pen.globalAlpha = 1;
-    if (width > 44 && height > 24) {
-      const name = lastSegment(entry.context);
-      write(pen, name.slice(name.indexOf(":") + 1), x + 5, y + 14, 10, ink, width - 10);
-    }
+    if (width > 44 && height > 24) write(pen, label(entry.context), x + 5, y + 14, 10, ink, width - 10);
     if (width > 50 && height > 40) {
       // Large cells name their node, so that one view shows both the heat and its spread.
       pen.fillStyle = "#0b0e17b0";
@@ -90,11 +88,12 @@ export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Lo
   const lost: { load: number; box: Box }[] = [];
   for (const tile of tiles) {
     const { group, box, cells } = tile;
-    if (group.cells.length === 0) fill(group, box);
-    else if (tile.caption) paintCaption(pen, tile, look);
+    if (group.cells.length === 0) fill(group, box, labelOfTile);
+    else if (tile.caption) paintCaption(pen, tile, look, labelOfTile(group.context));
+    const labelOfCell = labelsAmong(group.cells.map((cell) => cell.context));
     group.cells.forEach((cell, index) => {
       const box = cells.box(index);
-      fill(cell, box);
+      fill(cell, box, labelOfCell);
       if (box.width < TINY_CELL && cell.events_per_s > look.hottest / 20) lost.push({ load: cell.events_per_s, box });
     });
   }
@@ -117,9 +116,9 @@ function alarmStripes(pen: CanvasRenderingContext2D) {
 }
 
 /** The group's name and load, over a bar that shows which nodes carry that load. */
-function paintCaption(pen: CanvasRenderingContext2D, { group, box, caption }: Tile, look: Look) {
+function paintCaption(pen: CanvasRenderingContext2D, { group, box, caption }: Tile, look: Look, label: string) {
   const name = lastSegment(group.context);
-  if (caption < 20) return write(pen, name.slice(name.indexOf(":") + 1), box.x, box.y + 9, 9, "#8792ad", box.width);
+  if (caption < 20) return write(pen, label, box.x, box.y + 9, 9, "#8792ad", box.width);
 
   const shares = new Map<string, number>();
   for (const cell of group.cells) shares.set(cell.node, (shares.get(cell.node) ?? 0) + cell.events_per_s + 1e-6);

@@ -14,7 +14,7 @@ pub(crate) fn a_cluster_is_founded_played_and_looked_into() {
     loom.ends_with(1, "init", "--tolerate 1");
     loom.says("init --tolerate 1", "ready, with 3 nodes");
     loom.soon_says("status --shards", "Ready, and 1 machine may be lost. 3 of 3 nodes up");
-    loom.says("schema", "player, text");
+    loom.says("schema", "player: string, text: string");
 
     loom.open_room();
     assert_eq!(loom.json(r#"call /region:7/room:12/player:99 walk {"x":3,"y":4}"#)["ok"], json!({"steps": 1}));

@@ -65,6 +65,8 @@ impl<T: Context> Children<T> {
 
     /// Creates a child whose fields have their defaults, or returns `None` if the name is taken. A method called on
     /// the result gives it its first state, in the same event.
+    ///
+    /// Unlike a look-up, this needs a name that is known to be well formed. For a fixed one: `create(&loom::name!("global"))`.
     pub fn create(&self, name: &Name) -> Option<Ref<T>> {
         const { assert!(!T::UNIQUE, "a context with a unique name is made by the root, with `cx.create_unique`") };
         if !self.scope.create_child(T::KIND, name) {

@@ -1,0 +1,30 @@
+//! The expressions of `allow`, `subscribe` and `findable`, which are worked out before any state is at hand.
+
+use proc_macro2::{TokenStream, TokenTree};
+use quote::ToTokens;
+use syn::parse::ParseStream;
+use syn::{Error, Expr, parse_quote};
+
+/// Reads a rule. One that uses `self` is replaced with an error, so that the rest of its item still compiles.
+pub(crate) fn parse(input: ParseStream) -> syn::Result<Expr> {
+    let rule: Expr = input.parse()?;
+    let Some(receiver) = find_self(rule.to_token_stream()) else { return Ok(rule) };
+    let message = "a rule sees no state, so it has no `self`: it is decided from the call alone, before the context \
+                   is reached. To decide by state, look at `cx.caller()` in a handler, and refuse there";
+    let error = Error::new_spanned(receiver, message).into_compile_error();
+    Ok(parse_quote!({ #error }))
+}
+
+/// The first `self` that is a value, and not the start of a path.
+fn find_self(code: TokenStream) -> Option<TokenTree> {
+    let mut tokens = code.into_iter().peekable();
+    while let Some(token) = tokens.next() {
+        let starts_path = matches!(tokens.peek(), Some(TokenTree::Punct(next)) if next.as_char() == ':');
+        match &token {
+            TokenTree::Ident(ident) if ident == "self" && !starts_path => return Some(token),
+            TokenTree::Group(group) if let Some(found) = find_self(group.stream()) => return Some(found),
+            _ => {}
+        }
+    }
+    None
+}

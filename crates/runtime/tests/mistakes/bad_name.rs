@@ -1,0 +1,3 @@
+fn main() {
+    let _ = loom::name!("no spaces");
+}

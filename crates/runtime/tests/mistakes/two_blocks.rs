@@ -1,0 +1,10 @@
+#[loom::context]
+struct World {}
+
+#[loom::events]
+impl World {}
+
+#[loom::events]
+impl World {}
+
+fn main() {}
