@@ -22,7 +22,7 @@ use crate::parts::Parts;
 use crate::probe::{HandlerProbe, Quarantine};
 use crate::routes::{Route, Routes};
 use crate::run::Application;
-use crate::state::{Blocker, Committed, Damaged, RecordLimits, State, Subtree};
+use crate::state::{Blocker, Committed, Damaged, Image, RecordLimits, State, Subtree};
 use crate::time_slice::Stopwatch;
 use crate::wait::Wait;
 use crate::wait_log::WaitReport;
@@ -286,7 +286,7 @@ impl Engine {
         !self.executor.is_idle()
             || !self.parts.is_settled()
             || !self.parts.background.follow_ups.is_empty()
-            || self.resident_bytes() > self.max_resident_bytes
+            || self.is_short_of_memory()
     }
 
     /// The bytes that [`Self::seal`] would give, if anything is waiting for a commit.
@@ -296,8 +296,9 @@ impl Engine {
         (is_waiting && !state.damaged).then(|| state.log.bytes())
     }
 
-    /// The next log entry: a `loom_pages::Batch`.
-    pub fn seal(&mut self) -> Vec<u8> {
+    /// The next log entry: a `loom_pages::Batch`. Batches count from 1. With `ends_numbering`, the next one begins a new
+    /// numbering of pages, so that a checkpoint can cover exactly the batches up to this one.
+    pub fn seal(&mut self, ends_numbering: bool) -> Vec<u8> {
         let core = &mut self.parts.core;
         assert!(!core.state.damaged, "a batch that may rest on a misread page must not be proposed");
         self.parts.background.outputs.feed_watchers(core);
@@ -305,7 +306,23 @@ impl Engine {
         core.release(Blocker::Batch);
         core.outbox.seal();
         self.end_step();
-        self.parts.core.state.seal()
+        self.parts.core.state.seal(ends_numbering)
+    }
+
+    /// Appends a resident page's cells to `run` as sorted puts, from the key `from` on, until about `max_bytes` are
+    /// added. They reflect every sealed batch, and nothing may have been written since the last was sealed.
+    pub fn image(&self, page: &[u8], from: &[u8], max_bytes: usize, run: &mut Vec<u8>) -> Image {
+        self.parts.core.state.image(page, from, max_bytes, run)
+    }
+
+    /// The committed pages have every write up to this batch, also to the pages that the engine was keeping.
+    pub fn handle_checkpoint(&mut self, batch: u64) {
+        self.parts.core.state.note_checkpoint(batch);
+    }
+
+    /// Whether resident pages take too much memory. Those that the engine keeps can leave only after a checkpoint.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.resident_bytes() > self.max_resident_bytes
     }
 
     /// The oldest sealed batch is committed, and can be read from the committed pages.

@@ -65,7 +65,9 @@ pub use self::probe::{Culprit, HandlerProbe, ProbeSample, Quarantine};
 pub use self::routes::{Route, Routes};
 pub use self::run::{Application, CallKind, Parcel, Placement, Reach, Scope};
 pub use self::standalone::Standalone;
-pub use self::state::{Committed, Damaged, FieldId, Layout, RecordLimits, SomeKeys, find_wrong_account, read_map};
+pub use self::state::{
+    Committed, Damaged, FieldId, Image, Layout, RecordLimits, SomeKeys, find_wrong_account, read_map,
+};
 pub use self::time_slice::Stopwatch;
 pub use self::wait::Wait;
 pub use self::wait_log::{WaitLog, WaitReport, WaitedFor};

@@ -37,6 +37,8 @@ pub(crate) struct Leading {
     /// The log indexes of the batches that have not committed yet.
     proposed: VecDeque<LogIndex>,
     last_proposal: Moment,
+    /// How many batches have.
+    committed: u64,
 }
 
 /// How many bytes of pages one listing of keys may read.
@@ -113,6 +115,8 @@ impl HostedShard {
             while leading.proposed.pop_front_if(|index| *index <= self.replica.applied()).is_some() {
                 let first = leading.engine.outbox().len();
                 leading.engine.handle_commit();
+                leading.committed += 1;
+                leading.engine.handle_checkpoint(leading.committed);
                 self.shard_times.note_commit(timing, self.replica.members(), first..leading.engine.outbox().len());
             }
             return leading.proposed.len() < open;
@@ -148,8 +152,14 @@ impl HostedShard {
         for message in std::mem::take(&mut self.early) {
             engine.handle(now, message);
         }
-        self.leading =
-            Some(Leading { engine, term, events: 0, proposed: VecDeque::new(), last_proposal: Moment::default() });
+        self.leading = Some(Leading {
+            engine,
+            term,
+            events: 0,
+            committed: 0,
+            proposed: VecDeque::new(),
+            last_proposal: Moment::default(),
+        });
         self.note_interest(now.moment, outbox.me());
         self.announce(now.moment, outbox);
         true
@@ -169,7 +179,7 @@ impl HostedShard {
         timing.ledger.switch_to(Activity::Replication);
         assert_eq!(self.replica.serving_term(), Some(leading.term), "an engine writes only in its own term");
         let previous = leading.proposed.back().copied().unwrap_or(self.replica.applied());
-        let index = self.replica.propose(&leading.engine.seal()).expect("a serving leader takes every proposal");
+        let index = self.replica.propose(&leading.engine.seal(true)).expect("a serving leader takes every proposal");
         assert!(index > previous, "a batch comes after all that was proposed or applied before it");
         leading.proposed.push_back(index);
         self.shard_times.note_seal(timing, index);

@@ -1,81 +1,230 @@
 //! Writes to many pages: the content of a log entry.
+//!
+//! ```text
+//! item        = head (four bytes, little-endian: a page's number << 8 | a length), then what the head announces
+//! run         = a number below RESERVED and a length of 1 to 254; that many bytes of writes
+//!             | a number below RESERVED and LONG; a length (varint); that many bytes of writes
+//! definition  = DEFINITION and a keeper; a length (varint); the page's key
+//! restart     = RESTART and 0
+//! ```
+//!
+//! Pages are numbered by the order of their definitions since the last restart. A *numbering* may last for many batches,
+//! and so a batch can be read only after all that came before it in its numbering. A page may be defined more than
+//! once. A restart is always the first item of its batch.
 
 use crate::key;
 use crate::write::{Malformed, Write, put_length, take_slice};
 
-/// Collects writes to many pages, in order. Neighbouring writes to one page share its key.
-#[derive(Debug, Default)]
+const RESERVED: u32 = 0xff_fffe;
+const RESTART: u32 = RESERVED;
+const DEFINITION: u32 = RESERVED + 1;
+const LONG: usize = 255;
+/// A numbering ends with the batch that brings it to so many pages. No batch defines as many again.
+const PAGES_IN_NUMBERING: u32 = RESERVED / 2;
+
+/// Who can tell what a page holds, at the leader, until a checkpoint has its image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keeper {
+    /// The page store, which must keep the runs under this number.
+    Store,
+    /// The writer of the batch, which has the whole page in memory. Only a later leader needs these runs.
+    Writer,
+}
+
+/// A page's number in one of a [`Batch`]'s numberings. The default is in none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PageNumber {
+    numbering: u32,
+    number: u32,
+}
+
+impl PageNumber {
+    /// Which of its batch's numberings this is in, counted from 1.
+    pub fn numbering(self) -> u32 {
+        self.numbering
+    }
+}
+
+/// Collects writes to many pages, in order.
+#[derive(Debug)]
 pub struct Batch {
-    closed: Vec<u8>,
-    page: Vec<u8>,
-    run: Vec<u8>,
+    bytes: Vec<u8>,
+    numbering: u32,
+    defined: u32,
+    /// The number of the last run, and where its length is, while more may be added to it.
+    open_run: Option<(u32, usize)>,
+    /// The page that was last written by its key.
+    last_key: Vec<u8>,
+    last_number: PageNumber,
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        let last_number = PageNumber::default();
+        Self { bytes: Vec::new(), numbering: 1, defined: 0, open_run: None, last_key: Vec::new(), last_number }
+    }
 }
 
 impl Batch {
-    /// Adds one write to `page`.
+    /// Gives a page a number, which holds until the numbering ends.
+    pub fn define(&mut self, page: &[u8], keeper: Keeper) -> PageNumber {
+        assert!(self.defined < RESERVED, "one batch has defined millions of pages");
+        if self.defined == 0 {
+            self.put_head(RESTART, 0);
+        }
+        self.put_head(DEFINITION, usize::from(keeper == Keeper::Writer));
+        put_length(&mut self.bytes, page.len());
+        self.bytes.extend_from_slice(page);
+        self.open_run = None;
+        self.defined += 1;
+        PageNumber { numbering: self.numbering, number: self.defined - 1 }
+    }
+
+    /// The present numbering, counted from 1.
     #[inline]
+    pub fn numbering(&self) -> u32 {
+        self.numbering
+    }
+
+    /// Adds one write to the page that has this number in the present numbering.
+    #[inline(always)]
+    pub fn write_numbered(&mut self, page: PageNumber, write: Write<'_>) {
+        self.announce(page, write.encoded_len());
+        write.encode(&mut self.bytes);
+    }
+
+    /// Adds one write to a page that the store keeps.
     pub fn write(&mut self, page: &[u8], write: Write<'_>) {
-        self.turn_to(page);
-        write.encode(&mut self.run);
+        let number = self.number_by_key(page);
+        self.write_numbered(number, write);
     }
 
-    /// Adds a run of writes to `page`.
+    /// Adds a run of writes to a page that the store keeps.
     pub fn extend(&mut self, page: &[u8], run: &[u8]) {
-        self.turn_to(page);
-        self.run.extend_from_slice(run);
+        if !run.is_empty() {
+            let number = self.number_by_key(page);
+            self.announce(number, run.len());
+            self.bytes.extend_from_slice(run);
+        }
     }
 
-    /// About how many bytes [`Self::take`] would return.
+    /// How many bytes [`Self::take`] would return.
+    #[inline]
     pub fn len(&self) -> usize {
-        self.closed.len() + self.run.len()
+        self.bytes.len()
     }
 
     /// Whether nothing has been written.
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.bytes.is_empty()
     }
 
-    /// The encoded batch, for [`runs`]. This one starts afresh.
+    /// The encoded batch. The numbering ends with it, so if it also began with it, [`runs`] can read it.
     pub fn take(&mut self) -> Vec<u8> {
-        self.close_run();
-        let room = self.closed.len().min(1 << 20);
-        std::mem::replace(&mut self.closed, Vec::with_capacity(room))
+        let bytes = self.take_and_keep_numbering();
+        self.end_numbering();
+        bytes
     }
 
-    /// Like [`Self::take`], but appends to another encoded batch.
-    pub fn take_into(&mut self, batch: &mut Vec<u8>) {
-        self.close_run();
-        batch.append(&mut self.closed);
-        self.closed.shrink_to(1 << 20);
+    /// The encoded batch, for [`items`]. The next one goes on with the same numbering, unless that is nearly used up.
+    pub fn take_and_keep_numbering(&mut self) -> Vec<u8> {
+        self.open_run = None;
+        let room = (self.bytes.len() + self.bytes.len() / 4).min(1 << 20);
+        let bytes = std::mem::replace(&mut self.bytes, Vec::with_capacity(room));
+        if self.defined >= PAGES_IN_NUMBERING {
+            self.end_numbering();
+        }
+        bytes
     }
 
-    #[inline]
-    fn turn_to(&mut self, page: &[u8]) {
-        if !key::same(&self.page, page) {
-            self.close_run();
-            self.page.clear();
-            self.page.extend_from_slice(page);
+    fn end_numbering(&mut self) {
+        if self.defined > 0 {
+            self.numbering += 1;
+            self.defined = 0;
         }
     }
 
-    fn close_run(&mut self) {
-        if !self.run.is_empty() {
-            for part in [&self.page, &self.run] {
-                put_length(&mut self.closed, part.len());
-                self.closed.extend_from_slice(part);
-            }
-            self.run.clear();
+    fn number_by_key(&mut self, page: &[u8]) -> PageNumber {
+        if self.last_number.numbering != self.numbering || !key::same(&self.last_key, page) {
+            self.last_number = self.define(page, Keeper::Store);
+            self.last_key.clear();
+            self.last_key.extend_from_slice(page);
+        }
+        self.last_number
+    }
+
+    /// Says that `length` bytes of writes to the page follow.
+    #[inline(always)]
+    fn announce(&mut self, page: PageNumber, length: usize) {
+        assert!(page.numbering == self.numbering, "a page's number has outlived its numbering");
+        if let Some((number, at)) = self.open_run
+            && number == page.number
+            && usize::from(self.bytes[at]) + length < LONG
+        {
+            self.bytes[at] += length as u8;
+        } else if length < LONG {
+            self.open_run = Some((page.number, self.bytes.len()));
+            self.put_head(page.number, length);
+        } else {
+            self.open_run = None;
+            self.put_head(page.number, LONG);
+            put_length(&mut self.bytes, length);
+        }
+    }
+
+    #[inline(always)]
+    fn put_head(&mut self, number: u32, length: usize) {
+        self.bytes.extend_from_slice(&(number << 8 | length as u32).to_le_bytes());
+    }
+}
+
+/// One item of an encoded [`Batch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Item<'a> {
+    /// All earlier numbers are void.
+    Restart,
+    /// The page with this key gets the next number, counted from 0.
+    Definition(&'a [u8], Keeper),
+    /// Writes to the page with this number.
+    Run(u32, &'a [u8]),
+}
+
+impl<'a> Item<'a> {
+    #[inline(always)]
+    fn decode(batch: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let (head, rest) = batch.split_first_chunk().ok_or(Malformed)?;
+        *batch = rest;
+        match (u32::from_le_bytes(*head) >> 8, usize::from(head[0])) {
+            (RESTART, 0) => Ok(Self::Restart),
+            (DEFINITION, 0) => Ok(Self::Definition(take_slice(batch)?, Keeper::Store)),
+            (DEFINITION, 1) => Ok(Self::Definition(take_slice(batch)?, Keeper::Writer)),
+            (RESERVED.., _) => Err(Malformed),
+            (number, LONG) => Ok(Self::Run(number, take_slice(batch)?)),
+            (number, length) => Ok(Self::Run(number, batch.split_off(..length).ok_or(Malformed)?)),
         }
     }
 }
 
-/// Each page key and run of an encoded [`Batch`], in order. A page may come more than once. An error is the last item.
-pub fn runs(mut batch: &[u8]) -> impl Iterator<Item = Result<(&[u8], &[u8]), Malformed>> {
-    std::iter::from_fn(move || {
-        (!batch.is_empty()).then(|| {
-            let run = take_slice(&mut batch).and_then(|page| Ok((page, take_slice(&mut batch)?)));
-            run.inspect_err(|_| batch = &[])
-        })
+/// The items of an encoded [`Batch`], in order. An error is the last.
+#[inline]
+pub fn items(mut batch: &[u8]) -> impl Iterator<Item = Result<Item<'_>, Malformed>> {
+    std::iter::from_fn(move || (!batch.is_empty()).then(|| Item::decode(&mut batch).inspect_err(|_| batch = &[])))
+}
+
+/// Each page key and run of a batch that begins its own numbering, in order. A page may come more than once.
+pub fn runs(batch: &[u8]) -> impl Iterator<Item = Result<(&[u8], &[u8]), Malformed>> {
+    let mut keys = Vec::new();
+    items(batch).filter_map(move |item| match item {
+        Ok(Item::Restart) => {
+            keys.clear();
+            None
+        }
+        Ok(Item::Definition(key, _)) => {
+            keys.push(key);
+            None
+        }
+        Ok(Item::Run(number, run)) => Some(keys.get(number as usize).map(|&key| (key, run)).ok_or(Malformed)),
+        Err(error) => Some(Err(error)),
     })
 }
 
@@ -85,9 +234,17 @@ fn the_format_is_pinned() {
     let mut batch = Batch::default();
     batch.write(b"p", Write::Put(b"k", b"vv"));
     batch.write(b"p", Write::Remove(b"r"));
-    batch.write(b"q", Write::ERASE);
-    assert_eq!(batch.take(), [1, b'p', 7, 4, b'k', 2, b'v', b'v', 5, b'r', 1, b'q', 1, 2]);
-
-    batch.write(b"p", Write::Put(b"", &[0; 300]));
-    assert_eq!(batch.take()[..7], [1, b'p', 0xaf, 2, 0, 0xac, 2]);
+    let q = batch.define(b"q", Keeper::Writer);
+    batch.write_numbered(q, Write::ERASE);
+    let expected: [&[u8]; 5] = [
+        b"\x00\xfe\xff\xff",
+        b"\x00\xff\xff\xff\x01p",
+        b"\x07\x00\x00\x00\x04k\x02vv\x05r",
+        b"\x01\xff\xff\xff\x01q",
+        b"\x01\x01\x00\x00\x02",
+    ];
+    assert_eq!(batch.take_and_keep_numbering(), expected.concat());
+    batch.write_numbered(q, Write::Join(b"", &[0; 300]));
+    assert_eq!(batch.take()[..9], [0xff, 1, 0, 0, 0xaf, 2, 3, 0xac, 2]);
+    assert_ne!(q.numbering(), batch.numbering());
 }

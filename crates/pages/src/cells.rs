@@ -6,7 +6,7 @@
 use smallvec::SmallVec;
 
 use crate::write::{Malformed, Write, writes};
-use crate::{key, prefetch};
+use crate::{key, prefetch, series};
 
 /// A leaf is split when it passes this size, which bounds the bytes that one write shifts.
 const LEAF_BYTES: usize = 2048;
@@ -131,6 +131,7 @@ impl Cells {
             Write::Put(key, value) => self.put(key, value, |_| {}),
             Write::Remove(key) => self.remove(key),
             Write::Clear(prefix) => self.clear(prefix),
+            Write::Join(key, other) => self.put(key, &series::join(self.get(key), other), |_| {}),
         }
     }
 

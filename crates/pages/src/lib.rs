@@ -1,22 +1,24 @@
 //! The format of Loom's replicated state: pages of cells, and writes to them.
 //!
 //! A shard's state is a sorted map from page keys to pages, and a page is a sorted map from cell keys to bytes.
-//! Every change is a [`Write`] that does not depend on what was there before. So replaying a stretch of the log over
+//! Every change is a [`Write`] that is idempotent, and but for a join does not depend on what was there before. So replaying a stretch of the log over
 //! a checkpoint taken anywhere within that stretch gives the same state, and checkpoints need no tags and no pause.
 //!
 //! One encoding, *a run of writes*, serves everywhere: a stored page is the run that builds it from nothing, and
-//! runs are combined by concatenation. A log entry is a [`Batch`] of runs, each with its page's key.
+//! runs are combined by concatenation. A log entry is a [`Batch`] of runs, each with its page's number.
 
 mod batch;
 mod cells;
 mod fold;
 mod index;
 mod key;
+mod series;
 mod write;
 
-pub use batch::{Batch, runs};
+pub use batch::{Batch, Item, Keeper, PageNumber, items, runs};
 pub use cells::Cells;
 pub use fold::{fold, squash};
 pub use index::{Index, KeyHash, prefetch};
 pub use key::same as same_key;
+pub use series::{Series, SeriesBytes, SeriesItem};
 pub use write::{Malformed, Write, writes};

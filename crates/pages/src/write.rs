@@ -1,5 +1,7 @@
 //! Writes to one page, and runs of them.
 
+use smallvec::SmallVec;
+
 /// One change to a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write<'a> {
@@ -9,6 +11,8 @@ pub enum Write<'a> {
     Remove(&'a [u8]),
     /// Removes every cell whose key starts with this. A page with no cells does not exist.
     Clear(&'a [u8]),
+    /// Joins this [`Series`](crate::Series) to the one in the cell with this key.
+    Join(&'a [u8], &'a [u8]),
 }
 
 /// Bytes that are not a run of writes, or not a batch of runs.
@@ -22,21 +26,32 @@ impl<'a> Write<'a> {
 
     /// The cell's key, or the prefix that is cleared.
     pub fn key(self) -> &'a [u8] {
-        let (Self::Put(key, _) | Self::Remove(key) | Self::Clear(key)) = self;
+        let (Self::Put(key, _) | Self::Remove(key) | Self::Clear(key) | Self::Join(key, _)) = self;
         key
     }
 
+    /// How many bytes [`Self::encode`] appends.
+    #[inline(always)]
+    pub fn encoded_len(self) -> usize {
+        let key = length_bytes(self.key().len() << 2) + self.key().len();
+        match self {
+            Self::Put(_, value) | Self::Join(_, value) => key + length_bytes(value.len()) + value.len(),
+            Self::Remove(_) | Self::Clear(_) => key,
+        }
+    }
+
     /// Appends this write to a run.
-    #[inline]
+    #[inline(always)]
     pub fn encode(self, run: &mut Vec<u8>) {
         let kind = match self {
             Self::Put(..) => 0,
             Self::Remove(_) => 1,
             Self::Clear(_) => 2,
+            Self::Join(..) => 3,
         };
         put_length(run, self.key().len() << 2 | kind);
         run.extend_from_slice(self.key());
-        if let Self::Put(_, value) = self {
+        if let Self::Put(_, value) | Self::Join(_, value) = self {
             put_length(run, value.len());
             run.extend_from_slice(value);
         }
@@ -50,7 +65,7 @@ impl<'a> Write<'a> {
             0 => Ok(Self::Put(key, take_slice(run)?)),
             1 => Ok(Self::Remove(key)),
             2 => Ok(Self::Clear(key)),
-            _ => Err(Malformed),
+            _ => Ok(Self::Join(key, take_slice(run)?)),
         }
     }
 }
@@ -60,7 +75,34 @@ pub fn writes(mut run: &[u8]) -> impl Iterator<Item = Result<Write<'_>, Malforme
     std::iter::from_fn(move || (!run.is_empty()).then(|| Write::decode(&mut run).inspect_err(|_| run = &[])))
 }
 
-#[inline]
+#[inline(always)]
+fn length_bytes(length: usize) -> usize {
+    if length < 0x80 { 1 } else { length.ilog2() as usize / 7 + 1 }
+}
+
+#[inline(always)]
+pub(crate) fn put_number(bytes: &mut SmallVec<[u8; 256]>, mut number: u64) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+#[inline(always)]
+pub(crate) fn take_number(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    let mut number = 0;
+    for (at, &byte) in bytes.iter().enumerate().take(10) {
+        number |= u64::from(byte & 0x7f) << (7 * at);
+        if byte < 0x80 {
+            *bytes = &bytes[at + 1..];
+            return Ok(number);
+        }
+    }
+    Err(Malformed)
+}
+
+#[inline(always)]
 pub(crate) fn put_length(bytes: &mut Vec<u8>, mut length: usize) {
     while length >= 0x80 {
         bytes.push(length as u8 | 0x80);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_pages::{Batch, Cells, Index, KeyHash, Write, fold, runs, squash, writes};
+use loom_pages::{Batch, Cells, Index, KeyHash, Series, SeriesBytes, SeriesItem, Write, fold, runs, squash, writes};
 use loom_units::Random;
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -66,15 +66,52 @@ fn a_huge_cell_does_not_disturb_its_neighbours() {
 }
 
 #[test]
-fn a_batch_keeps_its_bytes() {
-    let mut batch = Batch::default();
-    batch.write(b"p", Write::Put(b"k", b"v"));
-    batch.write(b"p", Write::Remove(b"j"));
-    batch.write(b"q", Write::ERASE);
-    let bytes = batch.take();
-    assert_eq!(bytes, b"\x01p\x06\x04k\x01v\x05j\x01q\x01\x02");
-    let (page, run) = runs(&bytes).last().unwrap().unwrap();
-    assert_eq!((page, writes(run).next()), (&b"q"[..], Some(Ok(Write::ERASE))));
+fn a_batch_gives_back_its_writes_whatever_their_lengths() {
+    let (mut random, mut batch, mut written) = (Random(1), Batch::default(), Vec::new());
+    for _ in 0..2000 {
+        let (page, value) = ([random.below(3) as u8], vec![7; random.below(300) as usize]);
+        batch.write(&page, Write::Put(b"k", &value));
+        written.push((page.to_vec(), value));
+    }
+    let (bytes, mut read) = (batch.take(), Vec::new());
+    for (page, run) in runs(&bytes).map(Result::unwrap) {
+        for write in writes(run) {
+            let Ok(Write::Put(b"k", value)) = write else { panic!("{write:?} was not written") };
+            read.push((page.to_vec(), value.to_vec()));
+        }
+    }
+    assert!(read == written);
+}
+
+/// Replaying the log over an image that was taken anywhere within it relies on this.
+#[test]
+fn joins_may_be_replayed_over_any_later_state_and_squashed() {
+    for seed in 0..2000 {
+        let (mut random, mut log) = (Random(seed), Vec::new());
+        for _ in 0..random.below(12) {
+            let mut series = SeriesBytes::new();
+            let (floor, mut run) = (random.below(6), Vec::new());
+            Series::new(floor, random.below(9), random.below(2)).encode(&mut series);
+            for number in (floor + 1..8).filter(|_| random.below(4) == 0) {
+                SeriesItem { number, time: 10 - number, bytes: &[number as u8] }.encode(&mut series);
+            }
+            match random.below(12) {
+                0 => Write::Put(b"k", &series).encode(&mut run),
+                1 => Write::Remove(b"k").encode(&mut run),
+                2 => Write::ERASE.encode(&mut run),
+                _ => Write::Join(b"k", &series).encode(&mut run),
+            }
+            log.push(run);
+        }
+        let page = fold(&[&log.concat()]).unwrap();
+        let imaged = random.below(log.len() as u64 + 1) as usize;
+        let covered = random.below(imaged as u64 + 1) as usize;
+        let (image, tail) = (fold(&[&log[..imaged].concat()]).unwrap(), log[covered..].concat());
+        let mut squashed = Vec::new();
+        squash(&tail, &mut squashed).unwrap();
+        assert_eq!(fold(&[&image, &tail]).unwrap(), page, "seed {seed}");
+        assert_eq!(fold(&[&image, &squashed]).unwrap(), page, "seed {seed}");
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use loom_units::ShardId;
 use crate::damage::{classify, seal, unseal};
 
 /// The version of everything in the directory.
-const FORMAT: &str = "2";
+const FORMAT: &str = "3";
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);

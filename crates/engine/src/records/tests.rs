@@ -178,7 +178,7 @@ impl Shard {
         let mut is_busy = self.engine.work(self.now, true) <= self.now.moment;
         self.most_read = self.most_read.max(self.store.bytes_read.take());
         if self.engine.unsealed().is_some() {
-            let (batch, mut writes) = (self.engine.seal(), 0);
+            let (batch, mut writes) = (self.engine.seal(true), 0);
             let mut pages = self.store.pages.borrow_mut();
             for (key, run) in loom_pages::runs(&batch).flatten() {
                 let page = pages.entry(key.to_vec()).or_default();
@@ -192,6 +192,7 @@ impl Shard {
             }
             self.most_writes = self.most_writes.max(writes);
             self.engine.handle_commit();
+            self.engine.handle_checkpoint(self.engine.parts.core.state.log.committed);
             is_busy = true;
         }
         for outgoing in std::mem::take(self.engine.outbox()) {

@@ -102,7 +102,7 @@ impl Shard {
     }
 
     fn commit(&mut self) {
-        let batch = self.engine.seal();
+        let batch = self.engine.seal(true);
         let mut pages = self.pages.0.borrow_mut();
         for (key, run) in loom_pages::runs(&batch).flatten() {
             let page = pages.entry(key.to_vec()).or_default();
@@ -113,5 +113,6 @@ impl Shard {
             page.extend_from_slice(run);
         }
         self.engine.handle_commit();
+        self.engine.handle_checkpoint(self.engine.parts.core.state.log.committed);
     }
 }

@@ -121,12 +121,6 @@ pub(crate) fn is_record_page(number: u64) -> bool {
     number & RECORD_PAGE != 0
 }
 
-/// The number of the page with this key, if it is one of retry records.
-pub(crate) fn record_page_number(key: &[u8]) -> Option<u64> {
-    let (front, number) = key.split_last_chunk()?;
-    Some(u64::from_be_bytes(*number)).filter(|&number| front.ends_with(b"#") && is_record_page(number))
-}
-
 /// The context that a page belongs to, and the page's number if it is one of outputs or of retry records.
 pub(crate) fn parse_page_key(key: &[u8]) -> Option<(Path, Option<u64>)> {
     let (page, chunk) = match key.iter().position(|&byte| byte == b'#') {

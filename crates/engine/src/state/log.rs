@@ -1,10 +1,9 @@
 //! The writes that have not been proposed yet.
 
-use loom_pages::{Batch, Write, same_key, writes};
-use loom_protocol::Path;
+use loom_pages::{Batch, Keeper, PageNumber, Write, writes};
 use loom_units::HashMap;
 
-use super::layout::{DEAD_LETTER_TALLY, DeadLetterTally, EXISTS, Key, page_key};
+use super::layout::{DEAD_LETTER_TALLY, DeadLetterTally, EXISTS, Key};
 use super::{Share, Subtree};
 use crate::message::AttemptId;
 
@@ -12,16 +11,33 @@ use crate::message::AttemptId;
 /// carries would stop the shard for good.
 const FULL_BATCH_BYTES: usize = 16 << 20;
 
+/// A page of at most this size is always imaged whole.
+const SMALL_PAGE_BYTES: usize = 4 << 10;
+
+/// What the log knows of one resident page.
+///
+/// A page that the engine [keeps](Keeper::Writer) costs the page store nothing for each write, but stays in memory until
+/// the next checkpoint, which takes all of it. For a large page that pays only once much of it has changed. Until then
+/// the store keeps its writes, and a checkpoint takes only those.
+#[derive(Default)]
+pub(super) struct Logged {
+    number: PageNumber,
+    /// The last batch that wrote to the page.
+    pub(super) written: u64,
+    /// The last batch that wrote to it while the engine kept it.
+    kept: u64,
+    /// While the store keeps it: how many more bytes may be written before the engine takes over.
+    allowance: Option<u32>,
+}
+
 /// Gathers the next log entry. Batches are numbered from 1 within an engine's life.
 #[derive(Default)]
 pub(crate) struct Log {
     batch: Batch,
-    /// Writes to pages of outputs and of retry records, kept apart so that they don't break up a context's own run of writes.
-    outputs: Batch,
-    /// The key of the context's page that was last written.
-    page: Key,
     sealed: u64,
     pub(crate) committed: u64,
+    /// The last batch of which the page store has every write, without help from the resident pages.
+    pub(super) checkpointed: u64,
     pub(crate) captures: Vec<Capture>,
 }
 
@@ -79,7 +95,7 @@ impl Log {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.batch.len() + self.outputs.len()
+        self.batch.len()
     }
 
     pub(crate) fn capture_of(&mut self, attempt: AttemptId) -> &mut Capture {
@@ -96,28 +112,56 @@ impl Log {
         self.committed += 1;
     }
 
-    /// Writes to the page of the context at `path`.
-    #[inline]
-    pub(crate) fn write(&mut self, path: &Path, write: Write<'_>) {
-        let text = path.as_str().as_bytes();
-        if !same_key(self.page.split_last().map_or(&[], |(_, path)| path), text) {
-            self.page = page_key(path);
+    /// Writes to a resident page, which now has `page_bytes`.
+    #[inline(always)]
+    pub(super) fn write_resident(
+        &mut self,
+        page: &mut Logged,
+        key: impl FnOnce() -> Key,
+        page_bytes: usize,
+        write: Write<'_>,
+    ) {
+        if page.number.numbering() != self.batch.numbering() || page.allowance.is_some() {
+            self.choose_keeper(page, key, page_bytes, write.encoded_len());
         }
-        self.batch.write(&self.page, write);
-        if !self.captures.is_empty() {
-            self.capture(path.as_str(), &page_key(path), write);
+        self.batch.write_numbered(page.number, write);
+        page.written = self.open();
+        if page.allowance.is_none() {
+            page.kept = page.written;
         }
     }
 
-    /// Writes to a chunk of the outputs of the context at `path`, or to a page of its retry records.
+    #[inline(never)]
+    fn choose_keeper(&mut self, page: &mut Logged, key: impl FnOnce() -> Key, page_bytes: usize, written: usize) {
+        let is_numbered = page.number.numbering() == self.batch.numbering();
+        let allowance = match page.allowance {
+            Some(allowance) if is_numbered => allowance as usize,
+            _ if page_bytes <= SMALL_PAGE_BYTES => 0,
+            _ => page_bytes / 4,
+        };
+        page.allowance = allowance.checked_sub(written).map(|left| left as u32);
+        match page.allowance {
+            None => page.number = self.batch.define(&key(), Keeper::Writer),
+            Some(_) if is_numbered => {}
+            Some(_) => page.number = self.batch.define(&key(), Keeper::Store),
+        }
+    }
+
+    /// Whether the page store can give the page back as it is now.
+    #[inline]
+    pub(super) fn has_stored(&self, page: &Logged) -> bool {
+        page.written <= self.committed && page.kept <= self.checkpointed
+    }
+
+    /// Writes to a chunk of the outputs of the context at `path`.
     #[inline]
     pub(crate) fn write_output(&mut self, path: &str, page: &[u8], write: Write<'_>) {
-        self.outputs.write(page, write);
+        self.batch.write(page, write);
         self.capture(path, page, write);
     }
 
     #[inline]
-    fn capture(&mut self, path: &str, page: &[u8], write: Write<'_>) {
+    pub(super) fn capture(&mut self, path: &str, page: &[u8], write: Write<'_>) {
         for capture in self.captures.iter_mut().filter(|capture| capture.subtree.covers(path)) {
             capture.write(page, write);
         }
@@ -132,11 +176,8 @@ impl Log {
         self.batch.extend(page, run);
     }
 
-    pub(super) fn seal(&mut self) -> Vec<u8> {
+    pub(super) fn seal(&mut self, ends_numbering: bool) -> Vec<u8> {
         self.sealed += 1;
-        // Outputs come first: the same batch may erase their pages, after a move.
-        let mut batch = self.outputs.take();
-        self.batch.take_into(&mut batch);
-        batch
+        if ends_numbering { self.batch.take() } else { self.batch.take_and_keep_numbering() }
     }
 }

@@ -1,6 +1,6 @@
 //! The shard's state as its leader sees it: the committed pages, with the term's writes on top.
 //!
-//! A page becomes resident when first needed, and may leave again once all its writes have committed. So a page that
+//! A page becomes resident when first needed, and may leave again once the store has all its writes. So a page that
 //! is not resident is always just as the committed store has it, and a new leader serves before it has loaded any.
 
 mod accounts;
@@ -33,9 +33,10 @@ pub(crate) use charges::{Share, charge};
 pub use handovers::Layout;
 pub(crate) use handovers::{Handovers, ROOT_SHARD};
 pub use layout::FieldId;
-use layout::{EXPIRY, Key, SHARD_PAGE, chunk_key, decode, encode, page_key, record_page_number};
+use layout::{EXPIRY, Key, SHARD_PAGE, chunk_key, decode, encode, is_record_page, page_key, parse_page_key};
 pub(crate) use listing::Listing;
 pub(crate) use locks::{Access, Barrier, Blocker, Holder, Locks, Stops, Usage};
+use log::Logged;
 pub(crate) use log::{Capture, Log};
 pub use map::read_map;
 pub(crate) use map::{Map, descendants};
@@ -73,6 +74,17 @@ pub struct SomeKeys {
     pub keys: Vec<Vec<u8>>,
     /// Whether others may follow the last.
     pub may_be_more: bool,
+}
+
+/// How far [`Engine::image`](crate::Engine::image) got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Image {
+    /// To the page's last cell.
+    Complete,
+    /// The cell with this key is the first that was left out.
+    ContinuesAt(Vec<u8>),
+    /// The engine does not have the page. If it was keeping it, it has since sealed a batch that erases it.
+    NotResident,
 }
 
 /// The committed pages can't be read. The engine stops, and another replica must lead.
@@ -124,8 +136,7 @@ pub(crate) struct Page {
     pub(crate) path: Path,
     /// [`OWN_PAGE`], unless it is a page of retry records.
     number: u64,
-    /// The last batch that wrote to it.
-    written: u64,
+    logged: Logged,
     counted_bytes: usize,
     map_version: u32,
     recently_used: bool,
@@ -133,8 +144,12 @@ pub(crate) struct Page {
 
 impl Page {
     pub(crate) fn key(&self) -> Key {
-        if self.number == OWN_PAGE { page_key(&self.path) } else { chunk_key(&self.path, self.number) }
+        key_of(&self.path, self.number)
     }
+}
+
+fn key_of(path: &Path, number: u64) -> Key {
+    if number == OWN_PAGE { page_key(path) } else { chunk_key(path, number) }
 }
 
 /// A subtree as it was at a snapshot read's cut: each page is copied before its first change.
@@ -262,7 +277,7 @@ impl State {
     /// Starts to fetch a page's cells into the cache, unless they have just been used.
     #[inline]
     pub(crate) fn prefetch(&self, slot: Slot) {
-        if self.pages[slot].written < self.log.open() {
+        if self.pages[slot].logged.written < self.log.open() {
             self.pages[slot].cells.prefetch();
         }
     }
@@ -307,8 +322,8 @@ impl State {
         let (counted_bytes, map_version) = (cells.bytes() + PAGE_OVERHEAD, self.map.version);
         self.resident_bytes += counted_bytes;
         let (locks, recently_used) = (Locks::default(), true);
-        let page =
-            Page { cells, locks, path: path.clone(), number, written: 0, counted_bytes, map_version, recently_used };
+        let logged = Logged::default();
+        let page = Page { cells, locks, path: path.clone(), number, logged, counted_bytes, map_version, recently_used };
         let slot = self.pages.insert(page);
         self.index.insert(hash_of_page(path, number), slot);
         slot
@@ -373,12 +388,10 @@ impl State {
     #[inline]
     pub(crate) fn log_write(&mut self, slot: Slot, write: Write<'_>) {
         let page = &mut self.pages[slot];
-        if page.number == OWN_PAGE {
-            self.log.write(&page.path, write);
-        } else {
-            self.log.write_output(page.path.as_str(), &page.key(), write);
+        self.log.write_resident(&mut page.logged, || key_of(&page.path, page.number), page.cells.bytes(), write);
+        if !self.log.captures.is_empty() {
+            self.log.capture(page.path.as_str(), &page.key(), write);
         }
-        page.written = self.log.open();
         let bytes = page.cells.bytes() + PAGE_OVERHEAD;
         self.resident_bytes = self.resident_bytes + bytes - std::mem::replace(&mut page.counted_bytes, bytes);
     }
@@ -386,31 +399,57 @@ impl State {
     /// Logs a run of writes to a page of `path`, which this shard does not own.
     pub(crate) fn write_unowned(&mut self, path: &Path, page: &[u8], run: &[u8]) {
         assert!(!self.map.owns(path), "an owned page is written only through its resident cells");
-        if let Some(slot) = self.find(path.as_str()) {
+        let resident = match parse_page_key(page) {
+            Some((_, None)) => self.find(path.as_str()),
+            Some((_, Some(number))) if is_record_page(number) => self.find_record_page(path, number),
+            _ => None,
+        };
+        if let Some(slot) = resident {
+            // What is left of an earlier stay counts for nothing, and the store may not have it.
             self.unload(slot);
-        }
-        if let Some(number) = record_page_number(page)
-            && let Some(slot) = self.find_record_page(path, number)
-        {
-            self.unload(slot);
+            self.log.write_table(page, Write::ERASE);
         }
         self.log.extend(page, run);
     }
 
-    pub(crate) fn seal(&mut self) -> Vec<u8> {
+    pub(crate) fn seal(&mut self, ends_numbering: bool) -> Vec<u8> {
         self.accounts.log(&mut self.log);
         if self.expiry.take_unlogged() {
             self.log.write_table(SHARD_PAGE, Write::Put(EXPIRY, &encode(&self.expiry)));
         }
         self.log.write_table(SHARD_PAGE, Write::Put(&[], &encode(&self.totals)));
-        self.log.seal()
+        self.log.seal(ends_numbering)
+    }
+
+    /// See [`Engine::image`](crate::Engine::image).
+    pub(crate) fn image(&self, page: &[u8], from: &[u8], max_bytes: usize, run: &mut Vec<u8>) -> Image {
+        assert!(self.log.bytes() == 0 && self.write_set.is_empty(), "an image could commit without its writes");
+        let slot = match parse_page_key(page) {
+            Some((path, None)) => self.find(path.as_str()),
+            Some((path, Some(number))) if is_record_page(number) => self.find_record_page(&path, number),
+            _ => None,
+        };
+        let Some(slot) = slot else { return Image::NotResident };
+        let end = run.len().saturating_add(max_bytes.max(1));
+        for (key, value) in self.pages[slot].cells.scan_from(from) {
+            if run.len() >= end {
+                return Image::ContinuesAt(key.to_vec());
+            }
+            Write::Put(key, value).encode(run);
+        }
+        Image::Complete
+    }
+
+    pub(crate) fn note_checkpoint(&mut self, batch: u64) {
+        assert!((self.log.checkpointed..=self.log.committed).contains(&batch), "a checkpoint covers committed batches");
+        self.log.checkpointed = batch;
     }
 
     /// Looks at up to `effort` pages, and evicts those not used since the last look, until `limit` is kept.
     pub(crate) fn evict(&mut self, limit: usize, effort: usize) {
         for slot in std::mem::take(&mut self.emptied) {
             match self.pages.get(slot).filter(|page| page.cells.is_empty()) {
-                Some(page) if page.written > self.log.committed => self.emptied.push(slot),
+                Some(page) if !self.log.has_stored(&page.logged) => self.emptied.push(slot),
                 Some(_) => self.try_evict(slot),
                 None => {}
             }
@@ -449,7 +488,7 @@ impl State {
     }
 
     fn try_evict(&mut self, slot: Slot) {
-        if self.pages[slot].locks.is_empty() && self.pages[slot].written <= self.log.committed {
+        if self.pages[slot].locks.is_empty() && self.log.has_stored(&self.pages[slot].logged) {
             self.unload(slot);
         }
     }

@@ -1,0 +1,157 @@
+//! A cell that holds numbered items, and is changed by [joining](crate::Write::Join) another series to it.
+//!
+//! ```text
+//! series = floor, time, flags, items in the order of their numbers        all numbers are varints
+//! item   = number, time, length, bytes
+//! ```
+//!
+//! A join keeps the higher floor, the flags of both, and the items of both that are above the floor. The series' own
+//! time becomes the latest of both and of the items that were dropped. Joining the same thing again changes nothing, and
+//! the order of joins does not matter. So adding an item logs only that item, and the write is as safe to replay as a put.
+//! Items with the same number must be the same.
+
+use smallvec::SmallVec;
+
+use crate::write::{Malformed, put_number, take_number, take_slice};
+
+/// An encoded series. The usual one needs no allocation.
+pub type SeriesBytes = SmallVec<[u8; 256]>;
+
+/// A decoded view of a series. The default is the empty one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Series<'a> {
+    /// No item has this number, or a lower one.
+    pub floor: u64,
+    /// The latest time of the items that the floor has removed.
+    pub time: u64,
+    /// Bits that a join can set, and only a put can clear.
+    pub flags: u64,
+    items: &'a [u8],
+}
+
+/// One item of a [`Series`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SeriesItem<'a> {
+    /// Its place in the series.
+    pub number: u64,
+    /// When it was made.
+    pub time: u64,
+    /// What it holds.
+    pub bytes: &'a [u8],
+}
+
+impl<'a> SeriesItem<'a> {
+    #[inline(always)]
+    fn decode(items: &mut &'a [u8]) -> Result<Self, Malformed> {
+        Ok(Self { number: take_number(items)?, time: take_number(items)?, bytes: take_slice(items)? })
+    }
+
+    /// Appends all of an item but its `length` bytes, which must follow.
+    #[inline(always)]
+    pub fn encode_head(number: u64, time: u64, length: usize, series: &mut SeriesBytes) {
+        put_number(series, number);
+        put_number(series, time);
+        put_number(series, length as u64);
+    }
+
+    /// Appends this item to a series whose items all have lower numbers.
+    #[inline]
+    pub fn encode(self, series: &mut SeriesBytes) {
+        Self::encode_head(self.number, self.time, self.bytes.len(), series);
+        series.extend_from_slice(self.bytes);
+    }
+}
+
+impl<'a> Series<'a> {
+    /// A series without items.
+    pub fn new(floor: u64, time: u64, flags: u64) -> Self {
+        Self { floor, time, flags, items: &[] }
+    }
+
+    /// Reads the start of a series. Its items are read as they are wanted, and end at one that is malformed.
+    #[inline(always)]
+    pub fn decode(mut bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let rest = &mut bytes;
+        Ok(Self { floor: take_number(rest)?, time: take_number(rest)?, flags: take_number(rest)?, items: bytes })
+    }
+
+    /// Appends this series to an empty buffer. Later items may be appended after it.
+    #[inline(always)]
+    pub fn encode(self, series: &mut SeriesBytes) {
+        put_number(series, self.floor);
+        put_number(series, self.time);
+        put_number(series, self.flags);
+        series.extend_from_slice(self.items);
+    }
+
+    /// The items, by number.
+    #[inline(always)]
+    pub fn items(self) -> impl Iterator<Item = SeriesItem<'a>> {
+        let mut items = self.items;
+        std::iter::from_fn(move || if items.is_empty() { None } else { SeriesItem::decode(&mut items).ok() }).fuse()
+    }
+
+    /// The bytes that the items take.
+    #[inline]
+    pub fn item_bytes(self) -> usize {
+        self.items.len()
+    }
+
+    /// Appends the join of two series to an empty buffer.
+    #[inline]
+    pub fn join(mut self, mut other: Series<'_>, joined: &mut SeriesBytes) {
+        let floor = self.floor.max(other.floor);
+        let time = self.drop_through(floor).max(other.drop_through(floor));
+        Series::new(floor, time, self.flags | other.flags).encode(joined);
+        // Usually the other has one item, and that comes last.
+        let mut rest = self.items;
+        for item in other.items() {
+            let before = rest;
+            let mut is_present = false;
+            let mut next = rest;
+            while let Ok(own) = SeriesItem::decode(&mut next)
+                && own.number <= item.number
+            {
+                is_present = own.number == item.number;
+                rest = next;
+            }
+            joined.extend_from_slice(&before[..before.len() - rest.len()]);
+            if !is_present {
+                item.encode(joined);
+            }
+        }
+        joined.extend_from_slice(rest);
+    }
+
+    /// Drops the items up to this number, and returns the series' time after that.
+    #[inline(always)]
+    fn drop_through(&mut self, floor: u64) -> u64 {
+        let (mut time, mut rest) = (self.time, self.items);
+        while let Ok(item) = SeriesItem::decode(&mut rest)
+            && item.number <= floor
+        {
+            time = time.max(item.time);
+            self.items = rest;
+        }
+        time
+    }
+}
+
+/// Joins two encoded series. One that is absent, or is no series, counts as empty.
+pub(crate) fn join(cell: Option<&[u8]>, other: &[u8]) -> SeriesBytes {
+    let mut joined = SeriesBytes::new();
+    let cell = cell.and_then(|cell| Series::decode(cell).ok()).unwrap_or_default();
+    cell.join(Series::decode(other).unwrap_or_default(), &mut joined);
+    joined
+}
+
+#[test]
+fn the_format_is_pinned() {
+    let (mut first, mut second) = (SeriesBytes::new(), SeriesBytes::new());
+    Series::new(0, 0, 1).encode(&mut first);
+    SeriesItem { number: 1, time: 300, bytes: b"a" }.encode(&mut first);
+    SeriesItem { number: 2, time: 301, bytes: b"b" }.encode(&mut first);
+    Series::new(1, 0, 0).encode(&mut second);
+    SeriesItem { number: 3, time: 5, bytes: b"cc" }.encode(&mut second);
+    assert_eq!(join(Some(&first), &second)[..], [1, 0xac, 2, 1, 2, 0xad, 2, 1, b'b', 3, 5, 2, b'c', b'c']);
+}
