@@ -123,6 +123,13 @@ impl<'a> Series<'a> {
         joined.extend_from_slice(rest);
     }
 
+    /// The same for encoded series. One that is absent, or is no series, counts as empty.
+    #[inline]
+    pub fn join_cells(cell: Option<&[u8]>, other: &[u8], joined: &mut SeriesBytes) {
+        let cell = cell.and_then(|cell| Series::decode(cell).ok()).unwrap_or_default();
+        cell.join(Series::decode(other).unwrap_or_default(), joined);
+    }
+
     /// Drops the items up to this number, and returns the series' time after that.
     #[inline(always)]
     fn drop_through(&mut self, floor: u64) -> u64 {
@@ -137,11 +144,9 @@ impl<'a> Series<'a> {
     }
 }
 
-/// Joins two encoded series. One that is absent, or is no series, counts as empty.
 pub(crate) fn join(cell: Option<&[u8]>, other: &[u8]) -> SeriesBytes {
     let mut joined = SeriesBytes::new();
-    let cell = cell.and_then(|cell| Series::decode(cell).ok()).unwrap_or_default();
-    cell.join(Series::decode(other).unwrap_or_default(), &mut joined);
+    Series::join_cells(cell, other, &mut joined);
     joined
 }
 

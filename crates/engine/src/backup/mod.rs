@@ -19,7 +19,7 @@ use crate::message::{AdminOp, AttemptId, Purpose};
 use crate::state::layout;
 
 /// The version of [`Fragment`] and of the cells within. A release that raises it must still import the earlier ones.
-pub(crate) const LAYOUT: u32 = 2;
+pub(crate) const LAYOUT: u32 = 3;
 
 pub(crate) const LEASE: Duration = Duration::from_millis(backup::LEASE_MS);
 

@@ -1,12 +1,45 @@
 //! Takes in the retry records of a backup.
 
-use loom_pages::Cells;
-use loom_protocol::{Caller, Role};
+use loom_pages::{Cells, Series, SeriesBytes};
+use loom_protocol::{Caller, Role, Stamp};
+use serde::Deserialize;
 
-use super::{Head, Record, client_key, head, is_follow_up, parse, sender_key};
-use crate::state::layout::{self, Key, SPILLED_IN_LAYOUT_1};
-use crate::state::record_key::{END, head_of, is_record, own_key};
+use super::{Record, SPILLED, client_key, is_follow_up, join_to_head, latest_at, parse, parse_spilled, sender_key};
+use crate::state::layout::{Key, SPILLED_IN_LAYOUT_1};
+use crate::state::record_key::{END, head_of, is_record, spilled_key};
 use crate::state::{Damaged, Slot, State};
+
+/// The bytes that ended a subject in layout 2, for a player, a server and an operator.
+const ROLES_IN_LAYOUT_2: [u8; 3] = [0xf8, 0xf9, 0xfa];
+const ROLES: [Role; 3] = [Role::Player, Role::Server, Role::Operator];
+
+/// A head in layouts 1 and 2.
+#[derive(Deserialize)]
+struct OldHead<'a> {
+    floor: u64,
+    at: u64,
+    spilled: bool,
+    #[serde(borrow)]
+    last: Option<OldRecord<'a>>,
+}
+
+#[derive(Deserialize)]
+struct OldRecord<'a> {
+    seq: u64,
+    at: u64,
+    stamp: Stamp,
+    rejected: bool,
+    #[serde(with = "serde_bytes")]
+    bytes: &'a [u8],
+}
+
+impl OldRecord<'_> {
+    fn to_series(&self) -> SeriesBytes {
+        let (&Self { seq, at, stamp, rejected, bytes }, mut series) = (self, SeriesBytes::new());
+        Record { seq, at, stamp, rejected, bytes }.encode(0, &mut series);
+        series
+    }
+}
 
 /// Whether a backup's cell is one for [`import`].
 pub(crate) fn is_imported(key: &[u8]) -> bool {
@@ -16,44 +49,60 @@ pub(crate) fn is_imported(key: &[u8]) -> bool {
 /// Stores a backup's cell at the address whose page is `home`. Doing so again changes nothing.
 pub(crate) fn import(state: &mut State, home: Slot, key: &[u8], value: &[u8]) -> Result<(), Damaged> {
     if let Some(client) = head_of(key) {
-        return store(state, home, client, key, value);
+        return store(state, home, client, key == client, value);
     }
-    let is_spilled = key.starts_with(SPILLED_IN_LAYOUT_1);
-    for client in heads_for_layout_1(key.strip_prefix(SPILLED_IN_LAYOUT_1).unwrap_or(key)).ok_or(Damaged)? {
-        let key = if is_spilled { own_key(&client, parse::<Record<'_>>(value)?.seq) } else { client.clone() };
-        store(state, home, &client, &key, value)?;
+    let (clients, is_head) = parse_old_key(key).ok_or(Damaged)?;
+    let mut series = SeriesBytes::new();
+    if is_head {
+        let OldHead { floor, at, spilled, last } = postcard::from_bytes(value).map_err(|_| Damaged)?;
+        let last = last.map(|last| last.to_series());
+        let last = last.as_deref().map(parse).transpose()?.unwrap_or_default();
+        Series::new(floor, at, if spilled { SPILLED } else { 0 }).join(last, &mut series);
+    } else {
+        series = postcard::from_bytes::<OldRecord<'_>>(value).map_err(|_| Damaged)?.to_series();
+    }
+    for client in clients {
+        store(state, home, &client, is_head, &series)?;
     }
     Ok(())
 }
 
+/// The heads that a key of layout 1 or 2 belongs to, and whether it is a head's.
+///
 /// In layout 1 a key had no role, and one record served every role of its subject. Nothing tells which of them made
 /// the call, so each gets the record, and none can have the call applied again.
-fn heads_for_layout_1(key: &[u8]) -> Option<Vec<Key>> {
+fn parse_old_key(key: &[u8]) -> Option<(Vec<Key>, bool)> {
+    let is_spilled_in_layout_1 = key.starts_with(SPILLED_IN_LAYOUT_1);
+    let key = key.strip_prefix(SPILLED_IN_LAYOUT_1).unwrap_or(key);
     // The kind and two bytes of a hash come first.
-    let mut names = key.get(3..).filter(|_| is_record(key))?.split(|&byte| byte == END).map(str::from_utf8);
-    let (subject, client) = (names.next()?.ok()?, names.next()?.ok()?);
+    let names = key.get(3..).filter(|_| is_record(key))?;
+    let (subject, rest) = names.split_at(names.iter().position(|&byte| byte >= ROLES_IN_LAYOUT_2[0])?);
+    let role = ROLES_IN_LAYOUT_2.iter().position(|&byte| byte == rest[0]);
+    let mut parts = rest[1..].splitn(2, |&byte| byte == END);
+    let (subject, client) = (str::from_utf8(subject).ok()?, str::from_utf8(parts.next()?).ok()?);
+    let (roles, is_head) = match role {
+        Some(role) => (&ROLES[role..=role], parts.next()?.is_empty()),
+        None => (&ROLES[..], !is_spilled_in_layout_1),
+    };
     if is_follow_up(key) {
-        return Some(vec![sender_key(subject, client)]);
+        return Some((vec![sender_key(subject, client)], is_head));
     }
-    let roles = [Role::Player, Role::Server, Role::Operator];
-    Some(roles.map(|role| client_key(&Caller { subject: subject.into(), role }, client)).into())
+    Some((roles.iter().map(|&role| client_key(&Caller { subject: subject.into(), role }, client)).collect(), is_head))
 }
 
-fn store(state: &mut State, home: Slot, client: &[u8], key: &[u8], value: &[u8]) -> Result<(), Damaged> {
+fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u8]) -> Result<(), Damaged> {
     // A pointer in the tree takes one byte more than a record's key.
-    if key.len().max(own_key(client, 0).len()) >= Cells::MAX_KEY {
+    if spilled_key(client, 0).len() >= Cells::MAX_KEY {
         return Err(Damaged);
     }
-    let at = if key == client { parse::<Head<'_>>(value)?.at } else { parse::<Record<'_>>(value)?.at };
-    state.expiry.note_calls_up_to(at);
-    if key != client {
+    state.expiry.note_calls_up_to(latest_at(parse(value)?));
+    if is_head {
+        state.join_record(home, client, value);
+    } else {
+        let key = spilled_key(client, parse_spilled(value)?.number);
         // The head may come later, or may have come and been forgotten since, as it had nothing to lead to.
-        let old = head(state, home, client)?.unwrap_or_default();
-        if !old.spilled {
-            let marked = layout::encode(&Head { spilled: true, ..old });
-            state.put_record(home, client, &marked);
-        }
+        join_to_head(state, home, client, Series::new(0, 0, SPILLED));
+        state.put_record(home, &key, value);
     }
-    state.put_record(home, key, value);
     Ok(())
 }

@@ -1,46 +1,39 @@
 //! Retry records: what each client's calls to an address came to.
 //!
-//! One cell, the *head*, holds a client's floor and its latest record, so the usual call, which acknowledges the one
-//! before it, costs one write. While that record is not acknowledged, later ones spill into cells of their own. The
-//! cells are kept in pages of bounded size, and nothing here takes time that grows with their number.
+//! One cell, the *head*, holds a client's floor and its open records as a [`Series`]. So a call costs one search and one
+//! small write, however many calls its client has open. Only when the head is full do records spill into cells of their
+//! own. The cells are kept in pages of bounded size, and nothing here takes time that grows with their number.
 
 mod import;
 mod reclaim;
 #[cfg(test)]
 mod tests;
 
+use loom_pages::{Series, SeriesBytes, SeriesItem};
 use loom_protocol::{Encoding, Outcome, Payload, Stamp};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::import::{import, is_imported};
 pub(crate) use self::reclaim::{Effort, Reclaimer};
 use crate::state::layout::{self, CLIENT, Key};
 pub(crate) use crate::state::record_key::{client_key, is_follow_up, sender_key, sender_of};
-use crate::state::record_key::{head_of, is_own_key, is_record, own_key, reused_key};
+use crate::state::record_key::{head_of, is_record, spilled_key};
 use crate::state::{Damaged, Slot, State, charge};
 
 /// One `ack` removes records that count for about this much, and leaves the others to the [`Reclaimer`].
 const REMOVED_AT_ONCE: u64 = 64 << 10;
+/// A head takes up to this fraction of a page of records, unless it has only one record.
+const HEADS_IN_PAGE: usize = 32;
+/// A flag of a head: the client may have records in cells of their own. Each of those is a series of one item.
+const SPILLED: u64 = 1;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Head<'a> {
-    /// The client has given up its results up to this `seq`.
-    floor: u64,
-    /// The latest `at` of its record, and of all that were given up.
-    at: u64,
-    spilled: bool,
-    #[serde(borrow)]
-    last: Option<Record<'a>>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// What one call came to. As an item of a series it is its stamp, whether it was rejected, and then its bytes.
+#[derive(Clone, Copy)]
 struct Record<'a> {
     seq: u64,
     at: u64,
     stamp: Stamp,
     rejected: bool,
-    #[serde(with = "serde_bytes")]
     bytes: &'a [u8],
 }
 
@@ -87,35 +80,71 @@ impl Remainder {
 }
 
 impl Record<'_> {
-    fn outcome(self) -> Result<Outcome, Damaged> {
-        Ok(if self.rejected {
-            Outcome::Rejected(self.stamp, parse(self.bytes)?)
-        } else {
-            Outcome::Ok(self.stamp, Payload { encoding: Encoding::Binary, bytes: self.bytes.to_vec() })
-        })
+    const PREFIX_BYTES: usize = 17;
+
+    /// A series of this record alone.
+    #[inline(always)]
+    fn encode(self, floor: u64, series: &mut SeriesBytes) {
+        Series::new(floor, 0, 0).encode(series);
+        SeriesItem::encode_head(self.seq, self.at, Self::PREFIX_BYTES + self.bytes.len(), series);
+        // The bytes that seldom change lie together, and so compress well.
+        let mut prefix = [u8::from(self.rejected); Self::PREFIX_BYTES];
+        prefix[..8].copy_from_slice(&self.stamp.clock.to_le_bytes());
+        prefix[8..16].copy_from_slice(&self.stamp.shard.to_le_bytes());
+        series.extend_from_slice(&prefix);
+        series.extend_from_slice(self.bytes);
     }
 }
 
-fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Damaged> {
-    postcard::from_bytes(bytes).map_err(|_| Damaged)
+fn outcome_of(item: SeriesItem<'_>) -> Result<Outcome, Damaged> {
+    let (clock, rest) = item.bytes.split_first_chunk().ok_or(Damaged)?;
+    let (shard, rest) = rest.split_first_chunk().ok_or(Damaged)?;
+    let stamp = Stamp { clock: u64::from_le_bytes(*clock), shard: u64::from_le_bytes(*shard) };
+    match rest.split_first() {
+        Some((0, result)) => Ok(Outcome::Ok(stamp, Payload { encoding: Encoding::Binary, bytes: result.to_vec() })),
+        Some((1, rejection)) => Ok(Outcome::Rejected(stamp, layout::decode(rejection)?)),
+        _ => Err(Damaged),
+    }
 }
 
-fn head<'a>(state: &'a mut State, home: Slot, client: &[u8]) -> Result<Option<Head<'a>>, Damaged> {
+#[inline(always)]
+fn parse(cell: &[u8]) -> Result<Series<'_>, Damaged> {
+    Series::decode(cell).map_err(|_| Damaged)
+}
+
+/// The record in a cell of its own.
+fn parse_spilled(cell: &[u8]) -> Result<SeriesItem<'_>, Damaged> {
+    parse(cell)?.items().next().ok_or(Damaged)
+}
+
+/// The latest `at` of a head's records, and of all that were given up.
+fn latest_at(head: Series<'_>) -> u64 {
+    head.items().map(|item| item.time).fold(head.time, u64::max)
+}
+
+#[inline(always)]
+fn head<'a>(state: &'a mut State, home: Slot, client: &[u8]) -> Result<Option<Series<'a>>, Damaged> {
     state.record(home, client).map(parse).transpose()
 }
 
+/// Raises the floor or the time of a head, or sets its flags.
+fn join_to_head(state: &mut State, home: Slot, client: &[u8], change: Series<'_>) {
+    let mut encoded = SeriesBytes::new();
+    change.encode(&mut encoded);
+    state.join_record(home, client, &encoded);
+}
+
+#[inline]
 pub(crate) fn look_up(state: &mut State, home: Slot, client: &[u8], seq: u64) -> Result<Known, Damaged> {
-    let Some(Head { floor, spilled, last, .. }) = head(state, home, client)? else { return Ok(Known::Nothing) };
-    if let Some(last) = last.filter(|last| last.seq == seq) {
-        return last.outcome().map(Known::Outcome);
+    let Some(head) = head(state, home, client)? else { return Ok(Known::Nothing) };
+    if let Some(item) = head.items().find(|item| item.number == seq) {
+        return outcome_of(item).map(Known::Outcome);
     }
-    if spilled {
-        for key in [reused_key(client, seq), own_key(client, seq)] {
-            let record = state.record(home, &key).map(parse::<Record<'_>>).transpose()?;
-            if let Some(record) = record.filter(|record| record.seq == seq) {
-                return record.outcome().map(Known::Outcome);
-            }
-        }
+    let floor = head.floor;
+    if head.flags & SPILLED != 0
+        && let Some(cell) = state.record(home, &spilled_key(client, seq))
+    {
+        return outcome_of(parse_spilled(cell)?).map(Known::Outcome);
     }
     Ok(if seq <= floor { Known::GivenUp } else { Known::Nothing })
 }
@@ -131,73 +160,83 @@ pub(crate) fn expire_up_to(state: &mut State, key: &[u8], at: u64) {
     if is_follow_up(key) { state.expiry.expire_follow_ups_up_to(at) } else { state.expiry.expire_up_to(at) }
 }
 
-/// Adds a call's record, and raises the client's floor to `ack` if that covers the record in its head.
+/// Adds a call's record, and raises the client's floor to `ack`.
+#[inline]
 fn add(state: &mut State, home: Slot, client: &[u8], ack: u64, new: Record<'_>) -> Result<Remainder, Damaged> {
     state.expiry.note_call(new.at);
+    let room = state.accounts.limits().page_bytes / HEADS_IN_PAGE;
+    let mut series = SeriesBytes::new();
+    new.encode(ack, &mut series);
     let old = head(state, home, client)?.unwrap_or_default();
+    let (has_risen, has_spilled) = (ack > old.floor, old.flags & SPILLED != 0);
     let mut remainder = Remainder { floor: old.floor.max(ack), lowest: None };
-    if old.last.is_some_and(|last| last.seq > remainder.floor) {
-        // The head's record is still wanted, so the head stays as it is, as far as it can.
-        if !old.spilled {
-            let marked = layout::encode(&Head { spilled: true, ..old });
-            state.put_record(home, client, &marked);
+    let fits = old.item_bytes() + series.len() <= room || {
+        let open: usize = old.items().filter(|item| item.number > ack).map(|item| item.bytes.len()).sum();
+        open == 0 || open + series.len() <= room / 2
+    };
+    if fits {
+        state.join_record(home, client, &series);
+    } else {
+        if has_risen || !has_spilled {
+            join_to_head(state, home, client, Series::new(ack, if has_risen { new.at } else { 0 }, SPILLED));
         }
-        let reused = reused_key(client, new.seq);
-        let key = if state.record(home, &reused).is_none() { reused } else { own_key(client, new.seq) };
-        state.put_record(home, &key, &layout::encode(&new));
-        return Ok(remainder);
+        state.put_record(home, &spilled_key(client, new.seq), &series);
     }
-    let mut at = old.at.max(new.at);
-    if old.spilled {
-        at = at.max(remove_given_up(state, home, client, &mut remainder));
+    if has_risen && has_spilled {
+        remove_given_up(state, home, client, &mut remainder)?;
     }
-    let head = Head { floor: remainder.floor, at, spilled: remainder.lowest.is_some(), last: Some(new) };
-    state.put_record(home, client, &layout::encode(&head));
     Ok(remainder)
 }
 
 /// Raises the client's floor to `ack`, if it has a head here. `at` is that of the call that said so.
 fn give_up(state: &mut State, home: Slot, client: &[u8], at: u64, ack: u64) -> Result<Remainder, Damaged> {
     let Some(old) = head(state, home, client)? else { return Ok(Remainder::default()) };
-    let (old_floor, old_at, was_spilled) = (old.floor, old.at, old.spilled);
-    let mut remainder = Remainder { floor: old_floor.max(ack), lowest: None };
-    let removed_at = if was_spilled { remove_given_up(state, home, client, &mut remainder) } else { 0 };
-    let (floor, spilled) = (remainder.floor, remainder.lowest.is_some());
-    let at = old_at.max(removed_at).max(if floor > old_floor { at } else { 0 });
-
-    let last = head(state, home, client)?.ok_or(Damaged)?.last.filter(|last| last.seq > floor);
-    if let Some(last) = last {
-        remainder.keep(last.seq);
+    let (has_risen, has_spilled) = (ack > old.floor, old.flags & SPILLED != 0);
+    let lowest = old.items().map(|item| item.number).find(|&seq| seq > ack);
+    let mut remainder = Remainder { floor: old.floor.max(ack), lowest };
+    if has_risen {
+        join_to_head(state, home, client, Series::new(ack, at, 0));
     }
-    if (floor, at, spilled) != (old_floor, old_at, was_spilled) {
-        let head = layout::encode(&Head { floor, at, spilled, last });
-        state.put_record(home, client, &head);
+    if has_spilled {
+        remove_given_up(state, home, client, &mut remainder)?;
     }
     Ok(remainder)
 }
 
-/// Removes some of the spilled records that the floor covers, and returns the latest `at` among them.
-fn remove_given_up(state: &mut State, home: Slot, client: &[u8], remainder: &mut Remainder) -> u64 {
+/// Removes some of the spilled records that the floor covers, and notes that in the head.
+#[cold]
+fn remove_given_up(state: &mut State, home: Slot, client: &[u8], remainder: &mut Remainder) -> Result<(), Damaged> {
     let path = state.pages[home].path.clone();
-    let (mut given_up, mut bytes, mut at) = (SmallVec::<[Key; 4]>::new(), 0, 0);
+    let (mut given_up, mut bytes, mut at, mut is_any_left) = (SmallVec::<[Key; 4]>::new(), 0, 0, false);
     state.scan_records(home, client, |key, value| {
         if key == client {
             return true;
         }
-        let Ok(record) = parse::<Record<'_>>(value) else { return true };
-        if record.seq > remainder.floor || bytes >= REMOVED_AT_ONCE {
-            remainder.keep(record.seq);
-            return !is_own_key(client, key);
+        let Ok(record) = parse_spilled(value) else { return true };
+        if record.number > remainder.floor || bytes >= REMOVED_AT_ONCE {
+            remainder.keep(record.number);
+            is_any_left = true;
+            return false;
         }
         bytes += charge(&path, key, value);
-        at = at.max(record.at);
+        at = at.max(record.time);
         given_up.push(Key::from_slice(key));
         true
     });
     for key in &given_up {
         state.remove_record(home, key);
     }
-    at
+    let mut head = head(state, home, client)?.ok_or(Damaged)?;
+    if !is_any_left {
+        head.time = head.time.max(at);
+        head.flags &= !SPILLED;
+        let mut encoded = SeriesBytes::new();
+        head.encode(&mut encoded);
+        state.put_record(home, client, &encoded);
+    } else if at > head.time {
+        join_to_head(state, home, client, Series::new(0, at, 0));
+    }
+    Ok(())
 }
 
 /// The records in one page of an address's tree.
@@ -210,37 +249,59 @@ fn records_in(state: &State, page: Slot) -> impl Iterator<Item = (&[u8], &[u8])>
 ///
 /// A follow-up's record stays until its sender has acknowledged it, however long the sender is away.
 fn forget(state: &mut State, home: Slot, page: Slot, cutoff: u64, effort: &mut Effort) -> Vec<Key> {
-    let (mut old, mut unfinished) = (Vec::new(), Vec::new());
+    let (mut old_heads, mut old_records, mut unfinished) = (Vec::new(), Vec::new(), Vec::new());
     for (key, value) in records_in(state, page) {
         effort.spend(charge(&state.pages[home].path, key, value));
+        let Ok(series) = parse(value) else { continue };
+        let oldest = series.items().map(|item| item.time).min();
+        let has_old_record = !is_follow_up(key) && oldest.is_some_and(|at| at < cutoff);
         if head_of(key) == Some(key) {
-            let Ok(head) = parse::<Head<'_>>(value) else { continue };
-            if head.at < cutoff && (!is_follow_up(key) || head.last.is_none()) {
-                old.push((Key::from_slice(key), head.at, head.spilled));
+            if has_old_record || (oldest.is_none() && series.time < cutoff) {
+                old_heads.push(Key::from_slice(key));
             }
-            if head.spilled && head.floor > 0 {
+            if series.flags & SPILLED != 0 && series.floor > 0 {
                 unfinished.push(Key::from_slice(key));
             }
-        } else if let Ok(record) = parse::<Record<'_>>(value)
-            && record.at < cutoff
-            && !is_follow_up(key)
-        {
-            old.push((Key::from_slice(key), record.at, false));
+        } else if has_old_record {
+            old_records.push((Key::from_slice(key), latest_at(series)));
         }
     }
-    // Spilled records are found only through their head, so it goes after the last of them.
-    for (key, at, may_have_spilled) in old.into_iter().rev() {
-        let mut has_spilled = false;
-        if may_have_spilled {
-            state.scan_records(home, &key, |other, _| {
-                has_spilled = *other != key[..];
-                !has_spilled
-            });
-        }
-        if !has_spilled {
-            expire_up_to(state, &key, at);
-            state.remove_record(home, &key);
-        }
+    for (key, at) in old_records {
+        expire_up_to(state, &key, at);
+        state.remove_record(home, &key);
+    }
+    for client in old_heads {
+        let forgotten = forget_in_head(state, home, &client, cutoff);
+        state.checked(forgotten);
     }
     unfinished
+}
+
+/// Drops a head's old records, and the head itself if nothing newer needs it.
+fn forget_in_head(state: &mut State, home: Slot, client: &[u8], cutoff: u64) -> Result<(), Damaged> {
+    let old = head(state, home, client)?.ok_or(Damaged)?;
+    let (is_all_old, may_have_spilled) = (latest_at(old) < cutoff, old.flags & SPILLED != 0);
+    let forgotten_at = old.items().map(|item| item.time).filter(|&at| at < cutoff).max();
+    let time = old.time.max(forgotten_at.unwrap_or(0));
+    let mut rest = SeriesBytes::new();
+    Series::new(old.floor, time, old.flags).encode(&mut rest);
+    for item in old.items().filter(|item| item.time >= cutoff) {
+        item.encode(&mut rest);
+    }
+    // Spilled records are found only through their head, so it goes after the last of them.
+    let mut has_spilled = false;
+    if is_all_old && may_have_spilled {
+        state.scan_records(home, client, |other, _| {
+            has_spilled = other != client;
+            !has_spilled
+        });
+    }
+    if is_all_old && !has_spilled {
+        expire_up_to(state, client, time);
+        state.remove_record(home, client);
+    } else if let Some(at) = forgotten_at {
+        expire_up_to(state, client, at);
+        state.put_record(home, client, &rest);
+    }
+    Ok(())
 }

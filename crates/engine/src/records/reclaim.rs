@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use loom_protocol::{CallError, ErrorCode, Outcome, Path};
 
-use super::{CallId, Head, REMOVED_AT_ONCE, Record, Remainder, add, forget, give_up, parse, records_in};
+use super::{CallId, REMOVED_AT_ONCE, Record, Remainder, SPILLED, add, forget, give_up, parse, records_in};
 use crate::core::Core;
 use crate::state::layout::{self, Key, is_record_page, page_key, parse_page_key};
 use crate::state::record_key::{account_of, head_of};
@@ -253,8 +253,8 @@ impl Reclaimer {
             for (key, value) in records_in(&core.state, page) {
                 effort.spend(charge(&path, key, value));
                 if head_of(key) == Some(key)
-                    && let Ok(head) = parse::<Head<'_>>(value)
-                    && (head.spilled || head.last.is_some())
+                    && let Ok(head) = parse(value)
+                    && (head.flags & SPILLED != 0 || head.item_bytes() > 0)
                 {
                     found.push((Key::from_slice(key), head.floor));
                 }

@@ -387,7 +387,7 @@ fn at_its_bound_a_subject_gets_retries_answered_and_is_freed_by_its_ack() {
     let mut shard = cramped();
     let first = shard.call(call("c", 1, 0, 900));
     let refused = fill(&mut shard, |seq| call("c", seq, 0, 900));
-    assert_eq!(refused, 101);
+    assert_eq!(refused, 102);
     shard.fail_over();
     assert!(has_code(&shard.call(call("c", refused, 0, 900)), ErrorCode::Overloaded));
     assert!(has_code(&shard.call(call("fresh name", 1, 0, 0).to(1)), ErrorCode::Overloaded));

@@ -53,7 +53,7 @@ impl Accounts {
     }
 
     #[inline]
-    pub(super) fn limits(&self) -> &RecordLimits {
+    pub(crate) fn limits(&self) -> &RecordLimits {
         &self.limits
     }
 
@@ -121,22 +121,29 @@ impl State {
         }
     }
 
-    /// Sets or removes a record in one page of its tree. Every such write comes through here.
+    /// Sets or removes a record in one page of its tree.
     #[inline]
     pub(super) fn write_record(&mut self, slot: Slot, key: &[u8], value: Option<&[u8]>) {
         let page = &self.pages[slot];
         let old = page.cells.get(key).map_or(0, |old| charge(&page.path, key, old));
         let new = value.map_or(0, |new| charge(&page.path, key, new));
+        self.change_charge(slot, key, old, new);
+        self.write(slot, value.map_or(Write::Remove(key), |value| Write::Put(key, value)));
+    }
+
+    /// A record in this page is about to count for `new` bytes instead of `old` ones.
+    #[inline]
+    pub(super) fn change_charge(&mut self, slot: Slot, key: &[u8], old: u64, new: u64) {
         if old != new
             && let Some(account) = account_of(key)
         {
+            let page = &self.pages[slot];
             for capture in self.log.captures.iter_mut().filter(|capture| capture.subtree.covers(page.path.as_str())) {
                 capture.share.include(&page.path, &page.key(), page.cells.scan(CLIENT));
                 capture.share.change(account, old, new);
             }
             self.change_balance(account, old, new);
         }
-        self.write(slot, value.map_or(Write::Remove(key), |value| Write::Put(key, value)));
     }
 }
 

@@ -2,8 +2,7 @@
 //!
 //! ```text
 //! head    = CLIENT or SENDER, two bytes of a hash, subject, role, client's name, END
-//! spilled = head, REUSED, one byte of `seq`
-//!         | head, OWN, `seq`
+//! spilled = head, `seq`
 //! ```
 //!
 //! The role's byte and `END` are never part of UTF-8, so they can end a name. All of one client's keys start with its
@@ -15,12 +14,9 @@ use loom_units::stable_hash;
 use super::layout::{CLIENT, Key, SENDER, join};
 
 pub(crate) const END: u8 = 0xff;
-const PLAYER: u8 = 0xf8;
-const SERVER: u8 = 0xf9;
-const OPERATOR: u8 = 0xfa;
-const REUSED: u8 = 0;
-const OWN: u8 = 1;
-const REUSED_KEYS: u64 = 32;
+const PLAYER: u8 = 0xfb;
+const SERVER: u8 = 0xfc;
+const OPERATOR: u8 = 0xfd;
 /// Where the subject starts.
 const SUBJECT: usize = 3;
 
@@ -45,19 +41,9 @@ fn head_key(kind: &[u8], subject: &str, role: Role, client: &str) -> Key {
     join(&[kind, &scatter[..SUBJECT - kind.len()], subject.as_bytes(), &[role], client.as_bytes(), &[END]])
 }
 
-/// Where a record is spilled if that key is free. A few keys are used again and again, since every copy has to
-/// remember the removal of each key until its next checkpoint.
-pub(crate) fn reused_key(head: &[u8], seq: u64) -> Key {
-    join(&[head, &[REUSED, (seq % REUSED_KEYS) as u8]])
-}
-
-/// Where a record is spilled otherwise. These keys come after the reused ones, in the order of `seq`.
-pub(crate) fn own_key(head: &[u8], seq: u64) -> Key {
-    join(&[head, &[OWN], &seq.to_be_bytes()])
-}
-
-pub(crate) fn is_own_key(head: &[u8], key: &[u8]) -> bool {
-    key.get(head.len()) == Some(&OWN)
+/// Where a record is spilled.
+pub(crate) fn spilled_key(head: &[u8], seq: u64) -> Key {
+    join(&[head, &seq.to_be_bytes()])
 }
 
 pub(crate) fn is_record(key: &[u8]) -> bool {
@@ -100,10 +86,9 @@ pub(crate) fn sender_of(key: &[u8]) -> Option<&str> {
 #[test]
 fn the_keys_are_pinned() {
     let head = client_key(&Caller { subject: "s".into(), role: Role::Player }, "c");
-    assert_eq!(head[..], [0x10, 98, 186, b's', 0xf8, b'c', 0xff]);
-    assert_eq!(reused_key(&head, 33)[head.len()..], [0, 1]);
-    assert_eq!(own_key(&head, 258)[head.len()..], [1, 0, 0, 0, 0, 0, 0, 1, 2]);
-    assert_eq!(head_of(&own_key(&head, u64::MAX)), Some(&head[..]));
-    assert_eq!(account_of(&head), Some(&b"s\xf8"[..]));
+    assert_eq!(head[..], [0x10, 98, 186, b's', 0xfb, b'c', 0xff]);
+    assert_eq!(spilled_key(&head, 258)[head.len()..], [0, 0, 0, 0, 0, 0, 1, 2]);
+    assert_eq!(head_of(&spilled_key(&head, u64::MAX)), Some(&head[..]));
+    assert_eq!(account_of(&head), Some(&b"s\xfb"[..]));
     assert_eq!(sender_of(&sender_key("/a:b", "")), Some("/a:b"));
 }

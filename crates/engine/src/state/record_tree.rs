@@ -5,7 +5,7 @@
 //! below that bound that no earlier child has. The last pointer's bound is above every key. No leaf but the root is
 //! empty. Pages are never merged, since records are all forgotten in time.
 
-use loom_pages::Write;
+use loom_pages::{Series, SeriesBytes, Write};
 use smallvec::SmallVec;
 
 use super::charges::charge;
@@ -72,6 +72,26 @@ impl State {
             }
             self.split_leaf(home, leaf, key, trail);
         }
+    }
+
+    /// Joins a series to the record with this key. Usually only that series is logged, and not the whole record.
+    #[inline]
+    pub(crate) fn join_record(&mut self, home: Slot, key: &[u8], series: &[u8]) {
+        let leaf = self.descend(home, key, &mut Trail::new());
+        let page = &self.pages[leaf];
+        let (old, mut joined) = (page.cells.get(key), SeriesBytes::new());
+        Series::join_cells(old, series, &mut joined);
+        let growth = old.map_or(key.len() + joined.len(), |old| joined.len().saturating_sub(old.len()));
+        if growth > 0 && !self.has_room(leaf, growth) {
+            return self.put_record(home, key, &joined);
+        }
+        let old_charge = old.map_or(0, |old| charge(&page.path, key, old));
+        let new_charge = charge(&page.path, key, &joined);
+        self.accounts.note_written(charge(&page.path, key, series));
+        self.change_charge(leaf, key, old_charge, new_charge);
+        self.preserve(leaf);
+        self.pages[leaf].cells.put(key, &joined, |_| {});
+        self.log_write(leaf, Write::Join(key, series));
     }
 
     pub(crate) fn remove_record(&mut self, home: Slot, key: &[u8]) {
