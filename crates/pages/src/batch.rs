@@ -12,8 +12,8 @@
 //! and so a batch can be read only after all that came before it in its numbering. A page may be defined more than
 //! once. A restart is always the first item of its batch.
 
-use crate::key;
 use crate::write::{Malformed, Write, put_length, take_slice};
+use crate::{ShortKey, ShortValue, key};
 
 const RESERVED: u32 = 0xff_fffe;
 const RESTART: u32 = RESERVED;
@@ -91,6 +91,22 @@ impl Batch {
     pub fn write_numbered(&mut self, page: PageNumber, write: Write<'_>) {
         self.announce(page, write.encoded_len());
         write.encode(&mut self.bytes);
+    }
+
+    /// The same for a put of a short cell, which is copied in one piece.
+    #[inline(always)]
+    pub fn put_short(&mut self, page: PageNumber, key: ShortKey, value: ShortValue) {
+        let Ok(four) = <[u8; 4]>::try_from(key.bytes()) else {
+            return self.write_numbered(page, Write::Put(key.bytes(), value.bytes()));
+        };
+        let mut write = [4 << 2; 17];
+        write[1..5].copy_from_slice(&four);
+        write[5..].copy_from_slice(&value.0);
+        let length = 6 + value.bytes().len();
+        self.announce(page, length);
+        let end = self.bytes.len() + length;
+        self.bytes.extend_from_slice(&write);
+        self.bytes.truncate(end);
     }
 
     /// Adds one write to a page that the store keeps.

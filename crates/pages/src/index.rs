@@ -24,6 +24,12 @@ impl KeyHash {
     pub fn of(key: &[u8]) -> Self {
         Self((table_hash(key) >> 32) as u32)
     }
+
+    /// Hashes a key that has two parts, the first of which has been hashed already.
+    #[inline(always)]
+    pub fn then(self, part: &[u8]) -> Self {
+        Self(Self::of(part).0 ^ self.0.wrapping_mul(0x9e37_79b1).rotate_left(16))
+    }
 }
 
 impl Index {
@@ -94,19 +100,19 @@ fn entry(hash: KeyHash, place: usize) -> u64 {
 }
 
 /// Starts to bring a value into the cache, without waiting for it.
-#[inline]
+#[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE: usize = 64;
     let start = std::ptr::from_ref(value).cast::<i8>();
-    for offset in (0..size_of_val(value) + start.addr() % LINE).step_by(LINE) {
-        let line = start.wrapping_add(offset);
+    let end = start.addr().wrapping_add(size_of_val(value));
+    let mut line = start.wrapping_sub(start.addr() % LINE);
+    while line.addr() < end {
         #[cfg(target_arch = "x86_64")]
         #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
         // SAFETY: a prefetch reads nothing and never faults, and every x86-64 processor has it.
         unsafe {
             std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(line);
         }
-        #[cfg(not(target_arch = "x86_64"))]
-        let _ = line;
+        line = line.wrapping_add(LINE);
     }
 }

@@ -15,7 +15,7 @@ pub(crate) fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
 }
 
 /// Whether two keys are equal.
-#[inline]
+#[inline(always)]
 pub fn same(a: &[u8], b: &[u8]) -> bool {
     match a.len() {
         length if length != b.len() => false,
@@ -30,8 +30,13 @@ pub fn same(a: &[u8], b: &[u8]) -> bool {
     }
 }
 
-/// A key's first bytes as a number. Where two of them differ, they order their keys.
 #[inline]
+pub(crate) fn starts_with(key: &[u8], prefix: &[u8]) -> bool {
+    key.get(..prefix.len()).is_some_and(|start| same(start, prefix))
+}
+
+/// A key's first bytes as a number. Where two of them differ, they order their keys.
+#[inline(always)]
 pub(crate) fn head(key: &[u8]) -> u128 {
     // Overlapping loads, since copying a slice of unknown length would be a call.
     let word =
@@ -47,7 +52,7 @@ pub(crate) fn head(key: &[u8]) -> u128 {
 
 /// Never stored. It only spares comparisons within one leaf, so keys that are made to collide gain little, and it needs
 /// no secret.
-#[inline]
+#[inline(always)]
 pub(crate) fn hash(key: &[u8]) -> u64 {
     let mut hasher = foldhash::fast::FixedState::default().build_hasher();
     hasher.write(key);

@@ -17,6 +17,7 @@ fn random_run(random: &mut Random, model: &mut Model) -> Vec<u8> {
         let mut key = vec![2; [0, 0, 5, 14, 30][random.below(5) as usize]];
         key.extend((0..1 + random.below(4)).map(|_| random.below(5) as u8));
         let length = if random.below(60) == 0 { random.below(5000) } else { random.below(90) };
+        let length = if random.below(2) == 0 { length % 14 } else { length };
         let value = vec![random.next_u64() as u8; length as usize];
         match random.below(100) {
             0 => {

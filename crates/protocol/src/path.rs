@@ -70,6 +70,7 @@ impl Path {
     }
 
     /// Whether this is `/`.
+    #[inline]
     pub fn is_root(&self) -> bool {
         self.0.len() == 1
     }
@@ -91,7 +92,10 @@ impl Path {
 
     /// The last segment's kind and name, which the root lacks.
     pub fn last(&self) -> Option<(&str, &str)> {
-        self.0.rsplit_once('/')?.1.split_once(':')
+        let bytes = self.0.as_bytes();
+        let colon = bytes.iter().rposition(|&byte| byte == b':')?;
+        let slash = bytes[..colon].iter().rposition(|&byte| byte == b'/')?;
+        Some((&self.0[slash + 1..colon], &self.0[colon + 1..]))
     }
 
     /// Each segment's kind and name, from the top.

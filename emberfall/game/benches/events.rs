@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use loom::testing::{START_MS, Value, json};
 use loom_engine::{
-    Application, Committed, Damaged, Engine, FromGateway, GatewayId, Incoming, Outgoing, Purpose, RecordLimits, Request,
-    RequestId, Response, Routes, Settings, ToGateway,
+    Application, Committed, Damaged, Engine, FromGateway, GatewayId, Incoming, Outgoing, Purpose, RecordLimits,
+    Request, RequestId, Response, Routes, Settings, ToGateway,
 };
 use loom_protocol::{Call, Caller, Encoding, Outcome, Path, Payload, Role};
 use loom_units::{LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
@@ -148,7 +148,8 @@ impl Bench {
             let (seq, at) = (self.seqs[*client], self.now.unix_ms);
             let home = self.application.admit(&caller, to, event, args).unwrap();
             let ack = seq.saturating_sub(self.open_calls);
-            let call = Call { client: name.into(), seq, at, ack, to: to.clone(), event: event.into(), args: args.clone() };
+            let call =
+                Call { client: name.into(), seq, at, ack, to: to.clone(), event: event.into(), args: args.clone() };
             let (id, purpose, caller) = (RequestId(seq), Purpose::Event, caller.clone());
             let request = Request { id, purpose, caller, call, home, after: None, arrived_ms: at };
             let from = GatewayId(NodeId(1), LaneKey::FIRST);
@@ -157,7 +158,8 @@ impl Bench {
         while self.engine.work(self.now, true) <= self.now.moment {}
         self.logged_bytes += self.engine.seal(ends_numbering).len();
         self.engine.handle_commit();
-        let is_ok = |it: &Outgoing| matches!(it, Outgoing::Gateway(_, ToGateway::Response(_, Response::Done(Outcome::Ok(..)))));
+        let is_ok =
+            |it: &Outgoing| matches!(it, Outgoing::Gateway(_, ToGateway::Response(_, Response::Done(Outcome::Ok(..)))));
         assert_eq!(self.engine.outbox().drain(..).filter(is_ok).count(), calls.len(), "every {event} commits");
     }
 }

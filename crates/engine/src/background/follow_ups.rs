@@ -426,7 +426,7 @@ impl FollowUps {
 fn change_count(state: &mut State, slot: Slot, change: i128) {
     let count = read_counter(state.pages[slot].cells.get(FOLLOW_UP_COUNT)).unwrap_or(0) + change;
     if count > 0 {
-        state.write(slot, Write::Put(FOLLOW_UP_COUNT, &write_counter(count)));
+        state.write(slot, Write::Put(FOLLOW_UP_COUNT, write_counter(count).bytes()));
     } else {
         state.write(slot, Write::Remove(FOLLOW_UP_COUNT));
     }

@@ -64,7 +64,8 @@ impl Background {
     pub(crate) fn commit_writes(&mut self, core: &mut Core, stamp: Stamp, may_be_early: bool) {
         assert!(stamp.clock <= core.state.totals.clock, "a shard's clock passes each stamp that it commits");
         let mut write_set = std::mem::take(&mut core.state.write_set);
-        for effect in write_set.since(0) {
+        for place in 0..write_set.mark() {
+            let Some(effect) = write_set.log_if_short(place, &mut core.state) else { continue };
             let Effect { slot, key, value, old, .. } = effect;
             match effect.kind {
                 Kind::Put => self.log_cell(core, slot, key, old, Some(value)),

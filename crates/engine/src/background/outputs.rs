@@ -195,16 +195,12 @@ impl Outputs {
     fn publish(&mut self, core: &mut Core, slot: Slot, counter: &mut Counter, stamp: Stamp, data: &[u8]) {
         counter.emitted += 1;
         let (n, state) = (counter.emitted, &mut *core.state);
-        let page = &state.pages[slot];
         self.scratch.clear();
         self.scratch.extend_from_slice(&stamp_bytes(stamp));
         self.scratch.extend_from_slice(data);
-        state.log.write_output(
-            page.path.as_str(),
-            &chunk_key(&page.path, n / CHUNK),
-            Write::Put(&[n as u8], &self.scratch),
-        );
+        state.log_output(slot, n / CHUNK, Write::Put(&[n as u8], &self.scratch));
 
+        let page = &state.pages[slot];
         let watched = if self.watched.is_empty() { None } else { self.watched.get_mut(&page.path) };
         if let Some(watched) = watched.filter(|watched| !watched.gateways.is_empty()) {
             if watched.fresh.is_empty() {

@@ -7,6 +7,7 @@ mod attempts;
 mod checks;
 mod failure_log;
 mod finish;
+mod prefetch;
 mod waiting;
 
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use smallvec::smallvec;
 
 use self::checks::Stop;
 use self::failure_log::FailureLog;
+use self::prefetch::Prefetcher;
+pub(crate) use self::prefetch::Upcoming;
 use crate::background::{Due, Journey, Report};
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
@@ -45,6 +48,7 @@ pub(crate) struct Executor {
     application: Arc<dyn Application>,
     probe: Arc<HandlerProbe>,
     runner: Runner,
+    prefetcher: Prefetcher,
     jobs: Jobs,
     /// By the calls' fingerprint, each with its end.
     quarantines: HashMap<u64, (Quarantine, Moment)>,
@@ -61,6 +65,7 @@ impl Executor {
             jobs,
             quarantines: HashMap::default(),
             failure_log: FailureLog::default(),
+            prefetcher: Prefetcher::default(),
         }
     }
 
@@ -100,6 +105,12 @@ impl Executor {
 
     pub(crate) fn log_failures(&mut self, now: Moment) {
         self.failure_log.tick(now);
+    }
+
+    /// Has the cache fetch what these calls will need. A dozen or two at once hide the wait for it.
+    #[inline]
+    pub(crate) fn prefetch<'a>(&mut self, core: &Core, calls: impl Iterator<Item = Upcoming<'a>>) {
+        self.prefetcher.prefetch(&core.state, calls);
     }
 
     /// Starts a call, a follow-up or an operator's request. A duplicate of an open call joins that call's job instead,
@@ -230,10 +241,14 @@ impl Executor {
         }
 
         let mark = parts.core.state.write_set.mark();
-        let conditions = Conditions { is_poisoned: quarantine.is_some(), has_intent_here };
+        let is_observed = self.prefetcher.wants_to_watch(&job.method);
+        let conditions = Conditions { is_poisoned: quarantine.is_some(), has_intent_here, is_observed };
         self.probe.enter(&job.identity());
         let ending = self.runner.run(&mut parts.core.state, &mut job, slot, &*self.application, conditions);
         self.probe.leave();
+        if is_observed && matches!(ending, Ending::Finished(Ok(_))) {
+            self.prefetcher.learn(&parts.core.state, slot, &job.args, &self.runner.footprint.observed);
+        }
         match ending {
             Ending::Finished(result) if job.is_branch() => self.finish_branch(parts, job, mark, result),
             Ending::Finished(Err(Failure::Outdated)) => {

@@ -201,7 +201,18 @@ impl Intake {
     pub(crate) fn handle_gathered_requests(&mut self, parts: &mut Parts, executor: &mut Executor) {
         if !self.gathered.is_empty() {
             let mut gathered = std::mem::take(&mut self.gathered);
-            parts.core.state.prefetch_all(gathered.iter().map(|(_, request)| request.home()));
+            let keys =
+                gathered.iter().map(|(_, request)| crate::records::client_key(&request.caller, &request.call.client));
+            let keys: smallvec::SmallVec<[_; GROUP]> = keys.collect();
+            executor.prefetch(
+                &parts.core,
+                gathered.iter().zip(&keys).map(|((_, request), client)| crate::executor::Upcoming {
+                    home: request.home(),
+                    client,
+                    event: &request.call.event,
+                    args: &request.call.args,
+                }),
+            );
             for (from, request) in gathered.drain(..) {
                 self.handle_request(parts, executor, from, request);
             }

@@ -97,7 +97,8 @@ fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u
     }
     state.expiry.note_calls_up_to(latest_at(parse(value)?));
     if is_head {
-        state.join_record(home, client, value);
+        let place = state.find_record(home, client);
+        state.join_record(place, client, value);
     } else {
         let key = spilled_key(client, parse_spilled(value)?.number);
         // The head may come later, or may have come and been forgotten since, as it had nothing to lead to.

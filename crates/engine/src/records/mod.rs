@@ -131,7 +131,8 @@ fn head<'a>(state: &'a mut State, home: Slot, client: &[u8]) -> Result<Option<Se
 fn join_to_head(state: &mut State, home: Slot, client: &[u8], change: Series<'_>) {
     let mut encoded = SeriesBytes::new();
     change.encode(&mut encoded);
-    state.join_record(home, client, &encoded);
+    let place = state.find_record(home, client);
+    state.join_record(place, client, &encoded);
 }
 
 #[inline]
@@ -167,7 +168,8 @@ fn add(state: &mut State, home: Slot, client: &[u8], ack: u64, new: Record<'_>) 
     let room = state.accounts.limits().page_bytes / HEADS_IN_PAGE;
     let mut series = SeriesBytes::new();
     new.encode(ack, &mut series);
-    let old = head(state, home, client)?.unwrap_or_default();
+    let place = state.find_record(home, client);
+    let old = state.record_at(place).map(parse).transpose()?.unwrap_or_default();
     let (has_risen, has_spilled) = (ack > old.floor, old.flags & SPILLED != 0);
     let mut remainder = Remainder { floor: old.floor.max(ack), lowest: None };
     let fits = old.item_bytes() + series.len() <= room || {
@@ -175,7 +177,7 @@ fn add(state: &mut State, home: Slot, client: &[u8], ack: u64, new: Record<'_>) 
         open == 0 || open + series.len() <= room / 2
     };
     if fits {
-        state.join_record(home, client, &series);
+        state.join_record(place, client, &series);
     } else {
         if has_risen || !has_spilled {
             join_to_head(state, home, client, Series::new(ack, if has_risen { new.at } else { 0 }, SPILLED));

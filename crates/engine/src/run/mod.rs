@@ -17,7 +17,7 @@ use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
-use loom_pages::Cells;
+use loom_pages::{Cells, ShortKey, ShortValue};
 use loom_protocol::backup::RESTORE;
 use loom_protocol::{Path, Payload, Rejection, Role};
 
@@ -33,8 +33,11 @@ use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::limits;
 use crate::message::{AdminOp, Failure, Mode, Spent};
-use crate::state::layout::RECORD_POINTER;
+use crate::state::layout::{Key, RECORD_POINTER, read_counter, write_counter};
 use crate::state::{Access, Blocker, Holder, Kind, Slot, State, Stops, Usage};
+
+/// How many of a run's accesses the prefetcher learns from.
+const MAX_OBSERVED: usize = 64;
 
 /// A refusal by another shard is the fault of the code, not of the client's call.
 fn as_rejection(failure: Failure) -> Failure {
@@ -69,6 +72,8 @@ enum Interrupt {
 pub(crate) struct Footprint {
     /// Kept only for jobs that may need locks or claims; otherwise just the access that was blocked.
     pub(crate) accesses: Vec<(Slot, Access)>,
+    /// The first few of an [observed](Conditions::is_observed) run.
+    pub(crate) observed: Vec<(Slot, Key)>,
     pub(crate) used: Used,
     pub(crate) draws: Draws,
     pub(crate) spent: Spent,
@@ -86,6 +91,8 @@ struct Run {
     interrupt: Option<Interrupt>,
     conditions: Conditions,
     tracked: bool,
+    /// Nothing but a lock on its page could bear on an access: there is no barrier or snapshot, and none is noted.
+    is_quiet: bool,
     /// Some call has no final answer yet, so this run can't be the one that counts.
     incomplete: bool,
     /// The handler has been told that a context exists, and that is only a guess.
@@ -111,6 +118,8 @@ pub(crate) struct Conditions {
     pub(crate) is_poisoned: bool,
     /// It is a branch whose attempt has an intent on this shard already.
     pub(crate) has_intent_here: bool,
+    /// The prefetcher is to learn from this run's accesses.
+    pub(crate) is_observed: bool,
 }
 
 pub(crate) fn handler_failed(message: impl Into<String>) -> Failure {
@@ -206,10 +215,17 @@ impl Run {
     fn reset(&mut self, floor: usize, conditions: Conditions) {
         self.conditions = conditions;
         self.footprint.accesses.clear();
+        self.footprint.observed.clear();
         self.footprint.used.clear();
         self.footprint.read_only = self.job.branch().is_some_and(|branch| branch.read_only);
         self.footprint.wide = false;
         self.tracked = self.job.mode == Mode::Locking && (self.job.has_waited() || self.job.is_branch());
+        self.is_quiet = !self.tracked
+            && !conditions.is_observed
+            && self.job.mode == Mode::Locking
+            && self.state.barriers.is_empty()
+            && self.state.snapshots.is_empty()
+            && self.job.history.remote_only.is_empty();
         self.footprint.spent = Spent::default();
         self.footprint.draws.reset(match &self.job.origin {
             Origin::Branch(branch) => &branch.draws,
@@ -267,22 +283,28 @@ impl Run {
         self.interrupt(Interrupt::Failed(handler_failed(message)))
     }
 
-    #[inline]
+    #[inline(always)]
     fn check_limit(&mut self, within: bool, limit: &str) {
         if !within {
-            self.fail(format!("passed the limit {limit}"));
+            self.fail_at_limit(limit);
         }
     }
 
+    #[cold]
+    #[inline(never)]
+    fn fail_at_limit(&mut self, limit: &str) -> ! {
+        self.fail(format!("passed the limit {limit}"))
+    }
+
     /// Counts a step whose key or path has so many bytes.
-    #[inline]
+    #[inline(always)]
     fn count_step(&mut self, bytes: usize) {
         self.footprint.spent.steps += 1 + bytes / limits::BYTES_PER_STEP;
         self.check_limit(self.footprint.spent.steps < limits::EVENT_STEPS as usize, "EVENT_STEPS");
     }
 
     /// Counts bytes that the event writes, or that must fit an entry or a packet for some other reason.
-    #[inline]
+    #[inline(always)]
     fn charge(&mut self, bytes: usize) {
         self.footprint.spent.written_bytes += bytes;
         self.check_limit(self.footprint.spent.written_bytes <= limits::EVENT_BYTES, "EVENT_BYTES");
@@ -317,15 +339,24 @@ impl Run {
     }
 
     /// Notes an access, or suspends the run if it must wait.
-    #[inline]
+    #[inline(always)]
     fn access(&mut self, slot: Slot, key: &[u8], usage: Usage) {
         self.count_step(key.len());
-        if self.tracked || !self.state.pages[slot].locks.is_empty() || !self.state.barriers.is_empty() {
+        if !self.is_quiet_at(slot) {
             self.access_contended(slot, key, usage);
         }
     }
 
+    #[inline(always)]
+    fn is_quiet_at(&self, slot: Slot) -> bool {
+        self.is_quiet && self.state.pages[slot].locks.is_empty()
+    }
+
+    #[inline(never)]
     fn access_contended(&mut self, slot: Slot, key: &[u8], usage: Usage) {
+        if self.conditions.is_observed && self.footprint.observed.len() < MAX_OBSERVED {
+            self.footprint.observed.push((slot, key.into()));
+        }
         let blocker = self.blocker(slot, key, usage);
         if self.tracked || blocker.is_some() {
             self.footprint.accesses.push((slot, Access { key: key.into(), usage }));
@@ -371,16 +402,56 @@ impl Run {
     }
 
     /// The cells of a page, for a read of `key`.
-    #[inline]
+    #[inline(always)]
     fn read(&mut self, slot: Slot, key: &[u8], usage: Usage) -> &Cells {
-        self.access(slot, key, usage);
+        self.count_step(key.len());
+        if self.is_quiet_at(slot) { &self.state.pages[slot].cells } else { self.read_contended(slot, key, usage) }
+    }
+
+    #[inline(never)]
+    fn read_contended(&mut self, slot: Slot, key: &[u8], usage: Usage) -> &Cells {
+        self.access_contended(slot, key, usage);
         match (self.job.mode, self.job.attempt_id()) {
             (Mode::Snapshot(_), Some(attempt)) => self.state.cells_at_cut(attempt, slot),
             _ => &self.state.pages[slot].cells,
         }
     }
 
-    #[inline]
+    /// Sets a field of one cell.
+    fn put_field(&mut self, slot: Slot, key: ShortKey, value: &[u8]) {
+        if !ShortValue::of(value).is_some_and(|short| self.write_short(slot, key, short, None)) {
+            self.write(slot, Kind::Put, key.bytes(), value);
+        }
+    }
+
+    /// Adds to a counter.
+    fn add(&mut self, slot: Slot, key: &[u8], amount: i64) {
+        let old = read_counter(self.state.pages[slot].cells.get(key));
+        if let (Some(key), Some(old)) = (ShortKey::of(key), old)
+            && self.write_short(slot, key, write_counter(old + i128::from(amount)), Some(amount))
+        {
+            return;
+        }
+        self.write(slot, Kind::Add, key, &amount.to_le_bytes());
+        if old.is_none() {
+            self.fail("a counter's stored value is not an integer".into());
+        }
+    }
+
+    /// Does what [`Self::write`] would for a field's short cell, if nothing is in the way. False if it did nothing.
+    #[inline(always)]
+    fn write_short(&mut self, slot: Slot, key: ShortKey, new: ShortValue, added: Option<i64>) -> bool {
+        let is_plain = self.is_quiet_at(slot)
+            && !self.footprint.read_only
+            && self.state.pages[slot].cells.bytes() + size_of::<ShortValue>() <= limits::STATE_BYTES;
+        if !is_plain || !self.state.apply_short(slot, key, new, added) {
+            return false;
+        }
+        self.count_step(key.bytes().len());
+        self.charge_write(slot, key.bytes().len() + added.map_or(new.bytes().len(), |amount| size_of_val(&amount)));
+        true
+    }
+
     fn write(&mut self, slot: Slot, kind: Kind, key: &[u8], value: &[u8]) {
         if self.footprint.read_only {
             self.fail("a read-only event tried to change something".into());
@@ -398,10 +469,15 @@ impl Run {
         let fits = cells.bytes() <= before.max(limits::STATE_BYTES)
             || cells.bytes_before(RECORD_POINTER) <= limits::STATE_BYTES;
         self.check_limit(fits, "STATE_BYTES");
-        // A batch names the page anew whenever its writes turn to another.
+        self.charge_write(slot, key.len() + value.len());
+    }
+
+    #[inline(always)]
+    fn charge_write(&mut self, slot: Slot, bytes: usize) {
+        // A move's chunk names the page anew whenever its writes turn to another.
         let turns = self.last_written.replace(slot) != Some(slot);
         let path_bytes = if turns { self.state.pages[slot].path.as_str().len() } else { 0 };
-        self.charge(path_bytes + key.len() + value.len());
+        self.charge(path_bytes + bytes);
     }
 
     /// What is logged when the timer in this cell joins or leaves the timer index.

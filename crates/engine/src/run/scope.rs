@@ -42,21 +42,24 @@ impl Scope {
         Self { shared: shared.clone(), page }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn run(&self) -> RefMut<'_, Run> {
         self.shared.borrow_mut()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn own_page(&self) -> (RefMut<'_, Run>, Slot) {
-        let mut run = self.run();
-        let Some(slot) = self.page else {
-            run.fail("an event that names another home can't use its own context's state".into())
-        };
-        (run, slot)
+        let Some(slot) = self.page else { self.fail_without_page() };
+        (self.run(), slot)
     }
 
-    #[inline]
+    #[cold]
+    #[inline(never)]
+    fn fail_without_page(&self) -> ! {
+        self.run().fail("an event that names another home can't use its own context's state".into())
+    }
+
+    #[inline(always)]
     fn cell(&self, field: FieldId, key: &[u8]) -> (RefMut<'_, Run>, Slot, Key) {
         let (mut run, slot) = self.own_page();
         run.check_limit(key.len() <= limits::KEY_BYTES, "KEY_BYTES");
@@ -113,16 +116,17 @@ impl Scope {
     }
 
     /// Reads the cell `key` of a field (`key` is empty for a field of one cell). `read` must not use any scope.
-    #[inline]
+    #[inline(always)]
     pub fn get<R>(&self, field: FieldId, key: &[u8], read: impl FnOnce(Option<&[u8]>) -> R) -> R {
-        let (mut run, slot, key) = self.cell(field, key);
-        read(run.read(slot, &key, Usage::Read).get(&key))
+        let (mut run, slot) = self.own_page();
+        read(if key.is_empty() { run.get_field(slot, field) } else { run.get_entry(slot, field, key) })
     }
 
     /// Sets a cell.
+    #[inline(always)]
     pub fn put(&self, field: FieldId, key: &[u8], value: &[u8]) {
-        let (mut run, slot, key) = self.cell(field, key);
-        run.write(slot, Kind::Put, &key, value);
+        let (mut run, slot) = self.own_page();
+        if key.is_empty() { run.put_field(slot, field.key(), value) } else { run.put_entry(slot, field, key, value) }
     }
 
     /// Removes a cell.
@@ -134,11 +138,7 @@ impl Scope {
     /// Adds to a cell that holds a MessagePack integer (absent is 0), without reading it. Additions commute, and wrap.
     pub fn add(&self, field: FieldId, key: &[u8], amount: i64) {
         let (mut run, slot, key) = self.cell(field, key);
-        let mark = run.state.write_set.mark();
-        run.write(slot, Kind::Add, &key, &amount.to_le_bytes());
-        if run.state.write_set.since(mark).any(|effect| read_counter(effect.old).is_none()) {
-            run.fail("a counter's stored value is not an integer".into());
-        }
+        run.add(slot, &key, amount);
     }
 
     /// Visits every cell of a field, by key. `visit` must not use any scope.
@@ -349,6 +349,23 @@ impl Scope {
 }
 
 impl Run {
+    #[inline]
+    fn get_field(&mut self, slot: Slot, field: FieldId) -> Option<&[u8]> {
+        self.read(slot, field.key().bytes(), Usage::Read).get_short(field.key())
+    }
+
+    fn get_entry(&mut self, slot: Slot, field: FieldId, key: &[u8]) -> Option<&[u8]> {
+        self.check_limit(key.len() <= limits::KEY_BYTES, "KEY_BYTES");
+        let key = field.cell(key);
+        let cells = self.read(slot, &key, Usage::Read);
+        cells.find(&key).map(|position| cells.value_at(position))
+    }
+
+    fn put_entry(&mut self, slot: Slot, field: FieldId, key: &[u8], value: &[u8]) {
+        self.check_limit(key.len() <= limits::KEY_BYTES, "KEY_BYTES");
+        self.write(slot, Kind::Put, &field.cell(key), value);
+    }
+
     /// The count is peeked at without a lock: a limit is no reason for events to wait for each other.
     fn count_one_more(&mut self, slot: Slot, counter: &[u8], limit: i128, name: &str) {
         let count = read_counter(self.state.pages[slot].cells.get(counter)).unwrap_or(0);

@@ -11,6 +11,7 @@ use serde_bytes::ByteBuf;
 use super::{CallKind, Interrupt, Reach, Scope, handler_failed};
 use crate::background::{END_BYTES, Forwarding, Journey, displaced_forwardings};
 use crate::limits;
+use crate::message::Mode;
 use crate::state::layout::{self, CHILD, EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, STATE, TIMER, join};
 use crate::state::{Kind, Usage};
 
@@ -85,6 +86,27 @@ impl Scope {
     pub fn has_child(&self, kind: &str, name: &str) -> bool {
         let ((mut run, slot), key) = (self.own_page(), listing(kind, name));
         key.len() <= limits::KEY_BYTES && run.read(slot, &key, Usage::Read).get(&key).is_some()
+    }
+
+    /// Finds the child `kind:name`, if there is one.
+    pub fn child(&self, kind: &str, name: &str) -> Option<Reach> {
+        let (mut run, slot) = self.own_page();
+        if run.is_quiet_at(slot)
+            && let Some(child) = run.state.listed_child(slot, kind, name)
+        {
+            // It counts as the read of the list that it stands for.
+            run.count_step(CHILD.len() + kind.len() + 1 + name.len());
+            return Some(self.reached(Ok(child)));
+        }
+        let is_present = run.job.mode == Mode::Locking && !run.job.is_branch();
+        drop(run);
+        let child = self.has_child(kind, name).then(|| self.reach_child(kind, name))?;
+        if let Reach::Here(Self { page: Some(child), .. }) = child
+            && is_present
+        {
+            self.run().state.note_listed(child);
+        }
+        Some(child)
     }
 
     /// The names of the children of one kind, sorted.

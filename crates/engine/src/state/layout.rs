@@ -7,7 +7,7 @@
 //! | `PATH/#N`, where N has its top bit set | retry records for which `PATH/` has no room |
 //! | `!…` | the shard's own tables |
 
-use loom_pages::{Write, writes};
+use loom_pages::{ShortKey, ShortValue, Write, writes};
 use loom_protocol::Path;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -89,7 +89,19 @@ impl FieldId {
         u32::from_be_bytes([0, self.0[0], self.0[1], self.0[2]])
     }
 
-    #[inline]
+    /// The field that a cell belongs to, and the rest of its key.
+    pub(crate) fn split(cell: &[u8]) -> Option<(Self, &[u8])> {
+        let (&[0, first @ 0x80..=0xff, second, third], rest) = cell.split_first_chunk()? else { return None };
+        Some((Self([first, second, third]), rest))
+    }
+
+    /// The key of a field of one cell.
+    #[inline(always)]
+    pub(crate) const fn key(self) -> ShortKey {
+        ShortKey::after_zero(self.0)
+    }
+
+    #[inline(always)]
     pub(crate) fn cell(self, key: &[u8]) -> Key {
         join(&[&self.number().to_be_bytes(), key])
     }
@@ -145,19 +157,23 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
 }
 
 /// A counter's value. One that holds something else counts as unreadable.
+#[inline]
 pub(crate) fn read_counter(value: Option<&[u8]>) -> Option<i128> {
     value.map_or(Some(0), |mut bytes| rmp::decode::read_int(&mut bytes).ok())
 }
 
 /// A counter's new cell. It wraps where the range of MessagePack's integers ends.
-pub(crate) fn write_counter(value: i128) -> SmallVec<[u8; 16]> {
-    let mut bytes = SmallVec::new();
+#[inline]
+pub(crate) fn write_counter(value: i128) -> ShortValue {
+    let mut bytes = [0; 9];
+    let mut rest = &mut bytes[..];
     let written = match i64::try_from(value) {
-        Ok(small) => rmp::encode::write_sint(&mut bytes, small),
-        Err(_) => rmp::encode::write_uint(&mut bytes, value as u64),
+        Ok(small) => rmp::encode::write_sint(&mut rest, small),
+        Err(_) => rmp::encode::write_uint(&mut rest, value as u64),
     };
-    written.expect("memory takes every write");
-    bytes
+    written.expect("an integer takes at most nine bytes");
+    let length = 9 - rest.len();
+    ShortValue::of(&bytes[..length]).expect("nine bytes are short")
 }
 
 /// What a [`DEAD_LETTER_TALLY`] cell holds: the sums over one address's dead letters.
@@ -190,5 +206,5 @@ fn the_keys_are_pinned() {
     assert_eq!([&page_key(&Path::root())[..], &page_key(&room)], [&b"/"[..], b"/room:a/"]);
     assert_eq!(&chunk_key(&room, 258)[..], b"/room:a/#\0\0\0\0\0\0\x01\x02");
     assert_eq!(FieldId::of("gold").cell(b"k")[..], [0, 231, 217, 123, b'k']);
-    assert_eq!(write_counter(-300)[..], [0xd1, 0xfe, 0xd4]);
+    assert_eq!(write_counter(-300).bytes(), [0xd1, 0xfe, 0xd4]);
 }

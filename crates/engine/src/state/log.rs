@@ -1,9 +1,10 @@
 //! The writes that have not been proposed yet.
 
-use loom_pages::{Batch, Keeper, PageNumber, Write, writes};
+use loom_pages::{Batch, Keeper, PageNumber, ShortKey, ShortValue, Write, writes};
+use loom_protocol::Path;
 use loom_units::HashMap;
 
-use super::layout::{DEAD_LETTER_TALLY, DeadLetterTally, EXISTS, Key};
+use super::layout::{DEAD_LETTER_TALLY, DeadLetterTally, EXISTS, Key, chunk_key};
 use super::{Share, Subtree};
 use crate::message::AttemptId;
 
@@ -28,6 +29,8 @@ pub(super) struct Logged {
     kept: u64,
     /// While the store keeps it: how many more bytes may be written before the engine takes over.
     allowance: Option<u32>,
+    /// The chunk of outputs that was last written, with its number in the log.
+    open_chunk: (u64, PageNumber),
 }
 
 /// Gathers the next log entry. Batches are numbered from 1 within an engine's life.
@@ -112,6 +115,25 @@ impl Log {
         self.committed += 1;
     }
 
+    /// Makes ready for a write of about `written` bytes to a resident page, and returns the page's number.
+    #[inline(always)]
+    fn number_of(
+        &mut self,
+        page: &mut Logged,
+        key: impl FnOnce() -> Key,
+        page_bytes: usize,
+        written: usize,
+    ) -> PageNumber {
+        if page.number.numbering() != self.batch.numbering() || page.allowance.is_some() {
+            self.choose_keeper(page, key, page_bytes, written);
+        }
+        page.written = self.open();
+        if page.allowance.is_none() {
+            page.kept = page.written;
+        }
+        page.number
+    }
+
     /// Writes to a resident page, which now has `page_bytes`.
     #[inline(always)]
     pub(super) fn write_resident(
@@ -121,13 +143,32 @@ impl Log {
         page_bytes: usize,
         write: Write<'_>,
     ) {
-        if page.number.numbering() != self.batch.numbering() || page.allowance.is_some() {
-            self.choose_keeper(page, key, page_bytes, write.encoded_len());
+        let number = self.number_of(page, key, page_bytes, write.encoded_len());
+        self.batch.write_numbered(number, write);
+    }
+
+    /// The same for a put of a short cell.
+    #[inline(always)]
+    pub(super) fn put_short(
+        &mut self,
+        page: &mut Logged,
+        key: impl FnOnce() -> Key,
+        page_bytes: usize,
+        cell: (ShortKey, ShortValue),
+    ) {
+        let number = self.number_of(page, key, page_bytes, size_of_val(&cell));
+        self.batch.put_short(number, cell.0, cell.1);
+    }
+
+    /// Writes to the chunk of outputs that the context of this resident page is filling.
+    #[inline(always)]
+    pub(super) fn write_open_chunk(&mut self, page: &mut Logged, path: &Path, chunk: u64, write: Write<'_>) {
+        if page.open_chunk.0 != chunk || page.open_chunk.1.numbering() != self.batch.numbering() {
+            page.open_chunk = (chunk, self.batch.define(&chunk_key(path, chunk), Keeper::Store));
         }
-        self.batch.write_numbered(page.number, write);
-        page.written = self.open();
-        if page.allowance.is_none() {
-            page.kept = page.written;
+        self.batch.write_numbered(page.open_chunk.1, write);
+        if !self.captures.is_empty() {
+            self.capture(path.as_str(), &chunk_key(path, chunk), write);
         }
     }
 

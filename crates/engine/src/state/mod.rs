@@ -20,12 +20,11 @@ mod write_set;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use loom_pages::{Cells, Index, KeyHash, Write, prefetch, same_key};
+use loom_pages::{Cells, Index, KeyHash, ShortKey, ShortValue, Write, prefetch, same_key};
 use loom_protocol::{Path, Stamp};
 use loom_units::{HashMap, Random, ShardId};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
-use smallvec::SmallVec;
 
 pub(crate) use accounts::Accounts;
 pub use accounts::{RecordLimits, find_wrong_account};
@@ -33,7 +32,7 @@ pub(crate) use charges::{Share, charge};
 pub use handovers::Layout;
 pub(crate) use handovers::{Handovers, ROOT_SHARD};
 pub use layout::FieldId;
-use layout::{EXPIRY, Key, SHARD_PAGE, chunk_key, decode, encode, is_record_page, page_key, parse_page_key};
+use layout::{EXISTS, EXPIRY, Key, SHARD_PAGE, chunk_key, decode, encode, is_record_page, page_key, parse_page_key};
 pub(crate) use listing::Listing;
 pub(crate) use locks::{Access, Barrier, Blocker, Holder, Locks, Stops, Usage};
 use log::Logged;
@@ -50,7 +49,7 @@ use crate::probe::HandlerProbe;
 use crate::routes::Route;
 
 /// What a resident page costs beyond its cells.
-const PAGE_OVERHEAD: usize = 300;
+const PAGE_OVERHEAD: usize = size_of::<Page>() + 64;
 /// The number of a context's own page.
 const OWN_PAGE: u64 = 0;
 
@@ -140,11 +139,20 @@ pub(crate) struct Page {
     counted_bytes: usize,
     map_version: u32,
     recently_used: bool,
+    /// Its owner's list has been seen to have it, and its existence has not been written since.
+    is_listed: bool,
 }
 
 impl Page {
     pub(crate) fn key(&self) -> Key {
         key_of(&self.path, self.number)
+    }
+
+    /// Brings this page's part of a sum of resident bytes up to date.
+    #[inline(always)]
+    fn recount(&mut self, resident_bytes: usize) -> usize {
+        let bytes = self.cells.bytes() + PAGE_OVERHEAD;
+        resident_bytes + bytes - std::mem::replace(&mut self.counted_bytes, bytes)
     }
 }
 
@@ -165,9 +173,25 @@ pub(crate) struct Snapshot {
     pub(crate) listing: Listing,
 }
 
+/// Hashes the owner's path and the name apart, so that a child can be found without building its path.
 #[inline]
-fn hash(path: &str) -> KeyHash {
-    KeyHash::of(path.as_bytes())
+pub(crate) fn hash(path: &str) -> KeyHash {
+    let path = path.as_bytes();
+    let name = path.iter().rposition(|&byte| byte == b':').map_or(0, |colon| colon + 1);
+    let owner = path[..name].iter().rposition(|&byte| byte == b'/').unwrap_or(0);
+    KeyHash::of(&path[..owner]).then(&path[name..])
+}
+
+/// What the hashes of a context's children start from.
+#[inline]
+pub(crate) fn hash_as_owner(path: &Path) -> KeyHash {
+    KeyHash::of(text_as_owner(path))
+}
+
+/// What the paths of a context's children start with, up to their last slash.
+#[inline]
+fn text_as_owner(path: &Path) -> &[u8] {
+    if path.is_root() { &[] } else { path.as_str().as_bytes() }
 }
 
 fn hash_of_page(path: &Path, number: u64) -> KeyHash {
@@ -254,6 +278,33 @@ impl State {
         })
     }
 
+    /// The page of a child that is [known to be listed](Self::note_listed), if that is all there is to check: it is in
+    /// memory, this shard owns it, and no lock is on it.
+    #[inline]
+    pub(crate) fn listed_child(&mut self, owner: Slot, kind: &str, name: &str) -> Option<Slot> {
+        let owner = text_as_owner(&self.pages[owner].path);
+        let slot = self.index.places(KeyHash::of(owner).then(name.as_bytes())).next()?;
+        let page = &self.pages[slot];
+        let (start, segment) = page.path.as_str().as_bytes().split_at_checked(owner.len())?;
+        let (its_kind, its_name) = segment.strip_prefix(b"/")?.split_at_checked(kind.len())?;
+        let is_child = same_key(start, owner)
+            && same_key(its_kind, kind.as_bytes())
+            && same_key(its_name.strip_prefix(b":")?, name.as_bytes())
+            && !name.bytes().any(|byte| byte == b'/');
+        let is_usable = page.is_listed && page.map_version == self.map.version && page.locks.is_empty();
+        if !is_child || !is_usable || page.cells.get(EXISTS).is_none() {
+            return None;
+        }
+        self.pages[slot].recently_used = true;
+        Some(slot)
+    }
+
+    /// The context of this page has been found in its owner's list. Both change in one event, so from now on the
+    /// page's own existence says whether it is there.
+    pub(crate) fn note_listed(&mut self, slot: Slot) {
+        self.pages[slot].is_listed = true;
+    }
+
     /// A page of the retry records of `path`, if it is in memory.
     pub(crate) fn find_record_page(&self, path: &Path, number: u64) -> Option<Slot> {
         let mut slots = self.index.places(hash_of_page(path, number));
@@ -282,14 +333,18 @@ impl State {
         }
     }
 
-    /// Fetches many pages into the cache in about the time that one would take.
-    pub(crate) fn prefetch_all<'a>(&self, paths: impl Iterator<Item = &'a Path>) {
-        let hashes: SmallVec<[_; 16]> =
-            paths.map(|path| hash(path.as_str())).inspect(|&hash| self.index.prefetch(hash)).collect();
-        let slots = hashes.iter().filter_map(|&hash| self.index.places(hash).next());
-        let slots: SmallVec<[_; 16]> =
-            slots.inspect(|&slot| self.pages.get(slot).into_iter().for_each(prefetch)).collect();
-        slots.into_iter().for_each(|slot| self.prefetch(slot));
+    /// Starts to fetch what [`Self::prefetch_page`] will read.
+    #[inline(always)]
+    pub(crate) fn prefetch_index(&self, hash: KeyHash) {
+        self.index.prefetch(hash);
+    }
+
+    /// Starts to fetch the resident page that probably has this hash, and returns its cells without reading them.
+    #[inline(always)]
+    pub(crate) fn prefetch_page(&self, hash: KeyHash) -> Option<&Cells> {
+        let page = self.pages.get(self.index.places(hash).next()?)?;
+        prefetch(page);
+        Some(&page.cells)
     }
 
     /// In a standalone world, gives `path` away if it is to be on another shard.
@@ -323,7 +378,17 @@ impl State {
         self.resident_bytes += counted_bytes;
         let (locks, recently_used) = (Locks::default(), true);
         let logged = Logged::default();
-        let page = Page { cells, locks, path: path.clone(), number, logged, counted_bytes, map_version, recently_used };
+        let page = Page {
+            cells,
+            locks,
+            path: path.clone(),
+            number,
+            logged,
+            counted_bytes,
+            map_version,
+            recently_used,
+            is_listed: false,
+        };
         let slot = self.pages.insert(page);
         self.index.insert(hash_of_page(path, number), slot);
         slot
@@ -392,8 +457,25 @@ impl State {
         if !self.log.captures.is_empty() {
             self.log.capture(page.path.as_str(), &page.key(), write);
         }
-        let bytes = page.cells.bytes() + PAGE_OVERHEAD;
-        self.resident_bytes = self.resident_bytes + bytes - std::mem::replace(&mut page.counted_bytes, bytes);
+        self.resident_bytes = page.recount(self.resident_bytes);
+    }
+
+    /// The same for a put of a short cell.
+    #[inline(always)]
+    fn log_short(&mut self, slot: Slot, key: ShortKey, value: ShortValue) {
+        if !self.log.captures.is_empty() {
+            return self.log_write(slot, Write::Put(key.bytes(), value.bytes()));
+        }
+        let page = &mut self.pages[slot];
+        self.log.put_short(&mut page.logged, || key_of(&page.path, page.number), page.cells.bytes(), (key, value));
+        self.resident_bytes = page.recount(self.resident_bytes);
+    }
+
+    /// Logs a write to the chunk of outputs that the context at `slot` is filling.
+    #[inline]
+    pub(crate) fn log_output(&mut self, slot: Slot, chunk: u64, write: Write<'_>) {
+        let page = &mut self.pages[slot];
+        self.log.write_open_chunk(&mut page.logged, &page.path, chunk, write);
     }
 
     /// Logs a run of writes to a page of `path`, which this shard does not own.
@@ -522,8 +604,14 @@ impl State {
         copied.unwrap_or(&page.cells)
     }
 
-    #[inline]
+    #[inline(always)]
     fn preserve(&mut self, slot: Slot) {
+        if !self.snapshots.is_empty() {
+            self.copy_for_snapshots(slot);
+        }
+    }
+
+    fn copy_for_snapshots(&mut self, slot: Slot) {
         for snapshot in &mut self.snapshots {
             let page = &self.pages[slot];
             if !snapshot.prefix.contains(&page.path) {

@@ -5,7 +5,7 @@
 //! below that bound that no earlier child has. The last pointer's bound is above every key. No leaf but the root is
 //! empty. Pages are never merged, since records are all forgotten in time.
 
-use loom_pages::{Series, SeriesBytes, Write};
+use loom_pages::{Position, Series, SeriesBytes, Write};
 use smallvec::SmallVec;
 
 use super::charges::charge;
@@ -23,12 +23,20 @@ const MIN_POINTERS_TO_SPLIT: usize = 4;
 /// The branches above a leaf, from the root down, each with the key of the pointer that was followed.
 type Trail = SmallVec<[(Slot, Key); 2]>;
 
+/// Where a record is, or belongs, until the address's records next change.
+#[derive(Clone, Copy)]
+pub(crate) struct RecordPlace {
+    home: Slot,
+    leaf: Slot,
+    position: Option<Position>,
+}
+
 impl State {
     /// The record at the address whose page is `home`.
     #[inline]
     pub(crate) fn record(&mut self, home: Slot, key: &[u8]) -> Option<&[u8]> {
-        let leaf = self.descend(home, key, &mut Trail::new());
-        self.pages[leaf].cells.get(key)
+        let place = self.find_record(home, key);
+        self.record_at(place)
     }
 
     /// Shows `visit` the records whose keys start with `prefix`, in order, until it returns false.
@@ -74,23 +82,39 @@ impl State {
         }
     }
 
+    /// Finds where a record is, or belongs.
+    #[inline(always)]
+    pub(crate) fn find_record(&mut self, home: Slot, key: &[u8]) -> RecordPlace {
+        let is_tree = self.pages[home].cells.get(LAST_POINTER).is_some();
+        let leaf = if is_tree { self.descend(home, key, &mut Trail::new()) } else { home };
+        RecordPlace { home, leaf, position: self.pages[leaf].cells.find(key) }
+    }
+
+    #[inline(always)]
+    pub(crate) fn record_at(&self, place: RecordPlace) -> Option<&[u8]> {
+        place.position.map(|position| self.pages[place.leaf].cells.value_at(position))
+    }
+
     /// Joins a series to the record with this key. Usually only that series is logged, and not the whole record.
     #[inline]
-    pub(crate) fn join_record(&mut self, home: Slot, key: &[u8], series: &[u8]) {
-        let leaf = self.descend(home, key, &mut Trail::new());
-        let page = &self.pages[leaf];
-        let (old, mut joined) = (page.cells.get(key), SeriesBytes::new());
+    pub(crate) fn join_record(&mut self, place: RecordPlace, key: &[u8], series: &[u8]) {
+        let RecordPlace { home, leaf, position } = place;
+        let (old, mut joined) = (self.record_at(place), SeriesBytes::new());
         Series::join_cells(old, series, &mut joined);
         let growth = old.map_or(key.len() + joined.len(), |old| joined.len().saturating_sub(old.len()));
         if growth > 0 && !self.has_room(leaf, growth) {
             return self.put_record(home, key, &joined);
         }
-        let old_charge = old.map_or(0, |old| charge(&page.path, key, old));
-        let new_charge = charge(&page.path, key, &joined);
-        self.accounts.note_written(charge(&page.path, key, series));
+        let path = &self.pages[leaf].path;
+        let (old_charge, new_charge) = (old.map_or(0, |old| charge(path, key, old)), charge(path, key, &joined));
+        self.accounts.note_written(charge(path, key, series));
         self.change_charge(leaf, key, old_charge, new_charge);
         self.preserve(leaf);
-        self.pages[leaf].cells.put(key, &joined, |_| {});
+        let cells = &mut self.pages[leaf].cells;
+        match position {
+            Some(position) => cells.replace_at(position, key, &joined),
+            None => cells.put(key, &joined, |_| {}),
+        }
         self.log_write(leaf, Write::Join(key, series));
     }
 
@@ -115,12 +139,10 @@ impl State {
         let mut page = home;
         while self.pages[page].cells.get(LAST_POINTER).is_some() {
             let sought = join(&[RECORD_POINTER, key]);
-            let mut pointers = self.pages[page].cells.scan_from(&sought);
-            let (pointer, child) =
-                pointers.find(|&(pointer, _)| *pointer > sought[..]).expect("the last bound is above every key");
+            let next = self.pages[page].cells.first_after(&sought);
+            let (pointer, child) = next.expect("the last bound is above every key");
             trail.push((page, Key::from_slice(pointer)));
             let number = child.try_into().map(u64::from_be_bytes).expect("a pointer holds a page's number");
-            drop(pointers);
             page = self.open_record_page(home, number);
         }
         page

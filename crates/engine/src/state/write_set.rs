@@ -3,12 +3,10 @@
 //! They are made in place, so that reads need no overlay, and each remembers how to undo itself. A finished run's
 //! write set is logged, or turned into an intent and undone; any other run's is just undone.
 
-use std::ops::Range;
-
-use loom_pages::Write;
+use loom_pages::{ShortKey, ShortValue, Write, same_key};
 use serde::{Deserialize, Serialize};
 
-use super::layout::{read_counter, write_counter};
+use super::layout::{EXISTS, read_counter, write_counter};
 use super::{Slot, State};
 
 /// What an effect does with its key and value.
@@ -39,12 +37,22 @@ pub(crate) struct WriteSet {
 struct Step {
     slot: Slot,
     kind: Kind,
-    key: Range<usize>,
-    value: Range<usize>,
-    /// For `Add`, the counter's new value.
-    sum: Range<usize>,
-    /// The cell's earlier value; for `Clear`, a run of the cells that were removed.
-    old: Option<Range<usize>>,
+    change: Change,
+}
+
+enum Change {
+    /// A put or an addition that found a short cell in its place, and left one. Most writes of fields are such.
+    Short { key: ShortKey, old: ShortValue, new: ShortValue, amount: [u8; 8] },
+    /// Any other effect. Its parts lie in the write set's bytes, one after another, and these are their ends.
+    Long {
+        start: usize,
+        key: usize,
+        value: usize,
+        /// For `Add`, the counter's new value.
+        sum: usize,
+        /// The cell's earlier value; for `Clear`, a run of the cells that were removed.
+        old: Option<usize>,
+    },
 }
 
 /// One effect of a [`WriteSet`].
@@ -67,66 +75,108 @@ impl WriteSet {
         self.steps.is_empty()
     }
 
+    #[inline]
     pub(crate) fn since(&self, mark: usize) -> impl DoubleEndedIterator<Item = Effect<'_>> {
-        self.steps[mark..].iter().map(|step| Effect {
-            slot: step.slot,
-            kind: step.kind,
-            key: &self.bytes[step.key.clone()],
-            value: &self.bytes[step.value.clone()],
-            sum: &self.bytes[step.sum.clone()],
-            old: step.old.clone().map(|old| &self.bytes[old]),
-        })
+        self.steps[mark..].iter().map(|step| self.effect_of(step))
+    }
+
+    #[inline(always)]
+    fn effect_of<'a>(&'a self, &Step { slot, kind, ref change }: &'a Step) -> Effect<'a> {
+        match change {
+            Change::Short { key, old, new, amount } => {
+                let (value, sum) = if kind == Kind::Add { (&amount[..], new.bytes()) } else { (new.bytes(), &[][..]) };
+                Effect { slot, kind, key: key.bytes(), value, sum, old: Some(old.bytes()) }
+            }
+            &Change::Long { start, key, value, sum, old } => Effect {
+                slot,
+                kind,
+                key: &self.bytes[start..key],
+                value: &self.bytes[key..value],
+                sum: &self.bytes[value..sum],
+                old: old.map(|old| &self.bytes[sum..old]),
+            },
+        }
+    }
+
+    /// The effect at this place, unless it is one of the short writes to a field, which this logs.
+    #[inline(always)]
+    pub(crate) fn log_if_short(&self, place: usize, state: &mut State) -> Option<Effect<'_>> {
+        let step = &self.steps[place];
+        let Change::Short { key, old, new, .. } = step.change else { return Some(self.effect_of(step)) };
+        if old != new {
+            state.log_short(step.slot, key, new);
+        }
+        None
     }
 
     pub(crate) fn truncate(&mut self, mark: usize) {
-        if let Some(first) = self.steps.get(mark) {
-            self.bytes.truncate(first.key.start);
-            self.steps.truncate(mark);
-        }
         if mark == 0 {
+            self.bytes.clear();
             self.bytes.shrink_to(1 << 20);
+        } else {
+            for step in self.steps.iter().skip(mark).rev() {
+                if let Change::Long { start, .. } = step.change {
+                    self.bytes.truncate(start);
+                }
+            }
         }
+        self.steps.truncate(mark);
     }
 
-    #[inline]
-    fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
+    /// Returns where the bytes end.
+    #[inline(always)]
+    fn keep(&mut self, bytes: &[u8]) -> usize {
         self.bytes.extend_from_slice(bytes);
-        self.bytes.len() - bytes.len()..self.bytes.len()
+        self.bytes.len()
     }
 }
 
 impl State {
     /// Makes an effect, as part of the write set.
-    #[inline]
     pub(crate) fn apply(&mut self, slot: Slot, kind: Kind, key: &[u8], value: &[u8]) {
         self.preserve(slot);
         let (write_set, page) = (&mut self.write_set, &mut self.pages[slot]);
+        if matches!(kind, Kind::Clear | Kind::Fill) || same_key(key, EXISTS) {
+            page.is_listed = false;
+        }
         let cells = &mut page.cells;
-        let mut step =
-            Step { slot, kind, key: write_set.keep(key), value: write_set.keep(value), sum: 0..0, old: None };
+        let (start, key_end, value_end) = (write_set.bytes.len(), write_set.keep(key), write_set.keep(value));
+        let (mut sum_end, mut old_end) = (value_end, None);
         match kind {
-            Kind::Put => cells.put(key, value, |old| step.old = Some(write_set.keep(old))),
+            Kind::Put => cells.put(key, value, |old| old_end = Some(write_set.keep(old))),
             Kind::Add => {
                 let amount = value.try_into().map_or(0, i64::from_le_bytes);
                 let sum = write_counter(read_counter(cells.get(key)).unwrap_or(0) + i128::from(amount));
-                step.sum = write_set.keep(&sum);
-                cells.put(key, &sum, |old| step.old = Some(write_set.keep(old)));
+                sum_end = write_set.keep(sum.bytes());
+                cells.put(key, sum.bytes(), |old| old_end = Some(write_set.keep(old)));
             }
             Kind::Remove => {
-                step.old = cells.get(key).map(|old| write_set.keep(old));
+                old_end = cells.get(key).map(|old| write_set.keep(old));
                 cells.apply(Write::Remove(key));
             }
             Kind::Clear => {
-                let start = write_set.bytes.len();
                 cells.encode(key, &mut write_set.bytes);
-                step.old = Some(start..write_set.bytes.len());
+                old_end = Some(write_set.bytes.len());
                 cells.apply(Write::Clear(key));
             }
             // The run was checked when it was planted.
             Kind::Fill => drop(cells.apply_run(value)),
             Kind::Emit | Kind::Send | Kind::End => {}
         }
-        write_set.steps.push(step);
+        let change = Change::Long { start, key: key_end, value: value_end, sum: sum_end, old: old_end };
+        write_set.steps.push(Step { slot, kind, change });
+    }
+
+    /// Does what [`Self::apply`] would for a put or an addition that leaves `new` in a field's cell. False if that cell is
+    /// not in a place for short cells, and then nothing is done. No snapshot may be open.
+    #[inline(always)]
+    pub(crate) fn apply_short(&mut self, slot: Slot, key: ShortKey, new: ShortValue, added: Option<i64>) -> bool {
+        debug_assert!(self.snapshots.is_empty());
+        let Some(old) = self.pages[slot].cells.replace_short(key, new) else { return false };
+        let kind = if added.is_some() { Kind::Add } else { Kind::Put };
+        let change = Change::Short { key, old, new, amount: added.unwrap_or(0).to_le_bytes() };
+        self.write_set.steps.push(Step { slot, kind, change });
+        true
     }
 
     /// Undoes the write set's effects from `mark` on.

@@ -44,7 +44,7 @@ impl<T: Context> Children<T> {
     /// The child with this name.
     #[inline]
     pub fn get(&self, name: &str) -> Option<Ref<T>> {
-        self.contains(name).then(|| T::reference(self.link(name)))
+        self.scope.child(T::KIND, name).map(|child| T::reference(Link::new(&self.scope, child)))
     }
 
     /// Whether there is a child with this name.

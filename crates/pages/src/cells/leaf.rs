@@ -1,0 +1,335 @@
+//! A few dozen neighbouring cells, in one buffer.
+//!
+//! The slots are sorted, and the cells lie in any order. A value that outgrows its room is written at the end of the
+//! buffer, and what it leaves behind is dropped when the buffer is full. So a write touches no other cell's bytes, which
+//! would mostly have to be fetched from memory first.
+
+use std::ops::Range;
+
+use crate::{key, prefetch};
+
+/// A leaf is split before its cells pass this size, unless it has only one.
+pub(super) const LEAF_BYTES: usize = 2048;
+pub(super) const MAX_KEY: usize = (1 << KEY_BITS) - 1;
+const KEY_BITS: u32 = 10;
+/// The low bits of a slot: some of its key's hash, then the key's length.
+const TAG_BITS: u32 = 20;
+/// A cell starts with its value's length and the spare bytes after the value, in 12 bits each.
+const HEADER_BYTES: usize = 3;
+/// As a length: the value takes all of the buffer that is in use.
+const TO_THE_END: usize = 0xfff;
+/// A value that has once changed its length gets so many spare bytes, unless it is smaller than four times that.
+const SPARE_BYTES: usize = 4;
+/// A value that shrinks keeps up to so many.
+const MAX_SPARE_BYTES: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Leaf {
+    /// The [`key::head`] of its first key, which usually saves the visit to that key when a leaf is sought.
+    head: [u64; 2],
+    /// Each cell's header, key, value and spare bytes.
+    buffer: Box<[u8]>,
+    /// Each cell's start in the buffer, then its tag. Looking through the tags finds a key with one visit to the buffer,
+    /// where a binary search of a page that is not in the cache would wait for memory at every step.
+    slots: Vec<u32>,
+    /// How much of the buffer is in use.
+    end: u32,
+    /// The bytes of the keys and values.
+    live: u32,
+}
+
+/// A key, with what is worked out from it for a search.
+#[derive(Clone, Copy)]
+pub(super) struct Sought<'a> {
+    key: &'a [u8],
+    tag: u32,
+}
+
+impl<'a> Sought<'a> {
+    #[inline(always)]
+    pub(super) fn new(key: &'a [u8]) -> Self {
+        let hash = (key::hash(key) >> (u64::BITS - TAG_BITS + KEY_BITS)) as u32;
+        Self { key, tag: hash << KEY_BITS | (key.len() & MAX_KEY) as u32 }
+    }
+}
+
+/// In two halves, since a `u128` would have every page padded to its alignment.
+#[inline(always)]
+fn head(key: &[u8]) -> [u64; 2] {
+    let head = key::head(key);
+    [(head >> 64) as u64, head as u64]
+}
+
+/// The size of a buffer for cells of `needed` bytes and `more`, with some room for those that are yet to move.
+fn room_for(needed: usize, more: usize) -> usize {
+    let is_one_large_cell = needed + more > LEAF_BYTES + LEAF_BYTES / 2;
+    needed + more + if is_one_large_cell { 0 } else { needed / 8 + 32 }
+}
+
+/// The last of the leaves whose first key is not above `key`, or else the first.
+#[inline(always)]
+pub(super) fn leaf_for(leaves: &[Leaf], key: &[u8]) -> usize {
+    let [_, later @ ..] = leaves else { return 0 };
+    if later.is_empty() {
+        return 0;
+    }
+    let whole = |head: [u64; 2]| u128::from(head[0]) << 64 | u128::from(head[1]);
+    let head = key::head(key);
+    let at_most = later.partition_point(|leaf| whole(leaf.head) <= head);
+    if at_most == 0 || whole(later[at_most - 1].head) != head {
+        return at_most;
+    }
+    later[..at_most].partition_point(|leaf| whole(leaf.head) < head || key::compare(leaf.key(0), key).is_le())
+}
+
+impl Leaf {
+    /// An empty leaf with room for cells of about so many bytes.
+    pub(super) fn with_room(bytes: usize) -> Self {
+        Self { buffer: vec![0; bytes].into(), slots: Vec::with_capacity(bytes / 16), ..Self::default() }
+    }
+
+    #[inline(always)]
+    pub(super) fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// The bytes of its keys and values.
+    #[inline(always)]
+    pub(super) fn live(&self) -> usize {
+        self.live as usize
+    }
+
+    /// Whether it may grow by so many bytes of keys and values.
+    #[inline(always)]
+    pub(super) fn can_take(&self, bytes: usize) -> bool {
+        self.live() + bytes + HEADER_BYTES * (self.len() + 1) <= LEAF_BYTES
+    }
+
+    pub(super) fn can_take_all_of(&self, other: &Self) -> bool {
+        self.can_take(other.live() + HEADER_BYTES * other.len())
+    }
+
+    /// Adds the cells of a leaf that comes after this one.
+    pub(super) fn extend(&mut self, later: &Self) {
+        for at in 0..later.len() {
+            self.insert(self.len(), Sought::new(later.key(at)), later.value(at), 0);
+        }
+        self.shrink();
+    }
+
+    #[inline(always)]
+    fn key_range(slot: u32) -> Range<usize> {
+        let start = (slot >> TAG_BITS) as usize + HEADER_BYTES;
+        start..start + (slot as usize & MAX_KEY)
+    }
+
+    /// Where a cell's value is, and how many spare bytes follow it.
+    #[inline(always)]
+    fn value_range(&self, slot: u32) -> (Range<usize>, usize) {
+        let &[low, middle, high] = self.buffer[(slot >> TAG_BITS) as usize..].first_chunk().expect("it has a header");
+        let header = u32::from_le_bytes([low, middle, high, 0]) as usize;
+        let start = Self::key_range(slot).end;
+        let end = if header & TO_THE_END == TO_THE_END { self.end as usize } else { start + (header & TO_THE_END) };
+        (start..end, header >> 12)
+    }
+
+    #[inline(always)]
+    fn set_header(&mut self, start: usize, value_bytes: usize, spare: usize) {
+        let header = (spare << 12 | value_bytes.min(TO_THE_END)) as u32;
+        self.buffer[start..start + HEADER_BYTES].copy_from_slice(&header.to_le_bytes()[..HEADER_BYTES]);
+    }
+
+    #[inline(always)]
+    pub(super) fn key(&self, at: usize) -> &[u8] {
+        &self.buffer[Self::key_range(self.slots[at])]
+    }
+
+    #[inline(always)]
+    pub(super) fn value(&self, at: usize) -> &[u8] {
+        &self.buffer[self.value_range(self.slots[at]).0]
+    }
+
+    /// The first cell from `from` on that has this tag.
+    #[inline(always)]
+    fn next_tagged(&self, from: usize, tag: u32) -> Option<usize> {
+        let has_tag = |slot: &u32| slot & ((1 << TAG_BITS) - 1) == tag;
+        let (groups, last) = self.slots[from..].as_chunks::<8>();
+        for (nth, group) in groups.iter().enumerate() {
+            // A group is tested without branches, which the compiler turns into a few vector instructions.
+            let mut matches = 0_u32;
+            for (place, slot) in group.iter().enumerate() {
+                matches |= u32::from(has_tag(slot)) << place;
+            }
+            if matches != 0 {
+                return Some(from + nth * 8 + matches.trailing_zeros() as usize);
+            }
+        }
+        last.iter().position(has_tag).map(|at| from + groups.len() * 8 + at)
+    }
+
+    #[inline(always)]
+    pub(super) fn position(&self, sought: Sought<'_>) -> Option<usize> {
+        let mut from = 0;
+        loop {
+            let at = self.next_tagged(from, sought.tag)?;
+            if key::same(self.key(at), sought.key) {
+                return Some(at);
+            }
+            from = at + 1;
+        }
+    }
+
+    pub(super) fn count_below(&self, key: &[u8]) -> usize {
+        let is_below = |&slot: &u32| key::compare(&self.buffer[Self::key_range(slot)], key).is_lt();
+        // Pages are mostly built in order.
+        if self.slots.last().is_none_or(is_below) { self.len() } else { self.slots.partition_point(is_below) }
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_slots(&self) {
+        prefetch(&self.slots[..]);
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_buffer(&self) {
+        prefetch(&self.buffer[..self.end as usize]);
+    }
+
+    /// Starts to fetch the first `bytes` of the cell that probably has this key. It reads only the slots.
+    #[inline(always)]
+    pub(super) fn prefetch_cell(&self, sought: Sought<'_>, bytes: usize) {
+        if let Some(at) = self.next_tagged(0, sought.tag) {
+            let cell = &self.buffer[(self.slots[at] >> TAG_BITS) as usize..];
+            prefetch(&cell[..cell.len().min(bytes)]);
+        }
+    }
+
+    /// Gives a cell a new value, which the leaf [can take](Self::can_take) or which is its only one.
+    #[inline(always)]
+    pub(super) fn replace(&mut self, at: usize, key: &[u8], value: &[u8]) {
+        let slot = self.slots[at];
+        let (old, spare) = self.value_range(slot);
+        match (old.len() + spare).checked_sub(value.len()) {
+            Some(spare) if spare <= MAX_SPARE_BYTES && old.len() < TO_THE_END => {
+                self.live = (self.live() + value.len() - old.len()) as u32;
+                self.set_header((slot >> TAG_BITS) as usize, value.len(), spare);
+                self.buffer[old.start..old.start + value.len()].copy_from_slice(value);
+            }
+            _ => self.move_to_end(at, Sought::new(key), value),
+        }
+    }
+
+    #[inline(never)]
+    fn move_to_end(&mut self, at: usize, sought: Sought<'_>, value: &[u8]) {
+        self.remove(at..at + 1);
+        let spare = if (4 * SPARE_BYTES..LEAF_BYTES).contains(&value.len()) { SPARE_BYTES } else { 0 };
+        self.insert(at, sought, value, spare);
+        self.shrink();
+    }
+
+    /// Adds a cell, which the leaf [can take](Self::can_take) or which is its only one.
+    #[inline]
+    pub(super) fn insert(&mut self, at: usize, sought: Sought<'_>, value: &[u8], spare: usize) {
+        let size = HEADER_BYTES + sought.key.len() + value.len() + spare;
+        if self.end as usize + size > self.buffer.len() {
+            self.compact(size);
+        }
+        let start = self.end as usize;
+        let slot = (start as u32) << TAG_BITS | sought.tag;
+        assert!(start < 1 << (u32::BITS - TAG_BITS), "a leaf's buffer is larger than its slots can address");
+        let key = Self::key_range(slot);
+        self.set_header(start, value.len(), spare);
+        self.buffer[key.end..key.end + value.len()].copy_from_slice(value);
+        self.buffer[key].copy_from_slice(sought.key);
+        self.end += size as u32;
+        self.live += (sought.key.len() + value.len()) as u32;
+        if self.slots.len() == self.slots.capacity() {
+            // Doubling would waste a third of all the memory that contexts take.
+            self.slots.reserve_exact(self.slots.len() / 4 + 4);
+        }
+        self.slots.insert(at, slot);
+        if at == 0 {
+            self.head = head(sought.key);
+        }
+    }
+
+    /// Removes some cells, and returns the bytes of their keys and values.
+    pub(super) fn remove(&mut self, cells: Range<usize>) -> usize {
+        let mut bytes = 0;
+        for at in cells.clone().rev() {
+            let slot = self.slots[at];
+            let (value, spare) = self.value_range(slot);
+            bytes += Self::key_range(slot).len() + value.len();
+            if value.end + spare == self.end as usize {
+                self.end = slot >> TAG_BITS;
+            }
+        }
+        self.live -= bytes as u32;
+        let is_first_gone = cells.start == 0;
+        self.slots.drain(cells);
+        if self.slots.is_empty() {
+            *self = Self::default();
+        } else if is_first_gone {
+            self.head = head(self.key(0));
+        }
+        bytes
+    }
+
+    /// Moves the cells from `at` on to a new leaf.
+    pub(super) fn split_off(&mut self, at: usize) -> Self {
+        let upper = self.copy(at..self.len(), 0);
+        if at < self.len() {
+            *self = self.copy(0..at, 0);
+        }
+        upper
+    }
+
+    /// Gives back the buffer's memory, if much of it is not needed.
+    pub(super) fn shrink(&mut self) {
+        let needed = self.live() + HEADER_BYTES * self.len();
+        if self.buffer.len() > needed + needed / 4 + LEAF_BYTES / 4 {
+            self.compact(0);
+        }
+    }
+
+    /// Drops what removed cells have left, and makes room for `more` bytes.
+    #[cold]
+    fn compact(&mut self, more: usize) {
+        let (end, needed) = (self.end as usize, self.live() + HEADER_BYTES * self.len());
+        if end <= needed + LEAF_BYTES / 32 {
+            let mut buffer = Vec::with_capacity(room_for(end, more));
+            buffer.extend_from_slice(&self.buffer[..end]);
+            buffer.resize(room_for(end, more), 0);
+            self.buffer = buffer.into();
+        } else {
+            *self = self.copy(0..self.len(), more);
+        }
+    }
+
+    fn copy(&self, cells: Range<usize>, more: usize) -> Self {
+        let whole_cell = |slot: u32| {
+            let (value, spare) = self.value_range(slot);
+            let kept_spare = if value.len() >= 4 * SPARE_BYTES { spare.min(2 * SPARE_BYTES) } else { 0 };
+            ((slot >> TAG_BITS) as usize..value.end, value.len(), kept_spare)
+        };
+        let slots = &self.slots[cells];
+        let needed: usize = slots.iter().map(|&slot| whole_cell(slot)).map(|(cell, _, spare)| cell.len() + spare).sum();
+        let mut copy = Self {
+            buffer: vec![0; room_for(needed, more)].into(),
+            slots: Vec::with_capacity(slots.len() + 2),
+            ..Self::default()
+        };
+        for &slot in slots {
+            let ((cell, value_bytes, spare), start) = (whole_cell(slot), copy.end as usize);
+            copy.buffer[start..start + cell.len()].copy_from_slice(&self.buffer[cell.clone()]);
+            copy.set_header(start, value_bytes, spare);
+            copy.slots.push((start as u32) << TAG_BITS | slot & ((1 << TAG_BITS) - 1));
+            copy.end += (cell.len() + spare) as u32;
+            copy.live += (cell.len() - HEADER_BYTES) as u32;
+        }
+        if !slots.is_empty() {
+            copy.head = head(copy.key(0));
+        }
+        copy
+    }
+}

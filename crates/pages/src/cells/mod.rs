@@ -1,0 +1,413 @@
+//! A page in memory.
+//!
+//! Most pages are small and there are millions of them, so a cell must cost little beyond its bytes, and reaching it
+//! must touch few lines of the cache. A few short cells have places in the page itself. The others lie in a sorted list
+//! of leaves, of which most pages need only one.
+
+mod leaf;
+mod short;
+
+use smallvec::SmallVec;
+
+use self::leaf::{LEAF_BYTES, Leaf, Sought, leaf_for};
+use self::short::Places;
+pub use self::short::{ShortKey, ShortValue};
+use crate::write::{Malformed, Write, writes};
+use crate::{key, prefetch, series};
+
+/// What a cell counts for besides its key and its value.
+const CELL_OVERHEAD: usize = 4;
+/// A page's only leaf is prefetched whole up to this size.
+const SMALL_LEAF_BYTES: usize = 320;
+/// So much of a cell is prefetched, since its length is not known yet.
+const PREFETCHED_CELL_BYTES: usize = 128;
+
+/// A sorted map from cell keys to values.
+#[derive(Clone, Debug, Default)]
+pub struct Cells {
+    places: Places,
+    /// Has the [bit](ShortKey::bit) of every short key that has been in a leaf.
+    short_keys_in_leaves: u32,
+    /// None is empty.
+    leaves: SmallVec<[Leaf; 1]>,
+    bytes: usize,
+}
+
+/// Where a cell with a long key is, until the cells next change.
+#[derive(Clone, Copy, Debug)]
+pub struct Position {
+    leaf: usize,
+    at: usize,
+}
+
+impl Cells {
+    /// The longest key.
+    pub const MAX_KEY: usize = leaf::MAX_KEY;
+
+    /// The page that a run builds from nothing.
+    pub fn from_run(run: &[u8]) -> Result<Self, Malformed> {
+        let mut cells = Self::default();
+        cells.apply_run(run)?;
+        Ok(cells)
+    }
+
+    /// Makes a run's changes, fastest if it is of sorted puts.
+    pub fn apply_run(&mut self, run: &[u8]) -> Result<(), Malformed> {
+        // Cells that belong before all that are there are built on their own, and the others added after them.
+        let is_before =
+            |first: &Leaf| writes(run).all(|write| matches!(write, Ok(Write::Put(key, _)) if key < first.key(0)));
+        let later = if self.bytes < run.len() && self.leaves.first().is_some_and(is_before) {
+            std::mem::take(&mut self.leaves)
+        } else {
+            SmallVec::new()
+        };
+        let applied = self.apply_writes(run);
+        match (self.leaves.last_mut(), &later[..]) {
+            (Some(last), [only]) if last.can_take_all_of(only) => last.extend(only),
+            (Some(last), _) => {
+                last.shrink();
+                self.leaves.extend(later);
+            }
+            (None, _) => self.leaves = later,
+        }
+        applied
+    }
+
+    fn apply_writes(&mut self, run: &[u8]) -> Result<(), Malformed> {
+        for write in writes(run) {
+            match write? {
+                write if write.key().len() > Self::MAX_KEY => return Err(Malformed),
+                Write::Put(key, value) if self.append(key, value, run.len()) => {}
+                write => self.apply(write),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether there are no cells.
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// About how much memory the cells take.
+    #[inline(always)]
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// About how much of that is taken by the cells whose keys sort before `key`.
+    pub fn bytes_before(&self, key: &[u8]) -> usize {
+        self.bytes_between(&[], key)
+    }
+
+    /// About how much of that is taken by the cells whose keys are `start` or later, and sort before `end`.
+    pub fn bytes_between(&self, start: &[u8], end: &[u8]) -> usize {
+        let mut bytes = 0;
+        for (key, value) in self.places.iter().filter(|(key, _)| (start..end).contains(&key.bytes())) {
+            bytes += size_of_cell(key.bytes(), value.bytes());
+        }
+        let (first, last) = (leaf_for(&self.leaves, start), leaf_for(&self.leaves, end));
+        for (nth, leaf) in self.leaves.iter().enumerate().take(last + 1).skip(first) {
+            if nth == first || nth == last {
+                let cells = leaf.count_below(start)..leaf.count_below(end);
+                bytes += cells.map(|at| size_of_cell(leaf.key(at), leaf.value(at))).sum::<usize>();
+            } else {
+                bytes += leaf.live() + leaf.len() * CELL_OVERHEAD;
+            }
+        }
+        bytes
+    }
+
+    /// The first of three steps that fetch a cell into the cache. Each reads what the one before has fetched, and this
+    /// one the `Cells` themselves.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        match &self.leaves[..] {
+            [only] => {
+                only.prefetch_slots();
+                if self.is_prefetched_whole() {
+                    only.prefetch_buffer();
+                }
+            }
+            leaves if leaves.len() <= 8 => prefetch(leaves),
+            _ => {}
+        }
+    }
+
+    /// Whether the first step fetches all.
+    #[inline(always)]
+    pub fn is_prefetched_whole(&self) -> bool {
+        self.bytes <= SMALL_LEAF_BYTES
+    }
+
+    /// The second step.
+    #[inline]
+    pub fn prefetch_leaf(&self, key: &[u8]) {
+        if self.leaves.len() > 1 {
+            self.leaves[leaf_for(&self.leaves, key)].prefetch_slots();
+        }
+    }
+
+    /// The third step.
+    #[inline]
+    pub fn prefetch_cell(&self, key: &[u8]) {
+        if let Some(leaf) = self.leaves.get(leaf_for(&self.leaves, key)) {
+            leaf.prefetch_cell(Sought::new(key), PREFETCHED_CELL_BYTES);
+        }
+    }
+
+    /// The value of the cell with this key.
+    #[inline(always)]
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        match ShortKey::of(key) {
+            Some(key) => self.get_short(key),
+            None => self.get_in_leaves(key),
+        }
+    }
+
+    /// The same, for a key that is known to be short.
+    #[inline(always)]
+    pub fn get_short(&self, key: ShortKey) -> Option<&[u8]> {
+        match self.places.get(key) {
+            Some(value) => Some(value.bytes()),
+            None if self.short_keys_in_leaves & key.bit() == 0 => None,
+            None => self.get_in_leaves(key.bytes()),
+        }
+    }
+
+    fn get_in_leaves(&self, key: &[u8]) -> Option<&[u8]> {
+        self.find(key).map(|position| self.value_at(position))
+    }
+
+    /// Finds a cell whose key is not short.
+    #[inline]
+    pub fn find(&self, key: &[u8]) -> Option<Position> {
+        let leaf = leaf_for(&self.leaves, key);
+        Some(Position { leaf, at: self.leaves.get(leaf)?.position(Sought::new(key))? })
+    }
+
+    /// The value of a cell that has been [found](Self::find).
+    #[inline(always)]
+    pub fn value_at(&self, position: Position) -> &[u8] {
+        self.leaves[position.leaf].value(position.at)
+    }
+
+    /// The first cell whose key comes after `key`.
+    pub fn first_after(&self, key: &[u8]) -> Option<(&[u8], &[u8])> {
+        let leaves = &self.leaves[leaf_for(&self.leaves, key)..];
+        let at = leaves.first().map_or(0, |leaf| leaf.count_below(key));
+        let in_leaves = Scan { short: SmallVec::new(), leaves, at }.find(|(other, _)| !key::same(other, key));
+        let short = self.places.iter().map(|(key, value)| (key.bytes(), value.bytes()));
+        let later = short.filter(|(other, _)| key::compare(other, key).is_gt()).chain(in_leaves);
+        later.min_by(|a, b| key::compare(a.0, b.0))
+    }
+
+    /// The cells whose keys start with `prefix`, by key.
+    pub fn scan<'a, 'p>(&'a self, prefix: &'p [u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a, 'p> {
+        self.scan_from(prefix).take_while(move |(key, _)| key::starts_with(key, prefix))
+    }
+
+    /// The cells whose keys are `start` or later, by key.
+    pub fn scan_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        let short = self.places.iter().map(|(key, value)| (key.bytes(), value.bytes()));
+        let mut short: SmallVec<_> = short.filter(|(key, _)| key::compare(key, start).is_ge()).collect();
+        short.sort_unstable_by(|a: &(&[u8], _), b| key::compare(b.0, a.0));
+        let leaves = &self.leaves[leaf_for(&self.leaves, start)..];
+        Scan { short, leaves, at: leaves.first().map_or(0, |leaf| leaf.count_below(start)) }
+    }
+
+    /// Appends a run that puts the cells whose keys start with `prefix`.
+    pub fn encode(&self, prefix: &[u8], run: &mut Vec<u8>) {
+        for (key, value) in self.scan(prefix) {
+            Write::Put(key, value).encode(run);
+        }
+    }
+
+    /// Makes one change.
+    #[inline]
+    pub fn apply(&mut self, write: Write<'_>) {
+        match write {
+            Write::Put(key, value) => self.put(key, value, |_| {}),
+            Write::Remove(key) => self.remove(key),
+            Write::Clear(prefix) => self.clear(prefix),
+            Write::Join(key, other) => self.put(key, &series::join(self.get(key), other), |_| {}),
+        }
+    }
+
+    /// Sets a cell and returns its old value, if it has one of the places for short cells. Otherwise nothing changes.
+    #[inline(always)]
+    pub fn replace_short(&mut self, key: ShortKey, value: ShortValue) -> Option<ShortValue> {
+        let old = std::mem::replace(self.places.get_mut(key)?, value);
+        self.bytes = self.bytes + value.bytes().len() - old.bytes().len();
+        Some(old)
+    }
+
+    /// Sets a cell, after showing `replaced` its old value if it had one.
+    #[inline]
+    pub fn put(&mut self, key: &[u8], value: &[u8], replaced: impl FnOnce(&[u8])) {
+        if let Some(short) = ShortKey::of(key) {
+            if let Some(old) = self.get_short(short) {
+                replaced(old);
+            }
+            return self.put_short(short, value);
+        }
+        match self.find(key) {
+            Some(position) => {
+                replaced(self.value_at(position));
+                self.replace_at(position, key, value);
+            }
+            None => self.insert(key, value),
+        }
+    }
+
+    fn put_short(&mut self, key: ShortKey, value: &[u8]) {
+        let short = ShortValue::of(value);
+        if short.is_some_and(|value| self.replace_short(key, value).is_some()) {
+            return;
+        }
+        // A cell that is in a leaf stays there, so that one whose length varies is not moved back and forth.
+        if self.short_keys_in_leaves & key.bit() != 0
+            && let Some(position) = self.find(key.bytes())
+        {
+            return self.replace_at(position, key.bytes(), value);
+        }
+        self.remove_from_place(key);
+        if short.is_some_and(|value| self.places.insert(key, value)) {
+            self.bytes += size_of_cell(key.bytes(), value);
+        } else {
+            self.short_keys_in_leaves |= key.bit();
+            self.insert(key.bytes(), value);
+        }
+    }
+
+    /// Sets the cell that has been [found](Self::find) by this key.
+    #[inline]
+    pub fn replace_at(&mut self, Position { leaf: nth, at }: Position, key: &[u8], value: &[u8]) {
+        let leaf = &mut self.leaves[nth];
+        let old = leaf.value(at).len();
+        if value.len() <= old || leaf.can_take(value.len() - old) || leaf.len() == 1 {
+            leaf.replace(at, key, value);
+            self.bytes = self.bytes + value.len() - old;
+        } else {
+            self.bytes -= leaf.remove(at..at + 1) + CELL_OVERHEAD;
+            self.insert(key, value);
+        }
+    }
+
+    /// Puts a cell that sorts after all those in leaves, with about `more` bytes to come. False if it is not one.
+    #[inline]
+    fn append(&mut self, key: &[u8], value: &[u8], more: usize) -> bool {
+        let last = self.leaves.last_mut();
+        if ShortKey::of(key).is_some()
+            || last.as_ref().is_some_and(|leaf| key::compare(leaf.key(leaf.len() - 1), key).is_ge())
+        {
+            return false;
+        }
+        if last.as_ref().is_none_or(|leaf| !leaf.can_take(key.len() + value.len())) {
+            if let Some(full) = last {
+                full.shrink();
+            }
+            self.leaves.push(Leaf::with_room((more + more / 8).min(LEAF_BYTES)));
+        }
+        let leaf = self.leaves.last_mut().expect("there is one now");
+        leaf.insert(leaf.len(), Sought::new(key), value, 0);
+        self.bytes += size_of_cell(key, value);
+        true
+    }
+
+    /// Adds a cell to the leaves, which have none with this key.
+    fn insert(&mut self, key: &[u8], value: &[u8]) {
+        assert!(key.len() <= Self::MAX_KEY, "a cell's key is too long");
+        if self.leaves.is_empty() {
+            self.leaves.push(Leaf::default());
+        }
+        let mut nth = leaf_for(&self.leaves, key);
+        let mut at = self.leaves[nth].count_below(key);
+        while self.leaves[nth].len() > 0 && !self.leaves[nth].can_take(key.len() + value.len()) {
+            let count = self.leaves[nth].len();
+            // Splitting at the new cell leaves full leaves behind when keys arrive in order.
+            let middle = if at == count || count == 1 { at } else { count / 2 };
+            let upper = self.leaves[nth].split_off(middle);
+            self.leaves.insert(nth + 1, upper);
+            if at > middle || at == count {
+                nth += 1;
+                at -= middle;
+            }
+        }
+        self.leaves[nth].insert(at, Sought::new(key), value, 0);
+        self.bytes += size_of_cell(key, value);
+    }
+
+    fn remove_from_place(&mut self, key: ShortKey) {
+        if let Some(old) = self.places.remove(key) {
+            self.bytes -= size_of_cell(key.bytes(), old.bytes());
+        }
+    }
+
+    fn remove(&mut self, key: &[u8]) {
+        if let Some(short) = ShortKey::of(key) {
+            self.remove_from_place(short);
+        }
+        if let Some(Position { leaf: nth, at }) = self.find(key) {
+            let leaf = &mut self.leaves[nth];
+            self.bytes -= leaf.remove(at..at + 1) + CELL_OVERHEAD;
+            if leaf.len() == 0 {
+                self.leaves.remove(nth);
+            } else {
+                leaf.shrink();
+            }
+        }
+    }
+
+    fn clear(&mut self, prefix: &[u8]) {
+        let short = self.places.iter().map(|(&key, _)| key).filter(|key| key.bytes().starts_with(prefix));
+        for key in short.collect::<SmallVec<[_; 8]>>() {
+            self.remove_from_place(key);
+        }
+        let first = leaf_for(&self.leaves, prefix);
+        for leaf in self.leaves.iter_mut().skip(first) {
+            let from = leaf.count_below(prefix);
+            let to = (from..leaf.len()).find(|&at| !key::starts_with(leaf.key(at), prefix));
+            let cells = from..to.unwrap_or(leaf.len());
+            self.bytes -= cells.len() * CELL_OVERHEAD + leaf.remove(cells);
+            leaf.shrink();
+            if to.is_some() {
+                break;
+            }
+        }
+        self.leaves.retain(|leaf| leaf.len() > 0);
+    }
+}
+
+#[inline(always)]
+fn size_of_cell(key: &[u8], value: &[u8]) -> usize {
+    key.len() + value.len() + CELL_OVERHEAD
+}
+
+/// Merges the short cells with those of the leaves.
+struct Scan<'a> {
+    /// In reverse.
+    short: SmallVec<[(&'a [u8], &'a [u8]); 8]>,
+    leaves: &'a [Leaf],
+    /// The next cell of the first leaf.
+    at: usize,
+}
+
+impl<'a> Iterator for Scan<'a> {
+    type Item = (&'a [u8], &'a [u8]);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.leaves.first().is_some_and(|leaf| self.at == leaf.len()) {
+            self.leaves = &self.leaves[1..];
+            self.at = 0;
+        }
+        let Some(leaf) = self.leaves.first() else { return self.short.pop() };
+        let key = leaf.key(self.at);
+        if self.short.last().is_some_and(|(short, _)| key::compare(short, key).is_lt()) {
+            return self.short.pop();
+        }
+        self.at += 1;
+        Some((key, leaf.value(self.at - 1)))
+    }
+}
