@@ -112,7 +112,7 @@ impl Core {
 
     /// The facts of an event that starts here.
     #[inline]
-    pub(crate) fn new_facts(&mut self, caller: Caller, client_hash: u64) -> EventFacts {
+    pub(crate) fn new_facts(&mut self, caller: Caller, client_hash: Option<u64>) -> EventFacts {
         EventFacts {
             caller,
             time_ms: self.now.unix_ms,

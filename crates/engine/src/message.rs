@@ -431,8 +431,8 @@ pub(crate) struct EventFacts {
     /// How much later than `time_ms` it may really have been.
     pub(crate) maybe_later_ms: u64,
     pub(crate) seed: u64,
-    /// The same for all of one client's events.
-    pub(crate) client_hash: u64,
+    /// The same for all of one client's events. A call has none until it is [needed](crate::job::Job::client_hash).
+    pub(crate) client_hash: Option<u64>,
     /// It is read-only, but has met state that must be upgraded.
     pub(crate) upgrades: bool,
     /// If it is a repeating timer's event, how many periods that timer skips.

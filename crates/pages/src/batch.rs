@@ -96,16 +96,14 @@ impl Batch {
     /// The same for a put of a short cell, which is copied in one piece.
     #[inline(always)]
     pub fn put_short(&mut self, page: PageNumber, key: ShortKey, value: ShortValue) {
-        let Ok(four) = <[u8; 4]>::try_from(key.bytes()) else {
+        let Some(four) = key.four_bytes() else {
             return self.write_numbered(page, Write::Put(key.bytes(), value.bytes()));
         };
-        let mut write = [4 << 2; 17];
-        write[1..5].copy_from_slice(&four);
-        write[5..].copy_from_slice(&value.0);
         let length = 6 + value.bytes().len();
         self.announce(page, length);
         let end = self.bytes.len() + length;
-        self.bytes.extend_from_slice(&write);
+        self.bytes.extend_from_slice(&[4 << 2, four[0], four[1], four[2], four[3]]);
+        self.bytes.extend_from_slice(&value.0);
         self.bytes.truncate(end);
     }
 

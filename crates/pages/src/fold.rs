@@ -33,7 +33,7 @@ pub fn squash(run: &[u8], shorter: &mut Vec<u8>) -> Result<(), Malformed> {
             Write::Put(key, value) => drop(cells.insert(key, Latest::Put(value.into()))),
             Write::Remove(key) => drop(cells.insert(key, Latest::Remove)),
             Write::Join(key, other) => {
-                let joined = |cell: Option<&[u8]>| series::join(cell, other).into_vec().into();
+                let joined = |cell: Option<&[u8]>| series::join(cell, other).into();
                 let latest = match cells.get(key) {
                     Some(Latest::Put(cell)) => Latest::Put(joined(Some(cell))),
                     Some(Latest::Remove) => Latest::Put(joined(None)),

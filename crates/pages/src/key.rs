@@ -1,7 +1,6 @@
-//! Comparing and hashing cell keys. They are a few bytes long, so a call to `memcmp` costs more than the comparison.
+//! Comparing cell keys. They are a few bytes long, so a call to `memcmp` costs more than the comparison.
 
 use std::cmp::Ordering;
-use std::hash::{BuildHasher, Hasher};
 
 #[inline]
 pub(crate) fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
@@ -48,13 +47,4 @@ pub(crate) fn head(key: &[u8]) -> u128 {
             word(0) | word(last.min(4)) | word(last.min(8)) | word(last)
         }
     }
-}
-
-/// Never stored. It only spares comparisons within one leaf, so keys that are made to collide gain little, and it needs
-/// no secret.
-#[inline(always)]
-pub(crate) fn hash(key: &[u8]) -> u64 {
-    let mut hasher = foldhash::fast::FixedState::default().build_hasher();
-    hasher.write(key);
-    hasher.finish()
 }

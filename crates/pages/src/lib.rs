@@ -20,5 +20,5 @@ pub use cells::{Cells, Position, ShortKey, ShortValue};
 pub use fold::{fold, squash};
 pub use index::{Index, KeyHash, prefetch};
 pub use key::same as same_key;
-pub use series::{Series, SeriesBytes, SeriesItem};
+pub use series::{Series, SeriesItem};
 pub use write::{Malformed, Write, writes};

@@ -1,21 +1,19 @@
 //! A cell that holds numbered items, and is changed by [joining](crate::Write::Join) another series to it.
 //!
 //! ```text
-//! series = floor, time, flags, items in the order of their numbers        all numbers are varints
+//! series = floor, time, flags, items in the order of their numbers
 //! item   = number, time, length, bytes
 //! ```
+//!
+//! A number takes one byte for each seven of its bits. The trailing zeros of its first byte say how many more follow, so it
+//! is read and written in one piece. A number of over 56 bits is a zero and then eight bytes.
 //!
 //! A join keeps the higher floor, the flags of both, and the items of both that are above the floor. The series' own
 //! time becomes the latest of both and of the items that were dropped. Joining the same thing again changes nothing, and
 //! the order of joins does not matter. So adding an item logs only that item, and the write is as safe to replay as a put.
 //! Items with the same number must be the same.
 
-use smallvec::SmallVec;
-
-use crate::write::{Malformed, put_number, take_number, take_slice};
-
-/// An encoded series. The usual one needs no allocation.
-pub type SeriesBytes = SmallVec<[u8; 256]>;
+use crate::write::Malformed;
 
 /// A decoded view of a series. The default is the empty one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,12 +41,13 @@ pub struct SeriesItem<'a> {
 impl<'a> SeriesItem<'a> {
     #[inline(always)]
     fn decode(items: &mut &'a [u8]) -> Result<Self, Malformed> {
-        Ok(Self { number: take_number(items)?, time: take_number(items)?, bytes: take_slice(items)? })
+        let (number, time, length) = (take_number(items)?, take_number(items)?, take_number(items)?);
+        Ok(Self { number, time, bytes: items.split_off(..length as usize).ok_or(Malformed)? })
     }
 
     /// Appends all of an item but its `length` bytes, which must follow.
     #[inline(always)]
-    pub fn encode_head(number: u64, time: u64, length: usize, series: &mut SeriesBytes) {
+    pub fn encode_head(number: u64, time: u64, length: usize, series: &mut Vec<u8>) {
         put_number(series, number);
         put_number(series, time);
         put_number(series, length as u64);
@@ -56,7 +55,7 @@ impl<'a> SeriesItem<'a> {
 
     /// Appends this item to a series whose items all have lower numbers.
     #[inline]
-    pub fn encode(self, series: &mut SeriesBytes) {
+    pub fn encode(self, series: &mut Vec<u8>) {
         Self::encode_head(self.number, self.time, self.bytes.len(), series);
         series.extend_from_slice(self.bytes);
     }
@@ -77,11 +76,11 @@ impl<'a> Series<'a> {
 
     /// Appends this series to an empty buffer. Later items may be appended after it.
     #[inline(always)]
-    pub fn encode(self, series: &mut SeriesBytes) {
+    pub fn encode(self, series: &mut Vec<u8>) {
         put_number(series, self.floor);
         put_number(series, self.time);
         put_number(series, self.flags);
-        series.extend_from_slice(self.items);
+        extend(series, self.items);
     }
 
     /// The items, by number.
@@ -99,33 +98,37 @@ impl<'a> Series<'a> {
 
     /// Appends the join of two series to an empty buffer.
     #[inline]
-    pub fn join(mut self, mut other: Series<'_>, joined: &mut SeriesBytes) {
+    pub fn join(mut self, mut other: Series<'_>, joined: &mut Vec<u8>) {
         let floor = self.floor.max(other.floor);
         let time = self.drop_through(floor).max(other.drop_through(floor));
         Series::new(floor, time, self.flags | other.flags).encode(joined);
         // Usually the other has one item, and that comes last.
         let mut rest = self.items;
-        for item in other.items() {
+        let mut others = other.items;
+        while !others.is_empty() {
+            let encoded = others;
+            let Ok(item) = SeriesItem::decode(&mut others) else { break };
             let before = rest;
             let mut is_present = false;
             let mut next = rest;
-            while let Ok(own) = SeriesItem::decode(&mut next)
+            while !next.is_empty()
+                && let Ok(own) = SeriesItem::decode(&mut next)
                 && own.number <= item.number
             {
                 is_present = own.number == item.number;
                 rest = next;
             }
-            joined.extend_from_slice(&before[..before.len() - rest.len()]);
+            extend(joined, &before[..before.len() - rest.len()]);
             if !is_present {
-                item.encode(joined);
+                joined.extend_from_slice(&encoded[..encoded.len() - others.len()]);
             }
         }
-        joined.extend_from_slice(rest);
+        extend(joined, rest);
     }
 
     /// The same for encoded series. One that is absent, or is no series, counts as empty.
     #[inline]
-    pub fn join_cells(cell: Option<&[u8]>, other: &[u8], joined: &mut SeriesBytes) {
+    pub fn join_cells(cell: Option<&[u8]>, other: &[u8], joined: &mut Vec<u8>) {
         let cell = cell.and_then(|cell| Series::decode(cell).ok()).unwrap_or_default();
         cell.join(Series::decode(other).unwrap_or_default(), joined);
     }
@@ -134,7 +137,8 @@ impl<'a> Series<'a> {
     #[inline(always)]
     fn drop_through(&mut self, floor: u64) -> u64 {
         let (mut time, mut rest) = (self.time, self.items);
-        while let Ok(item) = SeriesItem::decode(&mut rest)
+        while !rest.is_empty()
+            && let Ok(item) = SeriesItem::decode(&mut rest)
             && item.number <= floor
         {
             time = time.max(item.time);
@@ -144,19 +148,71 @@ impl<'a> Series<'a> {
     }
 }
 
-pub(crate) fn join(cell: Option<&[u8]>, other: &[u8]) -> SeriesBytes {
-    let mut joined = SeriesBytes::new();
+pub(crate) fn join(cell: Option<&[u8]>, other: &[u8]) -> Vec<u8> {
+    let mut joined = Vec::new();
     Series::join_cells(cell, other, &mut joined);
     joined
 }
 
+/// Saves a call when there is nothing to add.
+#[inline(always)]
+fn extend(bytes: &mut Vec<u8>, more: &[u8]) {
+    if !more.is_empty() {
+        bytes.extend_from_slice(more);
+    }
+}
+
+#[inline(always)]
+fn put_number(bytes: &mut Vec<u8>, number: u64) {
+    let length = (number | 1).ilog2() as usize / 7 + 1;
+    if length > 8 {
+        bytes.push(0);
+        return bytes.extend_from_slice(&number.to_le_bytes());
+    }
+    let end = bytes.len() + length;
+    bytes.extend_from_slice(&((number << 1 | 1) << (length - 1)).to_le_bytes());
+    bytes.truncate(end);
+}
+
+#[inline(always)]
+fn take_number(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    let Some(word) = bytes.first_chunk().map(|word| u64::from_le_bytes(*word)).filter(|&word| word as u8 != 0) else {
+        return take_rare_number(bytes);
+    };
+    let length = word.trailing_zeros() + 1;
+    *bytes = &bytes[length as usize..];
+    Ok(word << (64 - 8 * length) >> (64 - 7 * length))
+}
+
+/// Takes a number that is large, or near the end.
+#[inline(never)]
+fn take_rare_number(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    let length = bytes.first().ok_or(Malformed)?.trailing_zeros() as usize + 1;
+    let mut padded = [0; 16];
+    padded[..length].copy_from_slice(bytes.split_off(..length).ok_or(Malformed)?);
+    Ok((u128::from_le_bytes(padded) >> length.min(8)) as u64)
+}
+
+#[test]
+fn every_number_is_read_back() {
+    for number in (0..64).flat_map(|bits| [1 << bits, (1 << bits) - 1, u64::MAX >> bits]) {
+        for following in [0, 8] {
+            let mut bytes = Vec::new();
+            put_number(&mut bytes, number);
+            bytes.extend(vec![0xff; following]);
+            let mut rest = &bytes[..];
+            assert_eq!((take_number(&mut rest), rest.len()), (Ok(number), following));
+        }
+    }
+}
+
 #[test]
 fn the_format_is_pinned() {
-    let (mut first, mut second) = (SeriesBytes::new(), SeriesBytes::new());
+    let (mut first, mut second) = (Vec::new(), Vec::new());
     Series::new(0, 0, 1).encode(&mut first);
     SeriesItem { number: 1, time: 300, bytes: b"a" }.encode(&mut first);
     SeriesItem { number: 2, time: 301, bytes: b"b" }.encode(&mut first);
     Series::new(1, 0, 0).encode(&mut second);
     SeriesItem { number: 3, time: 5, bytes: b"cc" }.encode(&mut second);
-    assert_eq!(join(Some(&first), &second)[..], [1, 0xac, 2, 1, 2, 0xad, 2, 1, b'b', 3, 5, 2, b'c', b'c']);
+    assert_eq!(join(Some(&first), &second)[..], [3, 0xb2, 4, 3, 5, 0xb6, 4, 3, b'b', 7, 11, 5, b'c', b'c']);
 }

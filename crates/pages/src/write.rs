@@ -1,7 +1,5 @@
 //! Writes to one page, and runs of them.
 
-use smallvec::SmallVec;
-
 /// One change to a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write<'a> {
@@ -78,28 +76,6 @@ pub fn writes(mut run: &[u8]) -> impl Iterator<Item = Result<Write<'_>, Malforme
 #[inline(always)]
 fn length_bytes(length: usize) -> usize {
     if length < 0x80 { 1 } else { length.ilog2() as usize / 7 + 1 }
-}
-
-#[inline(always)]
-pub(crate) fn put_number(bytes: &mut SmallVec<[u8; 256]>, mut number: u64) {
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
-}
-
-#[inline(always)]
-pub(crate) fn take_number(bytes: &mut &[u8]) -> Result<u64, Malformed> {
-    let mut number = 0;
-    for (at, &byte) in bytes.iter().enumerate().take(10) {
-        number |= u64::from(byte & 0x7f) << (7 * at);
-        if byte < 0x80 {
-            *bytes = &bytes[at + 1..];
-            return Ok(number);
-        }
-    }
-    Err(Malformed)
 }
 
 #[inline(always)]

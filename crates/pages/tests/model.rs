@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_pages::{Batch, Cells, Index, KeyHash, Series, SeriesBytes, SeriesItem, Write, fold, runs, squash, writes};
+use loom_pages::{Batch, Cells, Index, KeyHash, Series, SeriesItem, Write, fold, runs, squash, writes};
 use loom_units::Random;
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -90,7 +90,7 @@ fn joins_may_be_replayed_over_any_later_state_and_squashed() {
     for seed in 0..2000 {
         let (mut random, mut log) = (Random(seed), Vec::new());
         for _ in 0..random.below(12) {
-            let mut series = SeriesBytes::new();
+            let mut series = Vec::new();
             let (floor, mut run) = (random.below(6), Vec::new());
             Series::new(floor, random.below(9), random.below(2)).encode(&mut series);
             for number in (floor + 1..8).filter(|_| random.below(4) == 0) {

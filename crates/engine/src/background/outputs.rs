@@ -16,7 +16,7 @@ use crate::core::Core;
 use crate::message::{Existence, Feed, GatewayId, Incarnation, ToGateway, Watch};
 use crate::outbox::Outbox;
 use crate::routes::Route;
-use crate::state::layout::{DELAYED_OUTPUT, EMIT_LOCK, EXISTS, Key, OUTPUTS, chunk_key, decode, encode, join};
+use crate::state::layout::{DELAYED_OUTPUT, EMIT_LOCK, EXISTS, Key, OUTPUTS, chunk_key, decode, join};
 use crate::state::{Holder, Slot, Subtree, Usage, read_table};
 
 /// A quiet context keeps up to two chunks however old they are, and a busy one makes and erases a page for each.
@@ -97,6 +97,13 @@ struct Counter {
 }
 
 impl Counter {
+    #[inline]
+    fn store(self, core: &mut Core, slot: Slot) {
+        let mut bytes = [0; 32];
+        let encoded = postcard::to_slice(&self, &mut bytes).expect("three numbers take at most 30 bytes");
+        core.state.write(slot, Write::Put(OUTPUTS, encoded));
+    }
+
     fn oldest(self) -> u64 {
         (self.oldest_chunk * CHUNK).max(1)
     }
@@ -148,7 +155,7 @@ impl Outputs {
         } else {
             self.publish(core, slot, &mut counter, stamp, data);
         }
-        core.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+        counter.store(core, slot);
     }
 
     /// Publishes the delayed outputs that no open intent can come before any more.
@@ -169,7 +176,7 @@ impl Outputs {
             counter.delayed -= 1;
         }
         if !free.is_empty() {
-            core.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+            counter.store(core, slot);
         }
     }
 
@@ -253,7 +260,7 @@ impl Outputs {
         } else if chunk.is_none() && oldest < counter.emitted / CHUNK {
             self.trim(core, slot, &mut counter, false);
             if counter.oldest_chunk > oldest {
-                core.state.write(slot, Write::Put(OUTPUTS, &encode(&counter)));
+                counter.store(core, slot);
             }
         }
     }

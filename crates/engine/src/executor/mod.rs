@@ -126,8 +126,6 @@ impl Executor {
         } else {
             records::client_key(&caller, &call.client)
         };
-        // Every shard must give a client the same hash, so it can't depend on this node's secret.
-        let client_hash = loom_units::stable_digest(&client);
         let origin = if let Purpose::Admin(operation) = purpose {
             Origin::Admin { reply_to, operation }
         } else if let Some(open) = self.jobs.of_call(&client, call.seq) {
@@ -143,7 +141,7 @@ impl Executor {
             let id = CallId { client, seq: call.seq, at: call.at, ack: call.ack };
             Origin::Call(CallOrigin { reply_to: smallvec![reply_to], id, after, sought })
         };
-        let facts = parts.core.new_facts(caller, client_hash);
+        let facts = parts.core.new_facts(caller, None);
         let mut job = self.jobs.create(&mut parts.core, origin, facts, call.to, call.event, call.args);
         job.home = home;
         job.expires = expires;
@@ -302,5 +300,5 @@ impl Executor {
 /// The facts of an event that no client has sent, and that comes from the context itself.
 fn facts_of_own_event(core: &mut Core, context: &Path) -> EventFacts {
     let client_hash = core.random.next_u64();
-    core.new_facts(Caller { subject: context.as_str().into(), role: Role::Server }, client_hash)
+    core.new_facts(Caller { subject: context.as_str().into(), role: Role::Server }, Some(client_hash))
 }

@@ -107,8 +107,11 @@ impl Prefetcher {
             let (Wanted::Record(page, _) | Wanted::Entry(page, ..)) = *cell;
             let Some(page) = pages[page].filter(|page| !page.is_prefetched_whole()) else { continue };
             match *cell {
-                Wanted::Record(_, key) => page.prefetch_cell(key),
-                Wanted::Entry(_, field, key) => page.prefetch_cell(&field.cell(key)),
+                Wanted::Record(_, key) => {
+                    let (&first, rest) = key.split_first_chunk().expect("a client's key is longer than that");
+                    page.prefetch_cell(first, rest);
+                }
+                Wanted::Entry(_, field, key) => page.prefetch_cell(field.prefix(), key),
             }
         }
     }

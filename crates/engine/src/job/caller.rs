@@ -11,7 +11,7 @@ use loom_units::{Moment, ShardId};
 use super::calls::Round;
 use super::{Attempt, Breadth, Job};
 use crate::core::Core;
-use crate::message::{BetweenShards, CallRef, Mode, Prepare, PrepareResult, Returned};
+use crate::message::{BetweenShards, CallRef, EventFacts, Mode, Prepare, PrepareResult, Returned};
 use crate::routes::Route;
 use crate::txn::IDLE_PATIENCE;
 
@@ -95,6 +95,7 @@ impl Job {
 
     fn send_call(&mut self, core: &mut Core, index: usize) {
         let attempt = self.attempt_mut().id;
+        let event = EventFacts { client_hash: Some(self.client_hash()), ..self.facts.clone() };
         let call = self.calls.open_mut(index).expect("only an open call is sent");
         let shard = core.likely_owner(&call.key.to);
         call.sent_to = Some(shard);
@@ -104,7 +105,7 @@ impl Job {
             priority: self.priority,
             timeouts: self.history.timeouts,
             read_only: call.key.read_only,
-            event: self.facts.clone(),
+            event,
             to: call.key.to.clone(),
             method: call.key.method.clone(),
             args: Payload { encoding: Encoding::Binary, bytes: call.key.args.clone() },

@@ -184,6 +184,15 @@ impl Job {
         }
     }
 
+    /// The same for all of one client's events. Every shard must agree on it, so it can't depend on a node's secret.
+    pub(crate) fn client_hash(&self) -> u64 {
+        match (&self.origin, self.facts.client_hash) {
+            (_, Some(hash)) => hash,
+            (Origin::Call(call), None) => loom_units::stable_digest(&call.id.client),
+            (_, None) => 0,
+        }
+    }
+
     pub(crate) fn attempt_id(&self) -> Option<AttemptId> {
         self.attempt.as_ref().map(|attempt| attempt.id)
     }

@@ -1,6 +1,6 @@
 //! Takes in the retry records of a backup.
 
-use loom_pages::{Cells, Series, SeriesBytes};
+use loom_pages::{Cells, Series};
 use loom_protocol::{Caller, Role, Stamp};
 use serde::Deserialize;
 
@@ -34,8 +34,8 @@ struct OldRecord<'a> {
 }
 
 impl OldRecord<'_> {
-    fn to_series(&self) -> SeriesBytes {
-        let (&Self { seq, at, stamp, rejected, bytes }, mut series) = (self, SeriesBytes::new());
+    fn to_series(&self) -> Vec<u8> {
+        let (&Self { seq, at, stamp, rejected, bytes }, mut series) = (self, Vec::new());
         Record { seq, at, stamp, rejected, bytes }.encode(0, &mut series);
         series
     }
@@ -52,7 +52,7 @@ pub(crate) fn import(state: &mut State, home: Slot, key: &[u8], value: &[u8]) ->
         return store(state, home, client, key == client, value);
     }
     let (clients, is_head) = parse_old_key(key).ok_or(Damaged)?;
-    let mut series = SeriesBytes::new();
+    let mut series = Vec::new();
     if is_head {
         let OldHead { floor, at, spilled, last } = postcard::from_bytes(value).map_err(|_| Damaged)?;
         let last = last.map(|last| last.to_series());

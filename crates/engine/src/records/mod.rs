@@ -9,7 +9,7 @@ mod reclaim;
 #[cfg(test)]
 mod tests;
 
-use loom_pages::{Series, SeriesBytes, SeriesItem};
+use loom_pages::{Series, SeriesItem};
 use loom_protocol::{Encoding, Outcome, Payload, Stamp};
 use smallvec::SmallVec;
 
@@ -84,14 +84,13 @@ impl Record<'_> {
 
     /// A series of this record alone.
     #[inline(always)]
-    fn encode(self, floor: u64, series: &mut SeriesBytes) {
+    fn encode(self, floor: u64, series: &mut Vec<u8>) {
         Series::new(floor, 0, 0).encode(series);
         SeriesItem::encode_head(self.seq, self.at, Self::PREFIX_BYTES + self.bytes.len(), series);
         // The bytes that seldom change lie together, and so compress well.
-        let mut prefix = [u8::from(self.rejected); Self::PREFIX_BYTES];
-        prefix[..8].copy_from_slice(&self.stamp.clock.to_le_bytes());
-        prefix[8..16].copy_from_slice(&self.stamp.shard.to_le_bytes());
-        series.extend_from_slice(&prefix);
+        series.extend_from_slice(&self.stamp.clock.to_le_bytes());
+        series.extend_from_slice(&self.stamp.shard.to_le_bytes());
+        series.push(self.rejected.into());
         series.extend_from_slice(self.bytes);
     }
 }
@@ -129,7 +128,7 @@ fn head<'a>(state: &'a mut State, home: Slot, client: &[u8]) -> Result<Option<Se
 
 /// Raises the floor or the time of a head, or sets its flags.
 fn join_to_head(state: &mut State, home: Slot, client: &[u8], change: Series<'_>) {
-    let mut encoded = SeriesBytes::new();
+    let mut encoded = Vec::new();
     change.encode(&mut encoded);
     let place = state.find_record(home, client);
     state.join_record(place, client, &encoded);
@@ -161,13 +160,20 @@ pub(crate) fn expire_up_to(state: &mut State, key: &[u8], at: u64) {
     if is_follow_up(key) { state.expiry.expire_follow_ups_up_to(at) } else { state.expiry.expire_up_to(at) }
 }
 
-/// Adds a call's record, and raises the client's floor to `ack`.
+/// Adds a call's record, and raises the client's floor to `ack`. `series` is only a buffer.
 #[inline]
-fn add(state: &mut State, home: Slot, client: &[u8], ack: u64, new: Record<'_>) -> Result<Remainder, Damaged> {
+fn add(
+    state: &mut State,
+    home: Slot,
+    client: &[u8],
+    ack: u64,
+    new: Record<'_>,
+    series: &mut Vec<u8>,
+) -> Result<Remainder, Damaged> {
     state.expiry.note_call(new.at);
     let room = state.accounts.limits().page_bytes / HEADS_IN_PAGE;
-    let mut series = SeriesBytes::new();
-    new.encode(ack, &mut series);
+    series.clear();
+    new.encode(ack, series);
     let place = state.find_record(home, client);
     let old = state.record_at(place).map(parse).transpose()?.unwrap_or_default();
     let (has_risen, has_spilled) = (ack > old.floor, old.flags & SPILLED != 0);
@@ -177,12 +183,12 @@ fn add(state: &mut State, home: Slot, client: &[u8], ack: u64, new: Record<'_>) 
         open == 0 || open + series.len() <= room / 2
     };
     if fits {
-        state.join_record(place, client, &series);
+        state.join_record(place, client, series);
     } else {
         if has_risen || !has_spilled {
             join_to_head(state, home, client, Series::new(ack, if has_risen { new.at } else { 0 }, SPILLED));
         }
-        state.put_record(home, &spilled_key(client, new.seq), &series);
+        state.put_record(home, &spilled_key(client, new.seq), series);
     }
     if has_risen && has_spilled {
         remove_given_up(state, home, client, &mut remainder)?;
@@ -232,7 +238,7 @@ fn remove_given_up(state: &mut State, home: Slot, client: &[u8], remainder: &mut
     if !is_any_left {
         head.time = head.time.max(at);
         head.flags &= !SPILLED;
-        let mut encoded = SeriesBytes::new();
+        let mut encoded = Vec::new();
         head.encode(&mut encoded);
         state.put_record(home, client, &encoded);
     } else if at > head.time {
@@ -285,7 +291,7 @@ fn forget_in_head(state: &mut State, home: Slot, client: &[u8], cutoff: u64) -> 
     let (is_all_old, may_have_spilled) = (latest_at(old) < cutoff, old.flags & SPILLED != 0);
     let forgotten_at = old.items().map(|item| item.time).filter(|&at| at < cutoff).max();
     let time = old.time.max(forgotten_at.unwrap_or(0));
-    let mut rest = SeriesBytes::new();
+    let mut rest = Vec::new();
     Series::new(old.floor, time, old.flags).encode(&mut rest);
     for item in old.items().filter(|item| item.time >= cutoff) {
         item.encode(&mut rest);

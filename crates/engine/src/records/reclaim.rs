@@ -65,6 +65,8 @@ pub(crate) struct Reclaimer {
     /// The subtrees whose records `places` may lack.
     unsearched: Vec<Path>,
     searches: Vec<Scan>,
+    /// Reused for each new record.
+    encoded: Vec<u8>,
 }
 
 /// An `ack`, with the `at` of the call that carried it.
@@ -77,7 +79,13 @@ struct Ack {
 impl Reclaimer {
     pub(crate) fn new() -> Self {
         let unsearched = vec![Path::root()];
-        Self { places: BTreeMap::new(), acknowledged: BTreeMap::new(), unsearched, searches: Vec::new() }
+        Self {
+            places: BTreeMap::new(),
+            acknowledged: BTreeMap::new(),
+            unsearched,
+            searches: Vec::new(),
+            encoded: Vec::new(),
+        }
     }
 
     pub(crate) fn note_moved_in(&mut self, prefix: &Path) {
@@ -130,7 +138,8 @@ impl Reclaimer {
             Outcome::Error(_) => unreachable!("a call that gets an error has not taken effect"),
         };
         let record = Record { seq: call.seq, at: call.at, stamp, rejected, bytes };
-        let remainder = add(&mut core.state, home, &call.client, call.valid_ack(), record);
+        let remainder = add(&mut core.state, home, &call.client, call.valid_ack(), record, &mut self.encoded);
+        self.encoded.shrink_to(REMOVED_AT_ONCE as usize);
         let remainder = core.state.checked(remainder);
         self.finish_later(core, home, &call.client, remainder);
         self.note_record(&mut core.state, home, &call.client, call.seq);

@@ -425,30 +425,33 @@ impl Run {
     }
 
     /// Adds to a counter.
-    fn add(&mut self, slot: Slot, key: &[u8], amount: i64) {
-        let old = read_counter(self.state.pages[slot].cells.get(key));
-        if let (Some(key), Some(old)) = (ShortKey::of(key), old)
-            && self.write_short(slot, key, write_counter(old + i128::from(amount)), Some(amount))
-        {
+    fn add(&mut self, slot: Slot, key: ShortKey, amount: i64) {
+        let old = read_counter(self.state.pages[slot].cells.get_short(key));
+        if old.is_some_and(|old| self.write_short(slot, key, write_counter(old + i128::from(amount)), Some(amount))) {
             return;
         }
-        self.write(slot, Kind::Add, key, &amount.to_le_bytes());
+        self.write(slot, Kind::Add, key.bytes(), &amount.to_le_bytes());
         if old.is_none() {
             self.fail("a counter's stored value is not an integer".into());
         }
     }
 
+    /// Whether a value of this length can replace another without any of the checks of [`Self::write`].
+    #[inline(always)]
+    fn is_plain_write(&self, slot: Slot, length: usize) -> bool {
+        self.is_quiet_at(slot)
+            && !self.footprint.read_only
+            && self.state.pages[slot].cells.bytes() + length <= limits::STATE_BYTES
+    }
+
     /// Does what [`Self::write`] would for a field's short cell, if nothing is in the way. False if it did nothing.
     #[inline(always)]
     fn write_short(&mut self, slot: Slot, key: ShortKey, new: ShortValue, added: Option<i64>) -> bool {
-        let is_plain = self.is_quiet_at(slot)
-            && !self.footprint.read_only
-            && self.state.pages[slot].cells.bytes() + size_of::<ShortValue>() <= limits::STATE_BYTES;
-        if !is_plain || !self.state.apply_short(slot, key, new, added) {
+        if !self.is_plain_write(slot, size_of::<ShortValue>()) || !self.state.apply_short(slot, key, new, added) {
             return false;
         }
-        self.count_step(key.bytes().len());
-        self.charge_write(slot, key.bytes().len() + added.map_or(new.bytes().len(), |amount| size_of_val(&amount)));
+        self.count_step(size_of::<ShortKey>());
+        self.charge_write(slot, size_of::<ShortKey>() + added.map_or(new.bytes().len(), |amount| size_of_val(&amount)));
         true
     }
 

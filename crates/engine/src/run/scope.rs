@@ -135,10 +135,10 @@ impl Scope {
         run.write(slot, Kind::Remove, &key, &[]);
     }
 
-    /// Adds to a cell that holds a MessagePack integer (absent is 0), without reading it. Additions commute, and wrap.
-    pub fn add(&self, field: FieldId, key: &[u8], amount: i64) {
-        let (mut run, slot, key) = self.cell(field, key);
-        run.add(slot, &key, amount);
+    /// Adds to a field whose one cell holds a MessagePack integer (absent is 0), without reading it. Additions commute, and wrap.
+    pub fn add(&self, field: FieldId, amount: i64) {
+        let (mut run, slot) = self.own_page();
+        run.add(slot, field.key(), amount);
     }
 
     /// Visits every cell of a field, by key. `visit` must not use any scope.
@@ -158,7 +158,10 @@ impl Scope {
     pub fn emit(&self, data: &[u8]) {
         let (mut run, slot) = self.own_page();
         // A client's previous event may be answered while its outputs still wait in an intent here.
-        let emit_lock = join(&[EMIT_LOCK, &run.job.facts.client_hash.to_be_bytes()]);
+        let mut emit_lock = [EMIT_LOCK[0]; 9];
+        if !run.is_quiet_at(slot) {
+            emit_lock[1..].copy_from_slice(&run.job.client_hash().to_be_bytes());
+        }
         run.write(slot, Kind::Emit, &emit_lock, data);
     }
 
@@ -351,19 +354,41 @@ impl Scope {
 impl Run {
     #[inline]
     fn get_field(&mut self, slot: Slot, field: FieldId) -> Option<&[u8]> {
-        self.read(slot, field.key().bytes(), Usage::Read).get_short(field.key())
+        if !self.is_quiet_at(slot) {
+            return self.get_contended(slot, field, &[]);
+        }
+        self.count_step(size_of::<FieldId>());
+        self.state.pages[slot].cells.get_short(field.key())
     }
 
     fn get_entry(&mut self, slot: Slot, field: FieldId, key: &[u8]) -> Option<&[u8]> {
         self.check_limit(key.len() <= limits::KEY_BYTES, "KEY_BYTES");
+        if !self.is_quiet_at(slot) {
+            return self.get_contended(slot, field, key);
+        }
+        self.count_step(size_of::<FieldId>() + key.len());
+        let cells = &self.state.pages[slot].cells;
+        cells.find_joined(field.prefix(), key).map(|position| cells.value_at(position))
+    }
+
+    #[inline(never)]
+    fn get_contended(&mut self, slot: Slot, field: FieldId, key: &[u8]) -> Option<&[u8]> {
         let key = field.cell(key);
-        let cells = self.read(slot, &key, Usage::Read);
-        cells.find(&key).map(|position| cells.value_at(position))
+        self.read(slot, &key, Usage::Read).get(&key)
     }
 
     fn put_entry(&mut self, slot: Slot, field: FieldId, key: &[u8], value: &[u8]) {
         self.check_limit(key.len() <= limits::KEY_BYTES, "KEY_BYTES");
-        self.write(slot, Kind::Put, &field.cell(key), value);
+        if self.is_plain_write(slot, value.len())
+            && let Some(position) = self.state.pages[slot].cells.find_joined(field.prefix(), key)
+        {
+            let key_bytes = size_of::<FieldId>() + key.len();
+            self.count_step(key_bytes);
+            self.state.apply_at(slot, position, field, key, value);
+            self.charge_write(slot, key_bytes + value.len());
+        } else {
+            self.write(slot, Kind::Put, &field.cell(key), value);
+        }
     }
 
     /// The count is peeked at without a lock: a limit is no reason for events to wait for each other.

@@ -51,7 +51,7 @@ impl Application for Obliging {
             }
             "alternate" => {
                 let Reach::Here(child) = scope.reach_child("kind", &name()) else { unreachable!("there is one shard") };
-                (0..60_000).for_each(|_| [&scope, &child].iter().for_each(|it| it.add(FieldId::of("count"), &[], 1)));
+                (0..60_000).for_each(|_| [&scope, &child].iter().for_each(|it| it.add(FieldId::of("count"), 1)));
                 Vec::new()
             }
             "emit" => {
@@ -150,7 +150,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 time_ms: 0,
                 maybe_later_ms: 0,
                 seed: 0,
-                client_hash: 0,
+                client_hash: None,
                 upgrades: false,
                 missed_periods: 0,
             },

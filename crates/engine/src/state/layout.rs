@@ -73,37 +73,43 @@ pub(crate) fn is_never_backed_up(key: &[u8]) -> bool {
     kinds.iter().any(|prefix| key.starts_with(prefix))
 }
 
-/// Names a field within its context. The top bit of the first byte is set.
+/// Names a field within its context. Its bytes are a zero and three of a hash, the first with its top bit set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FieldId([u8; 3]);
+pub struct FieldId(u32);
 
 impl FieldId {
     /// The id of the field with this name. Two fields of a type must not share one.
     pub const fn of(name: &str) -> Self {
         let hash = loom_units::stable_hash(name.as_bytes()).to_le_bytes();
-        Self([hash[0] | 0x80, hash[1], hash[2]])
+        Self(u32::from_le_bytes([0, hash[0] | 0x80, hash[1], hash[2]]))
     }
 
     /// The id as a number, to compare at compile time.
     pub const fn number(self) -> u32 {
-        u32::from_be_bytes([0, self.0[0], self.0[1], self.0[2]])
+        self.0.swap_bytes()
+    }
+
+    /// What the keys of its cells start with.
+    #[inline(always)]
+    pub(crate) const fn prefix(self) -> [u8; 4] {
+        self.0.to_le_bytes()
     }
 
     /// The field that a cell belongs to, and the rest of its key.
     pub(crate) fn split(cell: &[u8]) -> Option<(Self, &[u8])> {
-        let (&[0, first @ 0x80..=0xff, second, third], rest) = cell.split_first_chunk()? else { return None };
-        Some((Self([first, second, third]), rest))
+        let (&prefix, rest) = cell.split_first_chunk()?;
+        (prefix[0] == 0 && prefix[1] >= 0x80).then(|| (Self(u32::from_le_bytes(prefix)), rest))
     }
 
     /// The key of a field of one cell.
     #[inline(always)]
     pub(crate) const fn key(self) -> ShortKey {
-        ShortKey::after_zero(self.0)
+        ShortKey::starting_with_zero(self.prefix())
     }
 
     #[inline(always)]
     pub(crate) fn cell(self, key: &[u8]) -> Key {
-        join(&[&self.number().to_be_bytes(), key])
+        join(&[&self.prefix(), key])
     }
 }
 

@@ -118,6 +118,8 @@ pub(crate) struct State {
     eviction_hand: Slot,
     /// Pages that have lost their last cell, so that no sweep will meet them again.
     emptied: Vec<Slot>,
+    /// Reused for each retry record that is joined.
+    joined: Vec<u8>,
 }
 
 /// Logged with every batch.
@@ -230,6 +232,7 @@ impl State {
             index: Index::default(),
             eviction_hand: 0,
             emptied: Vec::new(),
+            joined: Vec::new(),
         })
     }
 

@@ -5,7 +5,7 @@
 //! below that bound that no earlier child has. The last pointer's bound is above every key. No leaf but the root is
 //! empty. Pages are never merged, since records are all forgotten in time.
 
-use loom_pages::{Position, Series, SeriesBytes, Write};
+use loom_pages::{Position, Series, Write};
 use smallvec::SmallVec;
 
 use super::charges::charge;
@@ -98,22 +98,31 @@ impl State {
     /// Joins a series to the record with this key. Usually only that series is logged, and not the whole record.
     #[inline]
     pub(crate) fn join_record(&mut self, place: RecordPlace, key: &[u8], series: &[u8]) {
+        let mut joined = std::mem::take(&mut self.joined);
+        Series::join_cells(self.record_at(place), series, &mut joined);
+        self.put_joined(place, key, series, &joined);
+        joined.clear();
+        joined.shrink_to(self.accounts.limits().page_bytes);
+        self.joined = joined;
+    }
+
+    #[inline(always)]
+    fn put_joined(&mut self, place: RecordPlace, key: &[u8], series: &[u8], joined: &[u8]) {
         let RecordPlace { home, leaf, position } = place;
-        let (old, mut joined) = (self.record_at(place), SeriesBytes::new());
-        Series::join_cells(old, series, &mut joined);
+        let old = self.record_at(place);
         let growth = old.map_or(key.len() + joined.len(), |old| joined.len().saturating_sub(old.len()));
         if growth > 0 && !self.has_room(leaf, growth) {
-            return self.put_record(home, key, &joined);
+            return self.put_record(home, key, joined);
         }
         let path = &self.pages[leaf].path;
-        let (old_charge, new_charge) = (old.map_or(0, |old| charge(path, key, old)), charge(path, key, &joined));
+        let (old_charge, new_charge) = (old.map_or(0, |old| charge(path, key, old)), charge(path, key, joined));
         self.accounts.note_written(charge(path, key, series));
         self.change_charge(leaf, key, old_charge, new_charge);
         self.preserve(leaf);
         let cells = &mut self.pages[leaf].cells;
         match position {
-            Some(position) => cells.replace_at(position, key, &joined),
-            None => cells.put(key, &joined, |_| {}),
+            Some(position) => cells.replace_at(position, joined),
+            None => cells.put(key, joined, |_| {}),
         }
         self.log_write(leaf, Write::Join(key, series));
     }

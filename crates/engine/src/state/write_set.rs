@@ -3,10 +3,10 @@
 //! They are made in place, so that reads need no overlay, and each remembers how to undo itself. A finished run's
 //! write set is logged, or turned into an intent and undone; any other run's is just undone.
 
-use loom_pages::{ShortKey, ShortValue, Write, same_key};
+use loom_pages::{Position, ShortKey, ShortValue, Write, same_key};
 use serde::{Deserialize, Serialize};
 
-use super::layout::{EXISTS, read_counter, write_counter};
+use super::layout::{EXISTS, FieldId, read_counter, write_counter};
 use super::{Slot, State};
 
 /// What an effect does with its key and value.
@@ -177,6 +177,19 @@ impl State {
         let change = Change::Short { key, old, new, amount: added.unwrap_or(0).to_le_bytes() };
         self.write_set.steps.push(Step { slot, kind, change });
         true
+    }
+
+    /// Does what [`Self::apply`] would for a put to an entry of a map that has been found. No snapshot may be open.
+    #[inline(always)]
+    pub(crate) fn apply_at(&mut self, slot: Slot, position: Position, field: FieldId, key: &[u8], value: &[u8]) {
+        debug_assert!(self.snapshots.is_empty());
+        let (write_set, cells) = (&mut self.write_set, &mut self.pages[slot].cells);
+        let start = write_set.bytes.len();
+        write_set.keep(&field.prefix());
+        let (key, sum, old) = (write_set.keep(key), write_set.keep(value), write_set.keep(cells.value_at(position)));
+        cells.replace_at(position, value);
+        let change = Change::Long { start, key, value: sum, sum, old: Some(old) };
+        write_set.steps.push(Step { slot, kind: Kind::Put, change });
     }
 
     /// Undoes the write set's effects from `mark` on.

@@ -17,7 +17,7 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
 /// There was no version 2. Skipping it keeps out version 1, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 3;
+pub(crate) const VERSION: u16 = 5;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use crate::{key, prefetch};
 
 /// A leaf is split before its cells pass this size, unless it has only one.
@@ -38,18 +40,59 @@ pub(super) struct Leaf {
     live: u32,
 }
 
-/// A key, with what is worked out from it for a search.
+/// A key, cut after its first four bytes. The key of a map's entry comes so, and joining the parts would cost as much as
+/// the search.
 #[derive(Clone, Copy)]
 pub(super) struct Sought<'a> {
-    key: &'a [u8],
-    tag: u32,
+    /// Padded with zeros.
+    first: [u8; 4],
+    rest: &'a [u8],
+    len: usize,
 }
 
 impl<'a> Sought<'a> {
     #[inline(always)]
     pub(super) fn new(key: &'a [u8]) -> Self {
-        let hash = (key::hash(key) >> (u64::BITS - TAG_BITS + KEY_BITS)) as u32;
-        Self { key, tag: hash << KEY_BITS | (key.len() & MAX_KEY) as u32 }
+        match key.split_first_chunk() {
+            Some((&first, rest)) => Self::joined(first, rest),
+            None => Self { first: ((key::head(key) >> 96) as u32).to_be_bytes(), rest: &[], len: key.len() },
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn joined(first: [u8; 4], rest: &'a [u8]) -> Self {
+        Self { first, rest, len: 4 + rest.len() }
+    }
+
+    /// It is never stored. It only spares comparisons within one leaf, so keys that are made to collide gain little, and
+    /// it needs neither a secret nor the middle of a long key.
+    #[inline(always)]
+    fn tag(self) -> u32 {
+        const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let last = self
+            .rest
+            .last_chunk()
+            .map_or_else(|| (key::head(self.rest) >> 64) as u64, |last| u64::from_le_bytes(*last));
+        let mixed =
+            (last ^ (last >> 32) ^ u64::from(u32::from_le_bytes(self.first)).rotate_left(7)).wrapping_mul(SPREAD);
+        ((mixed >> (u64::BITS - TAG_BITS + KEY_BITS)) as u32) << KEY_BITS | (self.len & MAX_KEY) as u32
+    }
+
+    #[inline(always)]
+    fn head(self) -> u128 {
+        u128::from(u32::from_be_bytes(self.first)) << 96 | key::head(self.rest) >> 32
+    }
+
+    #[inline(always)]
+    fn is(self, key: &[u8]) -> bool {
+        let other = Sought::new(key);
+        self.len == other.len && self.first == other.first && key::same(self.rest, other.rest)
+    }
+
+    fn is_below(self, key: &[u8]) -> bool {
+        let other = Sought::new(key);
+        let order = self.first.cmp(&other.first).then_with(|| key::compare(self.rest, other.rest));
+        order.then(self.len.cmp(&other.len)).is_lt()
     }
 }
 
@@ -68,18 +111,18 @@ fn room_for(needed: usize, more: usize) -> usize {
 
 /// The last of the leaves whose first key is not above `key`, or else the first.
 #[inline(always)]
-pub(super) fn leaf_for(leaves: &[Leaf], key: &[u8]) -> usize {
+pub(super) fn leaf_for(leaves: &[Leaf], sought: Sought<'_>) -> usize {
     let [_, later @ ..] = leaves else { return 0 };
     if later.is_empty() {
         return 0;
     }
     let whole = |head: [u64; 2]| u128::from(head[0]) << 64 | u128::from(head[1]);
-    let head = key::head(key);
+    let head = sought.head();
     let at_most = later.partition_point(|leaf| whole(leaf.head) <= head);
     if at_most == 0 || whole(later[at_most - 1].head) != head {
         return at_most;
     }
-    later[..at_most].partition_point(|leaf| whole(leaf.head) < head || key::compare(leaf.key(0), key).is_le())
+    later[..at_most].partition_point(|leaf| whole(leaf.head) < head || !sought.is_below(leaf.key(0)))
 }
 
 impl Leaf {
@@ -112,7 +155,7 @@ impl Leaf {
     /// Adds the cells of a leaf that comes after this one.
     pub(super) fn extend(&mut self, later: &Self) {
         for at in 0..later.len() {
-            self.insert(self.len(), Sought::new(later.key(at)), later.value(at), 0);
+            self.insert(self.len(), later.key(at), later.value(at), 0);
         }
         self.shrink();
     }
@@ -144,6 +187,10 @@ impl Leaf {
         &self.buffer[Self::key_range(self.slots[at])]
     }
 
+    pub(super) fn copy_of_key(&self, at: usize) -> SmallVec<[u8; 64]> {
+        SmallVec::from_slice(self.key(at))
+    }
+
     #[inline(always)]
     pub(super) fn value(&self, at: usize) -> &[u8] {
         &self.buffer[self.value_range(self.slots[at]).0]
@@ -169,10 +216,10 @@ impl Leaf {
 
     #[inline(always)]
     pub(super) fn position(&self, sought: Sought<'_>) -> Option<usize> {
-        let mut from = 0;
+        let (tag, mut from) = (sought.tag(), 0);
         loop {
-            let at = self.next_tagged(from, sought.tag)?;
-            if key::same(self.key(at), sought.key) {
+            let at = self.next_tagged(from, tag)?;
+            if sought.is(self.key(at)) {
                 return Some(at);
             }
             from = at + 1;
@@ -198,7 +245,7 @@ impl Leaf {
     /// Starts to fetch the first `bytes` of the cell that probably has this key. It reads only the slots.
     #[inline(always)]
     pub(super) fn prefetch_cell(&self, sought: Sought<'_>, bytes: usize) {
-        if let Some(at) = self.next_tagged(0, sought.tag) {
+        if let Some(at) = self.next_tagged(0, sought.tag()) {
             let cell = &self.buffer[(self.slots[at] >> TAG_BITS) as usize..];
             prefetch(&cell[..cell.len().min(bytes)]);
         }
@@ -206,7 +253,7 @@ impl Leaf {
 
     /// Gives a cell a new value, which the leaf [can take](Self::can_take) or which is its only one.
     #[inline(always)]
-    pub(super) fn replace(&mut self, at: usize, key: &[u8], value: &[u8]) {
+    pub(super) fn replace(&mut self, at: usize, value: &[u8]) {
         let slot = self.slots[at];
         let (old, spare) = self.value_range(slot);
         match (old.len() + spare).checked_sub(value.len()) {
@@ -215,41 +262,42 @@ impl Leaf {
                 self.set_header((slot >> TAG_BITS) as usize, value.len(), spare);
                 self.buffer[old.start..old.start + value.len()].copy_from_slice(value);
             }
-            _ => self.move_to_end(at, Sought::new(key), value),
+            _ => self.move_to_end(at, value),
         }
     }
 
     #[inline(never)]
-    fn move_to_end(&mut self, at: usize, sought: Sought<'_>, value: &[u8]) {
+    fn move_to_end(&mut self, at: usize, value: &[u8]) {
+        let key = self.copy_of_key(at);
         self.remove(at..at + 1);
         let spare = if (4 * SPARE_BYTES..LEAF_BYTES).contains(&value.len()) { SPARE_BYTES } else { 0 };
-        self.insert(at, sought, value, spare);
+        self.insert(at, &key, value, spare);
         self.shrink();
     }
 
     /// Adds a cell, which the leaf [can take](Self::can_take) or which is its only one.
     #[inline]
-    pub(super) fn insert(&mut self, at: usize, sought: Sought<'_>, value: &[u8], spare: usize) {
-        let size = HEADER_BYTES + sought.key.len() + value.len() + spare;
+    pub(super) fn insert(&mut self, at: usize, key: &[u8], value: &[u8], spare: usize) {
+        let size = HEADER_BYTES + key.len() + value.len() + spare;
         if self.end as usize + size > self.buffer.len() {
             self.compact(size);
         }
         let start = self.end as usize;
-        let slot = (start as u32) << TAG_BITS | sought.tag;
+        let slot = (start as u32) << TAG_BITS | Sought::new(key).tag();
         assert!(start < 1 << (u32::BITS - TAG_BITS), "a leaf's buffer is larger than its slots can address");
-        let key = Self::key_range(slot);
+        let place = Self::key_range(slot);
         self.set_header(start, value.len(), spare);
-        self.buffer[key.end..key.end + value.len()].copy_from_slice(value);
-        self.buffer[key].copy_from_slice(sought.key);
+        self.buffer[place.end..place.end + value.len()].copy_from_slice(value);
+        self.buffer[place].copy_from_slice(key);
         self.end += size as u32;
-        self.live += (sought.key.len() + value.len()) as u32;
+        self.live += (key.len() + value.len()) as u32;
         if self.slots.len() == self.slots.capacity() {
             // Doubling would waste a third of all the memory that contexts take.
             self.slots.reserve_exact(self.slots.len() / 4 + 4);
         }
         self.slots.insert(at, slot);
         if at == 0 {
-            self.head = head(sought.key);
+            self.head = head(key);
         }
     }
 

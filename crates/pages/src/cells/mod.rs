@@ -106,7 +106,7 @@ impl Cells {
         for (key, value) in self.places.iter().filter(|(key, _)| (start..end).contains(&key.bytes())) {
             bytes += size_of_cell(key.bytes(), value.bytes());
         }
-        let (first, last) = (leaf_for(&self.leaves, start), leaf_for(&self.leaves, end));
+        let (first, last) = (leaf_for(&self.leaves, Sought::new(start)), leaf_for(&self.leaves, Sought::new(end)));
         for (nth, leaf) in self.leaves.iter().enumerate().take(last + 1).skip(first) {
             if nth == first || nth == last {
                 let cells = leaf.count_below(start)..leaf.count_below(end);
@@ -144,15 +144,16 @@ impl Cells {
     #[inline]
     pub fn prefetch_leaf(&self, key: &[u8]) {
         if self.leaves.len() > 1 {
-            self.leaves[leaf_for(&self.leaves, key)].prefetch_slots();
+            self.leaves[leaf_for(&self.leaves, Sought::new(key))].prefetch_slots();
         }
     }
 
-    /// The third step.
+    /// The third step, for the key that is these two parts joined.
     #[inline]
-    pub fn prefetch_cell(&self, key: &[u8]) {
-        if let Some(leaf) = self.leaves.get(leaf_for(&self.leaves, key)) {
-            leaf.prefetch_cell(Sought::new(key), PREFETCHED_CELL_BYTES);
+    pub fn prefetch_cell(&self, first: [u8; 4], rest: &[u8]) {
+        let sought = Sought::joined(first, rest);
+        if let Some(leaf) = self.leaves.get(leaf_for(&self.leaves, sought)) {
+            leaf.prefetch_cell(sought, PREFETCHED_CELL_BYTES);
         }
     }
 
@@ -180,10 +181,20 @@ impl Cells {
     }
 
     /// Finds a cell whose key is not short.
-    #[inline]
     pub fn find(&self, key: &[u8]) -> Option<Position> {
-        let leaf = leaf_for(&self.leaves, key);
-        Some(Position { leaf, at: self.leaves.get(leaf)?.position(Sought::new(key))? })
+        self.find_sought(Sought::new(key))
+    }
+
+    /// The same, for the key that is these two parts joined. The second is not empty.
+    pub fn find_joined(&self, first: [u8; 4], rest: &[u8]) -> Option<Position> {
+        self.find_sought(Sought::joined(first, rest))
+    }
+
+    #[inline(always)]
+    fn find_sought(&self, sought: Sought<'_>) -> Option<Position> {
+        let leaves = &self.leaves[..];
+        let leaf = leaf_for(leaves, sought);
+        Some(Position { leaf, at: leaves.get(leaf)?.position(sought)? })
     }
 
     /// The value of a cell that has been [found](Self::find).
@@ -194,7 +205,7 @@ impl Cells {
 
     /// The first cell whose key comes after `key`.
     pub fn first_after(&self, key: &[u8]) -> Option<(&[u8], &[u8])> {
-        let leaves = &self.leaves[leaf_for(&self.leaves, key)..];
+        let leaves = &self.leaves[leaf_for(&self.leaves, Sought::new(key))..];
         let at = leaves.first().map_or(0, |leaf| leaf.count_below(key));
         let in_leaves = Scan { short: SmallVec::new(), leaves, at }.find(|(other, _)| !key::same(other, key));
         let short = self.places.iter().map(|(key, value)| (key.bytes(), value.bytes()));
@@ -212,7 +223,7 @@ impl Cells {
         let short = self.places.iter().map(|(key, value)| (key.bytes(), value.bytes()));
         let mut short: SmallVec<_> = short.filter(|(key, _)| key::compare(key, start).is_ge()).collect();
         short.sort_unstable_by(|a: &(&[u8], _), b| key::compare(b.0, a.0));
-        let leaves = &self.leaves[leaf_for(&self.leaves, start)..];
+        let leaves = &self.leaves[leaf_for(&self.leaves, Sought::new(start))..];
         Scan { short, leaves, at: leaves.first().map_or(0, |leaf| leaf.count_below(start)) }
     }
 
@@ -246,6 +257,9 @@ impl Cells {
     #[inline]
     pub fn put(&mut self, key: &[u8], value: &[u8], replaced: impl FnOnce(&[u8])) {
         if let Some(short) = ShortKey::of(key) {
+            if let Some(old) = ShortValue::of(value).and_then(|value| self.replace_short(short, value)) {
+                return replaced(old.bytes());
+            }
             if let Some(old) = self.get_short(short) {
                 replaced(old);
             }
@@ -254,25 +268,22 @@ impl Cells {
         match self.find(key) {
             Some(position) => {
                 replaced(self.value_at(position));
-                self.replace_at(position, key, value);
+                self.replace_at(position, value);
             }
             None => self.insert(key, value),
         }
     }
 
+    /// Sets a cell with a short key, which can't simply be replaced in its place.
     fn put_short(&mut self, key: ShortKey, value: &[u8]) {
-        let short = ShortValue::of(value);
-        if short.is_some_and(|value| self.replace_short(key, value).is_some()) {
-            return;
-        }
         // A cell that is in a leaf stays there, so that one whose length varies is not moved back and forth.
         if self.short_keys_in_leaves & key.bit() != 0
             && let Some(position) = self.find(key.bytes())
         {
-            return self.replace_at(position, key.bytes(), value);
+            return self.replace_at(position, value);
         }
         self.remove_from_place(key);
-        if short.is_some_and(|value| self.places.insert(key, value)) {
+        if ShortValue::of(value).is_some_and(|value| self.places.insert(key, value)) {
             self.bytes += size_of_cell(key.bytes(), value);
         } else {
             self.short_keys_in_leaves |= key.bit();
@@ -280,17 +291,18 @@ impl Cells {
         }
     }
 
-    /// Sets the cell that has been [found](Self::find) by this key.
+    /// Sets a cell that has been [found](Self::find).
     #[inline]
-    pub fn replace_at(&mut self, Position { leaf: nth, at }: Position, key: &[u8], value: &[u8]) {
+    pub fn replace_at(&mut self, Position { leaf: nth, at }: Position, value: &[u8]) {
         let leaf = &mut self.leaves[nth];
         let old = leaf.value(at).len();
         if value.len() <= old || leaf.can_take(value.len() - old) || leaf.len() == 1 {
-            leaf.replace(at, key, value);
+            leaf.replace(at, value);
             self.bytes = self.bytes + value.len() - old;
         } else {
+            let key = leaf.copy_of_key(at);
             self.bytes -= leaf.remove(at..at + 1) + CELL_OVERHEAD;
-            self.insert(key, value);
+            self.insert(&key, value);
         }
     }
 
@@ -310,7 +322,7 @@ impl Cells {
             self.leaves.push(Leaf::with_room((more + more / 8).min(LEAF_BYTES)));
         }
         let leaf = self.leaves.last_mut().expect("there is one now");
-        leaf.insert(leaf.len(), Sought::new(key), value, 0);
+        leaf.insert(leaf.len(), key, value, 0);
         self.bytes += size_of_cell(key, value);
         true
     }
@@ -321,7 +333,7 @@ impl Cells {
         if self.leaves.is_empty() {
             self.leaves.push(Leaf::default());
         }
-        let mut nth = leaf_for(&self.leaves, key);
+        let mut nth = leaf_for(&self.leaves, Sought::new(key));
         let mut at = self.leaves[nth].count_below(key);
         while self.leaves[nth].len() > 0 && !self.leaves[nth].can_take(key.len() + value.len()) {
             let count = self.leaves[nth].len();
@@ -334,7 +346,7 @@ impl Cells {
                 at -= middle;
             }
         }
-        self.leaves[nth].insert(at, Sought::new(key), value, 0);
+        self.leaves[nth].insert(at, key, value, 0);
         self.bytes += size_of_cell(key, value);
     }
 
@@ -364,7 +376,7 @@ impl Cells {
         for key in short.collect::<SmallVec<[_; 8]>>() {
             self.remove_from_place(key);
         }
-        let first = leaf_for(&self.leaves, prefix);
+        let first = leaf_for(&self.leaves, Sought::new(prefix));
         for leaf in self.leaves.iter_mut().skip(first) {
             let from = leaf.count_below(prefix);
             let to = (from..leaf.len()).find(|&at| !key::starts_with(leaf.key(at), prefix));

@@ -26,10 +26,16 @@ impl ShortKey {
         }))
     }
 
-    /// The key of a zero and then these bytes.
+    /// The key of these four bytes, with the first made zero.
     #[inline(always)]
-    pub const fn after_zero([a, b, c]: [u8; 3]) -> Self {
-        Self([0, a, b, c])
+    pub const fn starting_with_zero(key: [u8; 4]) -> Self {
+        Self((u32::from_le_bytes(key) & !0xff).to_le_bytes())
+    }
+
+    /// The key itself, if it has four bytes.
+    #[inline(always)]
+    pub const fn four_bytes(self) -> Option<[u8; 4]> {
+        if self.0[0] == 0 { Some(self.0) } else { None }
     }
 
     /// The key itself.
@@ -97,11 +103,11 @@ impl Places {
     #[inline(always)]
     fn place_of(&self, key: ShortKey) -> Option<usize> {
         // All are compared without a branch, which the compiler turns into a few vector instructions.
-        let mut matches = 0_u32;
-        for (place, other) in self.keys.iter().enumerate() {
-            matches |= u32::from(u32::from_ne_bytes(other.0) == u32::from_ne_bytes(key.0)) << place;
+        let mut found = 0;
+        for (number, other) in (1..).zip(&self.keys) {
+            found |= if u32::from_ne_bytes(other.0) == u32::from_ne_bytes(key.0) { number } else { 0_u32 };
         }
-        (matches != 0).then(|| matches.trailing_zeros() as usize % PLACES)
+        (found != 0).then(|| (found as usize - 1) % PLACES)
     }
 
     #[inline(always)]
@@ -116,7 +122,7 @@ impl Places {
 
     /// Adds a cell that is not there. False if there is no place for it.
     pub(super) fn insert(&mut self, key: ShortKey, value: ShortValue) -> bool {
-        let Some(place) = self.place_of(ShortKey::NONE) else { return false };
+        let Some(place) = self.keys.iter().position(|&key| key == ShortKey::NONE) else { return false };
         self.keys[place] = key;
         self.values[place] = value;
         true

@@ -16,7 +16,7 @@ impl Counter {
     #[inline]
     pub fn add(&self, amount: i64) {
         if amount != 0 {
-            self.scope.add(self.id, &[], amount);
+            self.scope.add(self.id, amount);
         }
     }
 
