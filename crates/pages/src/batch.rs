@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! item        = head (four bytes, little-endian: a page's number << 8 | a length), then what the head announces
-//! run         = a number below RESERVED and a length of 1 to 254; that many bytes of writes
+//! run         = a number below RESERVED and a length of up to 254; that many bytes of writes
 //!             | a number below RESERVED and LONG; a length (varint); that many bytes of writes
 //! definition  = DEFINITION and a keeper; a length (varint); the page's key
 //! restart     = RESTART and 0
@@ -117,9 +117,14 @@ impl Batch {
     pub fn extend(&mut self, page: &[u8], run: &[u8]) {
         if !run.is_empty() {
             let number = self.number_by_key(page);
-            self.announce(number, run.len());
-            self.bytes.extend_from_slice(run);
+            self.extend_numbered(number, run);
         }
+    }
+
+    /// Adds a run of writes to the page that has this number in the present numbering.
+    pub fn extend_numbered(&mut self, page: PageNumber, run: &[u8]) {
+        self.announce(page, run.len());
+        self.bytes.extend_from_slice(run);
     }
 
     /// How many bytes [`Self::take`] would return.

@@ -31,7 +31,7 @@ pub(crate) use self::timers::{Due, TimerEntry, Timers};
 use crate::core::Core;
 use crate::message::{Release, Remedy};
 use crate::records::{self, Effort, Reclaimer};
-use crate::state::layout::{DEAD_LETTER_TALLY, DORMANT, EXISTS, STATE, TIMER, puts};
+use crate::state::layout::{DEAD_LETTER_TALLY, DORMANT, EXISTS, FieldId, TIMER, puts};
 use crate::state::{Damaged, Effect, Kind, Slot};
 use crate::wait::Wait;
 
@@ -72,8 +72,9 @@ impl Background {
                 Kind::Add => self.log_cell(core, slot, key, old, Some(effect.sum)),
                 Kind::Remove => self.log_cell(core, slot, key, old, None),
                 Kind::Fill => {
+                    core.state.log_run(slot, value);
                     for (key, value) in puts(value) {
-                        self.log_cell(core, slot, key, None, Some(value));
+                        self.note_change(core, slot, key, None, Some(value));
                     }
                 }
                 Kind::Clear => {
@@ -84,7 +85,10 @@ impl Background {
                 }
                 Kind::Send => self.follow_ups.enqueue(core, slot, key, value),
                 Kind::Emit => self.outputs.emit(core, slot, stamp, value, may_be_early),
-                Kind::End => self.outputs.end_incarnation(core, slot, value),
+                Kind::End => {
+                    self.outputs.end_incarnation(core, slot, value);
+                    core.state.note_vacated(slot);
+                }
             }
         }
         write_set.truncate(0);
@@ -100,17 +104,27 @@ impl Background {
     }
 
     /// Keeps up what is derived from cells that are not fields.
-    #[inline]
+    #[inline(always)]
     fn note_change(&mut self, core: &mut Core, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        if FieldId::split(key).is_none() {
+            self.note_change_of_own_cell(core, slot, key, old, new);
+        }
+    }
+
+    fn note_change_of_own_cell(
+        &mut self,
+        core: &mut Core,
+        slot: Slot,
+        key: &[u8],
+        old: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) {
         let state = &mut *core.state;
         if key == DORMANT && new.is_none() {
             return self.timers.wake(state, slot);
         }
         if key == DEAD_LETTER_TALLY {
             return self.dead_letters.note_tally(&state.pages[slot].path, old, new, &mut state.log);
-        }
-        if !key.starts_with(STATE) || key.get(1).is_none_or(|&byte| byte >= 0x80) {
-            return;
         }
         let path = &state.pages[slot].path;
         if key == EXISTS {

@@ -147,6 +147,18 @@ impl Log {
         self.batch.write_numbered(number, write);
     }
 
+    /// The same for a run of writes.
+    pub(super) fn extend_resident(
+        &mut self,
+        page: &mut Logged,
+        key: impl FnOnce() -> Key,
+        page_bytes: usize,
+        run: &[u8],
+    ) {
+        let number = self.number_of(page, key, page_bytes, run.len());
+        self.batch.extend_numbered(number, run);
+    }
+
     /// The same for a put of a short cell.
     #[inline(always)]
     pub(super) fn put_short(

@@ -17,10 +17,10 @@ mod scan;
 mod subtree;
 mod write_set;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use loom_pages::{Cells, Index, KeyHash, ShortKey, ShortValue, Write, prefetch, same_key};
+use loom_pages::{Cells, Index, KeyHash, ShortKey, ShortValue, Write, prefetch, same_key, writes};
 use loom_protocol::{Path, Stamp};
 use loom_units::{HashMap, Random, ShardId};
 use serde::{Deserialize, Serialize};
@@ -116,8 +116,9 @@ pub(crate) struct State {
     probe: Arc<HandlerProbe>,
     index: Index,
     eviction_hand: Slot,
-    /// Pages that have lost their last cell, so that no sweep will meet them again.
-    emptied: Vec<Slot>,
+    /// Pages that have lost their context or their last cell, each with the batch that was open then. Little will need them
+    /// again, and where contexts often change owner they would soon outnumber the others.
+    vacated: VecDeque<(Slot, u64)>,
     /// Reused for each retry record that is joined.
     joined: Vec<u8>,
 }
@@ -148,6 +149,14 @@ pub(crate) struct Page {
 impl Page {
     pub(crate) fn key(&self) -> Key {
         key_of(&self.path, self.number)
+    }
+
+    fn is_vacant(&self) -> bool {
+        if self.number == OWN_PAGE {
+            self.cells.get(EXISTS).is_none() && !self.path.is_root()
+        } else {
+            self.cells.is_empty()
+        }
     }
 
     /// Brings this page's part of a sum of resident bytes up to date.
@@ -231,7 +240,7 @@ impl State {
             probe,
             index: Index::default(),
             eviction_hand: 0,
-            emptied: Vec::new(),
+            vacated: VecDeque::new(),
             joined: Vec::new(),
         })
     }
@@ -463,6 +472,19 @@ impl State {
         self.resident_bytes = page.recount(self.resident_bytes);
     }
 
+    /// The same for a run of changes.
+    pub(crate) fn log_run(&mut self, slot: Slot, run: &[u8]) {
+        if !self.log.captures.is_empty() {
+            for write in writes(run).flatten() {
+                self.log_write(slot, write);
+            }
+            return;
+        }
+        let page = &mut self.pages[slot];
+        self.log.extend_resident(&mut page.logged, || key_of(&page.path, page.number), page.cells.bytes(), run);
+        self.resident_bytes = page.recount(self.resident_bytes);
+    }
+
     /// The same for a put of a short cell.
     #[inline(always)]
     fn log_short(&mut self, slot: Slot, key: ShortKey, value: ShortValue) {
@@ -532,9 +554,12 @@ impl State {
 
     /// Looks at up to `effort` pages, and evicts those not used since the last look, until `limit` is kept.
     pub(crate) fn evict(&mut self, limit: usize, effort: usize) {
-        for slot in std::mem::take(&mut self.emptied) {
-            match self.pages.get(slot).filter(|page| page.cells.is_empty()) {
-                Some(page) if !self.log.has_stored(&page.logged) => self.emptied.push(slot),
+        for _ in 0..effort {
+            let Some((slot, _)) = self.vacated.pop_front_if(|(_, batch)| *batch <= self.log.checkpointed) else {
+                break;
+            };
+            match self.pages.get(slot).filter(|page| page.is_vacant()) {
+                Some(page) if !self.log.has_stored(&page.logged) => self.note_vacated(slot),
                 Some(_) => self.try_evict(slot),
                 None => {}
             }
@@ -559,9 +584,9 @@ impl State {
         self.find_record_page(path, number).is_some_and(|slot| self.pages[slot].recently_used)
     }
 
-    /// Lets an empty page leave memory as soon as it may, if it is still empty then.
-    fn evict_when_committed(&mut self, slot: Slot) {
-        self.emptied.push(slot);
+    /// Lets a page leave memory as soon as it may, if it has no context or no cells then.
+    pub(crate) fn note_vacated(&mut self, slot: Slot) {
+        self.vacated.push_back((slot, self.log.open()));
     }
 
     /// Ends a look at a page that is not to count as a use of it. With `age`, an earlier use is forgotten too.

@@ -132,7 +132,7 @@ impl State {
         let mut page = self.descend(home, key, &mut trail);
         self.write_record(page, key, None);
         while self.pages[page].cells.is_empty() {
-            self.evict_when_committed(page);
+            self.note_vacated(page);
             let Some((branch, pointer)) = trail.pop() else { break };
             self.write(branch, Write::Remove(&pointer));
             if pointer[..] == *LAST_POINTER {

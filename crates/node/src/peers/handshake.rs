@@ -100,7 +100,7 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let header = [9, 0, 0, 0, 25, 105, 151, 245, 0, 0];
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x03\0"[..], &header, b"\x02n1\x09\x03a:1\x01"].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x05\0"[..], &header, b"\x02n1\x09\x03a:1\x01"].concat());
     }
 
     #[tokio::test]

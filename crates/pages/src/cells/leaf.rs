@@ -196,6 +196,11 @@ impl Leaf {
         &self.buffer[self.value_range(self.slots[at]).0]
     }
 
+    #[inline(always)]
+    pub(super) fn cell(&self, at: usize) -> (&[u8], &[u8]) {
+        (self.key(at), self.value(at))
+    }
+
     /// The first cell from `from` on that has this tag.
     #[inline(always)]
     fn next_tagged(&self, from: usize, tag: u32) -> Option<usize> {
@@ -228,8 +233,14 @@ impl Leaf {
 
     pub(super) fn count_below(&self, key: &[u8]) -> usize {
         let is_below = |&slot: &u32| key::compare(&self.buffer[Self::key_range(slot)], key).is_lt();
-        // Pages are mostly built in order.
-        if self.slots.last().is_none_or(is_below) { self.len() } else { self.slots.partition_point(is_below) }
+        // Pages are mostly built in order, and read from the start.
+        if self.slots.last().is_none_or(is_below) {
+            self.len()
+        } else if is_below(&self.slots[0]) {
+            self.slots.partition_point(is_below)
+        } else {
+            0
+        }
     }
 
     #[inline(always)]

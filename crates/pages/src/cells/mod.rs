@@ -7,6 +7,8 @@
 mod leaf;
 mod short;
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use self::leaf::{LEAF_BYTES, Leaf, Sought, leaf_for};
@@ -205,9 +207,7 @@ impl Cells {
 
     /// The first cell whose key comes after `key`.
     pub fn first_after(&self, key: &[u8]) -> Option<(&[u8], &[u8])> {
-        let leaves = &self.leaves[leaf_for(&self.leaves, Sought::new(key))..];
-        let at = leaves.first().map_or(0, |leaf| leaf.count_below(key));
-        let in_leaves = Scan { short: SmallVec::new(), leaves, at }.find(|(other, _)| !key::same(other, key));
+        let in_leaves = Scan::new(SmallVec::new(), &self.leaves, key).find(|(other, _)| !key::same(other, key));
         let short = self.places.iter().map(|(key, value)| (key.bytes(), value.bytes()));
         let later = short.filter(|(other, _)| key::compare(other, key).is_gt()).chain(in_leaves);
         later.min_by(|a, b| key::compare(a.0, b.0))
@@ -223,8 +223,7 @@ impl Cells {
         let short = self.places.iter().map(|(key, value)| (key.bytes(), value.bytes()));
         let mut short: SmallVec<_> = short.filter(|(key, _)| key::compare(key, start).is_ge()).collect();
         short.sort_unstable_by(|a: &(&[u8], _), b| key::compare(b.0, a.0));
-        let leaves = &self.leaves[leaf_for(&self.leaves, Sought::new(start))..];
-        Scan { short, leaves, at: leaves.first().map_or(0, |leaf| leaf.count_below(start)) }
+        Scan::new(short, &self.leaves, start)
     }
 
     /// Appends a run that puts the cells whose keys start with `prefix`.
@@ -401,25 +400,42 @@ struct Scan<'a> {
     /// In reverse.
     short: SmallVec<[(&'a [u8], &'a [u8]); 8]>,
     leaves: &'a [Leaf],
-    /// The next cell of the first leaf.
-    at: usize,
+    /// The next cells of the first leaf, as far as they are known to come before the next short cell.
+    next: Range<usize>,
+}
+
+impl<'a> Scan<'a> {
+    fn new(short: SmallVec<[(&'a [u8], &'a [u8]); 8]>, leaves: &'a [Leaf], start: &[u8]) -> Self {
+        let leaves = &leaves[leaf_for(leaves, Sought::new(start))..];
+        let at = leaves.first().map_or(0, |leaf| leaf.count_below(start));
+        Self { short, leaves, next: at..at }
+    }
+
+    /// Goes on to the next leaf, or past a short cell.
+    #[inline(never)]
+    fn next_stretch(&mut self) -> Option<(&'a [u8], &'a [u8])> {
+        if self.leaves.first().is_some_and(|leaf| self.next.start == leaf.len()) {
+            self.leaves = &self.leaves[1..];
+            self.next = 0..0;
+        }
+        let Some(leaf) = self.leaves.first() else { return self.short.pop() };
+        self.next.end = match self.short.last() {
+            Some((short, _)) if key::compare(short, leaf.key(self.next.start)).is_lt() => return self.short.pop(),
+            Some((short, _)) => leaf.count_below(short),
+            None => leaf.len(),
+        };
+        self.next.next().map(|at| leaf.cell(at))
+    }
 }
 
 impl<'a> Iterator for Scan<'a> {
     type Item = (&'a [u8], &'a [u8]);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        if self.leaves.first().is_some_and(|leaf| self.at == leaf.len()) {
-            self.leaves = &self.leaves[1..];
-            self.at = 0;
+        match self.next.next() {
+            Some(at) => Some(self.leaves[0].cell(at)),
+            None => self.next_stretch(),
         }
-        let Some(leaf) = self.leaves.first() else { return self.short.pop() };
-        let key = leaf.key(self.at);
-        if self.short.last().is_some_and(|(short, _)| key::compare(short, key).is_lt()) {
-            return self.short.pop();
-        }
-        self.at += 1;
-        Some((key, leaf.value(self.at - 1)))
     }
 }
