@@ -4,6 +4,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 Entries tell what was known when they were written, so their figures are of that day's code. `docs/` says how Loom is now.
 
 ## Events
+- [The numbered log](the-numbered-log.md): pages by number, who keeps a page until a checkpoint, and retry records that cost one small write.
+- [Resident pages](resident-pages.md): places for short fields, leaves that shift nothing, and a prefetcher that learns.
 - [A handler is run again, instead of waiting](run-again-instead-of-waiting.md): how an event spans shards and holds no lock at home.
 - [The same answer in every placement](same-answers-in-every-placement.md): long sequences of calls, random numbers and limits across shards.
 - [Wide reads, and the order of outputs](wide-reads-and-output-order.md): a consistent audit that stops writers for one round trip.
