@@ -26,19 +26,20 @@ fn lacking_in(sources: &Path) -> Result<Vec<String>> {
     let mut exported = BTreeSet::new();
     collect_exports(&sources.join("lib.rs"), sources, &mut exported)?;
 
-    let mut lacking = Vec::new();
+    // An inner type may have a public one's name, so an example on either counts.
+    let mut defined = Vec::new();
     for file in files_in(sources)? {
         for item in items_of(&file)? {
-            if let Some((name, attributes)) = public_type(&item)
-                && exported.contains(&name)
-                && !attributes.iter().any(has_example)
-            {
-                lacking.push(format!("{}: {name}", file.display()));
+            let Some((name, attributes)) = public_type(&item) else { continue };
+            if attributes.iter().any(has_example) {
+                exported.remove(&name);
             }
+            defined.push((file.clone(), name));
         }
     }
-    lacking.sort();
-    Ok(lacking)
+    defined.retain(|(_, name)| exported.contains(name));
+    defined.sort();
+    Ok(defined.iter().map(|(file, name)| format!("{}: {name}", file.display())).collect())
 }
 
 /// Adds the names that the module in `file` makes public. Its submodules are in `folder`.

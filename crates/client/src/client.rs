@@ -13,6 +13,16 @@ use crate::{Error, Session, Settings, Subscription};
 /// Connections to a cluster, shared by any number of [`Session`]s and [`Subscription`]s. Cheap to clone.
 ///
 /// It runs until it, and all that was made from it, is dropped.
+///
+/// ```
+/// use loom_client::{Client, Settings};
+///
+/// # async fn example() -> Result<(), loom_client::Error> {
+/// let client = Client::connect(Settings::new(["127.0.0.1:7700", "127.0.0.1:7701"])).await?;
+/// // Each player's events keep their order, and neither waits for the other's.
+/// let (ada, bob) = (client.session(), client.session());
+/// # Ok(()) }
+/// ```
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 

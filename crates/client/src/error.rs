@@ -3,6 +3,17 @@
 use loom_protocol::{BadPayload, CallError, Path, Rejection, Stamp};
 
 /// Why a call, a subscription or an operator's request failed.
+///
+/// ```
+/// # use serde_json::json;
+/// # async fn example(session: loom_client::Session, tavern: loom_client::Path) -> Result<(), loom_client::Error> {
+/// match session.call::<u32>(&tavern, "order", &json!({"guest": "ada", "price": 7})).await {
+///     Ok(committed) => println!("{} coins are left.", committed.value),
+///     Err(error) if error.code() == Some("too_poor") => println!("Nothing has changed."),
+///     Err(error) => return Err(error),
+/// }
+/// # Ok(()) }
+/// ```
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {

@@ -48,6 +48,13 @@ pub use loom_protocol::operator::{NodeStatus, Placement, Status};
 pub use loom_protocol::{
     CallError, Encoding, ErrorCode, Outcome, Output, Path, Payload, Rejection, Stamp, name_of_subject,
 };
+/// The time, as an [`Outbox`] is told it.
+///
+/// ```
+/// let started = std::time::Instant::now();
+/// let now = loom_client::Moment(0) + started.elapsed();
+/// ```
+pub use loom_units::Moment;
 pub use operator::{Move, Operator};
 pub use outbox::{Outbox, Sending};
 pub use session::{Answer, Committed, MAX_OPEN_CALLS, Session};

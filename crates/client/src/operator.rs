@@ -25,6 +25,17 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 
 /// Sends requests to the first node that can be reached, and stays with it. Cheap to clone.
+///
+/// ```
+/// use loom_client::{Operator, Settings};
+///
+/// # async fn example() -> Result<(), loom_client::Error> {
+/// let operator = Operator::new(Settings::new(["127.0.0.1:7700"]))?;
+/// if operator.status().await?.tolerates >= 2 {
+///     operator.drain("n3").await?;
+/// }
+/// # Ok(()) }
+/// ```
 #[derive(Clone)]
 pub struct Operator {
     transport: Arc<Transport>,
@@ -33,6 +44,14 @@ pub struct Operator {
 }
 
 /// A move that has happened.
+///
+/// ```
+/// # async fn example(operator: loom_client::Operator) -> Result<(), loom_client::Error> {
+/// for moved in operator.moves().await? {
+///     println!("{} went to {}, and paused for {} ms.", moved.context, moved.to, moved.pause_ms);
+/// }
+/// # Ok(()) }
+/// ```
 #[derive(Clone, Debug, Deserialize)]
 pub struct Move {
     /// What moved.

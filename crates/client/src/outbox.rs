@@ -23,6 +23,18 @@ const UNSENT: u64 = u64::MAX;
 /// After any of the other methods, and at [`Outbox::resend_at`], call [`Outbox::give_up_late`], and then send what
 /// [`Outbox::poll_send`] returns for as long as the connection's window has room. A client may change connection at any
 /// time if it then calls [`Outbox::handle_new_connection`]. The caller bounds the queue, by [`Outbox::len`].
+///
+/// ```
+/// use loom_client::{Moment, Outbox};
+///
+/// let (mut outbox, now) = (Outbox::default(), Moment(0));
+/// outbox.push("walk", Moment::NEVER);
+/// let seq = outbox.poll_send(now).unwrap().seq;
+///
+/// outbox.handle_new_connection(); // The call has had no answer, so it is sent again.
+/// assert_eq!(outbox.poll_send(now).map(|sending| sending.seq), Some(seq));
+/// assert_eq!(outbox.handle_outcome(seq), Some("walk"));
+/// ```
 #[derive(Clone, Debug)]
 pub struct Outbox<T> {
     /// In `seq` order, which puts the unsent ones last.
@@ -52,6 +64,16 @@ struct Entry<T> {
 }
 
 /// A call to put on the wire now.
+///
+/// ```
+/// use loom_client::{Moment, Outbox};
+///
+/// let mut outbox = Outbox::default();
+/// outbox.push("walk", Moment::NEVER);
+/// while let Some(sending) = outbox.poll_send(Moment(0)) {
+///     println!("Send {} with seq {} and ack {}.", sending.call, sending.seq, sending.ack);
+/// }
+/// ```
 #[derive(Debug)]
 pub struct Sending<'a, T> {
     /// The call's `seq`.

@@ -22,6 +22,16 @@ const MAX_HOPS: usize = 8;
 /// An event is queued when the method is called, not when its future is first polled. Dropping the future does not
 /// cancel the event: it is repeated until it has an outcome, so that the session's later events never pass it. To
 /// stop waiting, wrap the future in a timeout.
+///
+/// ```
+/// # use serde_json::{Value, json};
+/// # async fn example(session: loom_client::Session, tavern: loom_client::Path) -> Result<(), loom_client::Error> {
+/// let entered = session.call::<Value>(&tavern, "enter", &json!({"guest": "ada", "coins": 10}));
+/// let ordered = session.call::<u32>(&tavern, "order", &json!({"guest": "ada", "price": 7}));
+/// entered.await?;
+/// assert_eq!(ordered.await?.value, 3);
+/// # Ok(()) }
+/// ```
 #[derive(Clone)]
 pub struct Session {
     shared: Arc<Shared>,
@@ -36,6 +46,16 @@ struct Shared {
 }
 
 /// The result of an event that committed.
+///
+/// ```
+/// # use serde_json::json;
+/// use loom_client::Committed;
+///
+/// # async fn example(session: loom_client::Session, tavern: loom_client::Path) -> Result<(), loom_client::Error> {
+/// let Committed::<i64> { stamp, value } = session.call(&tavern, "all_coins", &json!({})).await?;
+/// println!("There were {value} coins at {stamp}.");
+/// # Ok(()) }
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committed<R> {
     /// The event's place in the order.
@@ -133,6 +153,21 @@ impl Drop for Shared {
 }
 
 /// The result of a call that has been queued. It borrows nothing, so many can be kept and awaited later.
+///
+/// ```
+/// # use serde_json::json;
+/// use loom_client::Answer;
+///
+/// # async fn example(session: loom_client::Session, tavern: loom_client::Path) -> Result<(), loom_client::Error> {
+/// let mut answers: Vec<Answer<u32>> = Vec::new();
+/// for price in [1, 2, 3] {
+///     answers.push(session.call(&tavern, "order", &json!({"guest": "ada", "price": price})));
+/// }
+/// for answer in answers {
+///     println!("{} coins are left.", answer.await?.value);
+/// }
+/// # Ok(()) }
+/// ```
 pub type Answer<R> = std::pin::Pin<Box<dyn Future<Output = Result<Committed<R>, Error>> + Send>>;
 
 fn typed<R: DeserializeOwned>(outcome: Outcome) -> Result<Committed<R>, Error> {

@@ -10,6 +10,16 @@ use loom_protocol::Encoding;
 use crate::token::TokenSource;
 
 /// The settings of a [`Client`](crate::Client) or an [`Operator`](crate::Operator). Not `Debug`: it holds a token.
+///
+/// ```
+/// use loom_client::{Encoding, Settings};
+///
+/// # let (ca_pem, token) = ("", "");
+/// let settings = Settings::new(["n0.example.com:7700", "n1.example.com:7700"])
+///     .authority(ca_pem)
+///     .token(token)
+///     .encoding(Encoding::Json);
+/// ```
 #[derive(Clone)]
 #[must_use]
 pub struct Settings {

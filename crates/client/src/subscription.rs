@@ -14,6 +14,15 @@ use crate::{Error, Update};
 const UNREAD_UPDATES: usize = 8192;
 
 /// A context's outputs, each once and in order, whichever nodes fail. Dropping it unsubscribes.
+///
+/// ```
+/// # async fn example(client: loom_client::Client) -> Result<(), Box<dyn std::error::Error>> {
+/// let mut lobby = client.subscribe(&"/room:lobby".parse()?, None).await?;
+/// loop {
+///     println!("{:?}", lobby.next().await?);
+/// }
+/// # }
+/// ```
 pub struct Subscription {
     first: u64,
     updates: mpsc::Receiver<Result<Update, Error>>,

@@ -27,6 +27,16 @@ const SECRET: u32 = 0o600;
 const READABLE: u32 = 0o644;
 
 /// Makes a cluster's keys: a certificate authority, the nodes' certificate and a secret for tokens.
+///
+/// ```
+/// use loom_keys::{KeysArgs, authority_certificate};
+///
+/// # let folder = tempfile::tempdir()?;
+/// let keys = folder.path().join("keys");
+/// KeysArgs { keys: keys.clone(), hosts: vec!["n0.example.com".into()], renew: false }.make()?;
+/// assert!(authority_certificate(&keys).exists());
+/// # anyhow::Ok(())
+/// ```
 #[derive(Clone, Debug, clap::Args)]
 pub struct KeysArgs {
     /// The folder to put them in.

@@ -16,5 +16,6 @@ mod tls;
 mod token;
 
 pub use folder::{KeysArgs, NODE_NAME, authority_certificate};
+pub use loom_protocol::{Caller, Role};
 pub use tls::Tls;
 pub use token::{BadToken, Grant, TokenArgs, TokenChecker, TokenRules};

@@ -15,6 +15,15 @@ use crate::folder::{
 };
 
 /// A node's TLS settings.
+///
+/// ```
+/// # let folder = tempfile::tempdir()?;
+/// # let keys = folder.path().join("keys");
+/// # loom_keys::KeysArgs { keys: keys.clone(), hosts: Vec::new(), renew: false }.make()?;
+/// let tls = loom_keys::Tls::load(&keys)?;
+/// let client_connection = rustls::ServerConnection::new(tls.for_clients)?;
+/// # anyhow::Ok(())
+/// ```
 #[derive(Clone)]
 pub struct Tls {
     /// For the client port. Clients prove themselves with tokens.

@@ -19,6 +19,19 @@ const MIN_SECRET_BYTES: usize = 32;
 const NOT_BEFORE_LEEWAY_S: f64 = 60.0;
 
 /// Makes a token, signed with the cluster's secret, and prints it.
+///
+/// ```
+/// use std::time::Duration;
+///
+/// use loom_keys::{Role, TokenArgs};
+///
+/// # let folder = tempfile::tempdir()?;
+/// # let keys = folder.path().join("keys");
+/// # loom_keys::KeysArgs { keys: keys.clone(), hosts: Vec::new(), renew: false }.make()?;
+/// let valid_for = Duration::from_secs(3600);
+/// let token = TokenArgs { keys, subject: "ada".into(), role: Role::Player, valid_for }.make()?;
+/// # anyhow::Ok(())
+/// ```
 #[derive(Clone, Debug, clap::Args)]
 pub struct TokenArgs {
     /// The folder that the `keys` command made.
@@ -74,6 +87,13 @@ fn secret(folder: &Path) -> anyhow::Result<String> {
 }
 
 /// What tokens of the studio's login service must claim, since that service may sign tokens for other uses too.
+///
+/// ```
+/// let rules = loom_keys::TokenRules {
+///     issuer: Some("https://login.example.com".into()),
+///     audience: Some("emberfall".into()),
+/// };
+/// ```
 #[derive(Clone, Debug, Default)]
 pub struct TokenRules {
     /// The required `iss`.
@@ -83,6 +103,20 @@ pub struct TokenRules {
 }
 
 /// Checks tokens against the cluster's secret and the public keys of the studio's login service.
+///
+/// ```
+/// use loom_keys::{TokenChecker, TokenRules};
+///
+/// # let folder = tempfile::tempdir()?;
+/// # let keys = folder.path().join("keys");
+/// # loom_keys::KeysArgs { keys: keys.clone(), hosts: Vec::new(), renew: false }.make()?;
+/// # let (role, valid_for) = (loom_keys::Role::Player, std::time::Duration::from_secs(3600));
+/// # let token = loom_keys::TokenArgs { keys: keys.clone(), subject: "ada".into(), role, valid_for }.make()?;
+/// # let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+/// let checker = TokenChecker::load(&keys, &TokenRules::default())?;
+/// assert_eq!(checker.check(&token, now_ms)?.caller.subject, "ada");
+/// # anyhow::Ok(())
+/// ```
 pub struct TokenChecker {
     signers: Vec<Signer>,
 }
@@ -95,6 +129,20 @@ struct Signer {
 }
 
 /// What a valid token grants.
+///
+/// ```
+/// # let folder = tempfile::tempdir()?;
+/// # let keys = folder.path().join("keys");
+/// # loom_keys::KeysArgs { keys: keys.clone(), hosts: Vec::new(), renew: false }.make()?;
+/// # let (role, valid_for) = (loom_keys::Role::Player, std::time::Duration::from_secs(3600));
+/// # let token = loom_keys::TokenArgs { keys: keys.clone(), subject: "ada".into(), role, valid_for }.make()?;
+/// # let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+/// # let checker = loom_keys::TokenChecker::load(&keys, &Default::default())?;
+/// let grant: loom_keys::Grant = checker.check(&token, now_ms)?;
+/// assert_eq!(grant.caller.role, loom_keys::Role::Player);
+/// assert!(grant.expires_ms > now_ms);
+/// # anyhow::Ok(())
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// Who the bearer is.
@@ -104,6 +152,21 @@ pub struct Grant {
 }
 
 /// Why a token was refused. It never quotes the token.
+///
+/// ```
+/// use loom_keys::BadToken;
+///
+/// # let folder = tempfile::tempdir()?;
+/// # let keys = folder.path().join("keys");
+/// # loom_keys::KeysArgs { keys: keys.clone(), hosts: Vec::new(), renew: false }.make()?;
+/// # let (role, valid_for) = (loom_keys::Role::Player, std::time::Duration::from_secs(3600));
+/// # let token = loom_keys::TokenArgs { keys: keys.clone(), subject: "ada".into(), role, valid_for }.make()?;
+/// # let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+/// # let checker = loom_keys::TokenChecker::load(&keys, &Default::default())?;
+/// assert_eq!(checker.check("not a token", now_ms), Err(BadToken::Malformed));
+/// assert_eq!(checker.check(&token, now_ms + 86_400_000), Err(BadToken::Expired));
+/// # anyhow::Ok(())
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadToken {
     /// It isn't a JWT, or lacks a claim.

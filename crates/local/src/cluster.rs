@@ -26,6 +26,15 @@ const SEEDS: usize = 5;
 const LOG_LINES_SHOWN: usize = 15;
 
 /// A cluster of node processes on loopback. Dropping it ends them and removes their files.
+///
+/// ```no_run
+/// use loom_local::{LocalCluster, Options};
+///
+/// let mut cluster = LocalCluster::start(Options::new("target/release/emberfall"))?;
+/// cluster.kill_all(&[0, 1]);
+/// println!("The root is now at node {}.", cluster.host_of("/")?);
+/// # anyhow::Ok(())
+/// ```
 pub struct LocalCluster {
     // Declared first, so that the nodes are gone before the janitor removes their folders.
     pub(crate) nodes: Vec<Node>,

@@ -17,6 +17,14 @@ use crate::cluster::ANSWER_TIME;
 const GRACE: Duration = Duration::from_secs(60);
 
 /// A node's disk as it once was, for [`LocalCluster::rewind`].
+///
+/// ```
+/// # fn example(mut cluster: loom_local::LocalCluster) -> anyhow::Result<()> {
+/// let old_disk = cluster.copy_disk(2)?;
+/// // Events commit here, which node 2 then forgets.
+/// cluster.rewind(2, old_disk)?;
+/// # Ok(()) }
+/// ```
 #[derive(Debug)]
 pub struct DiskCopy(PathBuf);
 

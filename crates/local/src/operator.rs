@@ -10,6 +10,14 @@ use serde_json::Value;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 /// What it takes to talk to secure nodes.
+///
+/// ```no_run
+/// use loom_local::{Access, Operator};
+///
+/// let access = Access { authority: std::fs::read_to_string("keys/ca.pem")?, token: std::env::var("LOOM_TOKEN")? };
+/// let operator = Operator::new(Some(&access))?;
+/// # anyhow::Ok(())
+/// ```
 #[derive(Clone)]
 pub struct Access {
     /// The cluster's certificate authority, in PEM.
@@ -25,6 +33,15 @@ impl std::fmt::Debug for Access {
 }
 
 /// Makes HTTP calls to nodes. Cheap to clone.
+///
+/// ```no_run
+/// use serde_json::json;
+///
+/// let operator = loom_local::Operator::new(None)?;
+/// let reply = operator.post("127.0.0.1:7700", "/v1/call", &json!({"to": "/", "event": "visit", "args": {}}))?;
+/// println!("{}", reply["ok"]);
+/// # anyhow::Ok(())
+/// ```
 #[derive(Clone)]
 pub struct Operator {
     agent: ureq::Agent,

@@ -6,6 +6,12 @@ use std::str::FromStr;
 use crate::Access;
 
 /// What kind of cluster to start. The default is five one-core, insecure nodes of the running program.
+///
+/// ```
+/// use loom_local::Options;
+///
+/// let options = Options { nodes: 7, cores: 2, ..Options::new("target/release/emberfall") };
+/// ```
 #[derive(Clone, Debug)]
 pub struct Options {
     /// A program with a `node` subcommand; by default, the running one.
@@ -68,6 +74,12 @@ impl Default for Options {
 }
 
 /// Processors by number, written like `0-7,16`.
+///
+/// ```
+/// use loom_local::CpuList;
+///
+/// assert_eq!("0-2,8".parse::<CpuList>().unwrap(), CpuList(vec![0, 1, 2, 8]));
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CpuList(pub Vec<usize>);
 

@@ -6,6 +6,11 @@ use std::time::Duration;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 
 /// What a process has used. Zero on systems without `/proc`.
+///
+/// ```
+/// let usage = loom_local::Usage::of(std::process::id());
+/// println!("{:?} of CPU, and {} bytes of memory", usage.cpu, usage.memory_bytes);
+/// ```
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     /// User and system time, over all threads.

@@ -38,10 +38,27 @@ pub const LEASE_MS: u64 = 10_000;
 pub const SNAPSHOT_LOST: &str = "snapshot_lost";
 
 /// Names a snapshot.
+///
+/// ```
+/// use loom_protocol::backup::{Opened, SnapshotId};
+/// use loom_protocol::{BadPayload, Encoding, Payload};
+///
+/// // The arguments of `KEEP` and of `CLOSE`.
+/// fn naming(opened: &Opened) -> Result<Payload, BadPayload> {
+///     Payload::from_value::<SnapshotId>(Encoding::Binary, &opened.snapshot)
+/// }
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotId(pub ByteBuf);
 
 /// A snapshot that has been cut.
+///
+/// ```
+/// # fn example(result_of_open: loom_protocol::Payload) -> Result<(), loom_protocol::BadPayload> {
+/// let opened: loom_protocol::backup::Opened = result_of_open.to_value()?;
+/// println!("The backup is as of {}.", opened.stamp);
+/// # Ok(()) }
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Opened {
     /// For the other events.
@@ -53,6 +70,14 @@ pub struct Opened {
 }
 
 /// Asks for the next stretch of a *piece*: what one shard holds of a subtree.
+///
+/// ```
+/// use loom_protocol::backup::{Opened, Read};
+///
+/// fn first_read(opened: &Opened) -> Read {
+///     Read { snapshot: opened.snapshot.clone(), from: None }
+/// }
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     /// Which snapshot.
@@ -62,6 +87,15 @@ pub struct Read {
 }
 
 /// A stretch of a piece, small enough for one [`Import`].
+///
+/// ```
+/// use loom_protocol::backup::{Chunk, Read};
+///
+/// // Nothing if the piece has ended. The pieces in `chunk.beyond` are still to be read.
+/// fn next_read(last: Read, chunk: &Chunk) -> Option<Read> {
+///     Some(Read { from: Some(chunk.next.clone()?), ..last })
+/// }
+/// ```
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chunk {
     /// Perhaps none, even though there is more.
@@ -73,6 +107,14 @@ pub struct Chunk {
 }
 
 /// Some of what is stored at one path. A path's parts must be imported in the order that they were read.
+///
+/// ```
+/// # fn example(chunk: loom_protocol::backup::Chunk) {
+/// for part in &chunk.parts {
+///     println!("{} bytes of {}", part.cells.len(), part.context);
+/// }
+/// # }
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// The path.
@@ -86,6 +128,14 @@ pub struct Part {
 }
 
 /// Asks for parts to be stored.
+///
+/// ```
+/// use loom_protocol::backup::{Chunk, Import, Opened};
+///
+/// fn import_of(chunk: Chunk, opened: &Opened) -> Import {
+///     Import { stamp: opened.stamp, parts: chunk.parts }
+/// }
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Import {
     /// The backup's. Later events get later stamps.

@@ -3,6 +3,17 @@
 use crate::{BadFrame, Encoding, FrameStep, Refusal, binary, json};
 
 /// A place in a client's frame. Each step must be given the same frame.
+///
+/// ```
+/// use loom_protocol::{Encoding, FrameCursor};
+///
+/// let frame = br#"[{"op": "ping"}, {"op": "ping"}]"#;
+/// let (mut cursor, mut messages) = (FrameCursor::new(Encoding::Json), Vec::new());
+/// while !cursor.is_finished() {
+///     messages.extend(cursor.step(frame).message);
+/// }
+/// assert_eq!(messages.len(), 2);
+/// ```
 #[derive(Debug)]
 pub struct FrameCursor(Place);
 

@@ -15,6 +15,15 @@
 use crate::{BadFrame, Call, ClientMessage, Encoding, FrameCursor, NodeMessage, Refusal, binary, json};
 
 /// Where an open frame begins in its buffer.
+///
+/// ```
+/// use loom_protocol::{ClientMessage, Encoding};
+///
+/// let mut frame = Vec::new();
+/// let start = Encoding::Binary.open_frame(&mut frame);
+/// Encoding::Binary.append_client_message(&ClientMessage::Ping, &mut frame);
+/// Encoding::Binary.close_frame(start, &mut frame);
+/// ```
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[must_use = "the frame must be closed"]
 pub struct FrameStart(pub usize);

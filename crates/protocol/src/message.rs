@@ -17,6 +17,16 @@ use crate::timing::Stages;
 pub const MAX_CALL_BYTES: usize = 1 << 20;
 
 /// From a client to a node.
+///
+/// ```
+/// use loom_protocol::{ClientMessage, Encoding};
+///
+/// let mut messages = Vec::new();
+/// let frame = br#"{"op": "unsubscribe", "context": "/room:hall"}"#;
+/// Encoding::Json.decode_client_frame(frame, |message| messages.push(message));
+/// assert_eq!(messages, [Ok(ClientMessage::Unsubscribe("/room:hall".parse()?))]);
+/// # Ok::<(), loom_protocol::BadPath>(())
+/// ```
 #[derive(Clone, Debug, PartialEq)]
 pub enum ClientMessage {
     /// Asks for an event.
@@ -39,6 +49,16 @@ pub enum ClientMessage {
 }
 
 /// From a node to a client.
+///
+/// ```
+/// use loom_protocol::{Encoding, NodeMessage};
+///
+/// let mut messages = Vec::new();
+/// let frame = br#"{"op": "gap", "context": "/room:hall", "next": 8}"#;
+/// Encoding::Json.decode_node_frame(frame, |message| messages.push(message))?;
+/// assert!(matches!(messages[..], [NodeMessage::Gap { next: 8, .. }]));
+/// # Ok::<(), loom_protocol::BadFrame>(())
+/// ```
 #[derive(Clone, Debug, PartialEq)]
 pub enum NodeMessage {
     /// Opens every connection.
@@ -87,6 +107,12 @@ pub enum NodeMessage {
 }
 
 /// A request for one event.
+///
+/// ```
+/// let body = br#"{"client": "c1", "seq": 1, "at": 1800000000000, "to": "/room:hall", "event": "look", "args": {}}"#;
+/// let call = loom_protocol::decode_http_call(body, || unreachable!("the call has an id")).unwrap();
+/// assert_eq!((call.to.as_str(), call.event.as_str(), call.seq), ("/room:hall", "look", 1));
+/// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     /// With `seq`, the event's id. 1 to 64 bytes.
@@ -106,6 +132,17 @@ pub struct Call {
 }
 
 /// The answer to a [`Call`].
+///
+/// ```
+/// use loom_protocol::{NodeMessage, Outcome};
+///
+/// fn receive(message: NodeMessage) {
+///     if let NodeMessage::Reply(reply) = message {
+///         let committed = matches!(reply.outcome, Outcome::Ok(..));
+///         println!("Call {} of {} committed: {committed}", reply.seq, reply.client);
+///     }
+/// }
+/// ```
 #[derive(Clone, Debug, PartialEq)]
 pub struct Reply {
     /// As in the call.
@@ -128,6 +165,17 @@ pub(crate) fn window_of(calls: u64) -> NonZeroU32 {
 }
 
 /// What became of a call.
+///
+/// ```
+/// use loom_protocol::Outcome;
+///
+/// fn should_send_again(outcome: &Outcome) -> bool {
+///     match outcome {
+///         Outcome::Ok(..) | Outcome::Rejected(..) => false,
+///         Outcome::Error(error) => error.code.is_retryable(),
+///     }
+/// }
+/// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The event committed, with this result.
@@ -139,6 +187,12 @@ pub enum Outcome {
 }
 
 /// Why an event changed nothing.
+///
+/// ```
+/// let rejection = loom_protocol::Rejection::new("too_poor", "The guest has only 3 coins.");
+/// assert_eq!(rejection.code, "too_poor");
+/// assert_eq!(rejection.moved_to, None);
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejection {
     /// The application's code, or `no_such_context` or `handler_failed`.
@@ -157,6 +211,13 @@ impl Rejection {
 }
 
 /// Why a call or a subscription was not served.
+///
+/// ```
+/// use loom_protocol::{CallError, ErrorCode, Outcome};
+///
+/// let error = CallError::new(ErrorCode::Forbidden, "only a server may send `fund`");
+/// assert_eq!(Outcome::from(error).http_status(), 403);
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{code:?}: {message}")]
 pub struct CallError {
@@ -197,6 +258,13 @@ impl From<CallError> for Outcome {
 }
 
 /// The errors of `docs/protocol.md`.
+///
+/// ```
+/// use loom_protocol::ErrorCode;
+///
+/// assert!(ErrorCode::Overloaded.is_retryable());
+/// assert_eq!(ErrorCode::BadRequest.as_str(), "bad_request");
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -228,6 +296,14 @@ impl ErrorCode {
 }
 
 /// One of a context's outputs.
+///
+/// ```
+/// use loom_protocol::{BadPayload, Output};
+///
+/// fn show(output: &Output) -> Result<String, BadPayload> {
+///     Ok(format!("Output {} of {} is {}.", output.n, output.context, output.data.to_json()?))
+/// }
+/// ```
 #[derive(Clone, Debug, PartialEq)]
 pub struct Output {
     /// Where it was emitted.
@@ -241,6 +317,14 @@ pub struct Output {
 }
 
 /// An event's place in the serial order. Clients see 32 hexadecimal digits, which sort the same way.
+///
+/// ```
+/// use loom_protocol::Stamp;
+///
+/// let (earlier, later) = (Stamp { clock: 9, shard: 2 }, Stamp { clock: 10, shard: 1 });
+/// assert!(earlier < later && earlier.to_string() < later.to_string());
+/// assert_eq!(later.to_string().parse(), Ok(later));
+/// ```
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     /// A logical clock.
@@ -262,6 +346,15 @@ impl fmt::Debug for Stamp {
 }
 
 /// An application's value, left in the encoding that it came in until somebody needs another.
+///
+/// ```
+/// use loom_protocol::{Encoding, Payload};
+///
+/// let payload = Payload::from_value(Encoding::Binary, &("torch", 3))?;
+/// assert_eq!(payload.to_json()?.to_string(), r#"["torch",3]"#);
+/// assert_eq!(payload.to_value::<(String, u32)>()?.1, 3);
+/// # Ok::<(), loom_protocol::BadPayload>(())
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
     /// How to read `bytes`.
@@ -272,6 +365,13 @@ pub struct Payload {
 }
 
 /// How a [`Payload`], or a whole connection, is encoded.
+///
+/// ```
+/// use loom_protocol::Encoding;
+///
+/// // A client names its encoding in the WebSocket's handshake.
+/// assert_eq!(Encoding::from_subprotocol("loom.binary"), Some(Encoding::Binary));
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Encoding {
     /// JSON text.
@@ -281,6 +381,14 @@ pub enum Encoding {
 }
 
 /// Who sent a call, according to its token.
+///
+/// ```
+/// use loom_protocol::{Caller, Role};
+///
+/// fn may_spend(caller: &Caller, owner: &str) -> bool {
+///     caller.role >= Role::Server || caller.subject == owner
+/// }
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Caller {
     /// The token's `sub`. Empty on an insecure node.
@@ -290,6 +398,12 @@ pub struct Caller {
 }
 
 /// What a caller may do. Each role may do all that the ones before it may.
+///
+/// ```
+/// use loom_protocol::Role;
+///
+/// assert!(Role::Player < Role::Server && Role::Server < Role::Operator);
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -302,6 +416,14 @@ pub enum Role {
 }
 
 /// The id that a node makes up for an HTTP call that has none.
+///
+/// ```
+/// use loom_protocol::{EventId, decode_http_call};
+///
+/// let mint = || EventId { client: "http-1".into(), seq: 1, at: 1_800_000_000_000 };
+/// let call = decode_http_call(br#"{"to": "/", "event": "visit", "args": {}}"#, mint).unwrap();
+/// assert_eq!(call.client, "http-1");
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EventId {
     /// As in [`Call`].

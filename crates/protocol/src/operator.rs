@@ -5,6 +5,14 @@
 use serde::{Deserialize, Serialize};
 
 /// The fixed part of the answer to `GET /v1/status`: the cluster as one node sees it.
+///
+/// ```
+/// use loom_protocol::operator::Status;
+///
+/// fn may_restart_a_node(status: &Status) -> bool {
+///     status.ready && status.tolerates >= 2
+/// }
+/// ```
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
     /// Whether the cluster is founded and every context is served.
@@ -16,6 +24,14 @@ pub struct Status {
 }
 
 /// One node in a [`Status`].
+///
+/// ```
+/// # fn example(status: loom_protocol::operator::Status) {
+/// for node in &status.nodes {
+///     println!("{} is {}, and runs {} events a second.", node.name, node.state, node.events_per_s);
+/// }
+/// # }
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     /// Its name.
@@ -58,6 +74,15 @@ pub struct NodeStatus {
 }
 
 /// The answer to `GET /v1/where`: where a context lives.
+///
+/// ```
+/// use loom_protocol::operator::Placement;
+///
+/// let answer = r#"{"node": "n2", "address": "10.0.0.3:7700", "copies": ["n0", "n1", "n2", "n3", "n4"]}"#;
+/// let placement: Placement = serde_json::from_str(answer)?;
+/// assert!(placement.copies.contains(&placement.node));
+/// # serde_json::Result::Ok(())
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Placement {
     /// The node that runs its events.

@@ -10,10 +10,27 @@ use smallstr::SmallString;
 /// A context's name: `/`, or `kind:name` segments such as `/region:7/room:12`. Always well formed.
 ///
 /// One of the usual length takes no allocation, since every event copies and looks up several.
+///
+/// ```
+/// use loom_protocol::Path;
+///
+/// let region: Path = "/region:7".parse()?;
+/// let room = region.child("room", "12")?;
+/// assert_eq!(room.as_str(), "/region:7/room:12");
+/// assert_eq!(room.last(), Some(("room", "12")));
+/// assert!(region.contains(&room));
+/// # Ok::<(), loom_protocol::BadPath>(())
+/// ```
 #[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Path(SmallString<[u8; 48]>);
 
 /// Text that is not a [`Path`].
+///
+/// ```
+/// use loom_protocol::{BadPath, Path};
+///
+/// assert_eq!("/room".parse::<Path>(), Err(BadPath));
+/// ```
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("a path is `/`, or `/kind:name` segments whose parts are 1 to 64 of `A-Z a-z 0-9 _ . -`")]
 pub struct BadPath;

@@ -5,6 +5,13 @@ use serde::{Deserialize, Serialize};
 use crate::{Encoding, Payload, VALUE_DEPTH, transcode};
 
 /// A value that can't be encoded, or bytes that are not the value wanted.
+///
+/// ```
+/// use loom_protocol::{BadPayload, Encoding, Payload};
+///
+/// let error: BadPayload = Payload::empty_object(Encoding::Json).to_value::<u32>().unwrap_err();
+/// println!("{error}");
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct BadPayload(pub String);

@@ -11,6 +11,16 @@ pub const MAX_CLIENT_BYTES: usize = 64;
 const MAX_ECHOED_CLIENT_BYTES: usize = 1024;
 
 /// A client's message that can't be served as it is. The error is never retryable.
+///
+/// ```
+/// use loom_protocol::{Encoding, ErrorCode};
+///
+/// let mut messages = Vec::new();
+/// Encoding::Json.decode_client_frame(b"noise", |message| messages.push(message));
+/// let refusal = messages.remove(0).unwrap_err();
+/// assert_eq!(refusal.error.code, ErrorCode::BadRequest);
+/// let answer = refusal.into_message();
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refusal {
     /// The `client` and `seq` of the event that it can be tied to.

@@ -5,6 +5,12 @@ use std::str::FromStr;
 use crate::Stamp;
 
 /// Text that is not a [`Stamp`].
+///
+/// ```
+/// use loom_protocol::{BadStamp, Stamp};
+///
+/// assert_eq!("yesterday".parse::<Stamp>(), Err(BadStamp));
+/// ```
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("a stamp is 32 hexadecimal digits")]
 pub struct BadStamp;

@@ -3,6 +3,20 @@
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Role, is_name, name_of_subject};
 
 /// What an access rule sees as `caller`: who is asking, and at which context.
+///
+/// ```
+/// # use loom::{prelude::*, testing::{Sandbox, json}};
+/// # #[loom::context] struct Square {}
+/// #[loom::events]
+/// impl Square {
+///     #[event(allow = caller.is(&speaker))]
+///     fn wave(&self, speaker: Name) {}
+/// }
+///
+/// let square = Sandbox::<Square>::new();
+/// assert!(square.call_as("ada", "/", "wave", json!({"speaker": "ada"})).is_ok());
+/// assert!(square.call_as("bob", "/", "wave", json!({"speaker": "ada"})).is_err());
+/// ```
 #[derive(Clone, Copy, Debug)]
 pub struct Applicant<'a> {
     pub(crate) caller: &'a Caller,

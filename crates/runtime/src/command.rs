@@ -7,6 +7,24 @@ use clap::Parser;
 use crate::{Root, application};
 
 /// What any application's binary can do. One with subcommands of its own flattens this into its `clap` parser.
+///
+/// ```no_run
+/// use clap::Parser;
+/// # #[loom::context] struct World {}
+/// # #[loom::events] impl World {}
+///
+/// #[derive(Parser)]
+/// enum Program {
+///     #[command(flatten)]
+///     Loom(loom::Command),
+///     Credits,
+/// }
+///
+/// match Program::parse() {
+///     Program::Loom(command) => drop(command.run::<World>()),
+///     Program::Credits => println!("Made by Ada."),
+/// }
+/// ```
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run one node of a cluster

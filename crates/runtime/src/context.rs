@@ -23,9 +23,35 @@ use crate::unable::fail;
 /// An owner's way to call a context of type `C`, wherever it lives. It has `C`'s events and internal methods.
 ///
 /// A method that returns an error has changed nothing, and its caller may go on.
+///
+/// ```
+/// # use loom::{prelude::*, testing::Sandbox};
+/// # #[loom::context] struct Room { players: Children<Player> }
+/// # #[loom::context(owner = Room)] struct Player {}
+/// # #[loom::events] impl Player { #[internal] fn greet(&self) -> String { "hello".into() } }
+/// #[loom::events]
+/// impl Room {
+///     #[event]
+///     fn welcome(&self, name: Name) -> String {
+///         let player: Ref<Player> = self.players.get_or_create(&name);
+///         player.greet()
+///     }
+/// }
+/// # assert_eq!(Sandbox::<Room>::new().root().welcome("ada".parse().unwrap()), "hello");
+/// ```
 pub type Ref<C> = <C as Context>::Ref;
 
 /// A type of context. Written by [`#[loom::context]`](macro@crate::context).
+///
+/// ```
+/// use loom::Context;
+///
+/// #[loom::context(kind = "hall")]
+/// struct GuildHall {}
+/// # #[loom::events] impl GuildHall {}
+///
+/// assert_eq!((GuildHall::KIND, GuildHall::VERSION), ("hall", 1));
+/// ```
 #[diagnostic::on_unimplemented(message = "`{Self}` is not a context", note = "put `#[loom::context]` on its struct")]
 pub trait Context: Events {
     /// Its kind in paths.
@@ -64,6 +90,19 @@ pub trait Context: Events {
 }
 
 /// A context's methods. Written by [`#[loom::events]`](macro@crate::events).
+///
+/// ```
+/// #[loom::context]
+/// struct Gate {}
+///
+/// #[loom::events]
+/// impl Gate {
+///     #[event(read_only)]
+///     fn is_open(&self) -> bool {
+///         true
+///     }
+/// }
+/// ```
 #[diagnostic::on_unimplemented(
     message = "the context `{Self}` has no methods",
     note = "add `#[loom::events] impl {Self} {{}}`, even if it stays empty"
@@ -103,6 +142,17 @@ pub trait FieldVisitor<C> {
 }
 
 /// The context at `/`, which names no owner. It stands for the whole application.
+///
+/// ```
+/// use loom::testing::Sandbox;
+/// # #[loom::context] struct Visits { count: loom::Counter }
+/// # #[loom::events] impl Visits { #[event] fn visit(&self) -> i64 { self.count.add(1); self.count.get() } }
+///
+/// fn empty_world<R: loom::Root>() -> Sandbox<R> {
+///     Sandbox::new()
+/// }
+/// empty_world::<Visits>();
+/// ```
 #[diagnostic::on_unimplemented(
     message = "`{Self}` is not the root of an application",
     note = "the root is the `#[loom::context]` that names no `owner`"
@@ -110,6 +160,21 @@ pub trait FieldVisitor<C> {
 pub trait Root: Context {}
 
 /// A context that an `O` may own directly.
+///
+/// ```
+/// use loom::{Address, Name, OwnedBy};
+/// # #[loom::context] struct World { rooms: loom::Children<Room> }
+/// # #[loom::context(owner = World)] struct Room { players: loom::Children<Player> }
+/// # #[loom::context(owner = Room)] struct Player {}
+/// # #[loom::events] impl World {}
+/// # #[loom::events] impl Room {}
+/// # #[loom::events] impl Player {}
+///
+/// fn in_room<T: OwnedBy<Room>>(room: &Address<Room>, name: &Name) -> Address<T> {
+///     room.child(name)
+/// }
+/// let ada: Address<Player> = in_room(&"/room:hall".parse().unwrap(), &"ada".parse().unwrap());
+/// ```
 #[diagnostic::on_unimplemented(
     message = "a `{O}` can't own a `{Self}`",
     note = "if it should, say so on `{Self}`: `#[loom::context(owner = {O})]`"
@@ -117,6 +182,22 @@ pub trait Root: Context {}
 pub trait OwnedBy<O>: Context {}
 
 /// A context that an `O` may own, at any depth.
+///
+/// ```
+/// use loom::{Address, Beneath, Cx};
+/// # #[loom::context] struct World { rooms: loom::Children<Room> }
+/// # #[loom::context(owner = World)] struct Room { players: loom::Children<Player> }
+/// # #[loom::context(owner = Room)] struct Player {}
+/// # #[loom::events] impl World {}
+/// # #[loom::events] impl Room {}
+/// # #[loom::events] impl Player {}
+///
+/// // A world owns rooms, which own players. So `T` may be either.
+/// fn exists<T: Beneath<World>>(cx: &Cx<World>, address: &Address<T>) -> bool {
+///     cx.owned(address).is_some()
+/// }
+/// # let _ = (exists::<Room>, exists::<Player>);
+/// ```
 #[diagnostic::on_unimplemented(
     message = "a `{O}` does not own a `{Self}`, so its events can't call one",
     note = "an event calls only what its context owns; to anything else it can send a follow-up, with `cx.send`",

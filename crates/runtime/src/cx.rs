@@ -11,6 +11,21 @@ use crate::{Address, Beneath, Context, Field, FollowUp, Name, Ref, Root, Timer, 
 /// The event that is running: its time, its randomness, its caller, and what it may send.
 ///
 /// A handler that wants one takes `cx: &Cx`, or `cx: &Cx<Self>` for the methods that need to know the context's type.
+///
+/// ```
+/// # use loom::{prelude::*, testing::Sandbox};
+/// # #[loom::context] struct Table {}
+/// #[loom::events]
+/// impl Table {
+///     #[event]
+///     fn roll(&self, cx: &Cx) -> (u64, u64) {
+///         (1 + cx.random_below(6), cx.now_ms())
+///     }
+/// }
+///
+/// let (die, _rolled_at) = Sandbox::<Table>::new().root().roll();
+/// assert!((1..=6).contains(&die));
+/// ```
 pub struct Cx<C = ()> {
     scope: Scope,
     /// Whether the context has an `#[on_rejected]` method for a follow-up to this address and method.

@@ -24,6 +24,18 @@ use crate::context::FieldVisitor;
 const MAX_INSPECTED: usize = 1_000;
 
 /// What a field of the context `C` may be.
+///
+/// ```
+/// use loom::prelude::*;
+///
+/// #[loom::context]
+/// struct Shop {
+///     motto: Value<Text<80>>,
+///     prices: Map<Name, u32>,
+///     sales: Counter,
+/// }
+/// # #[loom::events] impl Shop {}
+/// ```
 #[diagnostic::on_unimplemented(
     message = "`{Self}` can't be a field of the context `{C}`",
     note = "a field is a `Value<T>`, a `Map<K, V>`, a `Counter`, a `Recent<T, N>`, `Children<T>` or `Outputs<T>`"

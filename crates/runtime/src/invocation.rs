@@ -13,6 +13,20 @@ use crate::diagnosis::{Data, InternalData};
 use crate::encoding::{EMPTY_MAP, encode_public, return_elsewhere, return_here};
 
 /// Why a method may fail. Written by [`#[loom::refusal]`](macro@crate::refusal).
+///
+/// ```
+/// use loom::Refuse;
+///
+/// #[loom::refusal]
+/// enum Refusal {
+///     /// The guest has only {coins} coins.
+///     TooPoor { coins: u32 },
+/// }
+///
+/// let rejection = Refusal::TooPoor { coins: 3 }.rejection();
+/// assert_eq!(rejection.code, "too_poor");
+/// assert_eq!(rejection.message, "The guest has only 3 coins.");
+/// ```
 #[diagnostic::on_unimplemented(
     message = "`{Self}` can't be the error of a handler",
     note = "clients match on codes, so a handler's error is an enum marked `#[loom::refusal]`"

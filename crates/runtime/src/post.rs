@@ -23,6 +23,25 @@ pub trait Post {
 }
 
 /// Sends a call once the running event has committed. See [`Cx::send`](crate::Cx::send).
+///
+/// ```
+/// # use loom::prelude::*;
+/// # #[loom::context] struct World { players: Children<Player> }
+/// # #[loom::context(owner = World)] struct Player { gifts: Counter }
+/// # #[loom::events] impl World {}
+/// #[loom::events]
+/// impl Player {
+///     #[event]
+///     fn thank(&self, cx: &Cx, friend: Address<Player>) {
+///         cx.send(&friend).receive(5); // A separate event, which happens exactly once.
+///     }
+///
+///     #[internal]
+///     fn receive(&self, coins: u32) {
+///         self.gifts.add(coins.into());
+///     }
+/// }
+/// ```
 pub struct FollowUp<'a> {
     pub(crate) scope: &'a Scope,
     pub(crate) to: Path,
@@ -42,6 +61,29 @@ impl Post for FollowUp<'_> {
 /// One of a context's durable timers. Setting it replaces what it was set to, if the event commits.
 ///
 /// It never fires early, or twice for one time. It fires as an event of its own, whether or not its context is in memory.
+///
+/// ```
+/// # use std::time::Duration;
+/// # use loom::{prelude::*, testing::{Sandbox, json}};
+/// # #[loom::context] struct Oven { loaves: Counter }
+/// #[loom::events]
+/// impl Oven {
+///     #[event]
+///     fn bake(&self, cx: &Cx<Self>) {
+///         cx.timer("batch").after(Duration::from_secs(600)).take_out(12);
+///     }
+///
+///     #[internal]
+///     fn take_out(&self, loaves: u32) {
+///         self.loaves.add(loaves.into());
+///     }
+/// }
+///
+/// let oven = Sandbox::<Oven>::new();
+/// oven.root().bake();
+/// oven.advance(Duration::from_secs(600));
+/// assert_eq!(oven.inspect("/"), json!({"loaves": 12}));
+/// ```
 #[must_use = "a timer is set by `after`, `at` or `every`, and then the method that it is to call"]
 pub struct Timer<'a, C> {
     scope: &'a Scope,
@@ -102,6 +144,22 @@ fn whole_ms(duration: Duration) -> u64 {
 }
 
 /// Makes a call when a [`Timer`] is due.
+///
+/// ```
+/// # use loom::prelude::*;
+/// # #[loom::context] struct Auction {}
+/// #[loom::events]
+/// impl Auction {
+///     #[event]
+///     fn open(&self, cx: &Cx<Self>, until_ms: u64) {
+///         let when_due: AuctionCalls<loom::Alarm> = cx.timer("end").at(until_ms);
+///         when_due.close();
+///     }
+///
+///     #[internal]
+///     fn close(&self) {}
+/// }
+/// ```
 pub struct Alarm<'a> {
     scope: &'a Scope,
     name: &'a str,

@@ -19,6 +19,17 @@ use crate::{Address, Context, Root, application};
 pub const START_MS: u64 = 1_893_456_000_000;
 
 /// A world of the application whose root is an `R`. Every call returns once all its follow-ups have run.
+///
+/// ```
+/// use loom::testing::{Sandbox, json};
+/// # #[loom::context] struct Visits { count: loom::Counter }
+/// # #[loom::events] impl Visits { #[event] fn visit(&self) -> i64 { self.count.add(1); self.count.get() } }
+///
+/// let visits = Sandbox::<Visits>::new();
+/// assert_eq!(visits.call("/", "visit", json!({})), Ok(json!(1))); // As a client.
+/// assert_eq!(visits.root().visit(), 2); // With the method's own types.
+/// assert_eq!(visits.inspect("/"), json!({"count": 2}));
+/// ```
 pub struct Sandbox<R> {
     engine: RefCell<Standalone>,
     code: Arc<Build>,
@@ -26,6 +37,15 @@ pub struct Sandbox<R> {
 }
 
 /// Why a client's call gave no result.
+///
+/// ```
+/// use loom::testing::{Declined, Sandbox, json};
+/// # #[loom::context] struct Visits { count: loom::Counter }
+/// # #[loom::events] impl Visits { #[event] fn visit(&self) -> i64 { self.count.add(1); self.count.get() } }
+///
+/// let declined: Declined = Sandbox::<Visits>::new().call("/", "vanish", json!({})).unwrap_err();
+/// assert_eq!(declined.code, "unknown_event");
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{code}: {message}")]
 pub struct Declined {
@@ -196,6 +216,16 @@ impl<'a, R: Root> Player<'a, R> {
 }
 
 /// Runs a [`Player`]'s call at once, if its access rule allows it.
+///
+/// ```
+/// use loom::testing::{Checked, Sandbox};
+/// # #[loom::context] struct Vault {}
+/// # #[loom::events] impl Vault { #[event] fn open(&self) {} }
+///
+/// let vault = Sandbox::<Vault>::new();
+/// let as_eve: VaultCalls<Checked> = vault.as_player("eve").root();
+/// assert_eq!(as_eve.open().unwrap_err().code, "forbidden");
+/// ```
 pub struct Checked<'a> {
     direct: Direct<'a>,
     caller: Caller,
@@ -210,6 +240,16 @@ impl Post for Checked<'_> {
 }
 
 /// Runs a call at once, as an owner of the context would.
+///
+/// ```
+/// use loom::testing::{Direct, Sandbox};
+/// # #[loom::context] struct Visits { count: loom::Counter }
+/// # #[loom::events] impl Visits { #[event] fn visit(&self) -> i64 { self.count.add(1); self.count.get() } }
+///
+/// let visits = Sandbox::<Visits>::new();
+/// let root: VisitsCalls<Direct> = visits.root();
+/// assert_eq!(root.visit(), 1);
+/// ```
 pub struct Direct<'a> {
     engine: &'a RefCell<Standalone>,
     to: Path,

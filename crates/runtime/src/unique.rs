@@ -15,6 +15,29 @@ use crate::invocation::Invocation;
 use crate::link::{Link, call_here};
 
 /// A type of context whose names are unique. Written by `#[loom::context(unique)]`.
+///
+/// ```
+/// # use loom::{prelude::*, testing::{Sandbox, json}};
+/// # #[loom::context] struct World { rooms: Children<Room> }
+/// # #[loom::context(owner = World)] struct Room { players: Children<Player> }
+/// # #[loom::events] impl Room {}
+/// #[loom::context(owner = Room, unique)]
+/// struct Player {}
+/// # #[loom::events] impl Player {}
+///
+/// #[loom::events]
+/// impl World {
+///     #[event]
+///     fn join(&self, cx: &Cx<Self>, room: Name, player: Name) -> bool {
+///         self.rooms.get_or_create(&room);
+///         cx.create_unique(&cx.address().child::<Room>(&room).child::<Player>(&player)).is_some()
+///     }
+/// }
+///
+/// let world = Sandbox::<World>::new();
+/// assert_eq!(world.call("/", "join", json!({"room": "hall", "player": "ada"})), Ok(json!(true)));
+/// assert_eq!(world.call("/", "join", json!({"room": "yard", "player": "ada"})), Ok(json!(false)));
+/// ```
 #[diagnostic::on_unimplemented(
     message = "several contexts of type `{Self}` may have one name",
     note = "to rule that out, say so on `{Self}`: `#[loom::context(unique)]`"

@@ -10,21 +10,51 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Serialize};
 
 /// What may name a context: 1 to 64 of `A-Z a-z 0-9 _ . -`. Up to 24 bytes take no allocation.
+///
+/// ```
+/// use loom::Name;
+///
+/// let name: Name = "ada".parse()?;
+/// assert_eq!(name.len(), 3);
+/// assert!("ada lovelace".parse::<Name>().is_err());
+/// # Ok::<(), loom::OutOfRange>(())
+/// ```
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "CompactString")]
 pub struct Name(CompactString);
 
 /// Text of at most `MAX` bytes.
+///
+/// ```
+/// use loom::Text;
+///
+/// assert!("hello".parse::<Text<5>>().is_ok());
+/// assert!("héllo".parse::<Text<5>>().is_err()); // Five letters, but six bytes.
+/// ```
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "CompactString")]
 pub struct Text<const MAX: usize>(CompactString);
 
 /// An integer from `MIN` to `MAX`, both included.
+///
+/// ```
+/// type Percent = loom::Bounded<0, 100>;
+///
+/// assert_eq!(Percent::try_from(20)?.get(), 20);
+/// assert!(Percent::try_from(101).is_err());
+/// # Ok::<(), loom::OutOfRange>(())
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "i64")]
 pub struct Bounded<const MIN: i64, const MAX: i64>(i64);
 
 /// A value that a [`Name`], a [`Text`] or a [`Bounded`] can't hold.
+///
+/// ```
+/// use loom::{OutOfRange, Text};
+///
+/// assert_eq!("hello".parse::<Text<4>>(), Err(OutOfRange::Text(4)));
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OutOfRange {
     /// Not a name.

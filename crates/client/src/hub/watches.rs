@@ -17,6 +17,17 @@ use crate::link::NodeIndex;
 const OVERDUE: Duration = Duration::from_secs(6);
 
 /// What a [`Subscription`](crate::Subscription) yields.
+///
+/// ```
+/// use loom_client::Update;
+///
+/// # async fn example(mut lobby: loom_client::Subscription) -> Result<(), Box<dyn std::error::Error>> {
+/// match lobby.next().await? {
+///     Update::Output(output) => println!("{}: {}", output.n, output.data.to_json()?),
+///     Update::Gap { next } => println!("Outputs before {next} were missed, so read the state again."),
+/// }
+/// # Ok(()) }
+/// ```
 #[derive(Clone, Debug, PartialEq)]
 pub enum Update {
     /// The next output.

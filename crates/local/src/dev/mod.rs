@@ -18,6 +18,18 @@ const DEFAULT_NODES: usize = 5;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs a cluster of this application on loopback, until Ctrl-C. Each rebuild of the program is rolled in.
+///
+/// ```
+/// use clap::Parser;
+///
+/// #[derive(Parser)]
+/// enum Program {
+///     Dev(loom_local::DevArgs),
+/// }
+///
+/// let Program::Dev(args) = Program::parse_from(["game", "dev", "--nodes", "7"]);
+/// assert_eq!(args.nodes, Some(7));
+/// ```
 #[derive(clap::Args, Clone, Debug)]
 pub struct DevArgs {
     /// How many nodes. Five survive the loss of any two [default: 5, or as many as --data has]

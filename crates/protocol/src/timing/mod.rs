@@ -17,6 +17,13 @@ const MAX_SPANS: usize = 48;
 const SLIVER: u64 = 64;
 
 /// A stretch of one call's time. Clients know a node by its name, and nodes by its id.
+///
+/// ```
+/// use loom_protocol::timing::{Cause, Span, Stage};
+///
+/// let span = Span::new(Stage::Blocked, Cause::Lock, "n2", 1_500).on("/room:hall");
+/// assert_eq!(span.micros, 1_500);
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span<Node = CompactString> {
     /// Where the call was.
@@ -44,6 +51,15 @@ impl<Node> Span<Node> {
 }
 
 /// Spans of one call, earliest first. None of them is empty.
+///
+/// ```
+/// use loom_protocol::timing::{Cause, Span, Stage, Stages};
+///
+/// let mut stages = Stages::default();
+/// stages.push(Span::new(Stage::Transit, Cause::Network, "n0", 300));
+/// stages.push(Span::new(Stage::Replicating, Cause::Flush, "n2", 900));
+/// assert_eq!(stages.micros(), 1_200);
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stages<Node = CompactString>(Vec<Span<Node>>);
 

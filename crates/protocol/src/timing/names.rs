@@ -52,6 +52,13 @@ macro_rules! named {
 
 named! {
     /// Where a call is.
+    ///
+    /// ```
+    /// use loom_protocol::timing::Stage;
+    ///
+    /// assert_eq!(Stage::from_name("queued"), Stage::Queued);
+    /// assert_eq!(Stage::from_name("from a later version"), Stage::Unknown);
+    /// ```
     Stage {
         Unknown "unknown" "Somewhere that this version has no name for.",
         Client "client" "At its client, to be sent or sent again.",
@@ -69,6 +76,12 @@ named! {
 
 named! {
     /// What takes a call's time.
+    ///
+    /// ```
+    /// for cause in loom_protocol::timing::Cause::ALL {
+    ///     println!("{}: {}", cause.as_str(), cause.meaning());
+    /// }
+    /// ```
     Cause {
         Unknown "unknown" "Nothing measured this time.",
         Events "events" "The lane ran events: slow handlers, many of them, or the engine's upkeep.",

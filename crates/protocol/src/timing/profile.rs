@@ -15,6 +15,15 @@ use super::{Cause, Span};
 const ONE_IN: u64 = 100;
 
 /// Sums that can be added to others without losing the tail. Its size is bounded by the number of causes and nodes.
+///
+/// ```
+/// use loom_protocol::timing::{Cause, Profile, Span, Stage};
+///
+/// let mut profile = Profile::default();
+/// profile.count(100);
+/// profile.record(&[Span::new(Stage::Replicating, Cause::Flush, "n2", 80_000)]);
+/// assert_eq!(profile.slowest().causes[0].cause, Cause::Flush);
+/// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Profile<Node = CompactString> {
     /// All calls, slow or not.
@@ -31,6 +40,13 @@ struct Class<Node> {
 }
 
 /// The slowest 1% of some calls, or all the slow ones if those are fewer.
+///
+/// ```
+/// # fn example(profile: loom_protocol::timing::Profile) {
+/// let slowest = profile.slowest();
+/// println!("{} of {} calls took over {} ms.", slowest.calls, slowest.of_calls, slowest.over_ms);
+/// # }
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slowest<Node = CompactString> {
     /// How many calls there were in all.
@@ -48,6 +64,14 @@ pub struct Slowest<Node = CompactString> {
 }
 
 /// One cause on one node.
+///
+/// ```
+/// # fn example(slowest: loom_protocol::timing::Slowest) {
+/// for part in slowest.causes {
+///     println!("{:.0}% went to {} at {}.", 100.0 * part.share, part.cause.as_str(), part.node);
+/// }
+/// # }
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Share<Node = CompactString> {
     /// What took the time.

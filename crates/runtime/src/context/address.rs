@@ -15,9 +15,38 @@ use crate::{Context, Name, OwnedBy, Root};
 ///
 /// It gives no access by itself: an owner turns it into a reference with [`Cx::owned`](crate::Cx::owned), and anybody
 /// can [`send`](crate::Cx::send) to it.
+///
+/// ```
+/// use loom::Address;
+/// # #[loom::context] struct World { rooms: loom::Children<Room> }
+/// # #[loom::context(owner = World)] struct Room { players: loom::Children<Player> }
+/// # #[loom::context(owner = Room)] struct Player {}
+/// # #[loom::events] impl World {}
+/// # #[loom::events] impl Room {}
+/// # #[loom::events] impl Player {}
+///
+/// let hall: Address<Room> = "/room:hall".parse()?;
+/// let ada: Address<Player> = hall.child(&"ada".parse()?);
+/// assert_eq!(ada.to_string(), "/room:hall/player:ada");
+/// assert_eq!(ada.owner(), Some(hall));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
 pub struct Address<C>(Path, PhantomData<fn() -> C>);
 
 /// Text that is not the path of a context of the wanted kind.
+///
+/// ```
+/// use loom::{Address, BadAddress};
+/// # #[loom::context] struct World { rooms: loom::Children<Room> }
+/// # #[loom::context(owner = World)] struct Room { players: loom::Children<Player> }
+/// # #[loom::context(owner = Room)] struct Player {}
+/// # #[loom::events] impl World {}
+/// # #[loom::events] impl Room {}
+/// # #[loom::events] impl Player {}
+///
+/// let error: BadAddress = "/room:hall".parse::<Address<Player>>().unwrap_err();
+/// assert!(error.to_string().contains("`player`"));
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("not the path of a context of kind `{0}`")]
 pub struct BadAddress(&'static str);

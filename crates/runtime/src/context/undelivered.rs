@@ -5,6 +5,29 @@ use loom_protocol::{Path, Payload, Rejection};
 use super::{Address, Context, is_receiver};
 
 /// A follow-up that its receiver rejected, as an `#[on_rejected]` method is told of it.
+///
+/// ```
+/// # use loom::{prelude::*, testing::{Sandbox, json}};
+/// # #[loom::context] struct Office { returned: Outputs<String>, houses: Children<House> }
+/// # #[loom::context(owner = Office)] struct House {}
+/// # #[loom::events] impl House { #[internal] fn knock(&self) {} }
+/// #[loom::events]
+/// impl Office {
+///     #[event]
+///     fn visit(&self, cx: &Cx, house: Address<House>) {
+///         cx.send(&house).knock();
+///     }
+///
+///     #[on_rejected]
+///     fn note(&self, undelivered: &Undelivered) {
+///         self.returned.emit(format!("{}: {}", undelivered.to(), undelivered.rejection().code));
+///     }
+/// }
+///
+/// let office = Sandbox::<Office>::new();
+/// office.call("/", "visit", json!({"house": "/house:9"})).unwrap();
+/// assert_eq!(office.outputs("/"), ["/house:9: no_such_context"]);
+/// ```
 #[derive(Clone, Debug)]
 pub struct Undelivered(pub(crate) loom_engine::Undelivered);
 

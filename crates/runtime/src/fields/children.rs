@@ -12,6 +12,30 @@ use crate::link::Link;
 use crate::{Address, Context, Name, OwnedBy, Ref, finding};
 
 /// The contexts of one kind that this context owns directly.
+///
+/// ```
+/// # use loom::{prelude::*, testing::{Sandbox, json}};
+/// #[loom::context]
+/// struct World {
+///     rooms: Children<Room>,
+/// }
+///
+/// #[loom::context(owner = World)]
+/// struct Room {}
+/// # #[loom::events] impl Room {}
+///
+/// #[loom::events]
+/// impl World {
+///     #[event]
+///     fn open(&self, room: Name) -> bool {
+///         self.rooms.create(&room).is_some()
+///     }
+/// }
+///
+/// let world = Sandbox::<World>::new();
+/// assert_eq!(world.call("/", "open", json!({"room": "hall"})), Ok(json!(true)));
+/// assert_eq!(world.call("/", "open", json!({"room": "hall"})), Ok(json!(false)));
+/// ```
 pub struct Children<T> {
     scope: Scope,
     kind: PhantomData<fn() -> T>,
@@ -21,6 +45,29 @@ pub struct Children<T> {
 ///
 /// It may be passed to and returned from `#[internal]` methods, and must be attached in the event that detached it.
 /// Dropping it deletes its contexts, but only [`Children::delete`] frees their unique names.
+///
+/// ```
+/// # use loom::prelude::*;
+/// # #[loom::context] struct World { rooms: Children<Room> }
+/// # #[loom::context(owner = World)] struct Room { players: Children<Player> }
+/// # #[loom::context(owner = Room)] struct Player {}
+/// # #[loom::events] impl World {}
+/// # #[loom::events] impl Player {}
+/// # #[loom::refusal] enum Refusal { Missing, NameTaken }
+/// // An event of the rooms' owner passes what one room returns to the other.
+/// #[loom::events]
+/// impl Room {
+///     #[internal]
+///     fn leave(&self, player: &Name, to: &Address<Room>) -> Result<Parcel<Player>, Refusal> {
+///         self.players.detach(player, to).ok_or(Refusal::Missing)
+///     }
+///
+///     #[internal]
+///     fn arrive(&self, traveller: Parcel<Player>) -> Result<(), Refusal> {
+///         self.players.attach(traveller).map(drop).map_err(|_| Refusal::NameTaken)
+///     }
+/// }
+/// ```
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
 #[must_use = "a context that is detached and not attached is deleted"]

@@ -6,6 +6,27 @@ use super::{Field, FieldVisitor};
 use crate::cell::Cell;
 
 /// A number that starts at 0. Events that only [`add`](Self::add) to it never wait for each other.
+///
+/// ```
+/// # use loom::{prelude::*, testing::{Sandbox, json}};
+/// #[loom::context]
+/// struct Shop {
+///     till: Counter,
+/// }
+///
+/// #[loom::events]
+/// impl Shop {
+///     #[event]
+///     fn pay(&self, coins: u32) {
+///         self.till.add(coins.into());
+///     }
+/// }
+///
+/// let shop = Sandbox::<Shop>::new();
+/// shop.root().pay(3);
+/// shop.root().pay(4);
+/// assert_eq!(shop.inspect("/"), json!({"till": 7}));
+/// ```
 pub struct Counter {
     scope: Scope,
     id: FieldId,

@@ -15,6 +15,26 @@ use crate::encoding::decode;
 use crate::{Address, Context, Name, Text};
 
 /// A sorted map. Each entry is read, locked and logged on its own, so a large map costs an event nothing.
+///
+/// ```
+/// # use loom::{prelude::*, testing::{Sandbox, json}};
+/// #[loom::context]
+/// struct Bag {
+///     items: Map<Name, u32>,
+/// }
+///
+/// #[loom::events]
+/// impl Bag {
+///     #[event]
+///     fn pick_up(&self, item: Name) {
+///         self.items.update(&item, |count| *count += 1);
+///     }
+/// }
+///
+/// let bag = Sandbox::<Bag>::new();
+/// bag.call("/", "pick_up", json!({"item": "torch"})).unwrap();
+/// assert_eq!(bag.inspect("/"), json!({"items": {"torch": 1}}));
+/// ```
 pub struct Map<K, V> {
     scope: Scope,
     id: FieldId,
@@ -113,6 +133,13 @@ impl<C, K: Key + JsonSchema, V: Serialize + DeserializeOwned + JsonSchema> Field
 }
 
 /// What a [`Map`] may be keyed by: names, text, addresses and integers.
+///
+/// ```
+/// use loom::Key;
+///
+/// assert!((-1_i64).to_bytes().as_ref() < 1_i64.to_bytes().as_ref());
+/// assert_eq!(u32::from_bytes(7_u32.to_bytes().as_ref()), Some(7));
+/// ```
 #[diagnostic::on_unimplemented(
     message = "`{Self}` can't be the key of a `Map`",
     note = "a key is a `Name`, a `String`, a `Text`, an `Address`, or an integer of 32 or 64 bits"

@@ -10,6 +10,26 @@ use super::{Field, FieldVisitor};
 use crate::encoding::with_public;
 
 /// What a context tells its subscribers, usually an enum.
+///
+/// ```
+/// # use loom::{prelude::*, testing::Sandbox};
+/// #[loom::context(subscribe = true)]
+/// struct Tower {
+///     chimes: Outputs<u32>,
+/// }
+///
+/// #[loom::events]
+/// impl Tower {
+///     #[event]
+///     fn strike(&self, hour: u32) {
+///         self.chimes.emit(hour);
+///     }
+/// }
+///
+/// let tower = Sandbox::<Tower>::new();
+/// tower.root().strike(9);
+/// assert_eq!(tower.outputs("/"), [9]);
+/// ```
 pub struct Outputs<T> {
     scope: Scope,
     outputs: PhantomData<fn(T)>,

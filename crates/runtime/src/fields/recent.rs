@@ -13,6 +13,28 @@ use crate::cell::{inspect, unreadable};
 use crate::encoding::decode;
 
 /// The last `N` of all the entries ever pushed, which are numbered from 1. `N` is at most 65,536.
+///
+/// ```
+/// # use loom::{prelude::*, testing::Sandbox};
+/// #[loom::context]
+/// struct Table {
+///     bids: Recent<u32, 2>,
+/// }
+///
+/// #[loom::events]
+/// impl Table {
+///     #[event]
+///     fn bid(&self, coins: u32) -> Vec<(u64, u32)> {
+///         self.bids.push(coins);
+///         self.bids.entries()
+///     }
+/// }
+///
+/// let table = Sandbox::<Table>::new();
+/// table.root().bid(10);
+/// table.root().bid(20);
+/// assert_eq!(table.root().bid(30), [(2, 20), (3, 30)]);
+/// ```
 pub struct Recent<T, const N: u32> {
     scope: Scope,
     id: FieldId,

@@ -11,6 +11,26 @@ use super::{Field, FieldVisitor};
 use crate::cell::Cell;
 
 /// One value, read and written whole. Until it is set, it is `T`'s default.
+///
+/// ```
+/// # use loom::{prelude::*, testing::Sandbox};
+/// #[loom::context]
+/// struct Game {
+///     best: Value<u32>,
+/// }
+///
+/// #[loom::events]
+/// impl Game {
+///     #[event]
+///     fn finish(&self, score: u32) -> u32 {
+///         self.best.set(self.best.get().max(score));
+///         self.best.get()
+///     }
+/// }
+///
+/// let game = Sandbox::<Game>::new();
+/// assert_eq!((game.root().finish(7), game.root().finish(3)), (7, 7));
+/// ```
 pub struct Value<T> {
     scope: Scope,
     id: FieldId,
