@@ -78,6 +78,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and what a cluster does when it is full.
 - [Testing the alerts](testing-the-alerts.md): an alert that could never fire, and why a test of names missed it.
 - [Subjects as names, and unique names](identity.md): a hash that no subject can pose as, and letters to a name.
+- [No silent bad deploy](stored-schemas.md): what the cluster remembers of its builds, and why an old one may return only for a while.
 - [Local clusters](local-clusters.md): real processes that leave nothing behind.
 - [Containers](containers.md): what readiness means, who founds and who drains, and testing a chart without Kubernetes.
 - [A better `dev`](a-better-dev.md): being any player, and rolling a rebuild in.

@@ -5,6 +5,7 @@ mod backup;
 mod change;
 mod connection;
 mod dead_letters;
+mod deploy;
 mod events;
 mod look;
 mod new;
@@ -92,6 +93,10 @@ enum Command {
     Failovers,
     /// List the application's kinds of context and their events
     Schema,
+    /// Check that a new build can take over the cluster's state, before deploying it
+    CheckBuild(deploy::CheckBuildArgs),
+    /// Upgrade every context whose state has an old version, while play goes on
+    Upgrade(deploy::UpgradeArgs),
     /// Found a cluster from the nodes that have met
     Init(change::InitArgs),
     /// Move a context to another node
@@ -156,6 +161,8 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Moves => look::moves(cluster, screen).await,
         Command::Failovers => look::failovers(cluster, screen).await,
         Command::Schema => look::schema(cluster, screen).await,
+        Command::CheckBuild(args) => deploy::check_build(args, cluster, screen).await,
+        Command::Upgrade(args) => deploy::upgrade(args, cluster, screen).await,
         Command::Init(args) => change::init(args, cluster, screen).await,
         Command::Move { context, node } => change::move_context(&context, &node, cluster, screen).await,
         Command::Drain { node } => change::drain(&node, cluster, screen).await,

@@ -1,11 +1,12 @@
 //! One lane's view of the cluster: the newest record that it has heard of each node and shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use loom_protocol::schema::Kind;
 use loom_units::{Moment, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterConfig, NodeRecord, Record, RuleRecord, ShardRecord};
+use crate::{ClusterConfig, KindRecord, NodeRecord, Record, RuleRecord, ShardRecord};
 
 /// The newest known record of each node and shard. Merging is commutative and idempotent, so records may arrive in
 /// any order, any number of times.
@@ -15,6 +16,7 @@ pub struct Directory {
     nodes: BTreeMap<NodeId, NodeEntry>,
     shards: BTreeMap<ShardId, ShardEntry>,
     rules: BTreeMap<String, (RuleRecord, Cursor)>,
+    kinds: BTreeSet<KindRecord>,
     /// Each record's latest change, oldest first. It is as long as the directory, however much changes.
     changes: BTreeMap<Cursor, Key>,
     cursor: Cursor,
@@ -29,7 +31,7 @@ enum Importance {
     Load,
     /// Which replicas are healthy.
     News,
-    /// A shard's members, leader and preferred leader; and the rules.
+    /// A shard's members, leader and preferred leader; the rules; and what is stored.
     Shape,
     /// Which nodes there are, and how they are.
     Roster,
@@ -45,6 +47,7 @@ enum Key {
     Node(NodeId),
     Shard(ShardId),
     Rule(String),
+    Kind(KindRecord),
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +110,15 @@ impl Directory {
         self.rules.values().map(|(rule, _)| rule)
     }
 
+    /// What each kind of context has stored, under every build that has joined the cluster.
+    pub fn kinds(&self) -> Vec<Kind> {
+        self.kinds.iter().filter_map(KindRecord::read).collect()
+    }
+
+    pub(crate) fn kind_count(&self) -> usize {
+        self.kinds.len()
+    }
+
     /// Whether a node is known, and thought to be running.
     pub fn is_up(&self, id: NodeId) -> bool {
         self.node(id).is_some_and(NodeRecord::is_up)
@@ -154,8 +166,13 @@ impl Directory {
             Record::Node(node) => self.merge_node(now, node),
             Record::Shard(shard) => self.merge_shard(now, ShardRecord { load: shard.load.bounded(), ..shard }),
             Record::Rule(rule) => self.merge_rule(rule),
+            Record::Kind(kind) => self.merge_kind(kind),
         };
-        let records = usize::from(self.config.is_some()) + self.nodes.len() + self.shards.len() + self.rules.len();
+        let records = usize::from(self.config.is_some())
+            + self.nodes.len()
+            + self.shards.len()
+            + self.rules.len()
+            + self.kinds.len();
         assert_eq!(self.changes.len(), records, "each record has one latest change");
         is_news
     }
@@ -174,6 +191,7 @@ impl Directory {
                 Key::Node(id) => self.node(*id).cloned().map(Record::Node),
                 Key::Shard(id) => self.shard(*id).cloned().map(Record::Shard),
                 Key::Rule(target) => self.rule(target).cloned().map(Record::Rule),
+                Key::Kind(kind) => Some(Record::Kind(kind.clone())),
             };
             (changed, record.expect("no record is ever removed"))
         })
@@ -195,8 +213,9 @@ impl Directory {
             return false;
         }
         let steady = old.filter(|old| (old.record.generation, old.record.health) == (record.generation, record.health));
-        let same_shape =
-            steady.is_some_and(|old| old.record.draining == record.draining && old.record.adopting == record.adopting);
+        let same_shape = steady.map(|old| &old.record).is_some_and(|old| {
+            old.draining == record.draining && old.adopting == record.adopting && old.schema == record.schema
+        });
         let steady_since = steady.map_or(now, |old| old.steady_since);
         let importance = if same_shape { Importance::Load } else { Importance::Roster };
         let changed = self.log_change(Key::Node(id), old.map(|old| old.changed), importance);
@@ -233,6 +252,14 @@ impl Directory {
             self.log_change(Key::Rule(record.target.clone()), old.map(|&(_, changed)| changed), Importance::Shape);
         self.rules.insert(record.target.clone(), (record, changed));
         true
+    }
+
+    fn merge_kind(&mut self, record: KindRecord) -> bool {
+        let is_news = self.kinds.insert(record.clone());
+        if is_news {
+            self.log_change(Key::Kind(record), None, Importance::Shape);
+        }
+        is_news
     }
 
     fn log_change(&mut self, key: Key, previous: Option<Cursor>, importance: Importance) -> Cursor {

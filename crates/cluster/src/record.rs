@@ -1,7 +1,9 @@
 //! What the cluster says about itself. Each record has one author, and an order that says which of two is newer.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
+use loom_protocol::schema::{Kind, SchemaId};
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,8 @@ pub enum Record {
     Shard(ShardRecord),
     /// An operator's placement rule.
     Rule(RuleRecord),
+    /// What some build has stored in one kind of context.
+    Kind(KindRecord),
 }
 
 impl Record {
@@ -33,7 +37,7 @@ impl Record {
                     || shard.members.contains(&shard.preferred_leader) && !shard.members.contains(&NodeId(0));
                 shard.is_founded() || shard.is_abandoned() || can_be_founded()
             }
-            Self::Rule(_) => true,
+            Self::Rule(_) | Self::Kind(_) => true,
         }
     }
 }
@@ -92,6 +96,8 @@ pub struct NodeRecord {
     pub draining: bool,
     /// The orphaned shards whose preferred leader it offers to become.
     pub adopting: Vec<ShardId>,
+    /// The stored schema with which it last passed the cluster's check, in this generation or an earlier one.
+    pub schema: Option<SchemaId>,
 }
 
 impl NodeRecord {
@@ -247,6 +253,23 @@ impl RuleRecord {
     }
 }
 
+/// A [`Kind`] as JSON, to which later releases can add. It never changes: a build that stores something else adds another.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KindRecord(Arc<str>);
+
+impl KindRecord {
+    /// `None` if this release can't read it.
+    pub(crate) fn read(&self) -> Option<Kind> {
+        serde_json::from_str(&self.0).ok()
+    }
+}
+
+impl From<&Kind> for KindRecord {
+    fn from(kind: &Kind) -> Self {
+        Self(serde_json::to_string(kind).expect("a schema is JSON").into())
+    }
+}
+
 /// Where a context should live.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Place {
@@ -276,6 +299,7 @@ fn the_format_is_pinned() {
         lanes: 4,
         draining: true,
         adopting: vec![ShardId(5)],
+        schema: None,
     };
     let load =
         Load { cpu: 0.5, events_per_s: 2.0, contexts: 9, apart: 10, resident_bytes: 11, memory: 0.0, dead_letters: 12 };
@@ -285,12 +309,13 @@ fn the_format_is_pinned() {
     let rule = RuleRecord { target: "t".into(), version: 2, place: Some(Place::Pinned("n".into())) };
     let cases: [(Record, &[u8]); _] = [
         (Record::Config(ClusterConfig { cluster: ClusterId(4), root_shard: ShardId(3), tolerate: 2 }), &[0, 4, 3, 2]),
-        (Record::Node(node), &[1, 1, b'n', 2, 3, 2, 1, b'c', 1, b'p', 1, b'm', 0, 4, 1, 1, 5]),
+        (Record::Node(node), &[1, 1, b'n', 2, 3, 2, 1, b'c', 1, b'p', 1, b'm', 0, 4, 1, 1, 5, 0]),
         (
             Record::Shard(shard),
             &[2, 2, 0, 1, 1, 4, 0, 5, 3, 0, 6, 1, 7, 8, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0, 12],
         ),
         (Record::Rule(rule), &[3, 1, b't', 2, 1, 3, 1, b'n']),
+        (Record::Kind(KindRecord("{}".into())), &[4, 2, b'{', b'}']),
     ];
     for (record, bytes) in cases {
         assert_eq!(postcard::to_stdvec(&record).unwrap(), bytes, "{record:?}");

@@ -191,7 +191,9 @@ impl Lane {
     pub fn gauges(&self) -> Gauges {
         let engines = || self.hosted.values().flat_map(|hosted| &hosted.leading).map(|leading| &leading.engine);
         Gauges {
-            serving: self.control.directory().root_shard().is_some() && self.counted.serving,
+            serving: self.control.directory().root_shard().is_some()
+                && self.control.membership.has_passed_schema_check()
+                && self.counted.serving,
             shards_led: engines().count() as u64,
             replicas: self.hosted.len() as u64,
             contexts: engines().map(Engine::contexts).sum(),
@@ -232,6 +234,7 @@ impl Lane {
         let mut deadline = Moment::NEVER;
         // Only a shard with a single replica can be led by a node that has heard nobody.
         let knows_time = !self.clocks.awaits_first_reading(now.moment) || self.control.directory().nodes().len() == 1;
+        let has_passed_schema_check = self.control.membership.has_passed_schema_check();
         for (&shard, hosted) in &mut self.hosted {
             deadline = deadline.min(hosted.replica.poll(now.moment, &mut self.raft_outbox));
             for (node, message) in self.raft_outbox.drain(..) {
@@ -261,7 +264,7 @@ impl Lane {
                 seed: self.random.next_u64(),
             };
             // An engine must know whether it is the root's, which a node that lost its metadata learns by gossip.
-            let may_start = self.router.root().is_some() && knows_time;
+            let may_start = self.router.root().is_some() && knows_time && has_passed_schema_check;
             if may_start && hosted.start_engine(now, self.clocks.uncertainty(), &mut self.outbox, settings) {
                 self.timing.ledger.advance_to_present();
                 hosted.shard_times.note_engine_start(&self.timing);

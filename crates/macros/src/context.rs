@@ -19,6 +19,7 @@ struct Options {
     findable: Option<Expr>,
     unique: bool,
     version: Option<LitInt>,
+    retired: Option<Expr>,
 }
 
 impl Options {
@@ -42,8 +43,10 @@ impl Options {
                 "subscribe" => options.subscribe = Some(rule::parse(meta.value()?)?),
                 "findable" => options.findable = Some(rule::parse(meta.value()?)?),
                 "version" => options.version = Some(meta.value()?.parse()?),
+                "retired" => options.retired = Some(meta.value()?.parse()?),
                 _ => {
-                    let known = "`owner`, `kind`, `placement`, `subscribe`, `findable`, `unique` and `version`";
+                    let known =
+                        "`owner`, `kind`, `placement`, `subscribe`, `findable`, `unique`, `version` and `retired`";
                     return Err(meta.error(format!("a context's options are {known}")));
                 }
             }
@@ -81,6 +84,7 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
     let findable = unique || options.findable.is_some();
     let find = options.findable.map_or(quote!(false), |rule| quote!(#rule));
     let version = options.version.map_or(quote!(1), |version| quote!(#version));
+    let retired = options.retired.map_or(quote!([]), |names| quote!(#names));
     let checks = [
         quote!(::loom::generated::check_fields(&[#(#conditions (#names, #as_fields::SLOT)),*])),
         quote!(::loom::generated::check_version(#version, <#name as ::loom::Events>::UPGRADES)),
@@ -111,6 +115,7 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
             const DESCRIPTION: &str = #description;
             const OWNERS: &[&str] = &[#(<#owners as ::loom::Context>::KIND),*];
             const VERSION: u32 = #version;
+            const RETIRED: &[&str] = &#retired;
             const FINDABLE: bool = #findable;
             const UNIQUE: bool = #unique;
             type Ref = #reference;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
+use loom_protocol::schema::SchemaId;
 use serde::Deserialize;
 
 /// Runs one node of a cluster.
@@ -116,6 +117,9 @@ pub struct NodeArgs {
     /// The same for one server or operator, and for all callers of an insecure node together [default: 8192]
     #[arg(long, env = "LOOM_SERVER_RECORDS_MIB", value_name = "MIB")]
     pub server_records_mib: Option<NonZeroU64>,
+    /// Joins with the build that has this stored schema, even if it loses or misreads state. A refusal gives the id.
+    #[arg(long, env = "LOOM_FORCE_SCHEMA", value_name = "ID")]
+    pub force_schema: Option<SchemaId>,
     /// What to log: a level, or a list such as `warn,loom_node=debug` [default: info]
     #[arg(long, env = "LOOM_LOG", value_name = "FILTER")]
     pub log: Option<String>,
@@ -168,6 +172,7 @@ impl NodeArgs {
             retry_window: self.retry_window.or(file.retry_window),
             player_records_mib: self.player_records_mib.or(file.player_records_mib),
             server_records_mib: self.server_records_mib.or(file.server_records_mib),
+            force_schema: self.force_schema.or(file.force_schema),
             log: self.log.or(file.log),
             log_json: self.log_json || file.log_json,
             allow_faults: self.allow_faults || file.allow_faults,

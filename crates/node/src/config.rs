@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use loom_keys::{Grant, Tls, TokenChecker, TokenRules};
 use loom_lane::{Identity, NodeSettings, Tuning};
+use loom_protocol::schema::Build;
 use loom_protocol::{CallError, ErrorCode};
 use loom_replica::Replication;
 use loom_units::GenerationId;
@@ -52,7 +53,7 @@ pub(crate) struct Ports {
 }
 
 impl Config {
-    pub(crate) fn open(args: NodeArgs) -> anyhow::Result<(Self, Ports)> {
+    pub(crate) fn open(args: NodeArgs, build: Build) -> anyhow::Result<(Self, Ports)> {
         let keys = keys(&args)?;
         ensure!(args.insecure || !args.allow_faults, "--allow-faults is for tests, and needs --insecure");
         ensure!(args.insecure || !args.believe_tokens, "--believe-tokens is for development, and needs --insecure");
@@ -91,6 +92,8 @@ impl Config {
             seeds: args.seeds,
             lanes,
             generation: GenerationId(rand::random()),
+            build: Arc::new(build),
+            forced_schema: args.force_schema,
         };
         let config = Self {
             settings: Arc::new(NodeSettings { identity, tuning }),

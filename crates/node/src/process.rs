@@ -40,7 +40,7 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
     loom_units::set_hash_secret(rand::random());
     let args = args.with_file()?;
     logging::start(&args)?;
-    let (config, ports) = Config::open(args)?;
+    let (config, ports) = Config::open(args, application.stored_schema())?;
     let lanes = config.settings.identity.lanes;
 
     let acceptor = start_acceptor(lanes).context(LIMITS_ADVICE)?;

@@ -32,6 +32,10 @@ pub const ADOPT: &str = "loom.restore.adopt";
 /// Like [`IMPORT`], with the paths of the parts that [`Part::sleeps`] marks.
 pub const WAKE: &str = "loom.restore.wake";
 
+/// Sent to `/` with `{"path":…}`, takes the unique name of a context that is restored without the directory of names.
+/// Rejects with `name_taken` if another path has it.
+pub const ENLIST: &str = "loom.enlist";
+
 /// How long a snapshot lasts unless it is kept.
 pub const LEASE_MS: u64 = 10_000;
 /// The rejection for a snapshot that no longer exists: its lease ran out, or one of its shards changed leader.

@@ -15,6 +15,7 @@ mod path;
 mod payload;
 mod reading;
 mod refusal;
+pub mod schema;
 mod stamp;
 mod subject;
 pub mod timing;

@@ -5,7 +5,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use loom_engine::{Application, Failure, FieldId, Placement, RETURNED, Scope};
-use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload, Rejection};
+use loom_protocol::backup::ENLIST;
+use loom_protocol::schema::{Build, UPGRADE};
+use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload, Rejection, Role};
 use schemars::JsonSchema;
 
 use crate::access::{Admission, permit};
@@ -13,17 +15,19 @@ use crate::context::{CREATED, FieldVisitor, enter, mark_current, stored_version}
 use crate::encoding::{EMPTY_MAP, check_depth, decode_arguments, encode};
 use crate::fields::inspect_names;
 use crate::invocation::{Invocation, Mode, flatten};
-use crate::{Applicant, Context, Root, Undelivered, finding, schema, unique};
-
-/// Every context's event that only upgrades its state, and tells whether that was due.
-const UPGRADE: &str = "loom.upgrade";
+use crate::{Applicant, Context, Root, Undelivered, finding, schema, stored, unique};
 
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
 ///
 /// # Panics
 /// If two of its types have the same kind.
 pub fn application<R: Root>() -> Arc<dyn Application> {
-    let mut kinds = Kinds { root: Kind::of::<R>(), owned: Vec::new(), schema: schema::describe::<R> };
+    let mut kinds = Kinds {
+        root: Kind::of::<R>(),
+        owned: Vec::new(),
+        schema: schema::describe::<R>,
+        stored_schema: stored::describe::<R>,
+    };
     R::each_field(&mut kinds);
     Arc::new(kinds)
 }
@@ -33,12 +37,14 @@ struct Kinds {
     /// Few enough that a scan beats a hash.
     owned: Vec<Kind>,
     schema: fn() -> String,
+    stored_schema: fn() -> Build,
 }
 
 struct Kind {
     name: &'static str,
     id: TypeId,
     findable: bool,
+    unique: bool,
     placement: fn() -> Placement,
     may_subscribe: fn(Applicant<'_>) -> bool,
     may_find: fn(Applicant<'_>) -> bool,
@@ -55,6 +61,7 @@ impl Kind {
             name: C::KIND,
             id: TypeId::of::<C>(),
             findable: C::FINDABLE,
+            unique: C::UNIQUE,
             placement: C::placement,
             may_subscribe: C::may_subscribe,
             may_find: C::may_find,
@@ -104,6 +111,15 @@ impl Kinds {
         Ok(Some(wanted.bucket()))
     }
 
+    fn admit_enlisting(&self, caller: Applicant<'_>, args: &Payload) -> Admission {
+        permit(caller.caller.role == Role::Operator, ENLIST)?;
+        let finding::About::<Path> { path } = decode_arguments(args)?;
+        if !self.at(&path).is_some_and(|kind| kind.unique) {
+            return Err(CallError::new(ErrorCode::BadRequest, format!("the name of {path} is not unique")));
+        }
+        Ok(Some(finding::bucket_of(&path)))
+    }
+
     /// Tells the context at `scope` that its follow-up was rejected. If this fails, the engine keeps a dead letter.
     fn return_to_sender(&self, scope: &Scope, undelivered: &Undelivered) -> Invocation {
         let sender = scope.path();
@@ -128,6 +144,7 @@ impl Application for Kinds {
         match self.at(to) {
             _ if finding::is_in_directory(to) => Err(no_events(to)),
             Some(_) if event == finding::FIND && to.is_root() => self.admit_search(caller, args),
+            Some(_) if event == ENLIST && to.is_root() => self.admit_enlisting(caller, args),
             Some(kind) if event == finding::HERE && kind.findable => {
                 permit(caller.is_trusted() || (kind.may_find)(caller), event).map(|()| None)
             }
@@ -148,6 +165,7 @@ impl Application for Kinds {
         let path = scope.path();
         flatten(match self.at(&path) {
             Some(_) if method == finding::FIND && path.is_root() => finding::find(&scope, args),
+            Some(_) if method == ENLIST && path.is_root() => finding::enlist(&scope, args),
             Some(_) if method == finding::RELIST && path.is_root() => finding::relist_at_root(&scope, args),
             Some(_) if method == RETURNED => {
                 decode_arguments(args).and_then(|undelivered| self.return_to_sender(&scope, &Undelivered(undelivered)))
@@ -182,6 +200,10 @@ impl Application for Kinds {
 
     fn schema(&self) -> String {
         (self.schema)()
+    }
+
+    fn stored_schema(&self) -> Build {
+        (self.stored_schema)()
     }
 
     fn inspect(&self, scope: Scope) -> String {

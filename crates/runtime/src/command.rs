@@ -31,6 +31,8 @@ pub enum Command {
     Node(Box<loom_node::NodeArgs>),
     /// Run a whole cluster on this machine, until Ctrl-C
     Dev(loom_local::DevArgs),
+    /// Print what this build stores, for `loom check-build`
+    StoredSchema,
     /// Make a cluster's certificates and its secret for tokens
     Keys(loom_node::KeysArgs),
     /// Make a token for a player, a server or an operator
@@ -48,6 +50,9 @@ impl Command {
         let result = match self {
             Self::Node(args) => loom_node::run(*args, application),
             Self::Dev(args) => loom_local::dev(args),
+            Self::StoredSchema => {
+                serde_json::to_writer_pretty(std::io::stdout(), &application.stored_schema()).map_err(Into::into)
+            }
             Self::Keys(args) => args.run(),
             Self::Token(args) => args.run(),
             Self::Init(args) => args.run(),

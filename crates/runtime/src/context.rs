@@ -62,6 +62,8 @@ pub trait Context: Events {
     const OWNERS: &[&str];
     /// The version of its state.
     const VERSION: u32;
+    /// The fields, and kinds of children, that earlier builds had and that it has given up.
+    const RETIRED: &[&str];
     /// Whether clients can find it by name.
     const FINDABLE: bool;
     /// Whether only one context of its kind may have a name.

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use loom_engine::{CallKind, FieldId, Reach, Scope};
-use loom_protocol::{Path, Payload};
+use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 
 use crate::cell::Cell;
@@ -94,6 +94,10 @@ fn key_of(path: &Path) -> String {
     path.last().map(key).unwrap_or_default()
 }
 
+pub(crate) fn bucket_of(path: &Path) -> Path {
+    bucket(&key_of(path))
+}
+
 fn bucket(key: &str) -> Path {
     let number = Name::from(loom_units::stable_hash(key.as_bytes()) % BUCKETS);
     Path::root().child(KIND, &number).expect("a number is a name")
@@ -116,11 +120,22 @@ pub(crate) fn alias(kind: &str, name: &str) -> Path {
 
 /// Lists `path` under its unique name, within an event of the root. False if the name is taken.
 pub(crate) fn claim(root: &Scope, path: &Path) -> bool {
-    match Link::new(root, root.reach(&bucket(&key_of(path)))) {
+    match Link::new(root, root.reach(&bucket_of(path))) {
         // Unlike a context's methods, this runs whether or not the bucket exists.
         Link::Here(bucket) => bucket.call_here(CallKind::Returning, || claim_here(&bucket, path)),
         Link::Elsewhere(bucket) => bucket.call(CLAIM, encode(&About { path })),
     }
+}
+
+/// Runs [`ENLIST`](loom_protocol::backup::ENLIST) for the root, at the bucket's shard.
+pub(crate) fn enlist(root: &Scope, args: &Payload) -> Invocation {
+    let About { path } = decode_arguments(args)?;
+    let Reach::Here(bucket) = root.reach(&bucket_of(&path)) else { fail(root, "an event ran away from its home") };
+    let entry: Entry = Cell::new(&bucket, ENTRIES, key_of(&path).as_bytes()).read().unwrap_or_default();
+    if entry.get(&path).is_some_and(|count| *count > 0) || claim_here(&bucket, &path) {
+        return Ok(Ok(vec![EMPTY_MAP]));
+    }
+    Ok(Err(Rejection::new("name_taken", format!("another context has the unique name of {path}"))))
 }
 
 /// Runs [`CLAIM`].

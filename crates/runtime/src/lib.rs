@@ -51,6 +51,7 @@ mod invocation;
 mod link;
 mod post;
 mod schema;
+mod stored;
 pub mod testing;
 mod unable;
 mod unique;

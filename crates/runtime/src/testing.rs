@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_engine::{Application, DeadLetter, Failure, Layout, Placement, Scope, Standalone, Undelivered};
+use loom_protocol::schema::{Kind, explain};
 use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Role};
 use serde::de::DeserializeOwned;
 pub use serde_json::{Value, json};
@@ -13,7 +14,7 @@ pub use serde_json::{Value, json};
 use crate::encoding::decode;
 use crate::invocation::Mode;
 use crate::post::Post;
-use crate::{Address, Context, Root, application};
+use crate::{Address, Context, Root, application, stored};
 
 /// Where the fake clock starts: the first moment of 2030, in Unix ms.
 pub const START_MS: u64 = 1_893_456_000_000;
@@ -33,6 +34,8 @@ pub const START_MS: u64 = 1_893_456_000_000;
 pub struct Sandbox<R> {
     engine: RefCell<Standalone>,
     code: Arc<Build>,
+    /// What the builds before this one have stored.
+    earlier_kinds: Vec<Kind>,
     root: PhantomData<fn() -> R>,
 }
 
@@ -73,7 +76,12 @@ impl<R: Root> Sandbox<R> {
 
     fn with_layout(layout: Layout) -> Self {
         let code = Arc::new(Build(application::<R>().into()));
-        Self { engine: Standalone::with_layout(code.clone(), START_MS, layout).into(), code, root: PhantomData }
+        Self {
+            engine: Standalone::with_layout(code.clone(), START_MS, layout).into(),
+            code,
+            earlier_kinds: Vec::new(),
+            root: PhantomData,
+        }
     }
 
     /// The root's methods, internal ones too. See [`Self::at`].
@@ -153,9 +161,32 @@ impl<R: Root> Sandbox<R> {
     }
 
     /// The same world under another build of the application, to test that its state survives the change.
+    ///
+    /// # Panics
+    /// If a cluster would refuse that build. See [`Self::check_build`].
+    #[track_caller]
     pub fn upgrade<New: Root>(self) -> Sandbox<New> {
+        if let Err(differences) = self.check_build::<New>() {
+            panic!("a cluster would refuse this build:\n{differences}");
+        }
+        self.force_upgrade()
+    }
+
+    /// Whether a build can take over what this world's builds have stored, as `loom check-build` tells.
+    ///
+    /// # Errors
+    /// Each difference, with its remedy.
+    pub fn check_build<New: Root>(&self) -> Result<(), String> {
+        let present = stored::describe::<R>();
+        let differences = stored::describe::<New>().differences(self.earlier_kinds.iter().chain(&present.kinds));
+        if differences.is_empty() { Ok(()) } else { Err(explain(&differences)) }
+    }
+
+    /// Like [`Self::upgrade`] without the check, as with `--force-schema`, or on an old node during a deploy.
+    pub fn force_upgrade<New: Root>(mut self) -> Sandbox<New> {
+        self.earlier_kinds.extend(stored::describe::<R>().kinds);
         *self.code.0.write().expect("nothing panics while the build is replaced") = application::<New>();
-        Sandbox { engine: self.engine, code: self.code, root: PhantomData }
+        Sandbox { engine: self.engine, code: self.code, earlier_kinds: self.earlier_kinds, root: PhantomData }
     }
 
     #[track_caller]

@@ -57,7 +57,7 @@ pub(crate) fn create<T: Unique>(root: &Scope, path: &Path) -> Option<Link> {
         Link::Here(owner) => call_here(&owner, CallKind::Returning, || adopt(&owner, path)),
         Link::Elsewhere(owner) => owner.call(ADOPT, encode(&About { path })),
     };
-    // The directory lacks a context only if that was restored without it. The name is then rightly listed here.
+    // The directory lacks a context only after a restore that stopped halfway. The name is then rightly listed here.
     if !is_new {
         return None;
     }

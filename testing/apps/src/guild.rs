@@ -1,4 +1,4 @@
-//! Three builds of one application, each meant to take over the state of the one before.
+//! Builds of one application. The first three are each meant to take over the state of the one before.
 
 /// Declares the root of one build, whose heroes are the `Hero` in scope.
 macro_rules! guild {
@@ -110,6 +110,91 @@ pub mod upgraded {
         #[event]
         fn earn(&self, silver: u8) {
             self.copper.add(i64::from(silver) * 100);
+        }
+
+        #[event(read_only)]
+        fn worth(&self) -> i64 {
+            self.copper.get()
+        }
+    }
+}
+
+/// Gives up the field that was added, and says so.
+pub mod retired {
+    use loom::prelude::*;
+
+    guild!();
+
+    #[loom::context(owner = Guild, placement = Apart, retired = ["fame"])]
+    struct Hero {
+        silver: Counter,
+    }
+
+    #[loom::events]
+    impl Hero {
+        #[event(read_only)]
+        fn worth(&self) -> i64 {
+            self.silver.get() * 100
+        }
+    }
+}
+
+/// Renames a field without saying so, which would make every hero poor.
+pub mod renamed {
+    use loom::prelude::*;
+
+    guild!();
+
+    #[loom::context(owner = Guild, placement = Apart)]
+    struct Hero {
+        coins: Counter,
+    }
+
+    #[loom::events]
+    impl Hero {
+        #[event(read_only)]
+        fn worth(&self) -> i64 {
+            self.coins.get() * 100
+        }
+    }
+}
+
+/// Changes a field's type without saying so.
+pub mod retyped {
+    use loom::prelude::*;
+
+    guild!();
+
+    #[loom::context(owner = Guild, placement = Apart)]
+    struct Hero {
+        silver: Value<String>,
+    }
+
+    #[loom::events]
+    impl Hero {
+        #[event(read_only)]
+        fn worth(&self) -> i64 {
+            self.silver.get().parse().unwrap_or(0)
+        }
+    }
+}
+
+/// Has an upgrade that fails for the hero 3.
+pub mod botched {
+    use loom::prelude::*;
+
+    guild!();
+
+    #[loom::context(owner = Guild, placement = Apart, version = 2)]
+    struct Hero {
+        copper: Counter,
+    }
+
+    #[loom::events]
+    impl Hero {
+        #[upgrade]
+        fn upgrade(&self, cx: &Cx<Self>, _from: u32) {
+            assert!(cx.address().name() != "3", "no luck");
         }
 
         #[event(read_only)]

@@ -1,7 +1,7 @@
 //! The backup file.
 //!
 //! ```text
-//! file   = "LOOMBACK", version (u32), a header, any number of chunks, a trailer
+//! file   = "LOOMBACK", version (u32), a header, any number of kinds, any number of chunks, a trailer
 //! record = length (u32), MessagePack, checksum (u32)
 //! ```
 //!
@@ -13,6 +13,7 @@ use std::io::{self, Read, Write};
 use anyhow::{Context, Result, bail, ensure};
 use crc32fast::Hasher;
 use loom_protocol::backup::Part;
+use loom_protocol::schema::{Kind, SchemaId};
 use loom_protocol::{Encoding, Path, Payload, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,9 @@ pub(super) struct Header {
     pub(super) layout: u32,
     /// The title of the application's schema.
     pub(super) application: String,
+    /// The stored schemas that the cluster's nodes ran.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) running: Vec<SchemaId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,6 +55,8 @@ impl Totals {
 #[serde(rename_all = "snake_case")]
 enum Record {
     Header(Header),
+    /// What the cluster remembered of one kind under one build. Backups of the first release have none.
+    Kind(Kind),
     Chunk(Vec<Part>),
     Trailer(Totals),
 }
@@ -68,6 +74,10 @@ impl<W: Write> Writer<W> {
         writer.write(&VERSION.to_le_bytes())?;
         writer.record(&Record::Header(header))?;
         Ok(writer)
+    }
+
+    pub(super) fn kind(&mut self, kind: Kind) -> Result<()> {
+        self.record(&Record::Kind(kind))
     }
 
     pub(super) fn chunk(&mut self, parts: Vec<Part>) -> Result<()> {
@@ -100,11 +110,13 @@ pub(super) struct Reader<R> {
     checksum: Hasher,
     /// Of the chunks read so far.
     pub(super) totals: Totals,
+    /// Those read so far.
+    pub(super) kinds: Vec<Kind>,
 }
 
 impl<R: Read> Reader<R> {
     pub(super) fn new(input: R) -> Result<(Self, Header)> {
-        let mut reader = Self { input, checksum: Hasher::new(), totals: Totals::default() };
+        let mut reader = Self { input, checksum: Hasher::new(), totals: Totals::default(), kinds: Vec::new() };
         ensure!(reader.array()? == *MAGIC, "it is not a backup");
         let version = u32::from_le_bytes(reader.array()?);
         ensure!(version == VERSION, "its format is version {version}, and this command knows version {VERSION}");
@@ -115,6 +127,10 @@ impl<R: Read> Reader<R> {
     /// `None` only at the end of a file that is whole.
     pub(super) fn chunk(&mut self) -> Result<Option<Vec<Part>>> {
         match self.record()? {
+            Record::Kind(kind) => {
+                self.kinds.push(kind);
+                Ok(Some(Vec::new()))
+            }
             Record::Chunk(parts) => {
                 self.totals.add(&parts);
                 Ok(Some(parts))
@@ -160,7 +176,14 @@ mod tests {
     }
 
     fn file(chunks: &[&str]) -> Vec<u8> {
-        let header = Header { root: Path::root(), stamp: Stamp::default(), at: 1, layout: 1, application: "a".into() };
+        let header = Header {
+            root: Path::root(),
+            stamp: Stamp::default(),
+            at: 1,
+            layout: 1,
+            application: "a".into(),
+            running: Vec::new(),
+        };
         let mut bytes = Vec::new();
         let mut writer = Writer::new(&mut bytes, header).unwrap();
         chunks.iter().for_each(|name| writer.chunk(vec![part(name)]).unwrap());

@@ -12,7 +12,7 @@ pub(crate) use restore::{RestoreArgs, restore};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-pub(crate) use take::{BackupArgs, backup};
+pub(crate) use take::{BackupArgs, backup, list_contexts};
 
 use self::file::{Header, Totals};
 

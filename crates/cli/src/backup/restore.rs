@@ -5,14 +5,15 @@ use std::io::{BufReader, Seek};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Encoding, Path, Session};
 use loom_protocol::backup::{self, Import};
-use serde::Serialize;
+use loom_protocol::schema::{Build, Kind, Remembered, explain};
 use serde::de::IgnoredAny;
-use serde_json::Value;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::file::{Header, Reader, Totals};
 use super::{call, summary};
@@ -21,6 +22,7 @@ use crate::screen::Screen;
 
 /// Waking a context looks at all its timers.
 const WAKES_PER_EVENT: usize = 128;
+const NAMES_AT_ONCE: usize = 256;
 
 #[derive(Args)]
 pub(crate) struct RestoreArgs {
@@ -32,6 +34,9 @@ pub(crate) struct RestoreArgs {
     /// Restore it even though the application has another name than it had then
     #[arg(long)]
     renamed: bool,
+    /// Restore it even though the cluster's build would lose or misread some of its state
+    #[arg(long)]
+    force_schema: bool,
 }
 
 pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Screen) -> Result<()> {
@@ -40,7 +45,8 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     let size = Some(file.metadata()?.len());
     let progress =
         |doing| screen.progress(size, "{msg} {wide_bar} {bytes}/{total_bytes} ({eta} left)").with_message(doing);
-    let (header, totals) = verify(&file, progress("Checking")).with_context(|| format!("{name} can't be restored"))?;
+    let (header, totals, kinds) =
+        verify(&file, progress("Checking")).with_context(|| format!("{name} can't be restored"))?;
 
     if !args.check {
         let schema: Value = cluster.operator()?.get("schema", &[]).await?;
@@ -49,8 +55,20 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             args.renamed || was == is,
             "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
         );
+        let Remembered { build, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
+        let differences = build.differences(&kinds);
+        ensure!(
+            differences.is_empty() || header.running.contains(&build.id()) || args.force_schema,
+            "the cluster's build can't take over the backup's state:\n{}\nTo restore it in spite of this, add --force-schema",
+            explain(&differences)
+        );
         let session = cluster.client(Encoding::Binary).await?.session();
         call::<IgnoredAny>(&session, &header.root, backup::CHECK, &header.layout).await?;
+        if !header.root.is_root() && build.kinds.iter().any(|kind| kind.unique) {
+            file.rewind()?;
+            take_unique_names(&session, &file, &build, progress("Taking names")).await?;
+        }
+        cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
         file.rewind()?;
         let loaded = load(&session, &file, &header, progress("Restoring")).await;
         loaded.context("the restore stopped halfway, so start it again in a new cluster")?;
@@ -62,10 +80,41 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     })
 }
 
-fn verify(file: &File, bar: ProgressBar) -> Result<(Header, Totals)> {
+fn verify(file: &File, bar: ProgressBar) -> Result<(Header, Totals, Vec<Kind>)> {
     let (mut reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
     while reader.chunk()?.is_some() {}
-    Ok((header, reader.totals))
+    Ok((header, reader.totals, reader.kinds))
+}
+
+/// A subtree's backup lacks the directory of names. No name is taken unless all of them were free a moment before.
+async fn take_unique_names(session: &Session, file: &File, build: &Build, bar: ProgressBar) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Found {
+        paths: Vec<Path>,
+    }
+
+    let (mut reader, _) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
+    let is_unique = |path: &Path| path.last().and_then(|(kind, _)| build.kind(kind)).is_some_and(|kind| kind.unique);
+    let mut contexts = Vec::new();
+    while let Some(parts) = reader.chunk()? {
+        contexts.extend(parts.into_iter().filter(|part| part.exists).map(|part| part.context).filter(is_unique));
+    }
+    for paths in contexts.chunks(NAMES_AT_ONCE) {
+        let find =
+            |(kind, name)| session.call::<Found>(&Path::root(), "loom.find", &json!({"kind": kind, "name": name}));
+        for (path, found) in paths.iter().zip(Vec::from_iter(paths.iter().filter_map(Path::last).map(find))) {
+            if let Some(other) = found.await?.value.paths.iter().find(|other| *other != path) {
+                bail!("{path} can't be restored, since {other} has its unique name");
+            }
+        }
+    }
+    for paths in contexts.chunks(NAMES_AT_ONCE) {
+        let enlist = |path| session.call::<IgnoredAny>(&Path::root(), backup::ENLIST, &json!({ "path": path }));
+        for answer in Vec::from_iter(paths.iter().map(enlist)) {
+            answer.await?;
+        }
+    }
+    Ok(())
 }
 
 async fn load(session: &Session, file: &File, verified: &Header, bar: ProgressBar) -> Result<()> {

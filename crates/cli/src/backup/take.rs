@@ -1,5 +1,6 @@
 //! Reads a snapshot into a file, which gets its name only once it is whole and on the disk.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufWriter, Seek};
 use std::path::PathBuf;
@@ -8,8 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
-use loom_client::{Client, Encoding, Error, Path, Session};
-use loom_protocol::backup::{self, Chunk, Opened, Read};
+use loom_client::{Client, Encoding, Error, Operator, Path, Session};
+use loom_protocol::backup::{self, Chunk, Opened, Part, Read};
+use loom_protocol::schema::Remembered;
 use serde_json::Value;
 
 use super::file::{Header, Totals, Writer};
@@ -50,16 +52,11 @@ pub(crate) async fn backup(args: BackupArgs, cluster: &Connection, screen: Scree
         false => screen.progress(None, "{spinner} Backing up: {human_pos} contexts ({elapsed})"),
     };
     let client = cluster.client(Encoding::Binary).await?;
-    let mut tries = 1;
-    let (header, totals) = loop {
-        match take(&client, &args.context, &application, partial.as_file(), &bar).await {
-            Err(error) if is_lost(&error) && tries < TRIES => {
-                bar.println("A node failed, and the snapshot with it. Starting over.");
-                tries += 1;
-            }
-            taken => break taken?,
-        }
-    };
+    let take = async || take(&client, &operator, &args.context, &application, partial.as_file(), &bar).await;
+    let (header, totals) = until_not_lost(take, || {
+        bar.println("A node failed, and the snapshot with it. Starting over.");
+    })
+    .await?;
     partial.as_file().sync_all()?;
     if args.force { partial.persist(&args.file) } else { partial.persist_noclobber(&args.file) }?;
     File::open(folder)?.sync_all()?;
@@ -69,8 +66,37 @@ pub(crate) async fn backup(args: BackupArgs, cluster: &Connection, screen: Scree
     })
 }
 
+/// The contexts in the subtree at one moment, of those that are `wanted`.
+pub(crate) async fn list_contexts(client: &Client, root: &Path, wanted: impl Fn(&Path) -> bool) -> Result<Vec<Path>> {
+    let list = async || {
+        let session = client.session();
+        let opened: Opened = call(&session, root, backup::OPEN, &()).await?;
+        // The root always exists, and no part says so.
+        let mut contexts = Vec::from_iter(Some(Path::root()).filter(|top| top == root && wanted(top)));
+        let read = read_subtrees(&session, root, &opened, |parts| {
+            contexts.extend(parts.into_iter().filter(|part| part.exists).map(|part| part.context).filter(&wanted));
+            Ok(())
+        });
+        let read = read.await;
+        close(&session, root, &opened).await;
+        read.map(|()| contexts)
+    };
+    until_not_lost(list, || {}).await
+}
+
+async fn until_not_lost<T>(read_snapshot: impl AsyncFn() -> Result<T>, on_loss: impl Fn()) -> Result<T> {
+    for _ in 1..TRIES {
+        match read_snapshot().await {
+            Err(error) if is_lost(&error) => on_loss(),
+            read => return read,
+        }
+    }
+    read_snapshot().await
+}
+
 async fn take(
     client: &Client,
+    operator: &Operator,
     root: &Path,
     application: &str,
     mut file: &File,
@@ -80,17 +106,36 @@ async fn take(
     file.rewind()?;
     let session = client.session();
     let opened: Opened = call(&session, root, backup::OPEN, &()).await?;
-    let (stamp, layout) = (opened.stamp, opened.layout);
-    let header = Header { root: root.clone(), stamp, at: client.time(), layout, application: application.into() };
+    let (stamp, layout, at) = (opened.stamp, opened.layout, client.time());
     let copy = async {
+        // This is asked after the cut, so that it covers every build that wrote before it.
+        let (kinds, running) = match operator.get::<Remembered>("stored-schema", &[]).await {
+            Ok(Remembered { kinds, running, .. }) => (kinds, BTreeSet::from_iter(running.into_values())),
+            Err(error) if error.code() == Some("no_such_endpoint") => Default::default(),
+            Err(error) => return Err(error.into()),
+        };
+        let running = running.into_iter().collect();
+        let header = Header { root: root.clone(), stamp, at, layout, application: application.into(), running };
         let mut writer = Writer::new(BufWriter::new(file), header.clone())?;
-        read_subtrees(&session, root, &opened, &mut writer, bar).await?;
-        writer.finish()
+        for kind in kinds {
+            writer.kind(kind)?;
+        }
+        let write = |parts| {
+            writer.chunk(parts)?;
+            bar.set_position(writer.totals.contexts);
+            Ok(())
+        };
+        read_subtrees(&session, root, &opened, write).await?;
+        Ok((header, writer.finish()?))
     };
-    let totals = copy.await;
-    // Only a courtesy to moves that are waiting: the lease would run out by itself.
+    let copied = copy.await;
+    close(&session, root, &opened).await;
+    copied
+}
+
+/// Only a courtesy to moves that are waiting: the lease would run out by itself.
+async fn close(session: &Session, root: &Path, opened: &Opened) {
     let _ = tokio::time::timeout(KEEP_EVERY, session.call::<()>(root, backup::CLOSE, &opened.snapshot)).await;
-    Ok((header, totals?))
 }
 
 /// One chunk at a time, which leaves each shard nearly all of its time for play.
@@ -98,8 +143,7 @@ async fn read_subtrees(
     session: &Session,
     root: &Path,
     Opened { snapshot, .. }: &Opened,
-    writer: &mut Writer<BufWriter<&File>>,
-    bar: &ProgressBar,
+    mut take_parts: impl FnMut(Vec<Part>) -> Result<()>,
 ) -> Result<()> {
     let (mut unread, mut kept_at) = (vec![(root.clone(), None)], Instant::now());
     while let Some((subtree, from)) = unread.pop() {
@@ -108,8 +152,7 @@ async fn read_subtrees(
             call::<()>(session, root, backup::KEEP, snapshot).await?;
         }
         let chunk: Chunk = call(session, &subtree, backup::READ, &Read { snapshot: snapshot.clone(), from }).await?;
-        writer.chunk(chunk.parts)?;
-        bar.set_position(writer.totals.contexts);
+        take_parts(chunk.parts)?;
         unread.extend(chunk.beyond.into_iter().rev().map(|subtree| (subtree, None)));
         unread.extend(chunk.next.map(|next| (subtree, Some(next))));
     }

@@ -2,6 +2,7 @@
 
 mod backups;
 mod dead_letters;
+mod deploys;
 mod everyday;
 mod shell;
 mod vault;
@@ -9,6 +10,7 @@ mod vault;
 use std::process::ExitCode;
 
 use libtest_mimic::{Arguments, Trial};
+use loom_test_apps::guild;
 
 /// The variable that tells a node which application to run.
 const APPLICATION: &str = "LOOM_TEST_APPLICATION";
@@ -23,9 +25,17 @@ macro_rules! trials {
 }
 
 fn main() -> ExitCode {
-    if std::env::args().nth(1).as_deref() == Some("node") {
+    if matches!(std::env::args().nth(1).as_deref(), Some("node" | "stored-schema")) {
         return match std::env::var(APPLICATION).as_deref() {
             Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
+            Ok("guild-added") => loom::main::<guild::added::Guild>(),
+            Ok("guild-botched") => loom::main::<guild::botched::Guild>(),
+            Ok("guild-first") => loom::main::<guild::first::Guild>(),
+            Ok("guild-renamed") => loom::main::<guild::renamed::Guild>(),
+            Ok("guild-retired") => loom::main::<guild::retired::Guild>(),
+            Ok("guild-retyped") => loom::main::<guild::retyped::Guild>(),
+            Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
+            Ok("realm") => loom::main::<loom_test_apps::realm::Realm>(),
             Ok("harbor") => loom::main::<loom_test_apps::harbor::Harbor>(),
             Ok("vault") => loom::main::<vault::Vault>(),
             _ => loom::main::<emberfall::World>(),
@@ -38,6 +48,9 @@ fn main() -> ExitCode {
         backups::follow_ups_and_timers_in_flight_happen_once,
         backups::long_values_and_long_listings_survive,
         dead_letters::they_are_kept_through_failures_and_a_restore_and_retried_once,
+        deploys::a_bad_build_is_refused_and_one_that_declares_its_change_is_rolled_out,
+        deploys::a_backup_carries_its_schema_and_a_failing_upgrade_is_shown,
+        deploys::a_restored_subtree_takes_its_unique_names_unless_one_is_taken,
         everyday::a_cluster_is_founded_played_and_looked_into,
         everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,

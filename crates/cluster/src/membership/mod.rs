@@ -10,12 +10,15 @@ mod message;
 mod neighbours;
 mod own_shards;
 mod saved;
+mod schema_check;
 mod seeds;
 mod state;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use loom_protocol::schema::{Build, Kind, SchemaId};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId};
 
 pub use founding::InitError;
@@ -30,6 +33,7 @@ use message::{Body, Delta, FoundingVote};
 use neighbours::Neighbours;
 use own_shards::OwnShards;
 use saved::Saver;
+use schema_check::SchemaCheck;
 use seeds::Seeds;
 use state::State;
 
@@ -57,6 +61,10 @@ pub struct Identity {
     pub lanes: usize,
     /// Drawn anew at every start.
     pub generation: GenerationId,
+    /// What its application stores.
+    pub build: Arc<Build>,
+    /// A stored schema with which it may join, whatever the cluster remembers.
+    pub forced_schema: Option<SchemaId>,
 }
 
 /// The cluster that a node belonged to before this start. Its disk remembers that even when the log is lost.
@@ -109,6 +117,7 @@ struct Speaker {
     neighbours: Neighbours,
     seeds: Seeds,
     founding: Founding,
+    schema_check: SchemaCheck,
     own_shards: OwnShards,
     saver: Saver,
     was_restored: bool,
@@ -129,7 +138,16 @@ impl Membership {
             state.publish_own(now);
             let (neighbours, founding, own_shards, saver) = Default::default();
             let seeds = Seeds::new(&identity.seeds, &mut state);
-            Some(Speaker { neighbours, seeds, founding, own_shards, saver, was_restored: saved.is_some() })
+            let schema_check = SchemaCheck::new(identity.forced_schema);
+            Some(Speaker {
+                neighbours,
+                seeds,
+                founding,
+                schema_check,
+                own_shards,
+                saver,
+                was_restored: saved.is_some(),
+            })
         });
         Self { state, lanes, speaker: speaker.flatten(), declared_lost: Declarations::default() }
     }
@@ -153,6 +171,21 @@ impl Membership {
     /// Whether the cluster is founded, and this lane has learnt what the cluster knows.
     pub fn is_settled(&self) -> bool {
         self.state.settled
+    }
+
+    /// Whether this node's build can take over what the cluster has stored. Until it is known to, it must run no event.
+    pub fn has_passed_schema_check(&self) -> bool {
+        self.state.has_passed_schema_check()
+    }
+
+    /// What this node's build stores.
+    pub fn build(&self) -> &Arc<Build> {
+        &self.state.build
+    }
+
+    /// Tells the cluster that it holds state of this kind, which came from a backup.
+    pub fn remember_kind(&mut self, now: Moment, kind: &Kind) {
+        self.state.learn(now, Record::Kind(kind.into()));
     }
 
     /// Whether this node hears none of the nodes that it thinks are up, so that its directory can't be trusted.
@@ -272,6 +305,7 @@ impl Membership {
             deadline = deadline
                 .min(speaker.seeds.turn(now, state, is_isolated))
                 .min(speaker.founding.turn(now, state, &speaker.seeds))
+                .min(speaker.schema_check.turn(now, state))
                 .min(speaker.own_shards.turn(now, state))
                 .min(speaker.neighbours.turn(now, state))
                 .min(speaker.saver.turn(now, state));

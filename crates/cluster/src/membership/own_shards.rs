@@ -23,7 +23,10 @@ pub(super) struct OwnShards {
 
 impl OwnShards {
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
-        if !state.settled || (self.waiting_since.is_none() && self.reviewed_shape == state.directory.shape()) {
+        if !state.settled
+            || !state.has_passed_schema_check()
+            || (self.waiting_since.is_none() && self.reviewed_shape == state.directory.shape())
+        {
             return Moment::NEVER;
         } else if now < self.next_review {
             return self.next_review;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use loom_protocol::schema::SchemaId;
 use loom_units::{Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +11,7 @@ use super::Action;
 use super::state::State;
 use crate::{Cursor, Health, Load, NodeRecord, Record, ShardRecord};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The directory grows with the cluster, so it is saved less often in a large one.
 const SAVE_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
@@ -57,6 +58,8 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
 pub(super) struct Saver {
     saved_shape: u64,
     saved_nodes: BTreeSet<NodeId>,
+    /// How many kinds were saved, and with which schema of this node's own.
+    saved_schemas: (usize, Option<SchemaId>),
     /// The last shape that was found able to wait for the next save.
     deferred_shape: u64,
     next_save: Moment,
@@ -65,15 +68,20 @@ pub(super) struct Saver {
 impl Saver {
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
         let directory = &state.directory;
+        // These can't wait, since state is about to be stored that only they describe.
+        let schemas = (directory.kind_count(), state.own.schema);
         if directory.config().is_none() || self.saved_shape == directory.shape() {
             return Moment::NEVER;
-        } else if now < self.next_save && (self.deferred_shape == directory.shape() || !self.has_unsaved_fellow(state))
+        } else if now < self.next_save
+            && schemas == self.saved_schemas
+            && (self.deferred_shape == directory.shape() || !self.has_unsaved_fellow(state))
         {
             self.deferred_shape = directory.shape();
             return self.next_save;
         }
         self.saved_nodes = directory.nodes().map(|(id, _)| id).collect();
         self.saved_shape = directory.shape();
+        self.saved_schemas = schemas;
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
         let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };

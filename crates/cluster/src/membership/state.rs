@@ -1,7 +1,9 @@
 //! What all parts of a membership share: the directory, the node's own record, and the actions for the driver.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
+use loom_protocol::schema::{Build, SchemaId};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
 
 use super::message::{Body, Message};
@@ -25,6 +27,9 @@ pub(super) struct State {
     pub(super) former: Option<FormerCluster>,
     /// Whether the directory has the cluster config, and all that the cluster knew when we joined.
     pub(super) settled: bool,
+    /// What this node's build stores, and the id of that.
+    pub(super) build: Arc<Build>,
+    pub(super) schema: SchemaId,
     pub(super) random: Random,
     /// Emptied by the driver after every turn.
     pub(super) actions: VecDeque<Action>,
@@ -53,6 +58,8 @@ impl State {
             directory: Directory::default(),
             former: None,
             settled: false,
+            build: identity.build.clone(),
+            schema: identity.build.id(),
             actions: VecDeque::new(),
             rival: (GenerationId::default(), 0),
         }
@@ -69,6 +76,11 @@ impl State {
 
     pub(super) fn has_lost_log(&self) -> bool {
         self.directory.config().is_none() && self.former.is_some()
+    }
+
+    pub(super) fn has_passed_schema_check(&self) -> bool {
+        let own = self.directory.node(self.id);
+        own.is_some_and(|own| own.generation == self.own.generation && own.schema == Some(self.schema))
     }
 
     pub(super) fn send(&mut self, to: NodeId, lane: LaneKey, body: Body) {
@@ -125,6 +137,9 @@ impl State {
                     heard.peer_address, heard.name
                 )));
             }
+        }
+        if self.own.schema != Some(self.schema) {
+            self.own.schema = heard.schema.or(self.own.schema);
         }
         self.own.version = heard.version;
         self.publish_own(now);

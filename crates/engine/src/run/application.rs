@@ -1,5 +1,6 @@
 //! What the runtime needs from an application. The authoring API implements this; authors never see it.
 
+use loom_protocol::schema::Build;
 use loom_protocol::{CallError, Caller, Path, Payload};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,11 @@ pub trait Application: Send + Sync {
 
     /// The answer to `GET /v1/schema`, as JSON text.
     fn schema(&self) -> String;
+
+    /// What its contexts store, which a cluster remembers and holds later builds to.
+    fn stored_schema(&self) -> Build {
+        Build::default()
+    }
 
     /// A context's fields as they are stored, for people to read, as JSON text.
     fn inspect(&self, scope: Scope) -> String;

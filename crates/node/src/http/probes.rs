@@ -33,7 +33,7 @@ pub(super) fn serving(node: &Node) -> Verdict {
     if node.is_stopping() {
         Err("stopping")
     } else if !node.metrics().iter().all(|lane| lane.gauges.serving) {
-        Err("not serving: the cluster is not founded yet, or this node's disk fails")
+        Err("not serving: the cluster is not founded yet, has not let this build in yet, or this node's disk fails")
     } else {
         alive(node)
     }

@@ -157,6 +157,10 @@ impl<C: Context> JsonSchema for Address<C> {
     }
 
     fn json_schema(_: &mut SchemaGenerator) -> Schema {
-        json_schema!({ "type": "string", "description": format!("The path of a context of kind `{}`.", C::KIND) })
+        json_schema!({
+            "type": "string",
+            "format": format!("{}-address", C::KIND),
+            "description": format!("The path of a context of kind `{}`.", C::KIND),
+        })
     }
 }

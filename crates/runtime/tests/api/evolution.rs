@@ -159,7 +159,7 @@ fn unreadable_state_fails_its_context_alone_and_is_not_overwritten() {
 fn an_older_build_refuses_state_that_was_upgraded_and_serves_the_rest() {
     let guild = upgraded();
     guild.call("/hero:bob", "promote", json!({})).unwrap();
-    let guild = guild.upgrade::<first::Guild>();
+    let guild = guild.force_upgrade::<first::Guild>();
     let equip = |hero| guild.call(hero, "equip", json!({"silver": 1, "title": ""}));
     assert!(equip("/hero:bob").unwrap_err().message.contains("version 2"));
     assert!(equip("/hero:ada").is_ok());

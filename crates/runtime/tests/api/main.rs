@@ -10,6 +10,7 @@ mod limits;
 mod lossy;
 mod nesting;
 mod placement;
+mod stored_schema;
 mod ticks;
 mod tree;
 mod values;

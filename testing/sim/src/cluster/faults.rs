@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::Deployment;
 use super::filters::Purpose;
 use super::machine::Input;
 use super::{Cluster, Happening, Harm, Packet, Weather};
@@ -16,6 +17,9 @@ impl Cluster {
         if self.machines[node].process.is_none() {
             trace!("n{node} starts");
             let (time, seed) = (self.time(), self.random.next_u64());
+            let identity = &mut self.machines[node].settings.identity;
+            identity.build = self.build.clone();
+            identity.forced_schema = (self.deployment == Deployment::Forced).then(|| self.build.id());
             self.machines[node].start(time, &self.application, seed);
             self.wake_all(node);
         }

@@ -8,6 +8,7 @@ use loom_engine::{Application, Failure, HandlerProbe, Placement, Quarantine, Sco
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
 use loom_units::Moment;
 
+use super::Deployment;
 use super::machine::Input;
 use super::{Cluster, Happening};
 use crate::dice::ms;
@@ -116,9 +117,22 @@ impl Application for Governed {
 }
 
 impl Cluster {
-    /// Has every process that starts from now on run this build.
+    /// Has every process that starts from now on run this build, with `--force-schema`.
     pub fn deploy(&mut self, application: Arc<dyn Application>) {
+        self.deploy_checked(application);
+        self.deployment = Deployment::Forced;
+    }
+
+    /// The same without that flag. A process whose build is refused ends, and leaves a [`Self::refusal`].
+    pub fn deploy_checked(&mut self, application: Arc<dyn Application>) {
+        self.build = Arc::new(application.stored_schema());
         self.application = application;
+        self.deployment = Deployment::Checked;
+    }
+
+    /// What the node's last process said, if its build was refused.
+    pub fn refusal(&self, node: usize) -> Option<&str> {
+        self.machines[node].refusal.as_deref()
     }
 
     /// Makes the node act as a build that lacks the method of every timer and follow-up, or stops doing so.

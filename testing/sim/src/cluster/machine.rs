@@ -34,6 +34,8 @@ pub(crate) struct Machine {
     pub(crate) conduct: SharedConduct,
     /// Counts its starts, so that what was meant for an earlier process is dropped.
     pub(crate) generation: u32,
+    /// Why the cluster refused its last process's build, if it did.
+    pub(crate) refusal: Option<String>,
     pub(crate) process: Option<Process>,
 }
 
@@ -90,6 +92,7 @@ impl Machine {
     pub(crate) fn start(&mut self, time: Moment, application: &Arc<dyn Application>, seed: u64) {
         self.generation += 1;
         self.has_power = true;
+        self.refusal = None;
         self.disk.borrow_mut().recover();
         self.settings.identity.generation = GenerationId(seed);
         self.settings.tuning.slow_call = Duration::ZERO;

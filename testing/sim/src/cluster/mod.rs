@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use loom_engine::{Application, Quarantine};
 use loom_lane::{ConnectionId, Identity, LinkNews, NodeSettings, Tuning};
+use loom_protocol::schema::Build;
 use loom_units::{GenerationId, HashMap, Moment, NodeId, Random, ShardId, stable_hash};
 
 use self::connections::Connection;
@@ -50,6 +51,9 @@ pub struct Cluster {
     last_number: u64,
     notices: VecDeque<Notice>,
     application: Arc<dyn Application>,
+    /// What `application` stores.
+    build: Arc<Build>,
+    deployment: Deployment,
     tuning: Tuning,
     /// How many of the first nodes every node is told of.
     pub(crate) seeds: usize,
@@ -85,6 +89,8 @@ impl Cluster {
             connections: HashMap::default(),
             last_number: 0,
             notices: VecDeque::new(),
+            build: Arc::new(application.stored_schema()),
+            deployment: Deployment::First,
             application,
             tuning,
             seeds: SEEDS,
@@ -109,6 +115,8 @@ impl Cluster {
             seeds: (0..self.seeds).map(|seed| format!("{}:7800", node_name(seed))).collect(),
             lanes,
             generation: GenerationId(0),
+            build: Arc::default(),
+            forced_schema: None,
             name,
         };
         let settings = NodeSettings { identity, tuning: self.tuning.clone() };
@@ -120,6 +128,7 @@ impl Cluster {
             skew_ms: 0,
             has_power: true,
             conduct: Default::default(),
+            refusal: None,
             generation: 0,
             process: None,
         });
@@ -226,6 +235,11 @@ impl Cluster {
                 Effect::LearnAddress(peer) => self.learn_address(node, peer),
                 Effect::Greet(address) => self.greet(node, address),
                 Effect::WrongStages(how) => self.notices.push_back(Notice::Broken("stages", how)),
+                Effect::Halt(reason) if self.deployment == Deployment::Checked && reason.contains("--force-schema") => {
+                    self.machines[node].refusal = Some(reason);
+                    self.kill(node);
+                    return crate::trace::set_lane(None);
+                }
                 Effect::Halt(reason) => self.notices.push_back(Notice::Broken("halt", format!("n{node}: {reason}"))),
             }
         }
@@ -296,4 +310,13 @@ impl Cluster {
 /// The name of the node with this index.
 pub fn node_name(node: usize) -> String {
     format!("n{node}")
+}
+
+/// How the build that starting processes run came to be there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Deployment {
+    /// The cluster was founded with it, so no fault may get it refused.
+    First,
+    Checked,
+    Forced,
 }

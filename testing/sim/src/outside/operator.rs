@@ -26,7 +26,8 @@ impl Operator {
     ) -> OperatorRequestId {
         let changes =
             matches!(endpoint, "init" | "move" | "drain" | "lost" | "dead-letters/retry" | "dead-letters/discard")
-                || !arguments["place"].is_null();
+                || !arguments["place"].is_null()
+                || !arguments["kinds"].is_null();
         let id = cluster.request(node, changes, endpoint, arguments.clone());
         trace!("the operator asks n{node} for {endpoint} {arguments} as {id:?}");
         self.requests.insert(id, (endpoint, None));

@@ -5,6 +5,7 @@
 mod backups;
 mod belfry;
 mod clocks;
+mod deploys;
 mod every_step;
 mod follow_ups;
 mod found;

@@ -176,6 +176,20 @@ impl OperatorApi {
             _ if directory.config().is_none() => {
                 return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
             }
+            Request::StoredSchema | Request::RememberKinds(_) if !membership.is_settled() => {
+                return Err(ApiError::unavailable("this node has only just started. Try again"));
+            }
+            Request::StoredSchema => {
+                let (directory, build) = (directory.clone(), membership.build().clone());
+                effects.push(Effect::Report(id, Box::new(move || status::stored_schema(&directory, &build))));
+                return Ok(None);
+            }
+            Request::RememberKinds(kinds) => {
+                for kind in &kinds {
+                    membership.remember_kind(now, kind);
+                }
+                return Ok(Some(json!({})));
+            }
             Request::SetRule { target, place } => return set_rule(now, target, place, membership),
             Request::Lost(name) => return declare_lost(now, &name, membership),
             Request::Salvage(shard) => return salvage(directory, &shard, effects),

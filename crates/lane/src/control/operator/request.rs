@@ -5,7 +5,9 @@ use std::time::Duration;
 use loom_cluster::Place;
 use loom_engine::limits::PATH_BYTES;
 use loom_engine::{DeadLetterId, Remedy};
+use loom_protocol::schema::Kind;
 use loom_protocol::{Path, is_name};
+use serde::Deserialize;
 use serde_json::Value;
 
 use super::error::ApiError;
@@ -33,6 +35,8 @@ pub(super) enum Request {
     Lost(String),
     Salvage(String),
     Rules,
+    StoredSchema,
+    RememberKinds(Vec<Kind>),
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
     SetRule { target: String, place: Option<Place> },
     Query { question: Question, whole_cluster: bool },
@@ -64,6 +68,11 @@ impl TryFrom<&OperatorRequest> for Request {
                 after: if arguments.0["after"].is_null() { None } else { Some(dead_letter_id(&arguments.0["after"])?) },
                 limit: list_length()?.max(1),
             }),
+            (true, "stored-schema") => Self::RememberKinds(
+                Vec::deserialize(&arguments.0["kinds"])
+                    .map_err(|error| ApiError::bad_request(format!("`kinds`: {error}")))?,
+            ),
+            (false, "stored-schema") => Self::StoredSchema,
             (false, "rules") => Self::Rules,
             (false, "status") => Self::Status,
             (false, "where") => Self::Where(arguments.path("context")?),

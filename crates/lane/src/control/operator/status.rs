@@ -2,6 +2,7 @@
 
 use loom_cluster::{Advice, Directory, Health, InitError, NodeRecord, Overview, Place, ShardState, ShardSummary};
 use loom_protocol::operator::{NodeStatus, Placement};
+use loom_protocol::schema::{Build, Remembered};
 use loom_units::{NodeId, ShardId};
 use serde_json::{Value, json};
 
@@ -157,4 +158,11 @@ pub(super) fn rules(directory: &Directory) -> Value {
 
 fn names(directory: &Directory, nodes: &[NodeId]) -> Vec<String> {
     nodes.iter().map(|&node| name_of(directory, node)).collect()
+}
+
+pub(super) fn stored_schema(directory: &Directory, build: &Build) -> Value {
+    let up = directory.nodes().map(|(_, node)| node).filter(|node| node.is_up());
+    let running = up.filter_map(|node| Some((node.name.clone(), node.schema?))).collect();
+    // Only a bound that no stored integer can have is beyond JSON's numbers.
+    serde_json::to_value(Remembered { kinds: directory.kinds(), running, build: build.clone() }).unwrap_or_default()
 }

@@ -1,0 +1,208 @@
+//! What a build stores, and whether it can take over what earlier builds have stored.
+//!
+//! A cluster remembers every [`Kind`] of every build that has joined it. Nodes, the `loom` command and the test kit all
+//! ask [`Build::differences`], so they can't disagree.
+
+mod types;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use self::types::Comparison;
+pub use self::types::{Member, Type};
+
+/// Every context's event that only upgrades its state. It gives `{"upgraded":…}`, which is whether that was due.
+pub const UPGRADE: &str = "loom.upgrade";
+/// Stands for the root's kind, which is in no path and so may be renamed.
+pub const ROOT: &str = "/";
+
+/// The stored schema of one build.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    /// Sorted by name.
+    pub kinds: Vec<Kind>,
+}
+
+/// What the contexts of one kind store.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Kind {
+    /// The kind, or [`ROOT`].
+    pub name: String,
+    /// The version of their state.
+    pub version: u32,
+    /// Whether their names are unique.
+    pub unique: bool,
+    /// The fields that hold data.
+    pub fields: BTreeMap<String, Field>,
+    /// The kinds of their children, which are stored by kind whatever their field is called.
+    pub owns: BTreeSet<String>,
+    /// The fields, and kinds of children, that the author has given up.
+    pub retired: BTreeSet<String>,
+    /// What each [`Type::Named`] stands for.
+    pub types: BTreeMap<String, Type>,
+}
+
+/// A field that holds data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    /// Such as `value`, `map` or `counter`. Each lays out its cells in its own way.
+    pub shape: String,
+    /// The type of its keys, if it has any.
+    pub key: Option<Type>,
+    /// The type of its values.
+    pub value: Type,
+}
+
+/// Tells stored schemas apart. Builds that differ only in their code have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct SchemaId(pub u64);
+
+/// A way in which a build would lose or misread what is stored.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Difference {
+    /// What has changed.
+    pub change: String,
+    /// What the author can do about it.
+    pub remedy: String,
+}
+
+/// The answer to `GET /v1/stored-schema`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remembered {
+    /// The kinds of all the builds that have joined the cluster, or whose state was restored into it.
+    pub kinds: Vec<Kind>,
+    /// The schema of each node that is up and has joined, by its name.
+    pub running: BTreeMap<String, SchemaId>,
+    /// That of the node which answers.
+    pub build: Build,
+}
+
+impl Build {
+    /// The id of this schema.
+    pub fn id(&self) -> SchemaId {
+        let digest = Sha256::digest(serde_json::to_vec(self).expect("a schema is JSON"));
+        SchemaId(u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")))
+    }
+
+    /// The kind with this name.
+    pub fn kind(&self, name: &str) -> Option<&Kind> {
+        self.kinds.iter().find(|kind| kind.name == name)
+    }
+
+    /// What keeps this build from taking over state that may have been stored as any of `earlier`.
+    pub fn differences<'a>(&self, earlier: impl IntoIterator<Item = &'a Kind>) -> Vec<Difference> {
+        let mut differences = BTreeSet::new();
+        for old in earlier {
+            // A kind that is gone shows at its owner, or at that one's.
+            if let Some(new) = self.kind(&old.name).filter(|new| *new != old) {
+                differences.extend(new.differences(old));
+            }
+        }
+        differences.into_iter().collect()
+    }
+}
+
+impl Kind {
+    fn differences(&self, old: &Self) -> Vec<Difference> {
+        let kind = if self.name == ROOT { "the root".to_owned() } else { format!("`{}`", self.name) };
+        let mut differences = Vec::new();
+        let mut add = |change, remedy| differences.push(Difference { change, remedy });
+        for child in old.owns.iter().filter(|child| !self.owns.contains(*child) && !self.retired.contains(*child)) {
+            add(
+                format!("{kind} no longer has its children of kind `{child}`"),
+                format!(
+                    "If their type was renamed, keep `kind = \"{child}\"` on it. To abandon them, declare \
+                     `retired = [\"{child}\"]` on their owner."
+                ),
+            );
+        }
+        if self.unique && !old.unique {
+            add(
+                format!("{kind} has become `unique`, but contexts that exist may share names"),
+                "Declare a new kind that is unique from the start, and move the state there.".to_owned(),
+            );
+        }
+        if self.version < old.version {
+            add(
+                format!("{kind} has version {}, but its state may have version {}", self.version, old.version),
+                format!("Deploy a build with version {} or later. No upgrade is ever undone.", old.version),
+            );
+        }
+        if self.version != old.version {
+            return differences;
+        }
+        let upgrade = format!("declare `version = {}` and convert it in an `#[upgrade]`", u64::from(old.version) + 1);
+        for (name, was) in &old.fields {
+            match self.fields.get(name) {
+                None if self.retired.contains(name) => {}
+                None => add(
+                    format!("{kind} no longer has the field `{name}`"),
+                    format!("If it was renamed, {upgrade}. To abandon it, declare `retired = [\"{name}\"]`."),
+                ),
+                Some(is) => {
+                    if let Err(how) = is.takes_over(was, name, Comparison::new(&self.types, &old.types)) {
+                        add(format!("in {kind}, {how}"), format!("Change it back, or {upgrade}."));
+                    }
+                }
+            }
+        }
+        differences
+    }
+}
+
+impl Field {
+    fn takes_over<'a>(&'a self, old: &'a Self, name: &str, mut comparison: Comparison<'a>) -> Result<(), String> {
+        if self.shape != old.shape {
+            return Err(format!("`{name}` was a {} field, and is a {} field", old.shape, self.shape));
+        }
+        if let (Some(is), Some(was)) = (&self.key, &old.key) {
+            // Signed keys are stored differently, so that negative ones come first.
+            let is_signed = |key: &Type| matches!(key, Type::Integer { min, .. } if *min < 0);
+            if is_signed(is) != is_signed(was) || comparison.reads(is, was, name).is_err() {
+                return Err(format!("the keys of `{name}` were {was}, and are {is}"));
+            }
+        }
+        let place = if self.key.is_some() { format!("{name}[]") } else { name.to_owned() };
+        comparison.reads(&self.value, &old.value, &place).map_err(|mismatch| mismatch.to_string())
+    }
+}
+
+/// The differences as a list, for people.
+pub fn explain(differences: &[Difference]) -> String {
+    let items = differences.iter().map(|Difference { change, remedy }| format!("  - {change}.\n    {remedy}"));
+    items.collect::<Vec<_>>().join("\n")
+}
+
+impl fmt::Display for SchemaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for SchemaId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+impl From<SchemaId> for String {
+    fn from(id: SchemaId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for SchemaId {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}

@@ -1,0 +1,254 @@
+//! The types of stored values, and whether one reads every value of another without losing anything.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The values that a type may store. Only their form counts, so a Rust type may be renamed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Type {
+    /// Any value at all.
+    Any,
+    /// `()`, or `None`.
+    Null,
+    /// A `bool`.
+    Bool,
+    /// An integer of up to 64 bits.
+    Integer {
+        /// The least.
+        min: i128,
+        /// The greatest.
+        max: i128,
+    },
+    /// A floating-point number with so many bits.
+    Float(u8),
+    /// A string.
+    Text {
+        /// The greatest length.
+        max: Option<u64>,
+        /// What sort of text it must be, such as a name.
+        form: Option<String>,
+    },
+    /// Just this value, in JSON: a variant without contents, or a tag.
+    Constant(String),
+    /// A list or a set.
+    List {
+        /// The type of its items.
+        item: Box<Type>,
+        /// The least length.
+        min: u64,
+        /// The greatest.
+        max: Option<u64>,
+        /// Whether it drops repeated items.
+        is_set: bool,
+    },
+    /// A tuple.
+    Tuple(Vec<Type>),
+    /// A struct, or a variant with contents, whose name is then its one member.
+    Struct(BTreeMap<String, Member>),
+    /// A map within a value.
+    Map {
+        /// The pattern that its keys match, unless they are any text.
+        keys: Option<String>,
+        /// The type of its values.
+        value: Box<Type>,
+    },
+    /// An enum or an option.
+    OneOf(Vec<Type>),
+    /// Several types that are flattened into one value.
+    AllOf(Vec<Type>),
+    /// One of its kind's [`types`](super::Kind::types).
+    Named(String),
+    /// A type that reads only itself.
+    Other(String),
+}
+
+/// A member of a struct.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its type.
+    pub value: Type,
+    /// Whether a value without it can't be read.
+    pub required: bool,
+}
+
+/// Where and how two types differ.
+pub(super) struct Mismatch {
+    place: String,
+    how: String,
+}
+
+pub(super) struct Comparison<'a> {
+    new_types: &'a BTreeMap<String, Type>,
+    old_types: &'a BTreeMap<String, Type>,
+    /// The pairs that have been found to fit, or are being compared. Taking the latter to fit ends the recursion.
+    fitting: Vec<(&'a Type, &'a Type)>,
+}
+
+impl<'a> Comparison<'a> {
+    pub(super) fn new(new_types: &'a BTreeMap<String, Type>, old_types: &'a BTreeMap<String, Type>) -> Self {
+        Self { new_types, old_types, fitting: Vec::new() }
+    }
+
+    /// Whether `new` reads every value that `old` may have stored at `place`, and would store all of it again.
+    pub(super) fn reads(&mut self, new: &'a Type, old: &'a Type, place: &str) -> Result<(), Mismatch> {
+        let changed = || Mismatch { place: place.to_owned(), how: format!("was {old}, and is {new}") };
+        let fits = match (new, old) {
+            (Type::Named(_), _) | (_, Type::Named(_)) => return self.reads_named(new, old, place),
+            (_, Type::OneOf(options)) => return options.iter().try_for_each(|old| self.reads(new, old, place)),
+            (Type::OneOf(options), _) => return self.some_option_reads(options, old, place),
+            (Type::Any, _) => true,
+            (Type::Integer { min, max }, Type::Integer { min: old_min, max: old_max }) => {
+                min <= old_min && max >= old_max
+            }
+            (Type::Float(bits), Type::Float(old_bits)) => bits >= old_bits,
+            (Type::Text { max, form }, Type::Text { max: old_max, form: old_form }) => {
+                allows(*max, *old_max) && (form.is_none() || form == old_form)
+            }
+            (
+                Type::List { item, min, max, is_set },
+                Type::List { item: old_item, min: old_min, max: old_max, is_set: was_set },
+            ) => {
+                self.reads(item, old_item, &format!("{place}[]"))?;
+                min <= old_min && allows(*max, *old_max) && (*was_set || !is_set)
+            }
+            (Type::Map { keys, value }, Type::Map { keys: old_keys, value: old_value }) => {
+                self.reads(value, old_value, &format!("{place}[]"))?;
+                keys == old_keys
+            }
+            (Type::Tuple(parts), Type::Tuple(old_parts)) if parts.len() == old_parts.len() => {
+                for (number, (new, old)) in parts.iter().zip(old_parts).enumerate() {
+                    self.reads(new, old, &format!("{place}.{number}"))?;
+                }
+                true
+            }
+            (Type::AllOf(parts), Type::AllOf(old_parts)) if parts.len() == old_parts.len() => {
+                for (new, old) in parts.iter().zip(old_parts) {
+                    self.reads(new, old, place)?;
+                }
+                true
+            }
+            (Type::Struct(members), Type::Struct(old_members)) => {
+                return self.reads_struct(members, old_members, place);
+            }
+            _ => new == old,
+        };
+        if fits { Ok(()) } else { Err(changed()) }
+    }
+
+    fn reads_named(&mut self, new: &'a Type, old: &'a Type, place: &str) -> Result<(), Mismatch> {
+        if self.fitting.iter().any(|pair| std::ptr::eq(pair.0, new) && std::ptr::eq(pair.1, old)) {
+            return Ok(());
+        }
+        let known = self.fitting.len();
+        self.fitting.push((new, old));
+        let result = self.reads(resolve(new, self.new_types), resolve(old, self.old_types), place);
+        if result.is_err() {
+            // What was found meanwhile may rest on this pair.
+            self.fitting.truncate(known);
+        }
+        result
+    }
+
+    fn some_option_reads(&mut self, options: &'a [Type], old: &'a Type, place: &str) -> Result<(), Mismatch> {
+        let mut closest = Mismatch { place: place.to_owned(), how: format!("can no longer be {old}") };
+        for option in options.iter().filter(|option| !is_other_variant(option, old)) {
+            match self.reads(option, old, place) {
+                Ok(()) => return Ok(()),
+                Err(mismatch) if mismatch.place.len() > closest.place.len() => closest = mismatch,
+                Err(_) => {}
+            }
+        }
+        Err(closest)
+    }
+
+    fn reads_struct(
+        &mut self,
+        members: &'a BTreeMap<String, Member>,
+        old_members: &'a BTreeMap<String, Member>,
+        place: &str,
+    ) -> Result<(), Mismatch> {
+        let mismatch = |name: &str, how: &str| Mismatch { place: format!("{place}.{name}"), how: how.to_owned() };
+        if let Some(name) = old_members.keys().find(|name| !members.contains_key(*name)) {
+            return Err(mismatch(name, "is gone"));
+        }
+        for (name, new) in members {
+            if new.required && !old_members.get(name).is_some_and(|old| old.required) {
+                return Err(mismatch(name, "may be missing from stored values, and has no `#[serde(default)]`"));
+            }
+        }
+        for (name, old) in old_members {
+            self.reads(&members[name].value, &old.value, &format!("{place}.{name}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether two structs have different tags, or no member in common.
+fn is_other_variant(new: &Type, old: &Type) -> bool {
+    let (Type::Struct(members), Type::Struct(old_members)) = (new, old) else { return false };
+    let mut shared = old_members.iter().filter_map(|(name, old)| Some((&members.get(name)?.value, &old.value)));
+    (shared.clone().next().is_none() && !old_members.is_empty())
+        || shared.any(|pair| matches!(pair, (Type::Constant(new), Type::Constant(old)) if new != old))
+}
+
+fn resolve<'a>(named: &'a Type, types: &'a BTreeMap<String, Type>) -> &'a Type {
+    match named {
+        Type::Named(name) => types.get(name).unwrap_or(&Type::Any),
+        other => other,
+    }
+}
+
+/// Whether a bound is at least the old one.
+fn allows(max: Option<u64>, old_max: Option<u64>) -> bool {
+    max.unwrap_or(u64::MAX) >= old_max.unwrap_or(u64::MAX)
+}
+
+impl fmt::Display for Mismatch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "`{}` {}", self.place, self.how)
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = |types: &[Self], between| types.iter().map(Self::to_string).collect::<Vec<_>>().join(between);
+        match self {
+            Self::Any => write!(f, "any value"),
+            Self::Null => write!(f, "nothing"),
+            Self::Bool => write!(f, "bool"),
+            Self::Integer { min, max } => {
+                for bits in [8, 16, 32, 64] {
+                    if (*min, *max) == (0, (1 << bits) - 1) {
+                        return write!(f, "u{bits}");
+                    } else if (*min, *max) == (-1 << (bits - 1), (1 << (bits - 1)) - 1) {
+                        return write!(f, "i{bits}");
+                    }
+                }
+                write!(f, "an integer from {min} to {max}")
+            }
+            Self::Float(bits) => write!(f, "f{bits}"),
+            Self::Text { form: Some(form), .. } => write!(f, "text ({form})"),
+            Self::Text { max: Some(max), .. } => write!(f, "text of up to {max} bytes"),
+            Self::Text { .. } => write!(f, "text"),
+            Self::List { item, is_set: true, .. } => write!(f, "a set of {item}"),
+            Self::List { item, max: Some(max), .. } => write!(f, "[{item}; {max}]"),
+            Self::List { item, .. } => write!(f, "a list of {item}"),
+            Self::Tuple(parts) => write!(f, "({})", list(parts, ", ")),
+            Self::Struct(members) => {
+                let shown = members.iter().map(|(name, member)| match &member.value {
+                    Self::Constant(tag) => format!("{name}: {tag}"),
+                    _ => name.clone(),
+                });
+                write!(f, "{{ {} }}", shown.collect::<Vec<_>>().join(", "))
+            }
+            Self::Map { keys: Some(keys), value } => write!(f, "a map from {keys} to {value}"),
+            Self::Map { value, .. } => write!(f, "a map from text to {value}"),
+            Self::OneOf(options) => write!(f, "{}", list(options, " or ")),
+            Self::AllOf(parts) => write!(f, "{}", list(parts, " with ")),
+            Self::Constant(text) | Self::Named(text) | Self::Other(text) => write!(f, "{text}"),
+        }
+    }
+}

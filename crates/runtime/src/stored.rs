@@ -1,0 +1,159 @@
+//! Describes what an application stores, for the cluster to remember.
+//!
+//! Types describe themselves in JSON Schema. That is reduced to [`Type`], which has only what decides whether a value can be
+//! read, so that neither a doc comment nor another release of `schemars` makes a new schema.
+
+use std::collections::BTreeMap;
+
+use loom_engine::{FieldId, Scope};
+use loom_protocol::schema::{Build, Field, Kind, Member, ROOT, Type};
+use schemars::{JsonSchema, SchemaGenerator};
+use serde_json::Value;
+
+use crate::context::FieldVisitor;
+use crate::{Context, Root};
+
+/// The stored schema of the application whose root is an `R`.
+pub(crate) fn describe<R: Root>() -> Build {
+    let mut kinds = BTreeMap::new();
+    describe_kind::<R>(ROOT, &mut kinds);
+    Build { kinds: kinds.into_values().collect() }
+}
+
+fn describe_kind<C: Context>(name: &'static str, kinds: &mut BTreeMap<&'static str, Kind>) {
+    if kinds.contains_key(name) {
+        return;
+    }
+    // Entered at once, since a type may own its own kind.
+    kinds.insert(name, Kind::default());
+    let retired = C::RETIRED.iter().map(|&name| name.to_owned()).collect();
+    let kind = Kind { name: name.to_owned(), version: C::VERSION, unique: C::UNIQUE, retired, ..Kind::default() };
+    let mut fields = Fields { kind, kinds, generator: SchemaGenerator::default() };
+    C::each_field(&mut fields);
+    let Fields { mut kind, generator, .. } = fields;
+    kind.types = generator.definitions().iter().map(|(name, schema)| (name.clone(), reduce(schema))).collect();
+    kinds.insert(name, kind);
+}
+
+struct Fields<'a> {
+    kind: Kind,
+    kinds: &'a mut BTreeMap<&'static str, Kind>,
+    generator: SchemaGenerator,
+}
+
+impl<C> FieldVisitor<C> for Fields<'_> {
+    fn data<K: JsonSchema, V: JsonSchema>(
+        &mut self,
+        name: &'static str,
+        shape: &'static str,
+        _: fn(&Scope, FieldId) -> Value,
+    ) {
+        let key = Some(reduce(self.generator.subschema_for::<K>().as_value())).filter(|key| *key != Type::Null);
+        let value = reduce(self.generator.subschema_for::<V>().as_value());
+        self.kind.fields.insert(name.to_owned(), Field { shape: shape.to_owned(), key, value });
+    }
+
+    fn children<T: Context>(&mut self, _: &'static str) {
+        self.kind.owns.insert(T::KIND.to_owned());
+        describe_kind::<T>(T::KIND, self.kinds);
+    }
+}
+
+fn reduce(schema: &Value) -> Type {
+    let list = |keyword: &str| schema[keyword].as_array().into_iter().flatten();
+    let mut parts = Vec::from_iter(list("allOf").map(reduce));
+    if let Some(reference) = schema["$ref"].as_str() {
+        parts.push(Type::Named(definition_name(reference)));
+    }
+    for keyword in ["oneOf", "anyOf"].into_iter().filter(|&keyword| schema[keyword].is_array()) {
+        parts.push(one_of(list(keyword).map(reduce)));
+    }
+    if let Some(constant) = schema.get("const") {
+        parts.push(reduce_constant(constant));
+    } else if schema["enum"].is_array() {
+        parts.push(one_of(list("enum").map(reduce_constant)));
+    } else if let Some(name) = schema["type"].as_str() {
+        parts.push(reduce_as(name, schema));
+    } else if schema["type"].is_array() {
+        parts.push(one_of(list("type").filter_map(Value::as_str).map(|name| reduce_as(name, schema))));
+    }
+    match parts.len() {
+        0 if *schema == false => Type::OneOf(Vec::new()),
+        0 | 1 => parts.pop().unwrap_or(Type::Any),
+        _ => Type::AllOf(parts),
+    }
+}
+
+/// A reference is a JSON pointer within a URI's fragment, and each of those escapes some characters.
+fn definition_name(reference: &str) -> String {
+    let escaped = reference.rsplit('/').next().unwrap_or_default();
+    percent_encoding::percent_decode_str(escaped).decode_utf8_lossy().replace("~1", "/").replace("~0", "~")
+}
+
+fn one_of(options: impl Iterator<Item = Type>) -> Type {
+    let mut flat = Vec::new();
+    for option in options {
+        match option {
+            Type::OneOf(inner) => flat.extend(inner),
+            other => flat.push(other),
+        }
+    }
+    Type::OneOf(flat)
+}
+
+fn reduce_constant(constant: &Value) -> Type {
+    if constant.is_null() { Type::Null } else { Type::Constant(constant.to_string()) }
+}
+
+/// The values of `schema` that have the JSON type with this name.
+fn reduce_as(name: &str, schema: &Value) -> Type {
+    let format = schema["format"].as_str();
+    match name {
+        "null" => Type::Null,
+        "boolean" => Type::Bool,
+        "integer" => reduce_integer(format.unwrap_or("int64"), schema),
+        "number" => Type::Float(if format == Some("float") { 32 } else { 64 }),
+        "string" => Type::Text {
+            max: schema["maxLength"].as_u64(),
+            form: format.or(schema["pattern"].as_str()).map(str::to_owned),
+        },
+        "array" => match schema["prefixItems"].as_array() {
+            Some(parts) => Type::Tuple(parts.iter().map(reduce).collect()),
+            None => Type::List {
+                item: Box::new(reduce(&schema["items"])),
+                min: schema["minItems"].as_u64().unwrap_or(0),
+                max: schema["maxItems"].as_u64(),
+                is_set: schema["uniqueItems"] == true,
+            },
+        },
+        "object" => reduce_object(schema),
+        other => Type::Other(other.to_owned()),
+    }
+}
+
+fn reduce_integer(format: &str, schema: &Value) -> Type {
+    let is_unsigned = format.starts_with('u');
+    let bits: u32 = format.trim_start_matches(char::is_alphabetic).parse().unwrap_or(64);
+    if !(1..=64).contains(&bits) {
+        // Integers of 128 bits are stored as their bytes.
+        return Type::Other(format!("{}{bits}", if is_unsigned { 'u' } else { 'i' }));
+    }
+    let (min, max) = if is_unsigned { (0, (1 << bits) - 1) } else { (-1 << (bits - 1), (1 << (bits - 1)) - 1) };
+    let bound = |keyword: &str| schema[keyword].as_number().and_then(serde_json::Number::as_i128);
+    Type::Integer { min: bound("minimum").unwrap_or(min), max: bound("maximum").unwrap_or(max) }
+}
+
+fn reduce_object(schema: &Value) -> Type {
+    let entries = |keyword: &str| schema[keyword].as_object().into_iter().flatten();
+    let is_required = |name: &str| schema["required"].as_array().is_some_and(|names| names.iter().any(|it| it == name));
+    let members: BTreeMap<_, _> = entries("properties")
+        .map(|(name, value)| (name.clone(), Member { value: reduce(value), required: is_required(name) }))
+        .collect();
+    let map = |keys, value| Type::Map { keys, value: Box::new(reduce(value)) };
+    let mut parts = Vec::from_iter(entries("patternProperties").map(|(keys, value)| map(Some(keys.clone()), value)));
+    parts.extend(schema.get("additionalProperties").filter(|value| **value != false).map(|value| map(None, value)));
+    if parts.is_empty() || !members.is_empty() {
+        parts.push(Type::Struct(members));
+    }
+    if parts.len() == 1 { parts.remove(0) } else { Type::AllOf(parts) }
+}

@@ -1,0 +1,190 @@
+//! Which changes to what is stored a cluster takes, and what it says of the others.
+
+#![expect(dead_code, reason = "these types are only compared")]
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loom::prelude::*;
+use loom::testing::Sandbox;
+
+/// A root type with these options and fields.
+macro_rules! root {
+    ($name:ident($($options:tt)*) { $($fields:tt)* }) => {
+        #[loom::context($($options)*)]
+        struct $name { $($fields)* }
+
+        #[loom::events]
+        impl $name {}
+    };
+}
+
+/// What the check says when the field `f` goes from one type to another.
+macro_rules! verdict {
+    ($old:ty => $new:ty) => {{
+        root!(Old() { f: $old });
+        root!(New() { f: $new });
+        Sandbox::<Old>::together().check_build::<New>()
+    }};
+}
+
+#[track_caller]
+fn assert_refused(verdict: Result<(), String>, expected: &str) {
+    let said = verdict.expect_err("the build was taken");
+    assert!(said.contains(expected), "{said}");
+}
+
+#[loom::data]
+struct Skin {
+    id: u32,
+    parts: Vec<Skin>,
+}
+
+/// Another name and a doc comment, wider numbers, and two members that may be missing.
+#[loom::data]
+struct Outfit {
+    id: u64,
+    parts: Vec<Outfit>,
+    dye: Option<Name>,
+    #[serde(default)]
+    worn: bool,
+}
+
+#[loom::data]
+struct Priced {
+    id: u32,
+    parts: Vec<Priced>,
+    price: u32,
+}
+
+#[loom::data]
+struct Bare {
+    id: u32,
+}
+
+#[loom::data]
+enum Item<T> {
+    Nothing,
+    Gems { count: T },
+}
+
+#[loom::data]
+enum Loot {
+    Key(Name),
+    Gems { count: u16 },
+    Nothing,
+}
+
+#[loom::data]
+#[serde(tag = "is")]
+enum Tagged<T> {
+    Small { size: u8 },
+    Large { size: T },
+}
+
+#[test]
+fn a_type_that_reads_all_the_old_values_is_taken() {
+    let verdicts = [
+        verdict!(Value<u8> => Value<i16>),
+        verdict!(Value<f32> => Value<f64>),
+        verdict!(Value<u128> => Value<u128>),
+        verdict!(Value<u32> => Value<Option<u32>>),
+        verdict!(Map<u32, Text<8>> => Map<u64, Text<9>>),
+        verdict!(Map<Name, Bounded<1, 9>> => Map<String, u8>),
+        verdict!(Recent<Skin, 4> => Recent<Outfit, 2>),
+        verdict!(Map<Name, Item<u8>> => Map<Name, Loot>),
+        verdict!(Map<Name, Tagged<u8>> => Map<Name, Tagged<u16>>),
+        verdict!(Value<BTreeSet<(u8, Name)>> => Value<Vec<(u16, String)>>),
+        verdict!(Value<BTreeMap<u8, Skin>> => Value<BTreeMap<u8, Outfit>>),
+    ];
+    for (number, verdict) in verdicts.into_iter().enumerate() {
+        assert_eq!(verdict, Ok(()), "case {number}");
+    }
+}
+
+#[test]
+fn any_other_is_refused_with_the_place_that_differs() {
+    for (verdict, expected) in [
+        (verdict!(Value<u32> => Value<u8>), "`f` was u32, and is u8.\n    Change it back, or declare `version = 2`"),
+        (verdict!(Value<i8> => Value<u64>), "`f` was i8, and is u64"),
+        (verdict!(Value<u64> => Value<u128>), "`f` was u64, and is u128"),
+        (verdict!(Value<f64> => Value<f32>), "`f` was f64, and is f32"),
+        (verdict!(Value<Option<u8>> => Value<u8>), "`f` was nothing, and is u8"),
+        (verdict!(Value<String> => Value<Text<8>>), "`f` was text, and is text of up to 8 bytes"),
+        (verdict!(Value<Vec<u8>> => Value<BTreeSet<u8>>), "`f` was a list of u8, and is a set of u8"),
+        (verdict!(Value<(u8, u8)> => Value<(u8, u8, u8)>), "`f` was (u8, u8), and is (u8, u8, u8)"),
+        (verdict!(Value<i64> => Counter), "`f` was a value field, and is a counter field"),
+        (verdict!(Map<u32, u8> => Map<i64, u8>), "the keys of `f` were u32, and are i64"),
+        (verdict!(Map<String, u8> => Map<Name, u8>), "the keys of `f` were text, and are text ("),
+        (verdict!(Map<Name, u32> => Map<Name, Skin>), "`f[]` was u32, and is { id, parts }"),
+        (verdict!(Map<Name, Skin> => Map<Name, Bare>), "`f[].parts` is gone"),
+        (verdict!(Map<Name, Skin> => Map<Name, Priced>), "`f[].price` may be missing from stored values"),
+        (verdict!(Map<Name, Loot> => Map<Name, Item<u16>>), "`f[]` can no longer be { Key }"),
+        (verdict!(Map<Name, Item<u32>> => Map<Name, Loot>), "`f[].Gems.count` was u32, and is u16"),
+        (verdict!(Map<Name, Tagged<u16>> => Map<Name, Tagged<u8>>), "`f[].size` was u16, and is u8"),
+        (verdict!(Value<BTreeMap<u8, Outfit>> => Value<BTreeMap<u8, Skin>>), "`f[].dye` is gone"),
+    ] {
+        assert_refused(verdict, expected);
+    }
+}
+
+#[test]
+fn a_field_is_dropped_only_by_saying_so_and_its_name_is_remembered() {
+    root!(First() { gems: Counter });
+    root!(Renamed() { coins: Counter });
+    root!(Retired(retired = ["gems"]) { coins: Counter });
+    root!(Reused() { coins: Counter, gems: Value<String> });
+
+    let world = Sandbox::<First>::together();
+    assert_refused(world.check_build::<Renamed>(), "the root no longer has the field `gems`");
+    assert_refused(world.check_build::<Renamed>(), "`retired = [\"gems\"]`");
+    let world = world.upgrade::<Retired>();
+    assert_refused(world.check_build::<Reused>(), "`gems` was a counter field");
+    assert_refused(world.check_build::<First>(), "no longer has the field `coins`");
+}
+
+#[test]
+fn a_new_version_may_change_any_field_and_is_never_taken_back() {
+    root!(First() { gems: Counter, title: Value<String> });
+
+    #[loom::context(version = 2)]
+    struct Second {
+        title: Value<u8>,
+    }
+
+    #[loom::events]
+    impl Second {
+        #[upgrade]
+        fn upgrade(&self, _from: u32) {}
+    }
+
+    let world = Sandbox::<First>::together().upgrade::<Second>();
+    assert_refused(world.check_build::<First>(), "has version 1, but its state may have version 2");
+}
+
+#[test]
+fn children_are_known_by_their_kind() {
+    root!(First() { heroes: Children<Hero> });
+    root!(Hero(owner = First) { friend: Map<Address<Hero>, u8> });
+    root!(Kept() { knights: Children<Knight> });
+    root!(Knight(owner = Kept, kind = "hero") { friend: Map<Address<Knight>, u8> });
+    root!(Lost() { heroes: Children<Champion> });
+    root!(Champion(owner = Lost) {});
+    root!(Abandoned(retired = ["hero"]) {});
+    root!(Strict() { heroes: Children<Singular> });
+    root!(Singular(owner = Strict, kind = "hero", unique) { friend: Map<Address<Strict>, u8> });
+
+    let world = Sandbox::<First>::together();
+    assert_eq!(world.check_build::<Kept>(), Ok(()));
+    assert_eq!(world.check_build::<Abandoned>(), Ok(()));
+    assert_refused(world.check_build::<Lost>(), "keep `kind = \"hero\"`");
+    assert_refused(world.check_build::<Strict>(), "`hero` has become `unique`");
+    assert_refused(world.check_build::<Strict>(), "in `hero`, the keys of `friend` were text (hero-address)");
+}
+
+#[test]
+#[should_panic(expected = "a cluster would refuse this build")]
+fn a_sandbox_refuses_what_a_cluster_would() {
+    root!(First() { gems: Counter });
+    root!(Second() {});
+    Sandbox::<First>::together().upgrade::<Second>();
+}
