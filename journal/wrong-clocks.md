@@ -78,7 +78,20 @@ waited out for gaps that no packet could explain.
 
 The first three rows were reasoned, not run. Two scripts in `clocks.rs` fail without the change.
 
+## Dating a follow-up once
+Each sending of a follow-up was dated afresh, so a late duplicate could be from a second of which its receiver had seen nothing. Follow-ups therefore
+went by one plain bound, and after a clock had been believed for a window they waited for as long as it had been ahead: a day, or a year.
+
+| option | why not, or why |
+| --- | --- |
+| The receiver names its bound, and the sender dates calls with that. | Every record made until then would be kept until then. |
+| Go by the stretches, with fresh dates. | A duplicate from an unseen second could be applied again, if a clock was wrong once more when it came. |
+| Date it once, for good. | One that waits for longer than a window would expire for good. |
+| **Keep the date in its cell, and renew it only when the receiver has logged it as expired.** | Every date that was ever used is then expired, or is the one that it was applied with. |
+
+These were reasoned, not run. Renewing is safe because a follow-up's record stays until its sender acknowledges it, so `expired` means that it was never
+applied. The rule for calls now serves follow-ups too, and their bound is gone. The price is six bytes in each cell, and one more round trip and write for a follow-up that has waited for a window.
+
 ## Not solved
 - When the true time reaches the forgotten dates, new calls with those dates are refused. Only keeping every record for ever could tell them from retries.
-- Follow-ups still go by one bound of their own, and wait for it. Each sending is dated afresh, so a late duplicate may be from any second.
 - While the clock is still ahead, nothing tells which gap holds the true present, and a client can close it.

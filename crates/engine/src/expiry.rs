@@ -21,9 +21,6 @@ pub(crate) struct Expiry {
     seen: Times,
     /// Has the `at` of every call whose record has been forgotten, or that has been refused as too old.
     expired: Times,
-    /// Follow-ups that were sent before this have expired. Each sending is dated afresh, so a late duplicate may be from
-    /// a time of which the shard has seen nothing, and only a plain bound will do.
-    follow_ups_before: u64,
     #[serde(skip)]
     is_unlogged: bool,
     #[serde(skip)]
@@ -51,11 +48,6 @@ impl Expiry {
     #[inline]
     pub(crate) fn covers(&self, at: u64) -> bool {
         at < self.end() && self.expired.contains(at)
-    }
-
-    /// The same for a follow-up.
-    pub(crate) fn covers_follow_up(&self, at: u64) -> bool {
-        at < self.follow_ups_before
     }
 
     /// The times of the calls that have expired.
@@ -86,12 +78,6 @@ impl Expiry {
         self.is_unlogged |= self.expired.insert(at..end, self.now_ms);
     }
 
-    /// Expires the follow-ups that were sent up to `at`.
-    pub(crate) fn expire_follow_ups_up_to(&mut self, at: u64) {
-        self.is_unlogged |= at >= self.follow_ups_before;
-        self.follow_ups_before = self.follow_ups_before.max(at.saturating_add(1));
-    }
-
     /// Expires every call from these times.
     pub(crate) fn expire_all_in(&mut self, stretch: Range<u64>) {
         self.is_unlogged |= self.expired.insert(stretch, self.now_ms);
@@ -104,9 +90,6 @@ impl Expiry {
         }
         for stretch in other.expired.0 {
             self.expire_all_in(stretch);
-        }
-        if let Some(at) = other.follow_ups_before.checked_sub(1) {
-            self.expire_follow_ups_up_to(at);
         }
     }
 }

@@ -166,7 +166,7 @@ impl DeadLetters {
         };
         let id = DeadLetterId { sender: core.state.pages[slot].path.clone(), number: split_key(key).1 };
         tracing::warn!(%id, %to, event, code = %rejection.code, rejection.message, why, "a rejected follow-up is kept as a dead letter");
-        let pending = Pending { follow_up: FollowUp { to, method: event, args }, has_handler, redirect };
+        let pending = Pending { redirect, ..Pending::new(FollowUp { to, method: event, args }, has_handler) };
         let stored = encode(&Stored { pending, rejection, why: why.into(), at_ms: core.now.unix_ms });
         self.write(&mut core.state, slot, id.number, Some(&stored));
     }

@@ -7,13 +7,16 @@
 //! A follow-up whose receiver has changed owner is [redirected](super::forwarding). Its cell keeps its place, and notes
 //! where it goes next. Only cells that go to the same place are in flight together, from the first on, and a receiver
 //! runs none whose predecessor it has redirected. So none is applied before all earlier ones have their final outcomes.
+//!
+//! The cell also holds the call's date, which changes only when the receiver has logged it as expired. So a duplicate,
+//! however late, has either an expired date or the one with which it was applied, just as a client's has.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_pages::Write;
-use loom_protocol::{Call, Caller, Encoding, Outcome, Path, Payload, Role};
+use loom_protocol::{Call, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role};
 use loom_units::{HashMap, Moment, ShardId};
 
 use super::dead_letters::DeadLetters;
@@ -82,7 +85,10 @@ struct Queue {
 struct Sent {
     request: RequestId,
     seq: u64,
+    at: u64,
     outcome: Option<Outcome>,
+    /// It has not been applied, and never will be with this date.
+    has_expired: bool,
 }
 
 /// Where a follow-up is sent, and the client's name under which its outcome is recorded there.
@@ -186,8 +192,9 @@ impl FollowUps {
     }
 
     /// The same for one that no handler has just counted.
-    pub(super) fn enqueue_again(&mut self, core: &mut Core, slot: Slot, pending: &Pending) {
+    pub(super) fn enqueue_again(&mut self, core: &mut Core, slot: Slot, pending: Pending) {
         change_count(&mut core.state, slot, 1);
+        let pending = pending.dated(core.now.unix_ms);
         self.enqueue(core, slot, &queue_key(&pending.follow_up.to), &pending.encode());
     }
 
@@ -218,6 +225,7 @@ impl FollowUps {
                 continue;
             };
             reports.extend(self.settle_outcomes(core, &id, slot, &mut queue));
+            self.renew_expired(core, &id, slot, &mut queue);
             if !queue.is_reporting
                 && !self.postponed.is_paused(&id)
                 && let Some((key, undecodable)) = self.fill_window(core, &id, slot, &mut queue)
@@ -252,7 +260,7 @@ impl FollowUps {
     /// Acts on the outcomes at the head of a queue, up to the first rejection.
     fn settle_outcomes(&mut self, core: &mut Core, id: &QueueId, slot: Slot, queue: &mut Queue) -> Option<Report> {
         while !queue.is_reporting
-            && let Some(Sent { request, seq, outcome: Some(outcome) }) =
+            && let Some(Sent { request, seq, outcome: Some(outcome), .. }) =
                 queue.sent.pop_front_if(|sent| sent.outcome.is_some())
         {
             self.in_flight.remove(&request);
@@ -290,6 +298,25 @@ impl FollowUps {
         None
     }
 
+    /// Gives the follow-ups whose dates have expired new ones, and has the queue start over if there were any.
+    fn renew_expired(&mut self, core: &mut Core, id: &QueueId, slot: Slot, queue: &mut Queue) {
+        if !queue.sent.iter().any(|sent| sent.has_expired) {
+            return;
+        }
+        let (destination, _) = queue.route.as_ref().expect("a queue that has sent anything has a route");
+        for sent in queue.sent.iter().filter(|sent| sent.has_expired) {
+            let key = id.cell(sent.seq);
+            // The sender may have been on another shard meanwhile, which took the follow-up further.
+            if let Some(Ok(pending)) = core.state.pages[slot].cells.get(&key).map(Pending::decode)
+                && pending.at == sent.at
+                && Destination::next(&pending, &id.key) == *destination
+            {
+                core.state.write(slot, Write::Put(&key, &pending.dated(core.now.unix_ms).encode()));
+            }
+        }
+        queue.forget_sent(&mut self.in_flight);
+    }
+
     /// Sends more of a queue. Returns the cell at which it stopped, if that can't be decoded.
     ///
     /// Calls wait for a commit: the follow-up must not leave before it is safe, nor `ack` before the removals are.
@@ -300,7 +327,7 @@ impl FollowUps {
         slot: Slot,
         queue: &mut Queue,
     ) -> Option<(Key, Undelivered)> {
-        let (sender, at) = (&id.sender, core.now.unix_ms);
+        let sender = &id.sender;
         let first = core.state.pages[slot].cells.scan(&id.key).next().map(|(key, _)| split_key(key).1);
         let Some(ack) = first.map(|first| first.saturating_sub(1)) else {
             queue.release_records(core, sender, u64::MAX);
@@ -337,7 +364,7 @@ impl FollowUps {
                 call: Call {
                     client: destination.client,
                     seq,
-                    at,
+                    at: pending.at,
                     ack,
                     to: destination.address,
                     event: pending.follow_up.method.into(),
@@ -348,7 +375,7 @@ impl FollowUps {
                 arrived_ms: core.now.unix_ms,
             };
             self.in_flight.insert(request.id, id.clone());
-            queue.sent.push_back(Sent { request: request.id, seq, outcome: None });
+            queue.sent.push_back(Sent { request: request.id, seq, at: pending.at, outcome: None, has_expired: false });
             core.outbox.to_shard_after_commit(shard, BetweenShards::FollowUp(Box::new(request)));
         }
         queue.release_records(core, sender, ack);
@@ -382,6 +409,13 @@ impl FollowUps {
                     core.routes.borrow_mut().correct(from, address, hint.map(|hint| *hint));
                 }
                 queue.deadline = Moment::default();
+            }
+            Response::Done(Outcome::Error(error)) if error.code == ErrorCode::Expired => {
+                // If the present has expired, after a clock was ahead, a new date is tried only at each timeout.
+                if Duration::from_millis(core.now.unix_ms.abs_diff(sent.at)) >= RESEND_AFTER {
+                    sent.has_expired = true;
+                    self.active.push(id);
+                }
             }
             Response::Done(Outcome::Error(_)) | Response::OutOfOrder => {
                 queue.deadline = queue.deadline.min(now + RETRY_AFTER);

@@ -178,7 +178,7 @@ impl Background {
                     pending.follow_up.to = to.clone();
                     pending.redirect = None;
                 }
-                self.follow_ups.enqueue_again(core, slot, &pending);
+                self.follow_ups.enqueue_again(core, slot, pending);
             }
         }
         let bytes = format!(r#"{{"found":{found}}}"#).into_bytes();

@@ -25,22 +25,33 @@ pub(crate) struct Pending {
     /// See [`Undelivered::has_handler`].
     pub(super) has_handler: bool,
     pub(super) redirect: Option<Redirect>,
+    /// The `at` of its calls. It follows the other fields in the cell, and a dead letter has none.
+    #[serde(skip)]
+    pub(super) at: u64,
 }
 
 impl Pending {
     pub(crate) fn new(follow_up: FollowUp, has_handler: bool) -> Self {
-        Self { follow_up, has_handler, redirect: None }
+        Self { follow_up, has_handler, redirect: None, at: 0 }
     }
 
-    /// A cell from an older backup ends after the follow-up.
+    pub(crate) fn dated(self, at: u64) -> Self {
+        Self { at, ..self }
+    }
+
+    /// A cell from an older backup ends after the follow-up, or before the date.
     pub(super) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
         let (follow_up, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
-        let (has_handler, redirect) = if rest.is_empty() { (false, None) } else { decode(rest)? };
-        Ok(Self { follow_up, has_handler, redirect })
+        if rest.is_empty() {
+            return Ok(Self::new(follow_up, false));
+        }
+        let ((has_handler, redirect), rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged)?;
+        let at = if rest.is_empty() { 0 } else { decode(rest)? };
+        Ok(Self { follow_up, has_handler, redirect, at })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        encode(self).into_vec()
+        encode(&(self, self.at)).into_vec()
     }
 }
 

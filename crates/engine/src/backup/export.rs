@@ -70,8 +70,7 @@ pub(crate) fn read_chunk(
 }
 
 /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
-/// This comes first in its subtree, and moves take it along from there. No follow-up is on its way to a new cluster, so
-/// their bound stays behind.
+/// This comes first in its subtree, and moves take it along from there.
 fn expiry_part(state: &State, root: &Path) -> Option<Part> {
     let bound = Some(state.expiry.end()).filter(|&bound| bound > 0)?;
     let stretches = layout::encode(&state.expiry.expired_stretches());

@@ -116,13 +116,14 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             core.state.expiry.note_call(at);
             expired("the client has acknowledged this event")
         }
-        Known::Nothing if records::may_be_forgotten(&core.state, call) => expired(TOO_OLD),
+        Known::Nothing if core.state.expiry.covers(call.at) => expired(TOO_OLD),
         Known::Nothing if background.sweep.is_past_window(core, call.at) => {
             // Logged, so that no leader with a slower clock applies a late duplicate after the client has moved on.
-            records::expire_up_to(&mut core.state, &call.client, call.at);
+            core.state.expiry.expire_up_to(call.at);
             expired(TOO_OLD)
         }
-        Known::Nothing if call.at > core.latest_at() => {
+        // A follow-up keeps the date that it got while the cluster's clocks were ahead.
+        Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => {
             CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
         }
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {

@@ -131,6 +131,10 @@ impl Executor {
         } else if let Some(open) = self.jobs.of_call(&client, call.seq) {
             let job = self.jobs.get_mut(open).expect("a call is indexed while its job waits");
             let Origin::Call(origin) = &mut job.origin else { unreachable!("only calls are in that index") };
+            if is_follow_up && std::mem::replace(&mut origin.id.at, call.at) != call.at {
+                // Its sender must be told `expired` only of the date that it asked with.
+                origin.reply_to.clear();
+            }
             origin.reply_to.retain(|earlier| *earlier != reply_to);
             origin.reply_to.insert(0, reply_to);
             origin.reply_to.truncate(MAX_REPLY_ADDRESSES);

@@ -149,17 +149,6 @@ pub(crate) fn look_up(state: &mut State, home: Slot, client: &[u8], seq: u64) ->
     Ok(if seq <= floor { Known::GivenUp } else { Known::Nothing })
 }
 
-/// Whether a call that has no record may have had one, or may have been refused as too old.
-#[inline]
-pub(crate) fn may_be_forgotten(state: &State, call: &CallId) -> bool {
-    if is_follow_up(&call.client) { state.expiry.covers_follow_up(call.at) } else { state.expiry.covers(call.at) }
-}
-
-/// Expires what was sent up to `at`: calls or follow-ups, as the key of a client or a record says.
-pub(crate) fn expire_up_to(state: &mut State, key: &[u8], at: u64) {
-    if is_follow_up(key) { state.expiry.expire_follow_ups_up_to(at) } else { state.expiry.expire_up_to(at) }
-}
-
 /// Adds a call's record, and raises the client's floor to `ack`. `series` is only a buffer.
 #[inline]
 fn add(
@@ -275,7 +264,7 @@ fn forget(state: &mut State, home: Slot, page: Slot, cutoff: u64, effort: &mut E
         }
     }
     for (key, at) in old_records {
-        expire_up_to(state, &key, at);
+        state.expiry.expire_up_to(at);
         state.remove_record(home, &key);
     }
     for client in old_heads {
@@ -305,10 +294,10 @@ fn forget_in_head(state: &mut State, home: Slot, client: &[u8], cutoff: u64) -> 
         });
     }
     if is_all_old && !has_spilled {
-        expire_up_to(state, client, time);
+        state.expiry.expire_up_to(time);
         state.remove_record(home, client);
     } else if let Some(at) = forgotten_at {
-        expire_up_to(state, client, at);
+        state.expiry.expire_up_to(at);
         state.put_record(home, client, &rest);
     }
     Ok(())

@@ -272,7 +272,8 @@ impl Scope {
         run.count_one_more(slot, FOLLOW_UP_COUNT, limits::PENDING_FOLLOW_UPS, "PENDING_FOLLOW_UPS");
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         let follow_up = FollowUp { to: to.clone(), method: method.into(), args };
-        run.write(slot, Kind::Send, &queue_key(to), &Pending::new(follow_up, has_handler).encode());
+        let pending = Pending::new(follow_up, has_handler).dated(run.job.facts.time_ms);
+        run.write(slot, Kind::Send, &queue_key(to), &pending.encode());
     }
 
     /// Ends a follow-up before its handler starts, if its receiver is no longer at this address.

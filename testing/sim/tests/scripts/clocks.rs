@@ -1,10 +1,11 @@
 //! One wrong clock fires no timer early and leaves no call `expired`, however few other clocks there are.
 
+use loom_protocol::Outcome;
 use loom_sim::{Shape, Violation};
 use serde_json::json;
 
 use crate::belfry::*;
-use crate::stage::{Verdict, committed, ms};
+use crate::stage::{Script, Verdict, committed, ms};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -183,4 +184,30 @@ fn nor_do_most_clocks_that_were_ahead_for_a_moment_of_a_long_run() -> Verdict {
         town.run_for(ms(500))?;
     }
     check_timers_are_on_time(&mut town, "after two of three clocks were ahead")
+}
+
+#[test]
+fn follow_ups_do_not_wait_after_all_clocks_were_ahead_for_longer_than_the_retry_window() -> Verdict {
+    let mut shape = Shape { tolerate: 1, ..Shape::of(3) };
+    shape.tuning.retry_window = ms(4000);
+    let mut town = town(&shape, &[NORTH, SOUTH])?;
+    let mut expected = Vec::new();
+    for skew_ms in [DAY_MS, 0] {
+        for node in 0..3 {
+            town.cluster.skew_clock(node, skew_ms);
+        }
+        town.run_for(ms(1000))?;
+        for _ in 0..2 {
+            let (client, number) = (town.add_client(None), 2 * expected.len());
+            town.skew_client(client, skew_ms);
+            town.submit(client, (NORTH, "write", json!({"to": SOUTH, "numbers": [number]})));
+            expected.push(format!("got {number}"));
+            town.run_for(ms(1000))?;
+            let read = town.submit(client, (SOUTH, "diary", json!({})));
+            let Outcome::Ok(_, diary) = town.reply(read)? else { panic!("off by {skew_ms}, the diary can't be read") };
+            assert_eq!(diary.to_value::<Vec<String>>().unwrap(), expected, "off by {skew_ms}");
+            town.run_for(ms(12_000))?;
+        }
+    }
+    Ok(())
 }

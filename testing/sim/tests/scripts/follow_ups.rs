@@ -222,3 +222,31 @@ fn one_that_is_redirected_and_applied_while_a_backup_begins_is_restored_once() -
     assert!(stage.check_backups()? > 0);
     Ok(())
 }
+
+#[test]
+fn those_that_outwait_the_retry_window_arrive_once_however_late_their_duplicates_come() -> Verdict {
+    let mut shape = Shape::of(7);
+    shape.tuning.retry_window = ms(2000);
+    let mut stage = stage_in(&shape)?;
+    stage.cluster.hold(is_follow_up);
+    write(&mut stage, OLD, 0, 200, Fallback::TakeBack)?;
+    stage.run_for(ms(5000))?;
+    let duplicates = stage.cluster.stop_holding();
+    stage.run_for(ms(1000))?;
+    assert_eq!(received(&mut stage, OLD)?, Vec::from_iter(0..200));
+
+    // Once the records have been forgotten and every clock is set back, only what was logged tells that they are old.
+    stage.run_for(ms(8000))?;
+    for node in 0..stage.cluster.size() {
+        stage.cluster.skew_clock(node, -14_000);
+    }
+    stage.run_for(ms(500))?;
+    stage.cluster.release(duplicates);
+    stage.run_for(ms(500))?;
+    for node in 0..stage.cluster.size() {
+        stage.cluster.skew_clock(node, 0);
+    }
+    stage.run_for(ms(500))?;
+    assert_eq!(received(&mut stage, OLD)?, Vec::from_iter(0..200));
+    stage.finish()
+}
