@@ -53,6 +53,15 @@ pub fn table_hash(key: &[u8]) -> u64 {
     Secret::current().hash(key)
 }
 
+/// Like [`table_hash`], and several times quicker. It keeps the secret only from those who can't watch its results, so
+/// it is for tables that last no longer than one run of a handler.
+#[inline]
+pub fn quick_hash(key: &[u8]) -> u64 {
+    let mut hasher = TableHashing::default().build_hasher().numbers;
+    hasher.write(key);
+    hasher.finish()
+}
+
 /// A hash that is the same in every version and on every machine, and that can stand for a name which a client chose.
 /// Unlike with [`stable_hash`](crate::stable_hash), no way is known to match a given name but to try about 2^64 others.
 #[inline]

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use hashing::{HashMap, HashSet, TableHasher, TableHashing, set_hash_secret, stable_digest, table_hash};
+pub use hashing::{
+    HashMap, HashSet, TableHasher, TableHashing, quick_hash, set_hash_secret, stable_digest, table_hash,
+};
 pub use log::{LogIndex, Term};
 
 /// A node. It follows from the node's name, so it survives the loss of the node's disk. Never zero.

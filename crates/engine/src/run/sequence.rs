@@ -9,9 +9,9 @@
 //! - and, in both cases, all the calls that those made in turn.
 
 use loom_protocol::Path;
-use loom_units::{HashMap, stable_hash};
+use loom_units::{HashMap, quick_hash};
 
-/// What is kept of the table's memory from one run to the next.
+/// The table keeps room for this many entries from one run to the next, or for as many as it last had.
 const KEPT_ENTRIES: usize = 64;
 
 /// Whether a caller can go on before its call has been answered.
@@ -55,8 +55,9 @@ impl Sequence {
     pub(super) fn reset(&mut self, path: &Path) {
         self.frame = Frame { path_bytes: path.as_str().len(), ..Frame::default() };
         if !self.ends.is_empty() {
+            let kept = self.ends.len().max(KEPT_ENTRIES);
             self.ends.clear();
-            self.ends.shrink_to(KEPT_ENTRIES);
+            self.ends.shrink_to(kept);
         }
     }
 
@@ -69,11 +70,12 @@ impl Sequence {
     #[inline]
     pub(super) fn place_of(&self, to: &Path) -> u32 {
         let mut after = self.frame.waited_for;
-        if !self.ends.is_empty() {
-            for (level, key) in self.frame.keys(to).enumerate() {
-                if let Some(ends) = self.ends.get(&key) {
-                    after = after.max(if level == 0 { ends.own.max(ends.beneath) } else { ends.own });
-                }
+        if !self.ends.is_empty() && self.frame.is_above(to) {
+            if let Some(ends) = self.ends.get(&key(to.as_str())) {
+                after = after.max(ends.own).max(ends.beneath);
+            }
+            for owner in self.frame.owners_of(to) {
+                after = after.max(self.ends.get(&key(owner)).map_or(0, |ends| ends.own));
             }
         }
         after + 1
@@ -99,11 +101,12 @@ impl Sequence {
         if kind == CallKind::Returning {
             self.frame.waited_for = end;
         }
-        if kind == CallKind::OneWay || self.frame.is_at_once {
-            for (level, key) in self.frame.keys(to).enumerate() {
-                let ends = self.ends.entry(key).or_default();
-                let place = if level == 0 { &mut ends.own } else { &mut ends.beneath };
-                *place = end.max(*place);
+        if (kind == CallKind::OneWay || self.frame.is_at_once) && self.frame.is_above(to) {
+            let ends = self.ends.entry(key(to.as_str())).or_default();
+            ends.own = ends.own.max(end);
+            for owner in self.frame.owners_of(to) {
+                let ends = self.ends.entry(key(owner)).or_default();
+                ends.beneath = ends.beneath.max(end);
             }
         }
     }
@@ -134,8 +137,21 @@ pub(super) struct Fork {
 }
 
 impl Frame {
-    /// The keys of `to` and then of its owners, as far as they lie beneath this frame's context.
-    fn keys(self, to: &Path) -> impl Iterator<Item = u64> {
-        to.lineage().take_while(move |path| path.len() > self.path_bytes).map(|path| stable_hash(path.as_bytes()))
+    /// Whether a call goes to another context than this frame's own.
+    #[inline]
+    fn is_above(self, to: &Path) -> bool {
+        to.as_str().len() > self.path_bytes
     }
+
+    /// The owners of `to` that lie beneath this frame's context. The usual call is to a child, and has none.
+    #[inline]
+    fn owners_of(self, to: &Path) -> impl Iterator<Item = &str> {
+        let path = to.as_str();
+        (self.path_bytes + 1..path.len()).filter(|&end| path.as_bytes()[end] == b'/').map(|end| &path[..end])
+    }
+}
+
+#[inline]
+fn key(path: &str) -> u64 {
+    quick_hash(path.as_bytes())
 }
