@@ -80,6 +80,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} rejected follow-ups wait to be retried or discarded."
+      - alert: LoomTasksParked
+        expr: sum(loom_parked_tasks) > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} calls to the outside wait to be retried or discarded."
       - alert: LoomTimersRejected
         expr: increase(loom_timers_rejected_total[5m]) > 0
         for: 0m
@@ -91,7 +97,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "Timers or follow-ups at {{ $labels.instance }} wait for a build that can run them."
+          summary: "Timers, follow-ups or tasks at {{ $labels.instance }} wait for a build that can run them."
       - alert: LoomSocketsRunningOut
         expr: loom_websockets / loom_connection_limit > 0.8
         for: 5m

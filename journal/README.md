@@ -52,6 +52,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Dead letters](dead-letters.md): keeping what nobody handled, and what happens at the bound.
 - [Timers and rolling upgrades, measured](timers-and-upgrades-measured.md): lateness, and an upgrade under load.
 - [A tick skips what it missed](ticks.md): a restore that filled five nodes, and what a late timer is told.
+- [Calls to the outside](tasks.md): a task as a cell of its context, why a result is stored before it is handled, and where a parked one lives.
 - [Wrong clocks](wrong-clocks.md): a time that only a majority moves, and timers that are early by neither of two clocks.
 - [Postponing instead of failing](postponing.md): what the watchdog may count, and timers and follow-ups that meet an old build.
 - [The codecs](codecs.md): JSON and binary, and the parser that was not worth keeping.

@@ -1,15 +1,19 @@
 //! `dead-letters`: the follow-ups that were rejected, and that no handler took back.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use loom_client::{Operator, Path};
-use serde_json::{Value, json};
 
 use crate::connection::Connection;
-use crate::screen::{Column, Form, Screen, rows, table, text};
+use crate::listing::{Listing, change, report};
+use crate::screen::{Column, Form, Screen, text};
 
-/// The most that one request may list or name.
-const PER_REQUEST: usize = 1000;
+const LISTING: Listing = Listing {
+    endpoint: "dead-letters",
+    field: "dead_letters",
+    columns: COLUMNS,
+    if_empty: "There are no dead letters.",
+};
 
 const COLUMNS: &[Column] = &[
     Column("ID", "id", Form::Text),
@@ -69,18 +73,7 @@ struct Choice {
 pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let operator = cluster.operator()?;
     match args.action {
-        None => {
-            let mut letters = Vec::new();
-            let next =
-                list(&operator, &args.from, args.after, args.limit, |letter| letters.push(letter.clone())).await?;
-            screen.show(&json!({"dead_letters": letters, "next": next}), |_| {
-                let listed = table(&letters, COLUMNS, "There are no dead letters.");
-                match &next {
-                    Some(next) => format!("{listed}\nThere may be more. To see them, add: --after {next}"),
-                    None => listed,
-                }
-            })
-        }
+        None => LISTING.show(&operator, screen, &args.from, args.after, args.limit).await,
         Some(Action::Retry { choice, to }) => {
             let ids = choice.ids(&operator).await?;
             let found = change(&operator, "dead-letters/retry", &ids, to.as_ref()).await?;
@@ -102,59 +95,8 @@ impl Choice {
     async fn ids(self, operator: &Operator) -> Result<Vec<String>> {
         let mut ids = self.ids;
         if let Some(subtree) = &self.from {
-            list(operator, subtree, None, usize::MAX, |letter| ids.push(text(&letter["id"]))).await?;
+            LISTING.visit(operator, subtree, None, usize::MAX, |letter| ids.push(text(&letter["id"]))).await?;
         }
         Ok(ids)
     }
-}
-
-/// Visits up to `limit` dead letters, and returns where to go on if there may be more.
-async fn list(
-    operator: &Operator,
-    subtree: &Path,
-    mut after: Option<String>,
-    mut limit: usize,
-    mut visit: impl FnMut(&Value),
-) -> Result<Option<String>> {
-    while limit > 0 {
-        let wanted = limit.min(PER_REQUEST).to_string();
-        let mut query = vec![("context", subtree.as_str()), ("limit", &wanted)];
-        query.extend(after.as_deref().map(|after| ("after", after)));
-        let answer: Value = operator.get("dead-letters", &query).await?;
-        let silent = &answer["missing_shards"];
-        ensure!(
-            rows(silent).is_empty(),
-            "these shards did not answer: {}; see `loom status`, and try again",
-            text(silent)
-        );
-        for letter in rows(&answer["dead_letters"]) {
-            visit(letter);
-            limit = limit.saturating_sub(1);
-        }
-        after = answer["next"].as_str().map(str::to_owned);
-        if after.is_none() {
-            break;
-        }
-    }
-    Ok(after)
-}
-
-/// Returns how many of them were still there.
-async fn change(operator: &Operator, endpoint: &str, ids: &[String], to: Option<&Path>) -> Result<usize> {
-    fn sender(id: &str) -> Option<&str> {
-        Some(id.rsplit_once('@')?.0)
-    }
-    let mut found = 0;
-    for ids in ids.chunk_by(|a, b| sender(a) == sender(b)).flat_map(|ids| ids.chunks(PER_REQUEST)) {
-        let answer: Value = operator.post(endpoint, &json!({"ids": ids, "to": to})).await?;
-        found += answer["found"].as_u64().unwrap_or(0) as usize;
-    }
-    Ok(found)
-}
-
-fn report(screen: Screen, done: &str, found: usize, named: usize) -> Result<()> {
-    screen.show(&json!({ "found": found }), |_| match named.saturating_sub(found) {
-        0 => format!("{done}: {found}."),
-        absent => format!("{done}: {found}. Unknown, or already retried or discarded: {absent}."),
-    })
 }

@@ -7,10 +7,12 @@ mod connection;
 mod dead_letters;
 mod deploy;
 mod events;
+mod listing;
 mod look;
 mod new;
 mod screen;
 mod status;
+mod tasks;
 mod vendor;
 mod why;
 
@@ -87,6 +89,8 @@ enum Command {
     Why(why::WhyArgs),
     /// List, retry or discard the follow-ups that were rejected and not handled
     DeadLetters(dead_letters::DeadLettersArgs),
+    /// List, retry or discard the tasks that are parked
+    Tasks(tasks::TasksArgs),
     /// Show recent moves, automatic ones too
     Moves,
     /// Show recent changes of leader
@@ -158,6 +162,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Waits { limit } => look::waits(limit, cluster, screen).await,
         Command::Why(args) => why::why(args, cluster, screen).await,
         Command::DeadLetters(args) => dead_letters::run(args, cluster, screen).await,
+        Command::Tasks(args) => tasks::run(args, cluster, screen).await,
         Command::Moves => look::moves(cluster, screen).await,
         Command::Failovers => look::failovers(cluster, screen).await,
         Command::Schema => look::schema(cluster, screen).await,

@@ -214,6 +214,8 @@ pub struct Load {
     pub memory: f32,
     /// How many dead letters it keeps.
     pub dead_letters: u64,
+    /// How many of its tasks are parked.
+    pub parked_tasks: u64,
 }
 
 impl Load {
@@ -232,6 +234,7 @@ impl Load {
             resident_bytes: self.resident_bytes.min(MAX_COUNT),
             memory: rate(self.memory),
             dead_letters: self.dead_letters.min(MAX_COUNT),
+            parked_tasks: self.parked_tasks.min(MAX_COUNT),
         }
     }
 }
@@ -301,8 +304,16 @@ fn the_format_is_pinned() {
         adopting: vec![ShardId(5)],
         schema: None,
     };
-    let load =
-        Load { cpu: 0.5, events_per_s: 2.0, contexts: 9, apart: 10, resident_bytes: 11, memory: 0.0, dead_letters: 12 };
+    let load = Load {
+        cpu: 0.5,
+        events_per_s: 2.0,
+        contexts: 9,
+        apart: 10,
+        resident_bytes: 11,
+        memory: 0.0,
+        dead_letters: 12,
+        parked_tasks: 13,
+    };
     let founding = ShardRecord::founding(ShardId(2), NodeId(3), vec![NodeId(4)]);
     let shard =
         ShardRecord { leader: NodeId(5), strikes: 6, healthy: vec![(NodeId(7), GenerationId(8))], load, ..founding };
@@ -312,7 +323,7 @@ fn the_format_is_pinned() {
         (Record::Node(node), &[1, 1, b'n', 2, 3, 2, 1, b'c', 1, b'p', 1, b'm', 0, 4, 1, 1, 5, 0]),
         (
             Record::Shard(shard),
-            &[2, 2, 0, 1, 1, 4, 0, 5, 3, 0, 6, 1, 7, 8, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0, 12],
+            &[2, 2, 0, 1, 1, 4, 0, 5, 3, 0, 6, 1, 7, 8, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0, 12, 13],
         ),
         (Record::Rule(rule), &[3, 1, b't', 2, 1, 3, 1, b'n']),
         (Record::Kind(KindRecord("{}".into())), &[4, 2, b'{', b'}']),

@@ -65,6 +65,8 @@ pub struct Counts {
     pub timers_rejected: u64,
     /// Events rejected with `handler_failed`.
     pub handler_failures: u64,
+    /// Tries of tasks that ended without a result.
+    pub task_failures: u64,
 }
 
 impl Core {

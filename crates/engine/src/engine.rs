@@ -8,7 +8,7 @@ use std::time::Duration;
 use loom_protocol::Path;
 use loom_units::{Moment, Now, Random, ShardId, Term};
 
-use crate::background::{DeadLetterId, DeadLetterListing};
+use crate::background::{DeadLetterId, DeadLetterListing, TaskListing};
 use crate::commit_latency::CommitLatency;
 use crate::core::{Core, Counts, Uncertainty};
 use crate::executor::Executor;
@@ -23,6 +23,7 @@ use crate::probe::{HandlerProbe, Quarantine};
 use crate::routes::{Route, Routes};
 use crate::run::Application;
 use crate::state::{Blocker, Committed, Damaged, Image, RecordLimits, State, Subtree};
+use crate::task::{TaskRef, TryEnding, TryId};
 use crate::time_slice::Stopwatch;
 use crate::wait::Wait;
 use crate::wait_log::WaitReport;
@@ -164,7 +165,7 @@ impl Engine {
                 incoming_moves.handle_offer(core, *offer, is_leaving);
             }
             BetweenShards::Accept(attempt, answer) => outgoing_moves.handle_accept(core, attempt, answer),
-            BetweenShards::Chunk(chunk) => incoming_moves.handle_chunk(core, &mut background.timers, *chunk),
+            BetweenShards::Chunk(chunk) => incoming_moves.handle_chunk(core, background, *chunk),
             BetweenShards::Stored(attempt, chunks) => {
                 outgoing_moves.handle_stored(core, background, coordinator, snapshot_reads, attempt, chunks);
             }
@@ -200,6 +201,12 @@ impl Engine {
     /// A watchdog has quarantined the calls with this fingerprint, until then.
     pub fn handle_quarantine(&mut self, fingerprint: u64, quarantine: Quarantine, until: Moment) {
         self.executor.handle_quarantine(self.parts.core.now.moment, fingerprint, quarantine, until);
+    }
+
+    /// A [try](crate::TaskTry) has ended. One that this engine does not await is ignored.
+    pub fn handle_try_ending(&mut self, now: Now, id: &TryId, ending: TryEnding) {
+        self.parts.core.set_time(now);
+        self.parts.background.tasks.handle_try_ending(&mut self.parts.core, id, ending);
     }
 
     /// Does a bounded amount of work, and returns when to call again. While the log has no room, no event starts.
@@ -241,6 +248,7 @@ impl Engine {
         has_more |=
             parts.outgoing_moves.advance(&mut parts.core, &parts.participant, &parts.snapshot_reads, executor.jobs());
         has_more |= parts.incoming_moves.advance(&mut parts.core);
+        has_more |= executor.advance_tasks(parts);
         executor.deliver_follow_ups(parts);
         has_more | parts.background.collect_garbage(&mut parts.core)
     }
@@ -286,6 +294,7 @@ impl Engine {
         !self.executor.is_idle()
             || !self.parts.is_settled()
             || !self.parts.background.follow_ups.is_empty()
+            || self.parts.background.tasks.awaits_move()
             || self.is_short_of_memory()
     }
 
@@ -379,7 +388,7 @@ impl Engine {
         self.parts.core.state.totals.contexts
     }
 
-    /// How many timers, and queues of follow-ups, are waiting for a build that can run them.
+    /// How many timers, tasks and queues of follow-ups, are waiting for a build that can run them.
     pub fn postponed(&self) -> usize {
         self.parts.background.postponed()
     }
@@ -416,6 +425,21 @@ impl Engine {
         limit: usize,
     ) -> DeadLetterListing {
         self.parts.background.dead_letters.list(&mut self.parts.core, subtree, after, limit)
+    }
+
+    /// How many of the shard's tasks are under way. A new leader takes a moment to find them all.
+    pub fn open_tasks(&self) -> u64 {
+        self.parts.background.tasks.open_count()
+    }
+
+    /// How many are parked.
+    pub fn parked_tasks(&self) -> u64 {
+        self.parts.background.tasks.parked_count()
+    }
+
+    /// Lists up to `limit` of the parked tasks in `subtree` whose ids come after `after`. None until it has found them all.
+    pub fn list_parked_tasks(&mut self, subtree: &Path, after: Option<&TaskRef>, limit: usize) -> Option<TaskListing> {
+        self.parts.background.tasks.list(&mut self.parts.core.state, subtree, after, limit)
     }
 
     /// The contexts created since the last call that their author wants somewhere in particular.

@@ -8,12 +8,13 @@
 //!
 //! | module | does |
 //! | --- | --- |
+//! | `task` | what an engine says to its driver about tasks |
 //! | `message` | what engines and gateways say to each other |
 //! | `wait_log` | what each parked call waited for, to explain slow ones |
 //! | `state` | resident pages, their locks, the map, and the batch of writes being gathered |
 //! | `core` | the state, the time and the outbox, which every part below is handed |
 //! | `records` | retry records, which make calls idempotent |
-//! | `background` | what outlasts an event: outputs, timers, follow-ups, dead letters, and the sweep |
+//! | `background` | what outlasts an event: outputs, timers, follow-ups, dead letters, tasks, and the sweep |
 //! | `txn` | two-phase commit's coordinator and participant, and snapshot reads |
 //! | `migration` | the source and the target of a live move |
 //! | `backup` | reading a snapshot in chunks |
@@ -48,12 +49,15 @@ mod routes;
 mod run;
 mod standalone;
 mod state;
+mod task;
 mod time_slice;
 mod txn;
 mod wait;
 mod wait_log;
 
-pub use self::background::{DeadLetter, DeadLetterId, DeadLetterListing, RETURNED, Timer, Undelivered};
+pub use self::background::{
+    DeadLetter, DeadLetterId, DeadLetterListing, ParkedTask, RETURNED, TaskListing, Timer, Undelivered,
+};
 pub use self::backup::admit_backup_event;
 pub use self::core::{Counts, Uncertainty};
 pub use self::engine::{Engine, Settings};
@@ -68,6 +72,7 @@ pub use self::standalone::Standalone;
 pub use self::state::{
     Committed, Damaged, FieldId, Image, Layout, RecordLimits, SomeKeys, find_wrong_account, read_map,
 };
+pub use self::task::*;
 pub use self::time_slice::Stopwatch;
 pub use self::wait::Wait;
 pub use self::wait_log::{WaitLog, WaitReport, WaitedFor};

@@ -31,3 +31,10 @@ pub const PENDING_FOLLOW_UPS: i128 = 100_000;
 /// The bytes of the dead letters of one address. From here on it can send no more follow-ups, until an operator has
 /// retried or discarded some. Those that it has sent already are still kept if they are rejected.
 pub const DEAD_LETTER_BYTES: usize = 16 << 20;
+/// The tasks that one context has started and that have not ended, parked ones included.
+pub const TASKS: i128 = 100_000;
+/// The bytes of a task's input, and of its result. A task with a longer result is parked.
+pub const TASK_BYTES: usize = 1 << 20;
+/// The bytes of the tasks that deleted contexts have left at one address. From here on no task can be started there,
+/// until an operator has retried or discarded some.
+pub const ORPHANED_TASK_BYTES: i128 = 16 << 20;

@@ -13,6 +13,7 @@ use serde_bytes::ByteBuf;
 
 use crate::expiry::Expiry;
 use crate::routes::Route;
+use crate::task::{TaskKey, TaskRemedy, TaskTry};
 
 /// The gateway of one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +41,8 @@ pub enum Outgoing {
     Gateway(GatewayId, ToGateway),
     /// For the engine of this shard, wherever its leader is.
     Shard(ShardId, BetweenShards),
+    /// For the node's executor of tasks. It is sent after commit.
+    Task(Box<TaskTry>),
 }
 
 /// What a gateway says to an engine.
@@ -256,6 +259,13 @@ pub enum AdminOp {
         numbers: Vec<u64>,
         /// What to do with them.
         remedy: Remedy,
+    },
+    /// The same for parked tasks.
+    Tasks {
+        /// Which ones.
+        keys: Vec<TaskKey>,
+        /// What to do with them.
+        remedy: TaskRemedy,
     },
     /// Gives the context's fields without upgrading them.
     InspectStored,

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use loom_units::ShardId;
 
 use crate::message::{Address, BetweenShards, GatewayId, Outgoing, ReplyTo, Response, ToGateway};
+use crate::task::TaskTry;
 use crate::wait_log::{WaitLog, WaitReport};
 
 /// Emptied lists that are kept for their capacity.
@@ -37,6 +38,10 @@ impl Outbox {
 
     pub(crate) fn to_gateway_after_commit(&mut self, gateway: GatewayId, message: ToGateway) {
         self.for_open_batch.push(Outgoing::Gateway(gateway, message));
+    }
+
+    pub(crate) fn try_task_after_commit(&mut self, task: TaskTry) {
+        self.for_open_batch.push(Outgoing::Task(Box::new(task)));
     }
 
     pub(crate) fn respond(&mut self, reply_to: ReplyTo, response: Response) {

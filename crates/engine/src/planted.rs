@@ -24,6 +24,10 @@ pub enum Bug {
     EarlyOutput,
     /// A snapshot can still be read after a subtree has moved into it.
     SnapshotOutlivesArrival,
+    /// A task is tried before the event that started it has committed.
+    EarlyTask,
+    /// Only the leader's memory says that a task's result has been handled.
+    TaskOutlivesResult,
 }
 
 thread_local! {

@@ -13,19 +13,21 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::{Call, Caller, Encoding, Outcome, Output, Path, Payload};
+use loom_protocol::{Call, Caller, Encoding, Outcome, Output, Path, Payload, Role};
 use loom_units::{HashMap, LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
 
 use self::follow_ups::FollowUps;
 use self::shard::Shard;
-use crate::background::{DeadLetter, TimerEntry};
+use crate::background::{DeadLetter, ParkedTask, TimerEntry};
 use crate::engine::Settings;
 use crate::message::{
-    BetweenShards, FromGateway, GatewayId, Incoming, Outgoing, Purpose, Request, RequestId, Response, ToGateway, Watch,
+    AdminOp, BetweenShards, FromGateway, GatewayId, Incoming, Outgoing, Purpose, Request, RequestId, Response,
+    ToGateway, Watch,
 };
 use crate::routes::Routes;
 use crate::run::Application;
 use crate::state::{Layout, ROOT_SHARD};
+use crate::task::{TaskRef, TaskRemedy, TaskTry, TryEnding, TryId};
 
 const GATEWAY: GatewayId = GatewayId(NodeId(1), LaneKey::FIRST);
 const RETRY_WINDOW: Duration = Duration::from_secs(600);
@@ -58,6 +60,8 @@ pub struct Standalone {
     messages: VecDeque<(ShardId, ShardId, BetweenShards)>,
     follow_ups: FollowUps,
     to_gateway: Vec<ToGateway>,
+    /// The tries of tasks that the test has yet to end.
+    tries: Vec<TaskTry>,
 }
 
 impl Standalone {
@@ -85,6 +89,7 @@ impl Standalone {
             messages: VecDeque::new(),
             follow_ups: FollowUps::default(),
             to_gateway: Vec::new(),
+            tries: Vec::new(),
         };
         world.place_of(ROOT_SHARD);
         world
@@ -96,10 +101,20 @@ impl Standalone {
             Some(purpose) => purpose.map(|purpose| (purpose, None)),
             None => self.application.admit(caller, to, event, &args).map(|home| (Purpose::Event, home)),
         };
-        let (purpose, home) = match admitted {
-            Ok(admitted) => admitted,
-            Err(error) => return error.into(),
-        };
+        match admitted {
+            Ok(admitted) => self.request(admitted, caller, to, event, args),
+            Err(error) => error.into(),
+        }
+    }
+
+    fn request(
+        &mut self,
+        (purpose, home): (Purpose, Option<Path>),
+        caller: &Caller,
+        to: &Path,
+        event: &str,
+        args: Payload,
+    ) -> Outcome {
         self.seq += 1;
         let (seq, at) = (self.seq, self.now.unix_ms);
         let call = Call { client: "test".into(), seq, at, ack: seq - 1, to: to.clone(), event: event.into(), args };
@@ -184,6 +199,45 @@ impl Standalone {
         letters
     }
 
+    /// The tries of tasks that are waiting for [`Self::end_try`], by their keys. None ever times out.
+    pub fn tries(&mut self) -> &[TaskTry] {
+        self.tries.retain(TaskTry::is_wanted);
+        self.tries.sort_by_key(|it| (it.id.task.key, it.id.task.context.clone()));
+        &self.tries
+    }
+
+    /// Ends a try, and runs all that follows from it.
+    pub fn end_try(&mut self, id: &TryId, ending: TryEnding) {
+        self.tries.retain(|open| open.id != *id);
+        let (owner, now) = (self.owner(&id.task.context), self.now);
+        self.wake(owner).engine.handle_try_ending(now, id, ending);
+        self.settle();
+    }
+
+    /// Every parked task, in the order of their ids.
+    pub fn parked_tasks(&mut self) -> Vec<ParkedTask> {
+        let mut tasks = Vec::new();
+        for Shard { engine, .. } in &mut self.shards {
+            let mut after = None;
+            while let Some(listing) = engine.list_parked_tasks(&Path::root(), after.as_ref(), usize::MAX) {
+                tasks.extend(listing.tasks);
+                after = listing.stopped_at;
+                if after.is_none() {
+                    break;
+                }
+            }
+        }
+        tasks.sort_by(|a, b| a.id.cmp(&b.id));
+        tasks
+    }
+
+    /// Retries or discards a parked task, as an operator does.
+    pub fn remedy_task(&mut self, task: &TaskRef, remedy: TaskRemedy) -> Outcome {
+        let purpose = Purpose::Admin(Box::new(AdminOp::Tasks { keys: vec![task.key], remedy }));
+        let operator = Caller { subject: "".into(), role: Role::Operator };
+        self.request((purpose, None), &operator, &task.context, "", Payload::empty_object(Encoding::Binary))
+    }
+
     /// Runs the event that has begun, and then the timers that are due and the follow-ups, one after another. Returns what
     /// was sent to the gateway.
     fn settle(&mut self) -> Vec<ToGateway> {
@@ -240,7 +294,8 @@ impl Standalone {
         }
         self.collect(place);
         let shard = &mut self.shards[place];
-        if shard.engine.is_waiting() || shard.engine.postponed() > 0 {
+        let has_paused_task = shard.engine.parts.background.tasks.deadline() < Moment::NEVER;
+        if shard.engine.is_waiting() || shard.engine.postponed() > 0 || has_paused_task {
             self.waiting.insert(place);
         } else {
             self.waiting.remove(&place);
@@ -286,6 +341,7 @@ impl Standalone {
         for message in std::mem::take(engine.outbox()) {
             match message {
                 Outgoing::Gateway(_, message) => self.to_gateway.push(message),
+                Outgoing::Task(task) => self.tries.push(*task),
                 // A redirect would change a follow-up's place in the order, so each goes straight to its receiver.
                 Outgoing::Shard(_, BetweenShards::FollowUp(request)) => {
                     if let Some((from, repeat)) = self.follow_ups.add(sender, request) {

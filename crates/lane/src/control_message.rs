@@ -1,6 +1,6 @@
 //! What one lane's control says to another's.
 
-use loom_engine::{DeadLetterId, DeadLetterListing};
+use loom_engine::{DeadLetterId, DeadLetterListing, TaskListing, TaskRef};
 use loom_protocol::Path;
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,7 @@ pub(crate) enum Question {
     Failovers,
     DeadLetters { subtree: Path, after: Option<DeadLetterId>, limit: usize },
     Why(WhyQuestion),
+    ParkedTasks { subtree: Path, after: Option<TaskRef>, limit: usize },
 }
 
 /// One row of a lane's answer.
@@ -88,4 +89,9 @@ pub(crate) enum Row {
         listing: DeadLetterListing,
     },
     Why(Box<LaneReport>),
+    /// From each shard that the lane leads and that has found all its tasks, even if none is parked.
+    ParkedTasks {
+        shard: ShardId,
+        listing: TaskListing,
+    },
 }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 pub use loom_cluster::Identity;
+use loom_engine::TaskTry;
 use loom_protocol::NodeMessage;
-use loom_units::{LaneKey, NodeId};
+use loom_units::{LaneKey, NodeId, ShardId};
 
 /// Carries out what a lane decides. No method may block.
 pub trait Driver {
@@ -24,6 +25,9 @@ pub trait Driver {
     fn answer_operator_at_length(&mut self, id: OperatorRequestId, write: ResponseWriter) {
         self.answer_operator(id, write());
     }
+    /// Tries a task of this shard once, off the lane. [`crate::Lane::handle_try_ending`] follows, unless the try is no
+    /// longer wanted.
+    fn try_task(&mut self, shard: ShardId, task: Box<TaskTry>);
     /// Tells where a node's peer port is, for all lanes of this node.
     fn learn_address(&mut self, node: NodeId, address: &str);
     /// Dials a peer port whose node is not known. [`LinkNews::Greeted`] tells the result.
@@ -146,11 +150,15 @@ pub struct Gauges {
     pub contexts: u64,
     /// Dead letters in the shards that it leads.
     pub dead_letters: u64,
+    /// Tasks that are under way in those shards.
+    pub open_tasks: u64,
+    /// Tasks that are parked there.
+    pub parked_tasks: u64,
     /// Memory taken by resident contexts.
     pub resident_bytes: u64,
     /// Calls of this lane's connections that await an answer.
     pub open_calls: u64,
-    /// Timers, and queues of follow-ups, that wait in its shards for a build that can run them.
+    /// Timers, tasks and queues of follow-ups, that wait in its shards for a build that can run them.
     pub postponed: u64,
     /// Events that it ran to their end.
     pub events: u64,
@@ -162,6 +170,8 @@ pub struct Gauges {
     pub timers_rejected: u64,
     /// Events rejected with `handler_failed`.
     pub handler_failures: u64,
+    /// Tries of tasks that ended without a result.
+    pub task_failures: u64,
     /// Elections that it won.
     pub elections: u64,
     /// Subtrees that it moved away.

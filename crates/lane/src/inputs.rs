@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loom_engine::{BetweenShards, FromGateway, Incoming, Quarantine};
+use loom_engine::{BetweenShards, FromGateway, Incoming, Quarantine, TryEnding, TryId};
 use loom_protocol::{Call, CallError, Caller, Path};
 use loom_replica::{Append, Completion, Outcome, Replica};
 use loom_units::{Moment, NodeId, Now, ShardId, Term};
@@ -140,6 +140,13 @@ impl Lane {
         self.quarantines.push((fingerprint, quarantine, now.moment + kept));
         for engine in self.hosted.values_mut().filter_map(HostedShard::engine) {
             engine.handle_quarantine(fingerprint, quarantine, now.moment + kept);
+        }
+    }
+
+    /// The end of a try that [`crate::Driver::try_task`] began.
+    pub fn handle_try_ending(&mut self, now: Now, shard: ShardId, id: &TryId, ending: TryEnding) {
+        if let Some(engine) = self.hosted.get_mut(&shard).and_then(HostedShard::engine) {
+            engine.handle_try_ending(self.clocks.agreed(now), id, ending);
         }
     }
 

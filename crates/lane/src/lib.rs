@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Application, Engine, GatewayId, HandlerProbe, Outgoing, Quarantine, ToGateway};
+use loom_engine::{Application, Engine, GatewayId, HandlerProbe, Outgoing, Quarantine, TaskTry, ToGateway};
 use loom_protocol::timing::Cause;
 use loom_replica::{Append, Disk, DiskError, Host, Replica};
 use loom_units::{HashSet, LaneKey, Moment, NodeId, Now, Random, ShardId};
@@ -61,6 +61,7 @@ pub struct Lane {
     cpu_use: f32,
     counted: Gauges,
     raft_outbox: Vec<(NodeId, loom_replica::Message)>,
+    tries: Vec<(ShardId, Box<TaskTry>)>,
     timing: Timing,
     slow_calls: SlowCalls,
 }
@@ -98,6 +99,7 @@ impl Lane {
             cpu_use: 0.0,
             counted: Gauges::default(),
             raft_outbox: Vec::new(),
+            tries: Vec::new(),
             timing: Timing::new(now.moment, host.node, node.tuning.stopwatch, node.tuning.thread_meter),
             slow_calls: SlowCalls::new(now.moment),
             node,
@@ -153,6 +155,9 @@ impl Lane {
             self.control.wake().handle_admin_op(now.moment, reply);
             deadline = now.moment;
         });
+        for (shard, task) in self.tries.drain(..) {
+            driver.try_task(shard, task);
+        }
         if self.outbox.has_local() || self.router.has_changes() { now.moment } else { deadline }
     }
 
@@ -198,6 +203,8 @@ impl Lane {
             replicas: self.hosted.len() as u64,
             contexts: engines().map(Engine::contexts).sum(),
             dead_letters: engines().map(Engine::dead_letters).sum(),
+            open_tasks: engines().map(Engine::open_tasks).sum(),
+            parked_tasks: engines().map(Engine::parked_tasks).sum(),
             resident_bytes: engines().map(|engine| engine.resident_bytes() as u64).sum(),
             postponed: engines().map(|engine| engine.postponed() as u64).sum(),
             open_calls: self.gateway.open_calls() as u64,
@@ -334,6 +341,7 @@ impl Lane {
                         }
                         self.outbox.send(gateway, Envelope::ToGateway(from, message))
                     }
+                    Outgoing::Task(task) => self.tries.push((from, task)),
                     Outgoing::Shard(to, message) => {
                         if let Some(peer) =
                             self.router.address(now.moment, to, message.expects_answer(), self.control.directory())
@@ -361,5 +369,6 @@ impl Gauges {
         self.overloaded += counts.overloaded;
         self.timers_rejected += counts.timers_rejected;
         self.handler_failures += counts.handler_failures;
+        self.task_failures += counts.task_failures;
     }
 }

@@ -1,7 +1,7 @@
 //! `#[loom::events]`: the tables through which Loom calls a context's methods, and the typed ways to call them.
 
 use proc_macro2::TokenStream;
-use quote::{format_ident, quote, quote_spanned};
+use quote::{ToTokens, format_ident, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Error, Ident, ImplItem, ItemImpl, Result, Type};
@@ -29,7 +29,8 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
         written.map(|(conditions, tokens)| quote!(#conditions #tokens)).collect()
     };
     let callable = |method: &Method| matches!(method.role, Role::Event(_) | Role::Internal);
-    let structs = each(&|method| method.arguments_struct().filter(|_| !matches!(method.role, Role::Upgrade)));
+    let has_named_arguments = |method: &Method| !matches!(method.role, Role::Upgrade | Role::OnFinished(_));
+    let structs = each(&|method| method.arguments_struct().filter(|_| has_named_arguments(method)));
     let data_checks = each(&|method| (!matches!(method.role, Role::Upgrade)).then(|| method.data_check()));
     let admissions = each(&admission);
     let descriptions = each(&description);
@@ -37,6 +38,9 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
     let handled = each(&|method| rejection_test(method).map(|test| quote!(if #test { return true; })));
     let references = each(&|method| callable(method).then(|| reference(context, method)));
     let calls = each(&|method| callable(method).then(|| call(method)));
+    let finishes = each(&|method| finish(context, method));
+    let tasks = each(&|method| method.task().map(|task| quote!(__tasks.add::<#task>();)));
+    let finishers = each(&|method| method.task().map(|task| quote!(impl ::loom::Finishes<#task> for #context {})));
     let reports = reports(context, &methods);
     let upgrade = upgrades.first().map(|method| upgrade(context, method));
     let (reference_type, calls_type) = (format_ident!("{context}Ref"), format_ident!("{context}Calls"));
@@ -75,6 +79,7 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
                 ) -> ::loom::generated::Invocation {
                     match __method {
                         #(#invocations)*
+                        #(#finishes)*
                         _ => ::std::result::Result::Err(::loom::generated::unknown_event::<Self>(__method)),
                     }
                 }
@@ -96,7 +101,13 @@ pub(crate) fn expand(mut block: ItemImpl) -> Result<TokenStream> {
                 fn describe_events(__events: &mut ::loom::generated::EventSchemas<'_>) {
                     #(#descriptions)*
                 }
+
+                fn list_tasks(__tasks: &mut ::loom::generated::TaskKinds) {
+                    #(#tasks)*
+                }
             }
+
+            #(#finishers)*
 
             impl #reference_type { #(#references)* }
 
@@ -164,15 +175,34 @@ fn invocation(context: &Ident, method: &Method) -> TokenStream {
     quote!(#name => { #run })
 }
 
+/// The arm that takes a task's result. No event's name has a dot, so no client can send one.
+fn finish(context: &Ident, method: &Method) -> Option<TokenStream> {
+    let task = method.task()?;
+    let mut patterns = vec![quote!(_); 2 - method.arguments().count()];
+    patterns.extend(method.arguments().map(|argument| argument.ident.to_token_stream()));
+    let run = run_decoded(context, method, &quote!(__mode));
+    Some(quote! {
+        _ if ::loom::generated::is_finish_of::<#task>(__method) => {
+            let (#(#patterns),*) = ::loom::generated::decode_finish::<#task>(__args)?;
+            #run
+        }
+    })
+}
+
 /// Statements that decode `__args` and run the method at `__scope`.
 fn run(context: &Ident, method: &Method, mode: &TokenStream) -> TokenStream {
-    let (decode, returns) = (method.decode(), returns(method));
+    let (decode, run) = (method.decode(), run_decoded(context, method, mode));
+    quote!(#decode #run)
+}
+
+/// Statements that run the method at `__scope`, with one variable for each argument.
+fn run_decoded(context: &Ident, method: &Method, mode: &TokenStream) -> TokenStream {
+    let returns = returns(method);
     let read_only = method.event().is_some_and(|event| event.read_only);
     let call = method.call(context, &quote!(&::loom::generated::enter::<#context>(__scope)), true);
     let answer = quote_spanned!(method.returns.span()=> #returns::answer);
     let is_result_exact = is_exact(&method.returns);
     quote! {
-        #decode
         #mode.begin(__scope, #read_only);
         ::std::result::Result::Ok(#answer(__scope, #mode, #is_result_exact, || #call))
     }

@@ -9,6 +9,7 @@ mod events;
 mod method;
 mod round_trip;
 mod rule;
+mod task;
 
 use proc_macro::TokenStream;
 use quote::ToTokens;
@@ -47,6 +48,7 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `#[internal]` | Owners, follow-ups and timers may call it, but no client. |
 /// | `#[on_rejected(Account::deposit)]` | Runs when such a follow-up of this context was rejected. |
 /// | `#[on_rejected]` | Runs for any other rejected follow-up. |
+/// | `#[on_finished(charge)]` | Takes the result of that [task](macro@task), or its input and then its result. |
 /// | `#[upgrade]` | Brings state of an older `version`, which is its argument, up to date. |
 ///
 /// A method's parameters are its arguments, by name. `&Cx` and `&Undelivered` are supplied by Loom. One marked
@@ -55,6 +57,23 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 pub fn events(options: TokenStream, item: TokenStream) -> TokenStream {
     syn::parse_macro_input!(options as syn::parse::Nothing);
     expand(item, events::expand)
+}
+
+/// Declares a task: `async fn charge(task: &Task, order: Order) -> Result<Receipt, Retry>`.
+///
+/// It may do any I/O, and runs on a Tokio runtime. An event starts it with `cx.start::<charge>(order)`, and its context
+/// takes the result in an `#[on_finished(charge)]` method.
+///
+/// | option | meaning | default |
+/// | --- | --- | --- |
+/// | `concurrency = 4` | How many tries may run at once on one node. | 16 |
+/// | `timeout = "10s"` | When a try is dropped, and counts as failed. | 30 s |
+/// | `backoff = "250ms"` | The longest pause after the first failure. It doubles six times, and a random part of up to half is taken off. | 1 s |
+/// | `deadline = "1day"` | How long after its start it is parked, if it has no result. | 1 h |
+/// | `name = "charge"` | The name under which it is stored. | the function's |
+#[proc_macro_attribute]
+pub fn task(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(item, |item| task::expand(options.into(), &item))
 }
 
 /// Makes a struct or enum fit to be an argument, a result, an output or a stored value.

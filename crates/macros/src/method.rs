@@ -28,6 +28,8 @@ pub(crate) enum Role {
     Internal,
     /// With the receiver's type and method, if it handles only those.
     OnRejected(Option<(syn::Path, Ident)>),
+    /// With the task whose results it takes.
+    OnFinished(syn::Path),
     Upgrade,
 }
 
@@ -55,7 +57,8 @@ pub(crate) struct Argument {
 impl Method {
     /// Takes Loom's attributes off `function`. `None` for an ordinary method.
     pub(crate) fn take(function: &mut ImplItemFn, context: &Ident) -> Result<Option<Self>> {
-        let mut marks = take_attributes(&mut function.attrs, &["event", "internal", "on_rejected", "upgrade"]);
+        let mut marks =
+            take_attributes(&mut function.attrs, &["event", "internal", "on_rejected", "on_finished", "upgrade"]);
         let Some(mark) = marks.pop() else { return Ok(None) };
         let signature = &mut function.sig;
         let typed = signature.inputs.iter_mut().filter_map(|input| match input {
@@ -119,6 +122,10 @@ impl Method {
             }
             Role::OnRejected(_) => Ok(()),
             _ if reported => fail(&self.ident, "only an `#[on_rejected]` method is given `&Undelivered`"),
+            Role::OnFinished(_) if self.arguments().count() > 2 || self.whole().is_some() => fail(
+                &self.ident,
+                "an `#[on_finished]` method takes the task's result, or its input and then its result",
+            ),
             Role::Upgrade if self.arguments().count() != 1 => {
                 fail(&self.ident, "an `#[upgrade]` method has one argument, the stored version: `from: u32`")
             }
@@ -132,6 +139,11 @@ impl Method {
 
     pub(crate) fn event(&self) -> Option<&EventOptions> {
         if let Role::Event(options) = &self.role { Some(options) } else { None }
+    }
+
+    /// The task whose results it takes.
+    pub(crate) fn task(&self) -> Option<&syn::Path> {
+        if let Role::OnFinished(task) = &self.role { Some(task) } else { None }
     }
 
     pub(crate) fn arguments(&self) -> impl Iterator<Item = &Argument> {
@@ -307,6 +319,9 @@ impl Role {
                 })?;
             }
             Ok(Self::Event(Box::new(options)))
+        } else if mark.path().is_ident("on_finished") {
+            let unnamed = |_| Error::new_spanned(mark, "name a task: `#[on_finished(charge)]`");
+            mark.parse_args().map(Self::OnFinished).map_err(unnamed)
         } else if mark.path().is_ident("on_rejected") {
             if bare {
                 return Ok(Self::OnRejected(None));

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use loom_engine::Quarantine;
+use loom_engine::{Quarantine, TryEnding, TryId};
 use loom_keys::Grant;
 use loom_lane::{Flush, LinkNews, OperatorRequest, PacketClass, ResponseWriter};
 use loom_protocol::{Call, Caller, Encoding, Reply};
 use loom_replica::Completion;
-use loom_units::{GenerationId, LaneKey, Moment, NodeId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
 use mio::Waker;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -16,7 +16,7 @@ use crate::limits::Permit;
 use crate::socket::Socket;
 
 /// How much may wait as packets; further ones are dropped. All other input is bounded by its senders: each item
-/// stands for an open connection, a dial or a disk job.
+/// stands for an open connection, a dial, a disk job or a try of a task.
 const MAX_PACKET_BYTES: usize = 128 << 20;
 
 pub(crate) enum Input {
@@ -35,6 +35,7 @@ pub(crate) enum Input {
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),
     Operator(Box<OperatorRequest>, oneshot::Sender<ResponseWriter>),
     Quarantine(u64, Quarantine),
+    TryEnded(ShardId, Box<(TryId, TryEnding)>),
     Shutdown,
 }
 

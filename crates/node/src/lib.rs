@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | one for each lane | runs the lane, with its share of the WebSockets and of the links to other nodes | `worker` |
 //! | the acceptor | accepts and dials, shakes hands and speaks HTTP, then hands connections and calls to lanes | `http`, `peers` |
+//! | a few for tasks, once one is started | run the application's calls to the outside | `tasks` |
 //! | the watchdog | notices a handler that never returns | `watchdog` |
 //! | the main thread | starts the others, and waits for a reason to stop | `process` |
 //!
@@ -30,6 +31,7 @@ mod poisoned;
 mod process;
 mod socket;
 mod stream;
+mod tasks;
 mod watchdog;
 mod worker;
 

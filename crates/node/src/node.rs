@@ -19,6 +19,7 @@ use crate::inbox::{Inbox, Input};
 use crate::kernel::{MachineMeter, ThreadProbe};
 use crate::limits::ConnectionLimits;
 use crate::metrics::{History, LaneMetrics};
+use crate::tasks::TaskExecutor;
 
 pub(crate) struct Node {
     pub(crate) id: NodeId,
@@ -27,6 +28,7 @@ pub(crate) struct Node {
     pub(crate) lanes: Vec<LaneHandle>,
     /// The runtime that accepts connections, shakes hands and speaks HTTP.
     pub(crate) acceptor: tokio::runtime::Handle,
+    pub(crate) tasks: TaskExecutor,
     /// Only for its counters. The main thread owns it, and closes it.
     pub(crate) storage: Weak<Storage>,
     pub(crate) connection_limits: ConnectionLimits,
@@ -99,6 +101,7 @@ impl Node {
             connection_limits: ConnectionLimits::new(config.limits),
             config,
             application,
+            tasks: TaskExecutor::new(inboxes.len()),
             lanes: inboxes.into_iter().map(LaneHandle::new).collect(),
             acceptor,
             storage,

@@ -4,7 +4,7 @@ use std::any::TypeId;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use loom_engine::{Application, Failure, FieldId, Placement, RETURNED, Scope};
+use loom_engine::{Application, Failure, FieldId, Placement, RETURNED, Scope, TaskSpec};
 use loom_protocol::backup::ENLIST;
 use loom_protocol::schema::{Build, UPGRADE};
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload, Rejection, Role};
@@ -15,19 +15,22 @@ use crate::context::{CREATED, FieldVisitor, enter, mark_current, stored_version}
 use crate::encoding::{EMPTY_MAP, check_depth, decode_arguments, encode};
 use crate::fields::inspect_names;
 use crate::invocation::{Invocation, Mode, flatten};
+use crate::task::TaskKinds;
 use crate::{Applicant, Context, Root, Undelivered, finding, schema, stored, unique};
 
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
 ///
 /// # Panics
-/// If two of its types have the same kind.
+/// If two of its types have the same kind, or two of its tasks the same name.
 pub fn application<R: Root>() -> Arc<dyn Application> {
     let mut kinds = Kinds {
         root: Kind::of::<R>(),
         owned: Vec::new(),
+        tasks: TaskKinds::default(),
         schema: schema::describe::<R>,
         stored_schema: stored::describe::<R>,
     };
+    R::list_tasks(&mut kinds.tasks);
     R::each_field(&mut kinds);
     Arc::new(kinds)
 }
@@ -36,6 +39,7 @@ struct Kinds {
     root: Kind,
     /// Few enough that a scan beats a hash.
     owned: Vec<Kind>,
+    tasks: TaskKinds,
     schema: fn() -> String,
     stored_schema: fn() -> Build,
 }
@@ -84,6 +88,7 @@ impl<C> FieldVisitor<C> for Kinds {
             ),
             None => {
                 self.owned.push(Kind::of::<T>());
+                T::list_tasks(&mut self.tasks);
                 T::each_field(self);
             }
         }
@@ -192,6 +197,10 @@ impl Application for Kinds {
             return Ok(());
         }
         flatten(self.return_to_sender(&scope, &Undelivered(undelivered.clone()))).map(drop)
+    }
+
+    fn task(&self, name: &str) -> Option<TaskSpec> {
+        self.tasks.named(name)
     }
 
     fn placement(&self, kind: &str) -> Placement {

@@ -18,6 +18,7 @@ use crate::cell::Cell;
 use crate::encoding::EMPTY_MAP;
 use crate::invocation::{Invocation, Mode};
 use crate::link::{Link, call_here};
+use crate::task::TaskKinds;
 use crate::unable::fail;
 
 /// An owner's way to call a context of type `C`, wherever it lives. It has `C`'s events and internal methods.
@@ -124,6 +125,8 @@ pub trait Events: Sized + 'static {
     fn report_rejection(scope: &Scope, undelivered: &Undelivered) -> Option<Invocation>;
     #[doc(hidden)]
     fn describe_events(events: &mut EventSchemas<'_>);
+    #[doc(hidden)]
+    fn list_tasks(tasks: &mut TaskKinds);
 }
 
 /// Walks a context's fields, without any state at hand.

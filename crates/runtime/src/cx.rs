@@ -6,7 +6,9 @@ use loom_engine::{FieldId, Scope};
 use loom_protocol::{Caller, Path};
 
 use crate::link::Link;
-use crate::{Address, Beneath, Context, Field, FollowUp, Name, Ref, Root, Timer, Unique, finding, unique};
+use crate::{
+    Address, Beneath, Context, Field, Finishes, FollowUp, Name, Ref, Root, TaskKind, Timer, Unique, finding, unique,
+};
 
 /// The event that is running: its time, its randomness, its caller, and what it may send.
 ///
@@ -108,6 +110,16 @@ impl<C> Cx<C> {
     pub fn send_named<T: Unique>(&self, name: &Name) -> T::Calls<FollowUp<'_>> {
         let to = finding::alias(T::KIND, name);
         T::calls(FollowUp { scope: &self.scope, to, handles_rejection: self.handles_rejection })
+    }
+
+    /// Starts a [task](macro@crate::task), if this event commits: `cx.start::<charge>(order)`. Returns its key.
+    ///
+    /// It is tried at least once, and this context's `#[on_finished]` method then gets one result, exactly once.
+    pub fn start<T: TaskKind>(&self, input: T::Input) -> String
+    where
+        C: Finishes<T>,
+    {
+        crate::task::start::<T>(&self.scope, &input)
     }
 }
 

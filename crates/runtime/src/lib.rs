@@ -52,6 +52,7 @@ mod link;
 mod post;
 mod schema;
 mod stored;
+mod task;
 pub mod testing;
 mod unable;
 mod unique;
@@ -66,9 +67,10 @@ pub use cx::Cx;
 pub use fields::{Children, Counter, Field, Key, Map, Outputs, Parcel, Recent, Value};
 pub use invocation::Refuse;
 pub use loom_engine::{Application, Placement};
-pub use loom_macros::{context, data, events, refusal};
+pub use loom_macros::{context, data, events, refusal, task};
 pub use loom_protocol::{Caller, Path, Rejection, Role};
 pub use post::{Alarm, FollowUp, Timer};
+pub use task::{Finishes, Retry, Task, TaskKind};
 pub use unique::Unique;
 pub use values::{Bounded, Name, OutOfRange, Text};
 pub use {schemars, serde};
@@ -84,7 +86,8 @@ pub fn main<R: Root>() -> std::process::ExitCode {
 /// What nearly every application uses.
 pub mod prelude {
     pub use crate::{
-        Address, Bounded, Children, Counter, Cx, Map, Name, Outputs, Parcel, Recent, Ref, Text, Undelivered, Value,
+        Address, Bounded, Children, Counter, Cx, Map, Name, Outputs, Parcel, Recent, Ref, Retry, Task, Text,
+        Undelivered, Value,
     };
 }
 
@@ -107,6 +110,7 @@ pub mod generated {
     pub use crate::invocation::{Invocation, Mode, Plain, Returns};
     pub use crate::link::{Link, call_here};
     pub use crate::post::Post;
+    pub use crate::task::{TaskKinds, TaskResult, decode_finish, is_finish_of};
 }
 
 #[cfg(doctest)]

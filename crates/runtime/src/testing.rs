@@ -1,16 +1,19 @@
 //! Runs an application's events in a plain `#[test]`: the real engine, in memory, with a fake clock and no cluster.
 
+mod tasks;
+
 use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Application, DeadLetter, Failure, Layout, Placement, Scope, Standalone, Undelivered};
+use loom_engine::{Application, DeadLetter, Failure, Layout, Placement, Scope, Standalone, TaskSpec, Undelivered};
 use loom_protocol::schema::{Kind, explain};
 use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Role};
 use serde::de::DeserializeOwned;
 pub use serde_json::{Value, json};
 
+pub use self::tasks::OpenTask;
 use crate::encoding::decode;
 use crate::invocation::Mode;
 use crate::post::Post;
@@ -377,6 +380,10 @@ impl Application for Build {
 
     fn report(&self, scope: Scope, undelivered: &Undelivered) -> Result<(), Failure> {
         self.current().report(scope, undelivered)
+    }
+
+    fn task(&self, name: &str) -> Option<TaskSpec> {
+        self.current().task(name)
     }
 
     fn placement(&self, kind: &str) -> Placement {

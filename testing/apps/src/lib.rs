@@ -3,6 +3,7 @@
 //! Each keeps its own evidence in its state, so that a test can ask afterwards whether anything was lost, repeated or
 //! reordered.
 
+pub mod arcade;
 pub mod caravan;
 pub mod guild;
 pub mod harbor;

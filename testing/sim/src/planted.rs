@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use loom_engine::planted as engine;
 use loom_replica::planted as replica;
 
-use crate::{Failure, for_each_seed, run_seed};
+use crate::{Failure, TASK_SEEDS, for_each_seed, run_seed};
 
 /// A deliberate bug.
 pub struct Bug {
@@ -16,11 +16,13 @@ pub struct Bug {
 
 enum Site {
     Engine(engine::Bug),
+    /// In the engine, where only the seeds that start tasks come.
+    Tasks(engine::Bug),
     Replica(replica::Bug),
 }
 
 /// All of them.
-pub const BUGS: [Bug; 8] = [
+pub const BUGS: [Bug; 10] = [
     Bug { name: "a reply before commit", site: Site::Engine(engine::Bug::EarlyReply) },
     Bug { name: "commit on two replicas", site: Site::Replica(replica::Bug::CommitOnTwo) },
     Bug { name: "a skipped flush", site: Site::Replica(replica::Bug::SkippedFlush) },
@@ -29,18 +31,22 @@ pub const BUGS: [Bug; 8] = [
     Bug { name: "a stale read at a deposed leader", site: Site::Engine(engine::Bug::StaleRead) },
     Bug { name: "timers that fire 500 ms early", site: Site::Engine(engine::Bug::EarlyTimers) },
     Bug { name: "a wiped node that votes", site: Site::Replica(replica::Bug::WipedNodeVotes) },
+    Bug { name: "a task tried before commit", site: Site::Tasks(engine::Bug::EarlyTask) },
+    Bug { name: "a task that outlives its result", site: Site::Tasks(engine::Bug::TaskOutlivesResult) },
 ];
 
 impl Bug {
-    /// Runs these seeds with the bug in place, and returns the failures by seed.
+    /// Runs these seeds with the bug in place, and returns the failures by seed. For a bug in tasks, they count from the
+    /// first of [`TASK_SEEDS`].
     pub fn hunt(&self, seeds: Range<u64>, threads: usize) -> Vec<Failure> {
         let run = |seed| {
             // These threads end with the hunt, and their switches with them.
             match self.site {
-                Site::Engine(bug) => engine::plant(Some(bug)),
+                Site::Engine(bug) | Site::Tasks(bug) => engine::plant(Some(bug)),
                 Site::Replica(bug) => replica::plant(Some(bug)),
             }
-            run_seed(seed).err()
+            let first = if let Site::Tasks(_) = self.site { TASK_SEEDS.start } else { 0 };
+            run_seed(first + seed).err()
         };
         let mut failures = Vec::new();
         for_each_seed(seeds, threads, run, |failure| {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use loom_engine::{DeadLetter, Standalone};
+use loom_engine::{DeadLetter, ParkedTask, Standalone};
 use loom_protocol::backup::{self, Chunk, Import, Opened, Read};
 use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role};
 use loom_units::Moment;
@@ -42,6 +42,7 @@ pub(crate) fn check<W: Workload>(
     }
     world.advance(SETTLING);
     check_nothing_is_pending(&mut world)?;
+    demand("backups", world.tries().is_empty(), || "a task was tried after a restore".into())?;
 
     let client = exchanges.iter().map(|exchange| exchange.client + 1).max().unwrap_or(0);
     for (seq, event) in (1..).zip(workload.closing_reads(&events, &exchanges)) {
@@ -53,6 +54,8 @@ pub(crate) fn check<W: Workload>(
     let verdict = workload.check(&events, &exchanges, &[], true);
     let kept: Vec<_> = world.dead_letters().iter().map(DeadLetter::to_json).collect();
     let verdict = verdict.and_then(|()| workload.check_dead_letters(&events, &exchanges, &kept, may_have_forgotten));
+    let parked: Vec<_> = world.parked_tasks().iter().map(ParkedTask::to_json).collect();
+    let verdict = verdict.and_then(|()| workload.check_tasks(&events, &exchanges, &parked, None));
     verdict.map_err(|violation| Violation::new("backups", format!("restored as of {stamp}: {violation}")))
 }
 

@@ -15,7 +15,7 @@ use crate::plan::Plan;
 use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::violation::Violation;
-use crate::workloads::{Caravan, Emberfall, Grove, Guild, Harbor, Programs, Realm, Workload};
+use crate::workloads::{Arcade, Caravan, Emberfall, Grove, Guild, Harbor, Programs, Realm, Workload};
 
 /// What a run did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,6 +74,9 @@ pub const REALM_SEEDS: Range<u64> = 6_000_000_000..6_100_000_000;
 /// These seeds play the grove with one bad clock, hanging handlers and old builds, mostly with `tolerate` 1.
 pub const TIMER_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 
+/// These seeds play the arcade (tasks). The odd ones have the faults of [`TIMER_SEEDS`].
+pub const TASK_SEEDS: Range<u64> = 6_500_000_000..6_600_000_000;
+
 /// One run. Below [`FIRST_AUTHORING_SEED`], even seeds play Emberfall, and odd ones the grove.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, false)
@@ -88,6 +91,7 @@ fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
         _ if REALM_SEEDS.contains(&seed) => run::<Realm>(seed, backups),
+        _ if TASK_SEEDS.contains(&seed) => run::<Arcade>(seed, backups),
         _ if TIMER_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         _ if seed >= FIRST_PROGRAMS_SEED => run::<Programs>(seed, backups),
         (true, true) => run::<Emberfall>(seed, backups),
@@ -131,8 +135,8 @@ pub fn for_each_seed<T>(
 
 fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
     let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
-    let mut plan =
-        if TIMER_SEEDS.contains(&seed) { Plan::draw_for_timers(&mut random) } else { Plan::draw(&mut random) };
+    let has_bad_handlers = TIMER_SEEDS.contains(&seed) || (TASK_SEEDS.contains(&seed) && seed % 2 == 1);
+    let mut plan = if has_bad_handlers { Plan::draw_for_timers(&mut random) } else { Plan::draw(&mut random) };
     plan.shape.draw_record_limits(&mut Random(seed));
     trace!("{plan:?}");
     let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;

@@ -262,7 +262,7 @@ impl<W: Workload> Simulation<W> {
             let feeds: Vec<_> = self.subscribers.iter().map(|subscriber| &subscriber.feed).collect();
             self.workload.check(&self.events, &self.exchanges, &feeds, false)?;
             let verdict = self.workload.check(&self.events, &self.exchanges, &feeds, true);
-            match verdict.and_then(|()| self.check_dead_letters()) {
+            match verdict.and_then(|()| self.check_dead_letters()).and_then(|()| self.check_tasks()) {
                 Err(_) if self.cluster.time() < deadline => self.run_for(SETTLING)?,
                 verdict => break verdict?,
             }
@@ -277,16 +277,37 @@ impl<W: Workload> Simulation<W> {
 
     /// Lists every dead letter through the operator's API, a few at a time.
     pub fn dead_letters(&mut self) -> Result<Vec<Value>, Violation> {
-        let (mut letters, mut after) = (Vec::new(), Value::Null);
+        self.list_all("dead-letters", "dead_letters")
+    }
+
+    /// The same for parked tasks.
+    pub fn parked_tasks(&mut self) -> Result<Vec<Value>, Violation> {
+        self.list_all("tasks", "tasks")
+    }
+
+    fn list_all(&mut self, endpoint: &'static str, field: &str) -> Result<Vec<Value>, Violation> {
+        let (mut items, mut after) = (Vec::new(), Value::Null);
         loop {
             let is_whole = |answer: &OperatorResponse| answer.body["missing_shards"] == json!([]);
-            let mut answer = self.insist("dead-letters", json!({"after": after, "limit": 50}), is_whole)?;
-            letters.extend(answer["dead_letters"].as_array().into_iter().flatten().cloned());
+            let mut answer = self.insist(endpoint, json!({"after": after, "limit": 50}), is_whole)?;
+            items.extend(answer[field].as_array().into_iter().flatten().cloned());
             after = answer["next"].take();
             if after.is_null() {
-                return Ok(letters);
+                return Ok(items);
             }
         }
+    }
+
+    fn check_tasks(&mut self) -> Result<(), Violation> {
+        if !W::HAS_TASKS {
+            return Ok(());
+        }
+        let parked = self.parked_tasks()?;
+        self.workload.check_tasks(&self.events, &self.exchanges, &parked, Some(self.cluster.outside_calls()))?;
+        let counted = self.insist("status", json!({}), |answer| answer.status == 200)?["parked_tasks"].take();
+        demand("tasks", counted == parked.len(), || {
+            format!("{counted} parked tasks are counted, and {} listed", parked.len())
+        })
     }
 
     fn check_dead_letters(&mut self) -> Result<(), Violation> {

@@ -3,7 +3,8 @@
 use std::ops::ControlFlow;
 
 use loom_sim::{
-    FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, REALM_SEEDS, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
+    FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, REALM_SEEDS, TASK_SEEDS, TIMER_SEEDS, for_each_seed, run_seed,
+    run_seed_with_backups,
 };
 
 #[global_allocator]
@@ -96,6 +97,16 @@ fn follow_ups_find_travelling_contexts_or_are_kept_through_any_faults() {
 fn one_bad_clock_a_hanging_handler_or_an_old_build_costs_only_time() {
     let mut failures = Vec::new();
     for_each_seed(TIMER_SEEDS.start..TIMER_SEEDS.start + 300, cores(), run_seed, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn each_task_is_credited_once_or_parked_through_any_faults() {
+    let mut failures = Vec::new();
+    for_each_seed(TASK_SEEDS.start..TASK_SEEDS.start + 100, cores(), run_seed_with_backups, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));
         ControlFlow::Continue(())
     });

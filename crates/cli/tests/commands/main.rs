@@ -5,6 +5,8 @@ mod dead_letters;
 mod deploys;
 mod everyday;
 mod shell;
+mod tasks;
+mod till;
 mod vault;
 
 use std::process::ExitCode;
@@ -37,6 +39,7 @@ fn main() -> ExitCode {
             Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
             Ok("realm") => loom::main::<loom_test_apps::realm::Realm>(),
             Ok("harbor") => loom::main::<loom_test_apps::harbor::Harbor>(),
+            Ok("till") => loom::main::<till::Till>(),
             Ok("vault") => loom::main::<vault::Vault>(),
             _ => loom::main::<emberfall::World>(),
         };
@@ -55,6 +58,8 @@ fn main() -> ExitCode {
         everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,
+        tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
+        tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

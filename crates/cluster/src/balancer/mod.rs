@@ -58,6 +58,8 @@ pub struct Sample {
     pub contexts: u64,
     /// How many dead letters it keeps.
     pub dead_letters: u64,
+    /// How many of its tasks are parked.
+    pub parked_tasks: u64,
     /// Whether a subtree is on its way to it.
     pub is_receiving: bool,
     /// How many events it ran.

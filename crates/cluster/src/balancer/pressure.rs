@@ -98,6 +98,7 @@ impl Pressure {
             events_per_s: if events_per_s < 0.05 { 0.0 } else { events_per_s },
             contexts: sample.contexts,
             dead_letters: sample.dead_letters,
+            parked_tasks: sample.parked_tasks,
             resident_bytes: sample.resident_bytes,
             memory: sample.memory,
             apart: self.load.apart,

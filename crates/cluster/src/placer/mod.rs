@@ -262,7 +262,8 @@ impl ReplicaPlacer {
 
 /// Whether a load differs enough from the last one reported. An idle shard's never does.
 fn is_news(old: &Load, new: &Load) -> bool {
-    (old.contexts, old.apart, old.dead_letters) != (new.contexts, new.apart, new.dead_letters)
+    (old.contexts, old.apart, old.dead_letters, old.parked_tasks)
+        != (new.contexts, new.apart, new.dead_letters, new.parked_tasks)
         || (old.cpu - new.cpu).abs() > 0.03
         || (old.memory - new.memory).abs() > 0.02
         || (old.events_per_s - new.events_per_s).abs() > old.events_per_s * 0.03

@@ -22,7 +22,7 @@ use loom_units::{HashMap, Moment, ShardId};
 use super::dead_letters::DeadLetters;
 use super::forwarding::Redirect;
 use super::pending::{FollowUp, Pending, Undelivered, queue_key, split_key};
-use super::postponed::{Postponed, Task};
+use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
@@ -62,7 +62,7 @@ impl QueueId {
     }
 }
 
-impl Task for QueueId {
+impl Work for QueueId {
     fn owner(&self) -> &Path {
         &self.sender
     }

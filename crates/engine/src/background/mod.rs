@@ -1,4 +1,4 @@
-//! What outlasts an event: outputs for subscribers, timers, follow-ups, dead letters, and forgetting what is old.
+//! What outlasts an event: outputs for subscribers, timers, follow-ups, dead letters, tasks, and forgetting what is old.
 //!
 //! Each is a part of its own. [`Background`] has the few steps that concern several of them, above all the commit of
 //! an event's writes, from which they all learn what they have to do.
@@ -11,6 +11,7 @@ mod outputs;
 mod pending;
 mod postponed;
 mod sweep;
+mod tasks;
 mod timers;
 
 use loom_pages::Write;
@@ -26,13 +27,16 @@ pub(crate) use self::outputs::Outputs;
 pub(crate) use self::pending::{FollowUp, Pending, queue_key};
 pub use self::pending::{RETURNED, Undelivered};
 use self::sweep::Sweep;
+pub use self::tasks::{ParkedTask, TaskListing};
+pub(crate) use self::tasks::{StoredTask, TaskStep, Tasks};
 pub use self::timers::Timer;
 pub(crate) use self::timers::{Due, TimerEntry, Timers};
 use crate::core::Core;
 use crate::message::{Release, Remedy};
 use crate::records::{self, Effort, Reclaimer};
 use crate::state::layout::{DEAD_LETTER_TALLY, DORMANT, EXISTS, FieldId, TIMER, puts};
-use crate::state::{Damaged, Effect, Kind, Slot};
+use crate::state::{Damaged, Effect, Kind, Log, Slot};
+use crate::task::TaskKey;
 use crate::wait::Wait;
 
 pub(crate) struct Background {
@@ -40,6 +44,7 @@ pub(crate) struct Background {
     pub(crate) timers: Timers,
     pub(crate) follow_ups: FollowUps,
     pub(crate) dead_letters: DeadLetters,
+    pub(crate) tasks: Tasks,
     pub(crate) reclaimer: Reclaimer,
     pub(crate) sweep: Sweep,
     /// The contexts that have been created since they were last taken.
@@ -53,6 +58,7 @@ impl Background {
             timers: Timers::load(&core.state)?,
             follow_ups: FollowUps::default(),
             dead_letters: DeadLetters::load(&core.state)?,
+            tasks: Tasks::load(&core.state)?,
             reclaimer: Reclaimer::new(),
             sweep: Sweep::load(&core.state, core.now.moment)?,
             created: Vec::new(),
@@ -119,6 +125,9 @@ impl Background {
         old: Option<&[u8]>,
         new: Option<&[u8]>,
     ) {
+        if let Some(task) = TaskKey::of_cell(key) {
+            return self.tasks.note_change(core, slot, task, old.is_none());
+        }
         let state = &mut *core.state;
         if key == DORMANT && new.is_none() {
             return self.timers.wake(state, slot);
@@ -135,6 +144,14 @@ impl Background {
             }
         } else if let Some(name) = key.strip_prefix(TIMER) {
             self.timers.replace_timer(path, name, old, new, &mut state.log);
+        }
+    }
+
+    /// Looks at a cell that a move has brought.
+    pub(crate) fn note_moved_in(&mut self, path: &Path, cell: &[u8], value: &[u8], log: &mut Log) {
+        self.timers.note_moved_in(path, cell, value, log);
+        if TaskKey::of_cell(cell).is_some() {
+            self.tasks.note_moved_in(path, log);
         }
     }
 
@@ -193,9 +210,9 @@ impl Background {
         }
     }
 
-    /// Has the timers and follow-ups tried again whose pause is over. Returns whether there are more.
+    /// Has the timers, follow-ups and tasks tried again whose pause is over. Returns whether there are more.
     pub(crate) fn resume_postponed(&mut self, core: &Core) -> bool {
-        self.timers.resume_postponed(core) | self.follow_ups.resume_postponed(core)
+        self.timers.resume_postponed(core) | self.follow_ups.resume_postponed(core) | self.tasks.resume_postponed(core)
     }
 
     /// Does a turn's share of forgetting. Returns whether there is more to do at once.
@@ -208,25 +225,27 @@ impl Background {
     /// Looks after timeouts. Returns whether a pass of the sweep is under way.
     pub(crate) fn tick(&mut self, core: &mut Core) -> bool {
         self.follow_ups.time_out(core.now.moment);
+        self.tasks.tick(&core.state);
         self.outputs.forget_watchers(core.now.moment);
         self.reclaimer.forget_small_accounts(&mut core.state);
         self.sweep.pace(core)
     }
 
-    /// When the next timer or postponed follow-up is due.
+    /// When the next timer, try of a task or postponed follow-up is due.
     pub(crate) fn deadline(&self, core: &Core) -> Moment {
-        self.timers.deadline(core).min(self.follow_ups.postponed().deadline())
+        self.timers.deadline(core).min(self.follow_ups.postponed().deadline()).min(self.tasks.deadline())
     }
 
-    /// How many timers, and queues of follow-ups, are waiting for a build that can run them.
+    /// How many timers, tasks and queues of follow-ups, are waiting for a build that can run them.
     pub(crate) fn postponed(&self) -> usize {
-        self.timers.postponed().len() + self.follow_ups.postponed().len()
+        self.timers.postponed().len() + self.follow_ups.postponed().len() + self.tasks.postponed().len()
     }
 
     /// The `limit` of each of those that have waited longest.
     pub(crate) fn waits(&self, now: Moment, limit: usize) -> Vec<Wait> {
         let mut waits = self.timers.postponed().waits(now, limit);
         waits.extend(self.follow_ups.postponed().waits(now, limit));
+        waits.extend(self.tasks.postponed().waits(now, limit));
         waits
     }
 }

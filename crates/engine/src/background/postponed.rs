@@ -1,4 +1,4 @@
-//! Timers and follow-ups that this build can't run, and that wait for one that can.
+//! Timers, follow-ups and tasks that this build can't run, and that wait for one that can.
 //!
 //! No client is there to send them again, so a failure that is the build's or the node's must not use them up. The run
 //! is undone, and the timer or follow-up stays in its cell. Nothing here is stored: a new leader simply tries them all.
@@ -25,7 +25,7 @@ const RESUMED_PER_TURN: usize = 512;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Something that can be postponed.
-pub(super) trait Task: Clone + Ord {
+pub(super) trait Work: Clone + Ord {
     /// The context in whose page it is stored.
     fn owner(&self) -> &Path;
 }
@@ -54,7 +54,7 @@ impl<T> Default for Postponed<T> {
     }
 }
 
-impl<T: Task> Postponed<T> {
+impl<T: Work> Postponed<T> {
     pub(super) fn len(&self) -> usize {
         self.entries.len()
     }
@@ -63,8 +63,8 @@ impl<T: Task> Postponed<T> {
         self.by_time.first().map_or(Moment::NEVER, |(until, _)| *until)
     }
 
-    pub(super) fn is_paused(&self, task: &T) -> bool {
-        self.entries.get(task).is_some_and(|entry| !entry.is_being_tried)
+    pub(super) fn is_paused(&self, work: &T) -> bool {
+        self.entries.get(work).is_some_and(|entry| !entry.is_being_tried)
     }
 
     /// The `limit` that have waited longest.
@@ -82,22 +82,22 @@ impl<T: Task> Postponed<T> {
     }
 
     /// `context` is where `method` was to run.
-    pub(super) fn add(&mut self, now: Moment, task: T, context: Path, method: String, reason: String) {
+    pub(super) fn add(&mut self, now: Moment, work: T, context: Path, method: String, reason: String) {
         if now >= self.next_warning {
             self.next_warning = now + WARNING_INTERVAL;
-            tracing::warn!(%context, method, reason, "a timer or follow-up waits for a build that can run it");
+            tracing::warn!(%context, method, reason, "a timer, follow-up or task waits for a build that can run it");
         }
         let mut since = now;
-        if let Some(earlier) = self.entries.get(&task) {
-            self.by_time.remove(&(earlier.until, task.clone()));
+        if let Some(earlier) = self.entries.get(&work) {
+            self.by_time.remove(&(earlier.until, work.clone()));
             since = earlier.since;
         }
         let until = now + ((now - since) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-        self.by_time.insert((until, task.clone()));
-        self.entries.insert(task, Entry { context, method, reason, since, is_being_tried: false, until });
+        self.by_time.insert((until, work.clone()));
+        self.entries.insert(work, Entry { context, method, reason, since, is_being_tried: false, until });
     }
 
-    /// Takes the tasks that are now to be tried again, as many as one turn may.
+    /// Takes all that is now to be tried again, as many as one turn may.
     pub(super) fn take_due(&mut self, core: &Core) -> Vec<T> {
         // Trying these is what clears their entries from this shard's timer index.
         let mut due = self.take_departed(&core.state.map);
@@ -110,30 +110,30 @@ impl<T: Task> Postponed<T> {
         due
     }
 
-    /// Takes out the tasks of contexts that have moved to another shard.
+    /// Takes out the work of contexts that have moved to another shard.
     fn take_departed(&mut self, map: &Map) -> Vec<T> {
         if std::mem::replace(&mut self.map_version, map.version) == map.version {
             return Vec::new();
         }
         let mut departed = Vec::new();
-        for (task, entry) in self.entries.extract_if(.., |task, _| !map.owns(task.owner())) {
-            self.by_time.remove(&(entry.until, task.clone()));
-            departed.push(task);
+        for (work, entry) in self.entries.extract_if(.., |work, _| !map.owns(work.owner())) {
+            self.by_time.remove(&(entry.until, work.clone()));
+            departed.push(work);
         }
         departed
     }
 
-    /// Ends the first pause or try, and returns the task if that is now to be tried.
+    /// Ends the first pause or try, and returns the work if that is now to be tried.
     fn advance(&mut self, now: Moment) -> Option<T> {
-        let (_, task) = self.by_time.pop_first()?;
-        let entry = self.entries.get_mut(&task).expect("every time has its entry");
+        let (_, work) = self.by_time.pop_first()?;
+        let entry = self.entries.get_mut(&work).expect("every time has its entry");
         if entry.is_being_tried {
-            self.entries.remove(&task);
+            self.entries.remove(&work);
             return None;
         }
         entry.is_being_tried = true;
         entry.until = now + TRY_LASTS;
-        self.by_time.insert((entry.until, task.clone()));
-        Some(task)
+        self.by_time.insert((entry.until, work.clone()));
+        Some(work)
     }
 }

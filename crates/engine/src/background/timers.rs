@@ -13,7 +13,7 @@ use loom_protocol::{Path, Payload};
 use loom_units::Moment;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::postponed::{Postponed, Task};
+use super::postponed::{Postponed, Work};
 use crate::core::Core;
 use crate::message::EventFacts;
 use crate::state::layout::{DORMANT, FOLLOW_UP, Key, TIMER, TIMER_INDEX_PAGES, decode, join};
@@ -151,7 +151,7 @@ impl TimerEntry {
     }
 }
 
-impl Task for TimerEntry {
+impl Work for TimerEntry {
     fn owner(&self) -> &Path {
         &self.path
     }

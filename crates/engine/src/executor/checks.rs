@@ -3,7 +3,7 @@
 
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
-use crate::background::{Receiver, Redirect};
+use crate::background::{Receiver, Redirect, StoredTask, TaskStep};
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::message::{Mode, PrepareResult, Response};
@@ -52,6 +52,14 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
             job.method = timer.method.into();
             job.args = timer.args;
         }
+        Origin::Task { task, step } => {
+            let stored = state.pages[slot].cells.get(&task.key.cell()).map(StoredTask::decode);
+            let stored = stored.filter(|stored| step.applies_to(stored)).ok_or(Stop::Over)?;
+            job.method = stored.handler().into();
+            if matches!(step, TaskStep::Finish) {
+                job.args.bytes = stored.arguments();
+            }
+        }
         Origin::Report { key, .. } if state.pages[slot].cells.get(key).is_none() => return Err(Stop::Over),
         Origin::Report { .. } | Origin::Branch(_) | Origin::Admin { .. } => {}
     }
@@ -77,7 +85,7 @@ fn redirect(core: &mut Core, job: &Job) -> Stop {
             Some(mover) => return Stop::Wait(Blocker::Barrier(mover)),
             None => entry.erase(&mut core.state.log),
         },
-        Origin::Report { .. } => {}
+        Origin::Report { .. } | Origin::Task { .. } => {}
     }
     Stop::Over
 }

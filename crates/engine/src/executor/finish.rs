@@ -80,7 +80,10 @@ impl Executor {
                 }
                 core.counts.timers_rejected += 1;
             }
-            (Origin::Timer(_) | Origin::Admin { .. }, _) => {}
+            (Origin::Task { task, step }, Outcome::Rejected(_, why)) => {
+                background.tasks.handle_rejection(task, step, &why.code, &why.message);
+            }
+            (Origin::Timer(_) | Origin::Task { .. } | Origin::Admin { .. }, _) => {}
             (Origin::Branch(_), _) => unreachable!("a branch ends with an intent"),
         }
         core.counts.events += u64::from(!is_admin);
@@ -131,6 +134,7 @@ impl Executor {
             Origin::Report { key, .. } => {
                 background.follow_ups.postpone_report(now, &job.to, key, job.method.to_string(), reason);
             }
+            Origin::Task { task, .. } => background.tasks.postpone(now, task, job.method.to_string(), reason),
             // This goes at once, so that it comes before the answers to the follow-ups behind it.
             Origin::Call(_) => job.respond_now(&mut parts.core, &Response::Postponed(reason.into())),
             Origin::Admin { .. } | Origin::Branch(_) => unreachable!("these have somebody to tell of a failure"),

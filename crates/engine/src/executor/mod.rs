@@ -37,7 +37,8 @@ const READY_PER_TURN: usize = 1024;
 /// Jobs that have waited for their clients' previous events, run in one turn.
 const SUCCESSORS_PER_TURN: usize = 96;
 const TIMERS_PER_TURN: usize = 512;
-/// No more timers fire while so many jobs are waiting.
+const TASK_STEPS_PER_TURN: usize = 512;
+/// No more timers fire, and no more steps of tasks start, while so many jobs are waiting.
 const MAX_WAITING_FOR_TIMERS: usize = 65_536;
 /// Of the duplicates of a call that is still open, only this many of the latest are answered.
 const MAX_REPLY_ADDRESSES: usize = 4;
@@ -174,6 +175,31 @@ impl Executor {
                 }
                 None => return has_loaded,
             }
+        }
+        true
+    }
+
+    /// Has tasks tried, and runs the events that change their cells. Returns whether there is more to do at once.
+    #[inline]
+    pub(crate) fn advance_tasks(&mut self, parts: &mut Parts) -> bool {
+        if parts.background.tasks.is_empty() {
+            return false;
+        }
+        let mut has_more = parts.background.tasks.advance(&mut parts.core, |kind| self.application.task(kind));
+        let slice = parts.core.time_slice(TimeSlice::LONG);
+        for _ in (0..TASK_STEPS_PER_TURN).take_while(|_| !slice.is_over()) {
+            if self.jobs.len() >= MAX_WAITING_FOR_TIMERS {
+                return has_more;
+            }
+            let Some((task, step)) = parts.background.tasks.take_step(&parts.core.state) else { return has_more };
+            let to = task.context.clone();
+            let facts = facts_of_own_event(&mut parts.core, &to);
+            // The method and its arguments are read from the task's cell before each run.
+            let args = Payload { encoding: Encoding::Binary, bytes: Vec::new() };
+            let job = self.jobs.create(&mut parts.core, Origin::Task { task, step }, facts, to, "".into(), args);
+            self.advance(parts, job);
+            // Its handler may have started other tasks.
+            has_more = true;
         }
         true
     }

@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 pub(crate) use self::caller::DRY_RUN_PERIOD;
 pub(crate) use self::calls::{Answered, CallKey, Calls, Digest, Prelude, Round};
 pub(crate) use self::table::Jobs;
-use crate::background::{Journey, TimerEntry, Undelivered};
+use crate::background::{Journey, TaskStep, TimerEntry, Undelivered};
 use crate::core::Core;
 use crate::message::{
     AdminOp, Answer, AttemptId, BetweenShards, CallRef, DrawCounts, EventFacts, IntentRef, JobId, Mode, Predecessor,
@@ -33,6 +33,7 @@ use crate::probe::CallIdentity;
 use crate::records::{self, CallId};
 use crate::state::layout::Key;
 use crate::state::{Access, Blocker, Holder, Slot};
+use crate::task::TaskRef;
 use crate::txn::Cut;
 use crate::wait_log::WaitLog;
 
@@ -127,6 +128,10 @@ pub(crate) enum Origin {
         key: Key,
         undelivered: Box<Undelivered>,
     },
+    Task {
+        task: TaskRef,
+        step: TaskStep,
+    },
     Admin {
         reply_to: ReplyTo,
         operation: Box<AdminOp>,
@@ -180,7 +185,7 @@ impl Job {
         match &self.origin {
             Origin::Call(call) => !records::is_follow_up(&call.id.client),
             Origin::Admin { .. } | Origin::Branch(_) => true,
-            Origin::Timer(_) | Origin::Report { .. } => false,
+            Origin::Timer(_) | Origin::Report { .. } | Origin::Task { .. } => false,
         }
     }
 
@@ -242,7 +247,7 @@ impl Job {
         match &self.origin {
             Origin::Call(call) => &call.reply_to,
             Origin::Admin { reply_to, .. } => std::slice::from_ref(reply_to),
-            Origin::Branch(_) | Origin::Timer(_) | Origin::Report { .. } => &[],
+            Origin::Branch(_) | Origin::Timer(_) | Origin::Report { .. } | Origin::Task { .. } => &[],
         }
     }
 }

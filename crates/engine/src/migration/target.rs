@@ -10,7 +10,7 @@ use loom_protocol::{Path, Stamp};
 use loom_units::{HashMap, Moment};
 
 use super::ERASE_BUDGET;
-use crate::background::{Background, Timers, index_sender};
+use crate::background::{Background, index_sender};
 use crate::core::Core;
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Seal};
 use crate::routes::Route;
@@ -159,7 +159,7 @@ impl IncomingMoves {
         more
     }
 
-    pub(crate) fn handle_chunk(&mut self, core: &mut Core, timers: &mut Timers, chunk: Chunk) {
+    pub(crate) fn handle_chunk(&mut self, core: &mut Core, background: &mut Background, chunk: Chunk) {
         let attempt = chunk.attempt;
         // The move may have been called off.
         let Some(incoming) = self.moves.get_mut(&attempt) else { return };
@@ -170,7 +170,7 @@ impl IncomingMoves {
             early.insert(chunk.number, chunk);
             let mut seal = None;
             while let Some(chunk) = early.remove(next) {
-                if log_chunk(core, timers, &incoming.subtree, &mut incoming.built, &chunk.batch).is_none() {
+                if log_chunk(core, background, &incoming.subtree, &mut incoming.built, &chunk.batch).is_none() {
                     self.remove(core, attempt);
                     return;
                 }
@@ -237,7 +237,13 @@ impl IncomingMoves {
 }
 
 /// None if the chunk is malformed, or has a page that this shard owns, as one from a deposed leader may.
-fn log_chunk(core: &mut Core, timers: &mut Timers, subtree: &Subtree, built: &mut Built, batch: &[u8]) -> Option<()> {
+fn log_chunk(
+    core: &mut Core,
+    background: &mut Background,
+    subtree: &Subtree,
+    built: &mut Built,
+    batch: &[u8],
+) -> Option<()> {
     for run in runs(batch) {
         let (key, run) = run.ok()?;
         let (path, chunk) = parse_page_key(key)?;
@@ -246,7 +252,7 @@ fn log_chunk(core: &mut Core, timers: &mut Timers, subtree: &Subtree, built: &mu
         }
         for write in writes(run) {
             if let (Write::Put(cell, value), None) = (write.ok()?, chunk) {
-                timers.note_moved_in(&path, cell, value, &mut core.state.log);
+                background.note_moved_in(&path, cell, value, &mut core.state.log);
                 if cell == DEAD_LETTER_TALLY {
                     index_sender(&path, &mut core.state.log);
                 }

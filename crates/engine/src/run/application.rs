@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::scope::Scope;
 use crate::background::Undelivered;
 use crate::message::Failure;
+use crate::task::TaskSpec;
 
 /// An application's code, shared by all lanes of a node.
 pub trait Application: Send + Sync {
@@ -28,6 +29,11 @@ pub trait Application: Send + Sync {
     ///
     /// After a rejection the follow-up is kept as a dead letter, with the rejection's message as the reason.
     fn report(&self, scope: Scope, undelivered: &Undelivered) -> Result<(), Failure>;
+
+    /// The kind of task with this name, if this build has it.
+    fn task(&self, _name: &str) -> Option<TaskSpec> {
+        None
+    }
 
     /// Where the author wants contexts of this kind.
     fn placement(&self, kind: &str) -> Placement;

@@ -10,6 +10,7 @@ mod draws;
 mod restore;
 mod scope;
 mod sequence;
+mod tasks;
 mod tree;
 mod used;
 
@@ -29,6 +30,7 @@ use sequence::Sequence;
 pub use tree::Parcel;
 use used::Used;
 
+use crate::background::TaskStep;
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::limits;
@@ -175,11 +177,14 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, application: &dyn Applic
         Report(Box<crate::background::Undelivered>),
         AdminOp(Box<AdminOp>),
     }
+    if let Some(result) = tend_task(&scope) {
+        return Ok(result);
+    }
     let restores = method.starts_with(RESTORE) && scope.caller().role == Role::Operator;
     let task = match &scope.run().job.origin {
         Origin::Call(_) if restores => Task::Restore,
         Origin::Branch(_) if method.starts_with(tree::BUILT_IN) => Task::BuiltIn,
-        Origin::Call(_) | Origin::Branch(_) => Task::Invoke,
+        Origin::Call(_) | Origin::Branch(_) | Origin::Task { .. } => Task::Invoke,
         Origin::Timer(hint) => Task::Timer(hint.name().into()),
         Origin::Report { undelivered, .. } => Task::Report(undelivered.clone()),
         Origin::Admin { operation, .. } => Task::AdminOp(operation.clone()),
@@ -209,6 +214,22 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, application: &dyn Applic
             })
         }
     }
+}
+
+/// Makes the job's change to the cells of tasks, if it has one. Returns the result, unless a handler is still to run.
+#[inline]
+fn tend_task(scope: &Scope) -> Option<Vec<u8>> {
+    let run = scope.run();
+    if let Origin::Task { task, step } = &run.job.origin {
+        let (key, step) = (task.key, step.clone());
+        drop(run);
+        scope.take_task_step(key, &step);
+        return if matches!(step, TaskStep::Finish) { None } else { Some(Vec::new()) };
+    }
+    let AdminOp::Tasks { keys, remedy } = run.job.admin_op()? else { return None };
+    let (keys, remedy) = (keys.clone(), *remedy);
+    drop(run);
+    Some(scope.remedy_tasks(&keys, remedy))
 }
 
 impl Run {

@@ -9,12 +9,13 @@ use loom_protocol::{Path, Payload, Rejection};
 
 use super::tree::listing;
 use super::{Run, Scope};
+use crate::background::StoredTask;
 use crate::backup::{Fragment, LAYOUT, malformed, result};
 use crate::job::Origin;
 use crate::records;
 use crate::state::layout::{
-    DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, STAGED, STATE, decode,
-    is_never_backed_up,
+    DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, STAGED, STATE, TASK,
+    decode, is_never_backed_up,
 };
 use crate::state::{Kind, Slot, Usage};
 
@@ -134,6 +135,12 @@ impl Run {
                 return Err(malformed("no backup has such a cell"));
             } else if key == DEAD_LETTER_TALLY && !DeadLetterTally::from_cell(Some(value)).is_possible() {
                 return Err(malformed("no context has so many dead letters"));
+            } else if is_last && key.starts_with(TASK) {
+                // The old cluster may have finished it since, so long ago that the outside has forgotten its key.
+                let task = StoredTask::decode(value);
+                let now_ms = self.job.facts.time_ms;
+                let task = if task.is_parked() { task } else { task.park("it was restored from a backup", now_ms) };
+                self.write(slot, Kind::Put, key, &task.encode());
             } else {
                 self.write(slot, Kind::Put, if is_last { key } else { STAGED }, value);
             }

@@ -393,7 +393,7 @@ impl Run {
     }
 
     /// The count is peeked at without a lock: a limit is no reason for events to wait for each other.
-    fn count_one_more(&mut self, slot: Slot, counter: &[u8], limit: i128, name: &str) {
+    pub(super) fn count_one_more(&mut self, slot: Slot, counter: &[u8], limit: i128, name: &str) {
         let count = read_counter(self.state.pages[slot].cells.get(counter)).unwrap_or(0);
         self.check_limit(count < limit, name);
         self.write(slot, Kind::Add, counter, &1_i64.to_le_bytes());

@@ -252,8 +252,12 @@ impl Scope {
         let page = &run.state.pages[slot];
         let timers: usize = page.cells.scan(TIMER).map(|(key, _)| run.timer_entry_bytes(slot, key)).sum();
         let entailed = cells.len() + timers;
+        let orphans = if matches!(fate, Fate::Deleted) { run.orphans_of(slot) } else { Vec::new() };
         run.write(slot, Kind::Clear, STATE, &[]);
         run.charge(entailed);
+        for (key, orphan) in orphans {
+            run.write_orphan(slot, key, Some(&orphan));
+        }
         let moved_to = if let Fate::Carried(Some(to)) = fate { to.as_str() } else { "" };
         run.write(slot, Kind::End, EXISTS, moved_to.as_bytes());
         run.charge(END_BYTES);

@@ -51,6 +51,7 @@ impl Shard {
         let mut engine = Engine::open(now, settings, Box::new(pages.clone())).expect("an empty store can be read");
         engine.parts.core.state.handovers = Some(Handovers::new(layout));
         engine.parts.background.timers.pause();
+        engine.parts.background.tasks.ignore_concurrency();
         Self { engine, pages, deadline: now.moment, next_timer: None }
     }
 

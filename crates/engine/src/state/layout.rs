@@ -29,6 +29,8 @@ pub(crate) const ACCOUNT_PAGES: &[u8] = b"!accounts";
 pub(crate) const TIMER_INDEX_PAGES: &[u8] = b"!agenda";
 /// This page holds the count of dead letters. Followed by a context's page key, it is an entry of their index.
 pub(crate) const DEAD_LETTER_PAGES: &[u8] = b"!dead";
+/// A cell for each context that has tasks.
+pub(crate) const TASK_INDEX_PAGE: &[u8] = b"!tasks";
 
 /// The cells of the context itself, which go with it to a new owner. Fields follow with their top bit set.
 pub(crate) const STATE: &[u8] = &[0];
@@ -38,6 +40,8 @@ pub(crate) const TIMER: &[u8] = &[0, 3];
 pub(crate) const TIMER_COUNT: &[u8] = &[0, 4];
 /// Only in a context that has changed owner.
 pub(crate) const JOURNEY: &[u8] = &[0, 0x10];
+pub(crate) const TASK: &[u8] = &[0, 0x30];
+pub(crate) const TASK_COUNT: &[u8] = &[0, 0x31];
 
 // The cells of the address, which stay when the context is deleted or changes owner.
 /// Only in a backup: the time before which the calls to the address are `expired`.
@@ -66,6 +70,9 @@ pub(crate) const STAGED: &[u8] = &[0x1a];
 pub(crate) const EARLIER_FORWARDINGS: &[u8] = &[0x40];
 pub(crate) const DEAD_LETTER: &[u8] = &[0x41];
 pub(crate) const DEAD_LETTER_TALLY: &[u8] = &[0x42];
+/// A task whose context was deleted, and the sum of the sizes of those.
+pub(crate) const ORPHANED_TASK: &[u8] = &[0x50];
+pub(crate) const ORPHANED_TASK_BYTES: &[u8] = &[0x51];
 
 /// Whether a cell is of a kind that backups leave out, and that a restore therefore rejects.
 pub(crate) fn is_never_backed_up(key: &[u8]) -> bool {

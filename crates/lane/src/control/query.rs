@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_cluster::{Directory, Heat, NodeRecord};
-use loom_engine::{DeadLetter, DeadLetterId};
+use loom_engine::{DeadLetter, ParkedTask};
 use loom_protocol::Path;
 use loom_units::{LaneKey, NodeId, ShardId};
 use serde_json::{Value, json};
@@ -75,6 +75,7 @@ impl ClusterQuery {
             Question::Moves => json!({ "moves": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::DeadLetters { limit, .. } => self.dead_letters(*limit),
+            Question::ParkedTasks { limit, .. } => self.parked_tasks(*limit),
             Question::Why(question) => {
                 let lanes = self.rows.iter().filter_map(|(node, row)| match row {
                     Row::Why(report) => Some((*node, &**report)),
@@ -96,23 +97,45 @@ impl ClusterQuery {
         rows.into_iter().skip(dropped).map(|(node, row)| row.to_json(*node, names))
     }
 
-    /// Merges the shards' listings, as far as all of them reach.
     fn dead_letters(&self, limit: usize) -> Value {
-        let (mut letters, mut silent) = (BTreeMap::new(), self.shards.clone());
-        let mut next: Option<&DeadLetterId> = None;
-        for (_, row) in &self.rows {
-            let Row::DeadLetters { shard, listing } = row else { continue };
-            silent.remove(shard);
-            letters.extend(listing.letters.iter().map(|letter| (&letter.id, letter)));
-            next = next.into_iter().chain(&listing.stopped_at).min();
+        let listings = self.rows.iter().filter_map(|(_, row)| match row {
+            Row::DeadLetters { shard, listing } => Some((*shard, &listing.letters[..], listing.stopped_at.as_ref())),
+            _ => None,
+        });
+        self.merge("dead_letters", listings, limit, |letter| &letter.id, DeadLetter::to_json)
+    }
+
+    fn parked_tasks(&self, limit: usize) -> Value {
+        let listings = self.rows.iter().filter_map(|(_, row)| match row {
+            Row::ParkedTasks { shard, listing } => Some((*shard, &listing.tasks[..], listing.stopped_at.as_ref())),
+            _ => None,
+        });
+        self.merge("tasks", listings, limit, |task| &task.id, ParkedTask::to_json)
+    }
+
+    /// Merges the shards' listings, each with where it stopped, as far as all of them reach.
+    fn merge<'a, T: 'a, Id: Ord + ToString + 'a>(
+        &self,
+        name: &str,
+        listings: impl Iterator<Item = (ShardId, &'a [T], Option<&'a Id>)>,
+        limit: usize,
+        id_of: fn(&T) -> &Id,
+        to_json: fn(&T) -> Value,
+    ) -> Value {
+        let (mut items, mut silent) = (BTreeMap::new(), self.shards.clone());
+        let mut next: Option<&Id> = None;
+        for (shard, listed, stopped_at) in listings {
+            silent.remove(&shard);
+            items.extend(listed.iter().map(|item| (id_of(item), item)));
+            next = next.into_iter().chain(stopped_at).min();
         }
-        let mut letters: Vec<_> = letters.into_values().filter(|it| next.is_none_or(|next| it.id <= *next)).collect();
-        if letters.len() > limit {
-            letters.truncate(limit);
-            next = letters.last().map(|letter| &letter.id);
+        let mut items: Vec<_> = items.into_values().filter(|it| next.is_none_or(|next| id_of(it) <= next)).collect();
+        if items.len() > limit {
+            items.truncate(limit);
+            next = items.last().map(|item| id_of(item));
         }
         json!({
-            "dead_letters": letters.into_iter().map(DeadLetter::to_json).collect::<Vec<_>>(),
+            name: items.into_iter().map(to_json).collect::<Vec<_>>(),
             "next": next.map(ToString::to_string),
             "missing_shards": silent.iter().map(|shard| format!("{:016x}", shard.0)).collect::<Vec<_>>(),
         })
@@ -151,7 +174,7 @@ impl Row {
             Self::Here { events_per_s, .. } | Self::Beneath { events_per_s, .. } => events_per_s.into(),
             Self::Wait { waited_ms, .. } => waited_ms.into(),
             Self::Move { at, .. } | Self::Failover { at, .. } => at as f64,
-            Self::DeadLetters { .. } | Self::Why(_) => 0.0,
+            Self::DeadLetters { .. } | Self::ParkedTasks { .. } | Self::Why(_) => 0.0,
         }
     }
 
@@ -177,7 +200,7 @@ impl Row {
                 "why": if *was_handed_over { "handover" } else { "failure" },
             }),
             Self::DeadLetters { listing, .. } => listing.letters.iter().map(DeadLetter::to_json).collect(),
-            Self::Why(_) => Value::Null,
+            Self::ParkedTasks { .. } | Self::Why(_) => Value::Null,
         }
     }
 }

@@ -188,6 +188,13 @@ impl Lane {
                     engines.map(|(shard, it)| (shard, it.list_dead_letters(subtree, after.as_ref(), *limit)));
                 return listings.map(|(shard, listing)| Row::DeadLetters { shard, listing }).collect();
             }
+            Question::ParkedTasks { subtree, after, limit } => {
+                let listings = self.hosted.iter_mut().filter_map(|(&shard, hosted)| {
+                    let listing = hosted.engine()?.list_parked_tasks(subtree, after.as_ref(), *limit)?;
+                    Some(Row::ParkedTasks { shard, listing })
+                });
+                return listings.collect();
+            }
             Question::Tree { context, depth, .. } => {
                 let of_shard = |(&shard, shard_control): (_, &ShardControl)| {
                     let roots: Vec<_> = roots(&shard_control.map, shard).cloned().collect();
@@ -266,6 +273,7 @@ impl ShardControl {
             resident_bytes: leading.engine.resident_bytes() as u64,
             contexts: leading.engine.contexts(),
             dead_letters: leading.engine.dead_letters(),
+            parked_tasks: leading.engine.parked_tasks(),
             is_receiving: leading.engine.is_receiving(),
             events: std::mem::take(&mut leading.events),
             calls: taken.busiest.into_iter().map(|(home, rate)| (home, rate * elapsed.as_secs_f32())).collect(),

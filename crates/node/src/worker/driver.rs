@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use loom_engine::TaskTry;
 use loom_lane::{ConnectionId, Driver, OperatorRequestId, OperatorResponse, PacketClass, ResponseWriter};
 use loom_protocol::NodeMessage;
-use loom_units::{LaneKey, Moment, NodeId};
+use loom_units::{LaneKey, Moment, NodeId, ShardId};
 use tokio::sync::oneshot;
 
 use crate::clients::{Clients, SessionCx};
@@ -94,6 +95,10 @@ impl Driver for NodeDriver {
         if let Some(answer) = self.operators.remove(&id) {
             let _operator_left = answer.send(write);
         }
+    }
+
+    fn try_task(&mut self, shard: ShardId, task: Box<TaskTry>) {
+        self.node.tasks.start(shard, task, self.node.lanes[self.index].inbox.clone());
     }
 
     fn learn_address(&mut self, node: NodeId, address: &str) {

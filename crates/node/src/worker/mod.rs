@@ -210,6 +210,10 @@ impl Worker {
             }
             Input::Operator(request, answer) => lane.handle_operator(now, driver.expect_answer(answer), *request),
             Input::Quarantine(fingerprint, quarantine) => lane.handle_quarantine(now, fingerprint, quarantine),
+            Input::TryEnded(shard, ended) => {
+                let (id, ending) = *ended;
+                lane.handle_try_ending(now, shard, &id, ending);
+            }
             Input::Shutdown => {
                 lane.handle_shutdown(now);
                 self.phase = Phase::HandingOver(now.moment + HANDOVER_LIMIT);

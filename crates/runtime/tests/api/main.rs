@@ -11,6 +11,7 @@ mod lossy;
 mod nesting;
 mod placement;
 mod stored_schema;
+mod tasks;
 mod ticks;
 mod tree;
 mod values;

@@ -4,7 +4,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use loom_engine::{Application, Failure, HandlerProbe, Placement, Quarantine, Scope, Undelivered};
+use loom_engine::{Application, Failure, HandlerProbe, Placement, Quarantine, Scope, TaskSpec, Undelivered};
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
 use loom_units::Moment;
 
@@ -99,6 +99,10 @@ impl Application for Governed {
         self.application.report(scope, undelivered)
     }
 
+    fn task(&self, name: &str) -> Option<TaskSpec> {
+        self.application.task(name).filter(|_| !self.conduct.get().is_old_build)
+    }
+
     fn placement(&self, kind: &str) -> Placement {
         self.application.placement(kind)
     }
@@ -135,7 +139,7 @@ impl Cluster {
         self.machines[node].refusal.as_deref()
     }
 
-    /// Makes the node act as a build that lacks the method of every timer and follow-up, or stops doing so.
+    /// Makes the node act as a build that lacks the method of every timer and follow-up, and every task, or stops doing so.
     pub fn feign_old_build(&mut self, node: usize, is_old: bool) {
         trace!("n{node}'s build is {}", if is_old { "old" } else { "new" });
         self.machines[node].conduct.get().is_old_build = is_old;

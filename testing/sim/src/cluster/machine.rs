@@ -5,14 +5,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Application, HandlerProbe, Quarantine};
+use loom_engine::{Application, HandlerProbe, Quarantine, TaskTry, TryEnding, TryId};
 use loom_lane::{
     ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorRequestId, OperatorResponse,
     PacketClass, PacketDelay, Start,
 };
 use loom_protocol::{Caller, ClientMessage, NodeMessage, Role};
 use loom_replica::Completion;
-use loom_units::{GenerationId, HashSet, LaneKey, Moment, NodeId, Now};
+use loom_units::{GenerationId, HashSet, LaneKey, Moment, NodeId, Now, ShardId};
 
 use super::disk::{LaneDisk, Platter};
 use super::handlers::SharedConduct;
@@ -72,6 +72,7 @@ pub(crate) enum Input {
     Operator(OperatorRequestId, Box<OperatorRequest>),
     CpuUse(f32),
     Quarantine(u64, Quarantine),
+    TryEnded(ShardId, Box<(TryId, TryEnding)>),
     Shutdown,
 }
 
@@ -81,6 +82,7 @@ pub(crate) enum Effect {
     Client(ConnectionId, NodeMessage),
     Close(ConnectionId),
     Operator(OperatorRequestId, OperatorResponse),
+    TryTask(ShardId, Box<TaskTry>),
     LearnAddress(NodeId),
     Greet(String),
     Halt(String),
@@ -157,6 +159,7 @@ impl Core {
                 Input::Operator(id, request) => lane.handle_operator(now, id, *request),
                 Input::CpuUse(share) => lane.handle_cpu_use(share),
                 Input::Quarantine(fingerprint, quarantine) => lane.handle_quarantine(now, fingerprint, quarantine),
+                Input::TryEnded(shard, ended) => lane.handle_try_ending(now, shard, &ended.0, ended.1),
                 Input::Shutdown => lane.handle_shutdown(now),
             }
         }
@@ -190,6 +193,10 @@ impl Driver for Recorder<'_> {
 
     fn answer_operator(&mut self, id: OperatorRequestId, response: OperatorResponse) {
         self.0.push(Effect::Operator(id, response));
+    }
+
+    fn try_task(&mut self, shard: ShardId, task: Box<TaskTry>) {
+        self.0.push(Effect::TryTask(shard, task));
     }
 
     fn learn_address(&mut self, node: NodeId, _: &str) {

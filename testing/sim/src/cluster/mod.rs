@@ -8,6 +8,7 @@ mod handlers;
 mod inspection;
 mod machine;
 mod network;
+mod outside_calls;
 mod schedule;
 mod stages;
 
@@ -30,6 +31,7 @@ pub(crate) use self::machine::EPOCH_MS;
 use self::machine::{Effect, Input, Machine};
 use self::network::Network;
 pub use self::network::{Packet, Weather};
+pub use self::outside_calls::{OutsideCall, Provider};
 use self::schedule::Schedule;
 use crate::dice::{Dice, micros, ms};
 
@@ -54,6 +56,9 @@ pub struct Cluster {
     /// What `application` stores.
     build: Arc<Build>,
     deployment: Deployment,
+    /// How the outside answers tasks.
+    pub provider: Provider,
+    outside_calls: Vec<OutsideCall>,
     tuning: Tuning,
     /// How many of the first nodes every node is told of.
     pub(crate) seeds: usize,
@@ -92,6 +97,8 @@ impl Cluster {
             build: Arc::new(application.stored_schema()),
             deployment: Deployment::First,
             application,
+            provider: Provider::default(),
+            outside_calls: Vec::new(),
             tuning,
             seeds: SEEDS,
             commit_disks: 3,
@@ -232,6 +239,7 @@ impl Cluster {
                 Effect::Client(connection, message) => self.send_to_client(connection, message),
                 Effect::Close(connection) => self.disconnect(connection),
                 Effect::Operator(id, response) => self.notices.push_back(Notice::Answer(id, response)),
+                Effect::TryTask(shard, task) => self.try_task(node, lane, shard, *task),
                 Effect::LearnAddress(peer) => self.learn_address(node, peer),
                 Effect::Greet(address) => self.greet(node, address),
                 Effect::WrongStages(how) => self.notices.push_back(Notice::Broken("stages", how)),

@@ -64,6 +64,9 @@ impl<'a, W: Workload> Nemesis<'a, W> {
             if W::HAS_DEAD_LETTERS && self.every(ms(100)) {
                 self.retry_dead_letter();
             }
+            if W::HAS_TASKS && self.every(ms(100)) {
+                self.retry_parked_task();
+            }
             if self.every(ms(500)) {
                 let node = self.any_node();
                 self.simulation.cluster.back_up(node);
@@ -170,6 +173,17 @@ impl<'a, W: Workload> Nemesis<'a, W> {
             }
         }
         self.simulation.ask(nodes[0], "dead-letters", json!({"limit": 100}));
+    }
+
+    /// The same for a parked task.
+    fn retry_parked_task(&mut self) {
+        let nodes = [self.any_node(), self.any_node()];
+        if let Some(id) = self.random.any(self.simulation.operator.parked_tasks.iter().cloned()) {
+            for node in nodes {
+                self.simulation.ask(node, "tasks/retry", json!({"ids": [id]}));
+            }
+        }
+        self.simulation.ask(nodes[0], "tasks", json!({"limit": 100}));
     }
 
     fn check_waits(&self) -> Result<(), Violation> {

@@ -14,6 +14,8 @@ pub(crate) struct Operator {
     pub(crate) moves: u64,
     /// The ids of the dead letters in the latest listing.
     pub(crate) dead_letters: Vec<Value>,
+    /// The same for parked tasks.
+    pub(crate) parked_tasks: Vec<Value>,
 }
 
 impl Operator {
@@ -26,6 +28,7 @@ impl Operator {
     ) -> OperatorRequestId {
         let changes =
             matches!(endpoint, "init" | "move" | "drain" | "lost" | "dead-letters/retry" | "dead-letters/discard")
+                || matches!(endpoint, "tasks/retry" | "tasks/discard")
                 || !arguments["place"].is_null()
                 || !arguments["kinds"].is_null();
         let id = cluster.request(node, changes, endpoint, arguments.clone());
@@ -45,6 +48,9 @@ impl Operator {
         self.moves += u64::from(*endpoint == "move" && *status == 200);
         if let ("dead-letters", Some(letters)) = (*endpoint, body["dead_letters"].as_array()) {
             self.dead_letters = letters.iter().map(|letter| letter["id"].clone()).collect();
+        }
+        if let ("tasks", Some(tasks)) = (*endpoint, body["tasks"].as_array()) {
+            self.parked_tasks = tasks.iter().map(|task| task["id"].clone()).collect();
         }
         let is_sensible = answer.is_none() && matches!(status, 200 | 404 | 409 | 412 | 429 | 503);
         demand("operator", is_sensible, || format!("{endpoint} was answered {answer:?}, then {status} {body}"))?;

@@ -1,5 +1,6 @@
 //! The applications that the simulated cluster runs, each with its traffic and its model.
 
+mod arcade;
 mod caravan;
 mod emberfall;
 mod grove;
@@ -16,6 +17,7 @@ use loom_protocol::Path;
 use loom_units::Random;
 use serde_json::Value;
 
+pub use self::arcade::{Arcade, ArcadeEvent, Gamer};
 pub use self::caravan::{Caravan, CaravanEvent, Seat};
 pub use self::emberfall::Emberfall;
 pub use self::grove::{Grove, GroveEvent, Step};
@@ -23,7 +25,7 @@ pub use self::guild::{Guild, GuildEvent};
 pub use self::harbor::{Harbor, HarborEvent};
 pub use self::programs::{Compared, Method, Op, ProgramEvent, Programs, Target, compare_layouts};
 pub use self::realm::{Realm, RealmEvent};
-pub use crate::cluster::UnaskedRun;
+pub use crate::cluster::{OutsideCall, Provider, UnaskedRun};
 pub use crate::outside::{Exchange, Feed, Request};
 use crate::violation::Violation;
 
@@ -34,6 +36,8 @@ pub trait Workload {
 
     /// Whether its follow-ups may end as dead letters. If so, the operator retries some amid the faults.
     const HAS_DEAD_LETTERS: bool = false;
+    /// Whether it starts tasks. If so, the operator retries parked ones amid the faults.
+    const HAS_TASKS: bool = false;
 
     /// A workload that draws from `random`.
     fn new(random: Random) -> Self;
@@ -77,6 +81,17 @@ pub trait Workload {
         _exchanges: &[Exchange],
         _kept: &[Value],
         _may_have_forgotten: bool,
+    ) -> Result<(), Violation> {
+        Ok(())
+    }
+    /// With [`Self::HAS_TASKS`], holds those that are `parked` in the end against the closing reads, and against the
+    /// `calls` that reached the outside. A restored world has made none.
+    fn check_tasks(
+        &self,
+        _events: &[Self::Event],
+        _exchanges: &[Exchange],
+        _parked: &[Value],
+        _calls: Option<&[OutsideCall]>,
     ) -> Result<(), Violation> {
         Ok(())
     }

@@ -17,5 +17,6 @@ mod retries;
 mod sequences;
 mod spanning;
 mod stage;
+mod tasks;
 mod ticks;
 mod waits;

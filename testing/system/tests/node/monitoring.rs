@@ -56,6 +56,7 @@ const CAUSES: &[(&str, &[Course])] = &[
     ("LoomHandlerFailing", &[("loom_handler_panics_total", STILL, RISING)]),
     ("LoomHandlerFailing", &[("loom_hung_calls", "0x40", "1x40")]),
     ("LoomDeadLetters", &[("loom_dead_letters", "0x40", "1x40")]),
+    ("LoomTasksParked", &[("loom_parked_tasks", "0x40", "1x40")]),
     ("LoomTimersRejected", &[("loom_timers_rejected_total", STILL, RISING)]),
     ("LoomWorkPostponed", &[("loom_postponed", "0x40", "1x40")]),
     ("LoomSocketsRunningOut", &[("loom_connection_limit", "100x40", "100x40"), ("loom_websockets", "79x40", "81x40")]),

@@ -61,7 +61,8 @@ enum Work {
     /// With the reason why the upgrade failed, once that has made it fall back to the stored state.
     Inspect(Path, AdminOp, Option<String>, OpState),
     Move(Path, String, OpState),
-    DeadLetters(Path, AdminOp, OpState),
+    /// For dead letters, or for parked tasks.
+    Remedy(Path, AdminOp, OpState),
     Drain(Drain),
     Query(ClusterQuery),
 }
@@ -105,7 +106,7 @@ impl OperatorApi {
         // The task may have run out of time meanwhile.
         let work = self.tasks.get_mut(&task_id).map(|task| &mut task.work);
         if let Some(
-            Work::Where(_, state) | Work::Inspect(.., state) | Work::Move(.., state) | Work::DeadLetters(.., state),
+            Work::Where(_, state) | Work::Inspect(.., state) | Work::Move(.., state) | Work::Remedy(.., state),
         ) = work
         {
             if matches!(&outcome, Outcome::Error(error) if error.code.is_retryable()) {
@@ -200,7 +201,10 @@ impl OperatorApi {
             }
             Request::Move { context, node } => (Work::Move(context, node, OpState::ToSend), MOVE_LIMIT),
             Request::DeadLetters { sender, numbers, remedy } => {
-                (Work::DeadLetters(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)
+                (Work::Remedy(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)
+            }
+            Request::Tasks { context, keys, remedy } => {
+                (Work::Remedy(context, AdminOp::Tasks { keys, remedy }, OpState::ToSend), MOVE_LIMIT)
             }
             Request::Drain(name) => {
                 let node = running_node(directory, &name)?;
@@ -269,7 +273,7 @@ impl Task {
                 }
             },
             Work::Move(context, _, state) => state.result(context)?.map(|(_, body)| body),
-            Work::DeadLetters(sender, op, state) => send_once(state, sender, op.clone())?.map(|(_, body)| body),
+            Work::Remedy(sender, op, state) => send_once(state, sender, op.clone())?.map(|(_, body)| body),
             Work::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 if node.generation != drain.generation {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loom_cluster::Place;
 use loom_engine::limits::PATH_BYTES;
-use loom_engine::{DeadLetterId, Remedy};
+use loom_engine::{DeadLetterId, Remedy, TaskKey, TaskRef, TaskRemedy};
 use loom_protocol::schema::Kind;
 use loom_protocol::{Path, is_name};
 use serde::Deserialize;
@@ -38,6 +38,7 @@ pub(super) enum Request {
     StoredSchema,
     RememberKinds(Vec<Kind>),
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
+    Tasks { context: Path, keys: Vec<TaskKey>, remedy: TaskRemedy },
     SetRule { target: String, place: Option<Place> },
     Query { question: Question, whole_cluster: bool },
 }
@@ -73,6 +74,13 @@ impl TryFrom<&OperatorRequest> for Request {
                     .map_err(|error| ApiError::bad_request(format!("`kinds`: {error}")))?,
             ),
             (false, "stored-schema") => Self::StoredSchema,
+            (true, "tasks/retry") => arguments.tasks(TaskRemedy::Retry)?,
+            (true, "tasks/discard") => arguments.tasks(TaskRemedy::Discard)?,
+            (false, "tasks") => query(Question::ParkedTasks {
+                subtree: arguments.optional_path("context")?.unwrap_or_else(Path::root),
+                after: if arguments.0["after"].is_null() { None } else { Some(task_ref(&arguments.0["after"])?) },
+                limit: list_length()?.max(1),
+            }),
             (false, "rules") => Self::Rules,
             (false, "status") => Self::Status,
             (false, "where") => Self::Where(arguments.path("context")?),
@@ -113,6 +121,10 @@ fn dead_letter_id(value: &Value) -> Result<DeadLetterId, ApiError> {
     value.as_str().unwrap_or_default().parse::<DeadLetterId>().map_err(ApiError::bad_request)
 }
 
+fn task_ref(value: &Value) -> Result<TaskRef, ApiError> {
+    value.as_str().unwrap_or_default().parse::<TaskRef>().map_err(ApiError::bad_request)
+}
+
 struct Arguments<'a>(&'a Value);
 
 impl Arguments<'_> {
@@ -140,6 +152,17 @@ impl Arguments<'_> {
             return Err(ApiError::bad_request(format!("`to` may have {PATH_BYTES} bytes at most")));
         }
         Ok(Request::DeadLetters { sender, numbers: ids.iter().map(|id| id.number).collect(), remedy })
+    }
+
+    fn tasks(&self, remedy: TaskRemedy) -> Result<Request, ApiError> {
+        let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {LONGEST_LIST} tasks of one context"));
+        let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= LONGEST_LIST).ok_or_else(wrong)?;
+        let ids = ids.iter().map(task_ref).collect::<Result<Vec<_>, _>>()?;
+        let context = ids.first().ok_or_else(wrong)?.context.clone();
+        if ids.iter().any(|id| id.context != context) {
+            return Err(wrong());
+        }
+        Ok(Request::Tasks { context, keys: ids.iter().map(|id| id.key).collect(), remedy })
     }
 
     /// A query has its numbers as strings.
@@ -193,6 +216,8 @@ mod tests {
             (true, "dead-letters/retry", json!({ "ids": [] }), 400),
             (true, "dead-letters/discard", json!({ "ids": ["/a:1@1", "/a:2@1"] }), 400),
             (false, "dead-letters", json!({ "after": "/a:1" }), 400),
+            (true, "tasks/retry", json!({ "ids": ["/a:1@f", "/a:2@f"] }), 400),
+            (false, "tasks", json!({ "after": "/a:1@g" }), 400),
             (true, "drain", json!({ "node": 3 }), 400),
             (false, "tree", json!({ "depth": "deep" }), 400),
             (true, "rules", json!({ "target": "/", "place": "apart" }), 400),

@@ -58,6 +58,7 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost
         "nodes": nodes.collect::<Vec<_>>(),
         "shards": overview.shards.iter().map(|summary| shard(directory, summary)).collect::<Vec<_>>(),
         "dead_letters": dead_letters(&overview),
+        "parked_tasks": parked_tasks(&overview),
         "capacity": {
             "cores": capacity.cores,
             "cores_used": rounded(capacity.cores_used, 2),
@@ -75,6 +76,10 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost
 
 fn dead_letters(overview: &Overview) -> u64 {
     overview.shards.iter().map(|shard| shard.record.load.dead_letters).sum()
+}
+
+fn parked_tasks(overview: &Overview) -> u64 {
+    overview.shards.iter().map(|shard| shard.record.load.parked_tasks).sum()
 }
 
 fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
@@ -128,6 +133,9 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
         advice.push(format!(
             "Follow-ups that were rejected and not handled: {count}. To see them, run: loom dead-letters"
         ));
+    }
+    if let count @ 1.. = parked_tasks(overview) {
+        advice.push(format!("Tasks that are parked: {count}. To see them, run: loom tasks"));
     }
     advice
 }

@@ -1,0 +1,92 @@
+//! What `dead-letters` and `tasks` share: reading a long list, and changing what is in it by ids of the form `PATH@…`.
+
+use anyhow::{Result, ensure};
+use loom_client::{Operator, Path};
+use serde_json::{Value, json};
+
+use crate::screen::{Column, Screen, rows, table, text};
+
+/// The most that one request may list or name.
+const PER_REQUEST: usize = 1000;
+
+/// A list of the operator's API.
+pub(crate) struct Listing {
+    pub(crate) endpoint: &'static str,
+    /// The field of the answer that has the items.
+    pub(crate) field: &'static str,
+    pub(crate) columns: &'static [Column],
+    pub(crate) if_empty: &'static str,
+}
+
+impl Listing {
+    pub(crate) async fn show(
+        &self,
+        operator: &Operator,
+        screen: Screen,
+        subtree: &Path,
+        after: Option<String>,
+        limit: usize,
+    ) -> Result<()> {
+        let mut items = Vec::new();
+        let next = self.visit(operator, subtree, after, limit, |item| items.push(item.clone())).await?;
+        screen.show(&json!({self.field: items, "next": next}), |_| {
+            let listed = table(&items, self.columns, self.if_empty);
+            match &next {
+                Some(next) => format!("{listed}\nThere may be more. To see them, add: --after {next}"),
+                None => listed,
+            }
+        })
+    }
+
+    /// Visits up to `limit` items, and returns where to go on if there may be more.
+    pub(crate) async fn visit(
+        &self,
+        operator: &Operator,
+        subtree: &Path,
+        mut after: Option<String>,
+        mut limit: usize,
+        mut visit: impl FnMut(&Value),
+    ) -> Result<Option<String>> {
+        while limit > 0 {
+            let wanted = limit.min(PER_REQUEST).to_string();
+            let mut query = vec![("context", subtree.as_str()), ("limit", &wanted)];
+            query.extend(after.as_deref().map(|after| ("after", after)));
+            let answer: Value = operator.get(self.endpoint, &query).await?;
+            let silent = &answer["missing_shards"];
+            ensure!(
+                rows(silent).is_empty(),
+                "these shards did not answer: {}; see `loom status`, and try again",
+                text(silent)
+            );
+            for item in rows(&answer[self.field]) {
+                visit(item);
+                limit = limit.saturating_sub(1);
+            }
+            after = answer["next"].as_str().map(str::to_owned);
+            if after.is_none() {
+                break;
+            }
+        }
+        Ok(after)
+    }
+}
+
+/// Returns how many of them were still there.
+pub(crate) async fn change(operator: &Operator, endpoint: &str, ids: &[String], to: Option<&Path>) -> Result<usize> {
+    fn address(id: &str) -> Option<&str> {
+        Some(id.rsplit_once('@')?.0)
+    }
+    let mut found = 0;
+    for ids in ids.chunk_by(|a, b| address(a) == address(b)).flat_map(|ids| ids.chunks(PER_REQUEST)) {
+        let answer: Value = operator.post(endpoint, &json!({"ids": ids, "to": to})).await?;
+        found += answer["found"].as_u64().unwrap_or(0) as usize;
+    }
+    Ok(found)
+}
+
+pub(crate) fn report(screen: Screen, done: &str, found: usize, named: usize) -> Result<()> {
+    screen.show(&json!({ "found": found }), |_| match named.saturating_sub(found) {
+        0 => format!("{done}: {found}."),
+        absent => format!("{done}: {found}. Unknown, or already retried or discarded: {absent}."),
+    })
+}

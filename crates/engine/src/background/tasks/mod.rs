@@ -1,0 +1,451 @@
+//! Has tasks tried until they have a result, and then has that handled once.
+//!
+//! A task is a cell of its context, so it fails over, moves and changes owner with it. The cell says only what the task
+//! needs next: a result, a run of its handler, or an operator. Every change to it is a [`TaskStep`], which runs as an
+//! event and so respects locks and snapshots. The step that runs the handler also removes the cell, so a second finds none.
+//!
+//! All else is derived from the cells, and ends with the term: which tasks are running, and which are pausing after a
+//! failure. A new leader finds the cells through the shard's index of the contexts that have any. Its entries are hints.
+
+mod listing;
+mod queue;
+mod stored;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use compact_str::CompactString;
+use loom_pages::Write;
+use loom_protocol::Path;
+use loom_units::{Moment, Random, stable_hash};
+
+pub use self::listing::{ParkedTask, TaskListing};
+use self::queue::Queue;
+use self::stored::Need;
+pub(crate) use self::stored::StoredTask;
+use super::postponed::{Postponed, Work};
+use crate::core::Core;
+use crate::limits;
+use crate::state::layout::TASK_INDEX_PAGE;
+use crate::state::{Damaged, Log, Slot, State, read_table};
+use crate::task::{TaskKey, TaskRef, TaskSpec, TaskTry, TryEnding, TryId};
+use crate::time_slice::TimeSlice;
+
+/// Bounds each sort of work in a turn.
+const PER_TURN: usize = 256;
+/// The pause after a failure doubles so many times.
+const MAX_DOUBLINGS: u32 = 6;
+/// Only so much of the reason for a failure is kept.
+const FAILURE_BYTES: usize = 512;
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A change to a task's cell.
+#[derive(Clone)]
+pub(crate) enum TaskStep {
+    /// Stores a result.
+    Record(Vec<u8>),
+    /// Runs the handler on the stored result, and removes the task.
+    Finish,
+    /// Leaves the task to an operator, for this reason.
+    Park(String),
+}
+
+impl TaskStep {
+    pub(crate) fn applies_to(&self, task: &StoredTask<'_>) -> bool {
+        match self {
+            Self::Record(_) => task.need() == Need::Result,
+            Self::Finish => task.need() == Need::Handler,
+            Self::Park(_) => task.need() != Need::Operator,
+        }
+    }
+}
+
+impl Work for TaskRef {
+    fn owner(&self) -> &Path {
+        &self.context
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Tasks {
+    /// The shard's tasks that are not parked.
+    entries: BTreeMap<TaskRef, Entry>,
+    parked: BTreeSet<TaskRef>,
+    /// By kind.
+    queues: BTreeMap<CompactString, Queue>,
+    pauses: BTreeSet<(Moment, TaskRef)>,
+    steps: VecDeque<(TaskRef, TaskStep)>,
+    /// Results, each with the batch that must commit before it is handled. Were a handler that never returns run
+    /// sooner, the next leader would fetch a new result, which no quarantine would know.
+    recorded: VecDeque<(u64, TaskRef)>,
+    postponed: Postponed<TaskRef>,
+
+    /// Contexts whose tasks are not known yet.
+    unexamined: BTreeSet<Path>,
+    /// Those of them that a move is bringing here.
+    arriving: BTreeSet<Path>,
+    /// The version of the shard's map by which all known tasks are this shard's.
+    map_version: u32,
+    ignores_concurrency: bool,
+    next_warning: Moment,
+}
+
+struct Entry {
+    kind: CompactString,
+    need: Need,
+    stage: Stage,
+    /// In this term.
+    failures: u32,
+    last_failure: String,
+}
+
+enum Stage {
+    /// It is in its kind's queue.
+    Ready,
+    Running(Running),
+    /// It is in `pauses`.
+    Paused(Moment),
+    /// A step is queued or under way, which will change its cell.
+    Stepping,
+    Postponed,
+}
+
+struct Running {
+    number: u64,
+    backoff: Duration,
+    deadline_ms: u64,
+    /// See [`TaskTry::is_wanted`].
+    _interest: Arc<()>,
+}
+
+impl Tasks {
+    pub(crate) fn load(state: &State) -> Result<Self, Damaged> {
+        let index = read_table(&*state.committed, TASK_INDEX_PAGE)?;
+        let contexts = index.scan(&[]).filter_map(|(path, _)| std::str::from_utf8(path).ok()?.parse().ok());
+        Ok(Self { unexamined: contexts.collect(), map_version: state.map.version, ..Self::default() })
+    }
+
+    /// For a standalone world, in which nothing may depend on which contexts share a shard.
+    pub(crate) fn ignore_concurrency(&mut self) {
+        self.ignores_concurrency = true;
+    }
+
+    /// Whether there is nothing to do until a cell changes or a move brings one.
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.parked.is_empty() && self.unexamined.is_empty() && self.queues.is_empty()
+    }
+
+    /// How many tasks are under way.
+    pub(crate) fn open_count(&self) -> u64 {
+        self.entries.len() as u64
+    }
+
+    pub(crate) fn parked_count(&self) -> u64 {
+        self.parked.len() as u64
+    }
+
+    pub(crate) fn awaits_move(&self) -> bool {
+        !self.arriving.is_empty()
+    }
+
+    pub(super) fn postponed(&self) -> &Postponed<TaskRef> {
+        &self.postponed
+    }
+
+    /// When the next pause ends.
+    pub(crate) fn deadline(&self) -> Moment {
+        self.pauses.first().map_or(Moment::NEVER, |(until, _)| *until).min(self.postponed.deadline())
+    }
+
+    /// None while it does not know all of the shard's tasks.
+    pub(crate) fn list(
+        &self,
+        state: &mut State,
+        subtree: &Path,
+        after: Option<&TaskRef>,
+        limit: usize,
+    ) -> Option<TaskListing> {
+        let mut unknown = self.unexamined.iter().chain(&self.arriving);
+        if unknown.any(|context| subtree.contains(context) && state.map.owns(context)) {
+            return None;
+        }
+        Some(listing::list(&self.parked, state, subtree, after, limit))
+    }
+
+    /// An event has changed the cell of a task. All of that event's writes are in the page already.
+    pub(super) fn note_change(&mut self, core: &mut Core, slot: Slot, key: TaskKey, is_new: bool) {
+        let state = &mut *core.state;
+        let task = TaskRef { context: state.pages[slot].path.clone(), key };
+        if stored::keys(&state.pages[slot].cells).next().is_none() {
+            unindex(&task.context, &mut state.log);
+        } else if is_new {
+            index(&task.context, &mut state.log);
+        }
+        let stored = StoredTask::find(&state.pages[slot].cells, key);
+        if let Some(StoredTask { kind, parked: Some(why), .. }) = stored
+            && core.now.moment >= self.next_warning
+        {
+            self.next_warning = core.now.moment + WARNING_INTERVAL;
+            tracing::warn!(id = %task, kind, why, "a task is parked; `loom tasks` lists all that are");
+        }
+        self.follow_cell(state, slot, task);
+    }
+
+    /// A move is bringing a task of this context.
+    pub(super) fn note_moved_in(&mut self, context: &Path, log: &mut Log) {
+        // The index is written each time, since a move that failed may have left the context among the arriving.
+        index(context, log);
+        self.forget_context(context);
+        self.arriving.insert(context.clone());
+    }
+
+    /// Does a turn's share of finding tasks and of starting tries. Returns whether there is more to do at once.
+    pub(crate) fn advance(&mut self, core: &mut Core, spec_of: impl Fn(&str) -> Option<TaskSpec>) -> bool {
+        self.forget_departed(&core.state);
+        let slice = core.time_slice(TimeSlice::SHORT);
+        for _ in (0..PER_TURN).take_while(|_| !slice.is_over()) {
+            let Some(context) = self.unexamined.pop_first() else { break };
+            self.examine(&mut core.state, context);
+        }
+        for _ in 0..PER_TURN {
+            let Some((_, task)) = self.pauses.first().filter(|(until, _)| *until <= core.now.moment) else { break };
+            self.set_stage(&task.clone(), Stage::Ready);
+        }
+        let mut has_more = !self.unexamined.is_empty();
+        for kind in Vec::from_iter(self.queues.keys().cloned()) {
+            has_more |= self.start_tries(core, &kind, spec_of(&kind));
+        }
+        self.queues.retain(|_, queue| !queue.is_idle());
+        has_more || self.deadline() <= core.now.moment
+    }
+
+    /// Looks again at the contexts that were arriving, once their moves have ended.
+    pub(super) fn tick(&mut self, state: &State) {
+        self.unexamined.extend(self.arriving.extract_if(.., |context| state.arriving_by(context).is_none()));
+    }
+
+    /// The next step to run. If its event is rejected or postponed, this part must be told.
+    pub(crate) fn take_step(&mut self, state: &State) -> Option<(TaskRef, TaskStep)> {
+        let committed = self.recorded.pop_front_if(|(batch, _)| *batch <= state.log.committed);
+        committed.map(|(_, task)| (task, TaskStep::Finish)).or_else(|| self.steps.pop_front())
+    }
+
+    pub(crate) fn handle_try_ending(&mut self, core: &mut Core, id: &TryId, ending: TryEnding) {
+        let task = &id.task;
+        // The task may have left since, and even have come back.
+        let Some(entry) = self.entries.get_mut(task) else { return };
+        let Stage::Running(Running { number, backoff, deadline_ms, .. }) = entry.stage else { return };
+        if number != id.number {
+            return;
+        }
+        match ending {
+            TryEnding::Finished(result) if result.len() > limits::TASK_BYTES => {
+                self.queue_step(task, TaskStep::Park("its result passed the limit TASK_BYTES".into()));
+            }
+            TryEnding::Finished(result) => self.queue_step(task, TaskStep::Record(result)),
+            TryEnding::GaveUp(why) => {
+                core.counts.task_failures += 1;
+                self.queue_step(task, TaskStep::Park(format!("it gave up: {why}")));
+            }
+            TryEnding::Failed { why, least_pause } => {
+                core.counts.task_failures += 1;
+                let pause = pause_after(task.key, entry.failures, backoff).max(least_pause);
+                let time_left = Duration::from_millis(deadline_ms.saturating_sub(core.earliest_ms()));
+                entry.failures = entry.failures.saturating_add(1);
+                entry.last_failure = why[..why.floor_char_boundary(FAILURE_BYTES)].into();
+                if pause < time_left {
+                    self.set_stage(task, Stage::Paused(core.now.moment + pause));
+                } else {
+                    self.park_at_deadline(task);
+                }
+            }
+        }
+    }
+
+    /// The event of a step has changed nothing.
+    pub(crate) fn handle_rejection(&mut self, task: &TaskRef, step: &TaskStep, code: &str, message: &str) {
+        let why = match step {
+            TaskStep::Record(_) => format!("its result could not be stored: {message}"),
+            TaskStep::Finish => format!("its result was rejected with {code}: {message}"),
+            TaskStep::Park(_) => unreachable!("parking runs no handler, and is held to no limit"),
+        };
+        if self.entries.contains_key(task) {
+            self.queue_step(task, TaskStep::Park(why));
+        }
+    }
+
+    /// This build can't run the task, or its handler.
+    pub(crate) fn postpone(&mut self, now: Moment, task: &TaskRef, method: String, reason: String) {
+        if self.entries.contains_key(task) {
+            self.set_stage(task, Stage::Postponed);
+            self.postponed.add(now, task.clone(), task.context.clone(), method, reason);
+        }
+    }
+
+    pub(super) fn resume_postponed(&mut self, core: &Core) -> bool {
+        for task in self.postponed.take_due(core) {
+            if self.entries.get(&task).is_some_and(|entry| matches!(entry.stage, Stage::Postponed)) {
+                self.schedule(&core.state, &task);
+            }
+        }
+        core.now.moment >= self.postponed.deadline()
+    }
+
+    fn examine(&mut self, state: &mut State, context: Path) {
+        if state.arriving_by(&context).is_some() {
+            self.arriving.insert(context);
+            return;
+        }
+        let Some(slot) = state.open(&context) else { return unindex(&context, &mut state.log) };
+        let keys = Vec::from_iter(stored::keys(&state.pages[slot].cells));
+        if keys.is_empty() {
+            unindex(&context, &mut state.log);
+        }
+        for key in keys {
+            self.follow_cell(state, slot, TaskRef { context: context.clone(), key });
+        }
+    }
+
+    /// Makes what is known of a task agree with its cell.
+    fn follow_cell(&mut self, state: &State, slot: Slot, task: TaskRef) {
+        let stored = StoredTask::find(&state.pages[slot].cells, task.key);
+        if self.entries.get(&task).is_some_and(|entry| Some(entry.need) == stored.map(|stored| stored.need())) {
+            return;
+        }
+        self.forget(&task);
+        let Some(stored) = stored else { return };
+        if stored.is_parked() {
+            self.parked.insert(task);
+        } else {
+            let (kind, need) = (stored.kind.into(), stored.need());
+            let entry = Entry { kind, need, stage: Stage::Stepping, failures: 0, last_failure: String::new() };
+            self.entries.insert(task.clone(), entry);
+            self.schedule(state, &task);
+        }
+    }
+
+    fn schedule(&mut self, state: &State, task: &TaskRef) {
+        if self.entries[task].need == Need::Result {
+            self.set_stage(task, Stage::Ready);
+        } else {
+            // An empty batch may never be sealed.
+            self.recorded.push_back((state.log.open() - u64::from(state.log.bytes() == 0), task.clone()));
+            self.set_stage(task, Stage::Stepping);
+        }
+    }
+
+    /// Returns whether it stopped only because the turn must end.
+    fn start_tries(&mut self, core: &mut Core, kind: &str, spec: Option<TaskSpec>) -> bool {
+        let concurrency = spec.filter(|_| !self.ignores_concurrency).map_or(usize::MAX, |spec| spec.concurrency);
+        let slice = core.time_slice(TimeSlice::SHORT);
+        for _ in (0..PER_TURN).take_while(|_| !slice.is_over()) {
+            let Some(task) = self.queues.get_mut(kind).and_then(|queue| queue.next(concurrency)) else { return false };
+            match spec {
+                Some(spec) => self.start_try(core, task, spec),
+                None => self.postpone(core.now.moment, &task, kind.into(), "this build has no such task".into()),
+            }
+        }
+        true
+    }
+
+    fn start_try(&mut self, core: &mut Core, task: TaskRef, spec: TaskSpec) {
+        let slot = core.state.open(&task.context);
+        // The cell is missing only if its page could not be read.
+        let Some(stored) = slot.and_then(|slot| StoredTask::find(&core.state.pages[slot].cells, task.key)) else {
+            return self.forget(&task);
+        };
+        let deadline_ms = stored.since_ms.saturating_add(spec.deadline.as_millis().try_into().unwrap_or(u64::MAX));
+        if core.earliest_ms() >= deadline_ms {
+            return self.park_at_deadline(&task);
+        }
+        let (input, number, interest) = (stored.input.to_vec(), core.random.next_u64(), Arc::new(()));
+        let id = TryId { task: task.clone(), number };
+        let order = TaskTry { id, spec, input, interest: Arc::downgrade(&interest) };
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::EarlyTask) {
+            core.outbox.ready().push(crate::message::Outgoing::Task(Box::new(order.clone())));
+        }
+        // The outside must not hear of a task before the event that started it is safe.
+        core.outbox.try_task_after_commit(order);
+        let running = Running { number, backoff: spec.backoff, deadline_ms, _interest: interest };
+        self.set_stage(&task, Stage::Running(running));
+    }
+
+    fn park_at_deadline(&mut self, task: &TaskRef) {
+        let why = match self.entries[task].last_failure.as_str() {
+            "" => "it had no result by its deadline".into(),
+            failure => format!("its deadline left no time for another try; the last one failed: {failure}"),
+        };
+        self.queue_step(task, TaskStep::Park(why));
+    }
+
+    fn queue_step(&mut self, task: &TaskRef, step: TaskStep) {
+        self.set_stage(task, Stage::Stepping);
+        self.steps.push_back((task.clone(), step));
+    }
+
+    /// The only place where a stage changes, so that the queues and the pauses keep in step.
+    fn set_stage(&mut self, task: &TaskRef, stage: Stage) {
+        let entry = self.entries.get_mut(task).expect("only a known task has a stage");
+        let queue = self.queues.entry(entry.kind.clone()).or_default();
+        match std::mem::replace(&mut entry.stage, stage) {
+            Stage::Ready => queue.remove(task),
+            Stage::Running(_) => queue.end_try(),
+            Stage::Paused(until) => assert!(self.pauses.remove(&(until, task.clone())), "every pause is indexed"),
+            Stage::Stepping | Stage::Postponed => {}
+        }
+        match entry.stage {
+            Stage::Ready => queue.push(task),
+            Stage::Running(_) => queue.begin_try(),
+            Stage::Paused(until) => assert!(self.pauses.insert((until, task.clone())), "a task has one pause"),
+            Stage::Stepping | Stage::Postponed => {}
+        }
+    }
+
+    fn forget(&mut self, task: &TaskRef) {
+        if self.entries.contains_key(task) {
+            self.set_stage(task, Stage::Stepping);
+            self.entries.remove(task);
+        }
+        self.parked.remove(task);
+    }
+
+    fn forget_context(&mut self, context: &Path) {
+        let with_key = |byte| TaskRef { context: context.clone(), key: TaskKey([byte; 16]) };
+        let range = with_key(0)..=with_key(u8::MAX);
+        let known = self.entries.range(range.clone()).map(|(task, _)| task).chain(self.parked.range(range));
+        for task in Vec::from_iter(known.cloned()) {
+            self.forget(&task);
+        }
+    }
+
+    /// Forgets the tasks of contexts that have moved to another shard. Examining those clears them from the index.
+    fn forget_departed(&mut self, state: &State) {
+        if std::mem::replace(&mut self.map_version, state.map.version) == state.map.version {
+            return;
+        }
+        let departed = self.entries.keys().chain(&self.parked).filter(|task| !state.map.owns(&task.context));
+        for task in Vec::from_iter(departed.cloned()) {
+            self.forget(&task);
+            self.unexamined.insert(task.context);
+        }
+    }
+}
+
+/// The pause after a try that `earlier` failures went before. The key spreads it over its upper half, so that tasks
+/// which failed together don't come back together.
+fn pause_after(key: TaskKey, earlier: u32, backoff: Duration) -> Duration {
+    let longest = backoff.saturating_mul(1 << earlier.min(MAX_DOUBLINGS));
+    let thousandths = 500 + Random(stable_hash(&key.0) ^ u64::from(earlier)).below(501) as u32;
+    longest / 1000 * thousandths
+}
+
+fn index(context: &Path, log: &mut Log) {
+    log.write_table(TASK_INDEX_PAGE, Write::Put(context.as_str().as_bytes(), &[]));
+}
+
+fn unindex(context: &Path, log: &mut Log) {
+    log.write_table(TASK_INDEX_PAGE, Write::Remove(context.as_str().as_bytes()));
+}

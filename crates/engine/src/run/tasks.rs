@@ -1,0 +1,113 @@
+//! What runs do to the cells of tasks. The [part that schedules them](crate::background::Tasks) only reads those.
+
+use super::{Run, Scope};
+use crate::background::{StoredTask, TaskStep};
+use crate::limits;
+use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, read_counter};
+use crate::state::{Kind, Slot, Usage};
+use crate::task::{TaskKey, TaskRemedy};
+
+impl Scope {
+    /// Starts a task of this kind, if the event commits. `input` is MessagePack.
+    pub fn start_task(&self, kind: &str, input: &[u8]) -> TaskKey {
+        let key = TaskKey::new(self.now_ms(), self.random());
+        let (mut run, slot) = self.own_page();
+        run.check_limit(input.len() <= limits::TASK_BYTES, "TASK_BYTES");
+        let orphaned = read_counter(run.state.pages[slot].cells.get(ORPHANED_TASK_BYTES)).unwrap_or(0);
+        run.check_limit(orphaned < limits::ORPHANED_TASK_BYTES, "ORPHANED_TASK_BYTES");
+        run.count_one_more(slot, TASK_COUNT, limits::TASKS, "TASKS");
+        let task = StoredTask::new(kind, input, run.job.facts.time_ms);
+        run.write(slot, Kind::Put, &key.cell(), &task.encode());
+        key
+    }
+
+    /// Changes the cell of a task, which the executor has just found fit for this step.
+    pub(super) fn take_task_step(&self, key: TaskKey, step: &TaskStep) {
+        let ((mut run, slot), cell) = (self.own_page(), key.cell());
+        let stored = run.copy_of(slot, &cell).expect("a step is checked before each run");
+        let task = StoredTask::decode(&stored);
+        match step {
+            TaskStep::Record(result) => run.write(slot, Kind::Put, &cell, &task.with_result(result).encode()),
+            #[cfg(feature = "planted")]
+            TaskStep::Finish if crate::planted::is_planted(crate::planted::Bug::TaskOutlivesResult) => {}
+            TaskStep::Finish => run.remove_task(slot, key),
+            TaskStep::Park(why) => {
+                // This must not fail, so it may take the context past its limit, by the length of one reason.
+                run.access(slot, &cell, Usage::Write);
+                let parked = task.park(why, run.job.facts.time_ms).encode();
+                run.state.apply(slot, Kind::Put, &cell, &parked);
+            }
+        }
+    }
+
+    /// Retries or discards parked tasks at an address, where no context need exist. The result is JSON.
+    pub(super) fn remedy_tasks(&self, keys: &[TaskKey], remedy: TaskRemedy) -> Vec<u8> {
+        let (mut run, slot) = self.own_page();
+        let mut found = 0;
+        for &key in keys {
+            found += usize::from(run.remedy_task(slot, key, remedy));
+        }
+        format!(r#"{{"found":{found}}}"#).into_bytes()
+    }
+}
+
+impl Run {
+    fn copy_of(&mut self, slot: Slot, cell: &[u8]) -> Option<Vec<u8>> {
+        self.read(slot, cell, Usage::Read).get(cell).map(<[u8]>::to_vec)
+    }
+
+    fn remove_task(&mut self, slot: Slot, key: TaskKey) {
+        self.write(slot, Kind::Remove, &key.cell(), &[]);
+        self.write(slot, Kind::Add, TASK_COUNT, &(-1_i64).to_le_bytes());
+    }
+
+    /// False if there is no such parked task, or no context to retry it for.
+    fn remedy_task(&mut self, slot: Slot, key: TaskKey, remedy: TaskRemedy) -> bool {
+        let now_ms = self.job.facts.time_ms;
+        if let Some(stored) = self.copy_of(slot, &key.cell()) {
+            let task = StoredTask::decode(&stored);
+            match remedy {
+                _ if !task.is_parked() => return false,
+                TaskRemedy::Retry => self.write(slot, Kind::Put, &key.cell(), &task.unpark(now_ms).encode()),
+                TaskRemedy::Discard => self.remove_task(slot, key),
+            }
+            return true;
+        }
+        let Some(orphan) = self.copy_of(slot, &key.orphan_cell()) else { return false };
+        if remedy == TaskRemedy::Retry {
+            if self.copy_of(slot, EXISTS).is_none() {
+                return false;
+            }
+            self.count_one_more(slot, TASK_COUNT, limits::TASKS, "TASKS");
+            self.write(slot, Kind::Put, &key.cell(), &StoredTask::decode(&orphan).unpark(now_ms).encode());
+        }
+        self.write_orphan(slot, key, None);
+        true
+    }
+
+    /// The tasks of a context that is about to be deleted, as they are to be [left](Self::write_orphan) at its address.
+    pub(super) fn orphans_of(&self, slot: Slot) -> Vec<(TaskKey, Vec<u8>)> {
+        let mut orphans = Vec::new();
+        for (cell, stored) in self.state.pages[slot].cells.scan(TASK) {
+            let task = StoredTask::decode(stored).park("its context was deleted", self.job.facts.time_ms);
+            orphans.extend(TaskKey::of_cell(cell).map(|key| (key, task.encode())));
+        }
+        orphans
+    }
+
+    /// Stores or removes an orphan, and keeps the sum of their sizes.
+    pub(super) fn write_orphan(&mut self, slot: Slot, key: TaskKey, stored: Option<&[u8]>) {
+        let cell = key.orphan_cell();
+        let size = |stored: Option<&[u8]>| stored.map_or(0, |stored| (cell.len() + stored.len()) as i64);
+        let change = size(stored) - size(self.read(slot, &cell, Usage::Read).get(&cell));
+        match stored {
+            Some(stored) => self.write(slot, Kind::Put, &cell, stored),
+            None => self.write(slot, Kind::Remove, &cell, &[]),
+        }
+        self.write(slot, Kind::Add, ORPHANED_TASK_BYTES, &change.to_le_bytes());
+        // Nothing is to be left at an address that has no use any more.
+        if stored.is_none() && read_counter(self.copy_of(slot, ORPHANED_TASK_BYTES).as_deref()) == Some(0) {
+            self.write(slot, Kind::Remove, ORPHANED_TASK_BYTES, &[]);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Calls to the outside, as an author sees them. This only describes them: the node has the executor that runs them.
+
+use std::any::TypeId;
+use std::fmt::{self, Display};
+use std::time::Duration;
+
+use loom_engine::{Scope, TASK_FINISHED, TaskFuture, TaskRef, TaskSpec, TryEnding};
+use loom_protocol::{CallError, ErrorCode, Path, Payload, Rejection};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::encoding::{decode, encode};
+
+/// A kind of task. Written by [`#[loom::task]`](macro@crate::task), for a type that has the function's name.
+#[diagnostic::on_unimplemented(message = "`{Self}` is not a task", note = "put `#[loom::task]` on its `async fn`")]
+pub trait TaskKind: 'static {
+    /// What it is started with.
+    type Input: Serialize + DeserializeOwned + Send;
+    /// Its result.
+    type Output: Serialize + DeserializeOwned;
+
+    /// Its name, under which it is stored.
+    const NAME: &str;
+    /// How many tries may run at once on one node.
+    const CONCURRENCY: usize = 16;
+    /// How long one try may take.
+    const TIMEOUT: Duration = Duration::from_secs(30);
+    /// The longest pause after the first failure. It doubles with each of the next six.
+    const BACKOFF: Duration = Duration::from_secs(1);
+    /// How long after its start it is parked, if it has no result.
+    const DEADLINE: Duration = Duration::from_secs(3600);
+
+    /// Makes one try.
+    fn run(task: &Task, input: Self::Input) -> impl Future<Output = Result<Self::Output, Retry>> + Send;
+}
+
+/// A context that takes the results of the task `T`.
+#[diagnostic::on_unimplemented(
+    message = "a `{Self}` has no method for the result of `{T}`, so it can't start one",
+    note = "add an `#[on_finished({T})]` method, even if it stays empty",
+    note = "`cx` knows its context only if it is declared as `cx: &Cx<Self>`"
+)]
+pub trait Finishes<T> {}
+
+/// The task that is being tried.
+#[derive(Clone, Debug)]
+pub struct Task {
+    key: String,
+    context: Path,
+}
+
+impl Task {
+    /// Its idempotency key: 32 hex digits that are the same in every try, and that no other task has.
+    ///
+    /// A task may be tried again after it has succeeded, and two tries may overlap. So give this to the other side.
+    pub fn key(&self) -> &str {
+        &self.key
+    }
+
+    /// Where its context was when this try began.
+    pub fn context(&self) -> &Path {
+        &self.context
+    }
+}
+
+/// Why a try has no result. `?` makes one from any error.
+///
+/// A final answer, such as a declined card, is a result and not a `Retry`.
+#[derive(Clone, Debug)]
+pub struct Retry {
+    why: String,
+    /// None if it is not to be tried again.
+    least_pause: Option<Duration>,
+}
+
+impl Retry {
+    /// The task is tried again after the usual pause.
+    pub fn because(why: impl Display) -> Self {
+        Self::after(Duration::ZERO, why)
+    }
+
+    /// The same, but no sooner than after `pause`, as for a `Retry-After` header.
+    pub fn after(pause: Duration, why: impl Display) -> Self {
+        Self { why: why.to_string(), least_pause: Some(pause) }
+    }
+
+    /// The task is parked at once, and tried again only when an operator says so.
+    pub fn by_operator(why: impl Display) -> Self {
+        Self { why: why.to_string(), least_pause: None }
+    }
+}
+
+impl Display for Retry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.why)
+    }
+}
+
+impl<E: std::error::Error> From<E> for Retry {
+    fn from(error: E) -> Self {
+        let causes = std::iter::successors(error.source(), |cause| cause.source());
+        Self::because(causes.fold(error.to_string(), |text, cause| format!("{text}: {cause}")))
+    }
+}
+
+/// What a task's function may return.
+#[diagnostic::on_unimplemented(message = "a task returns `Result<T, Retry>`, not `{Self}`")]
+pub trait TaskResult {
+    /// The `T`.
+    type Output;
+}
+
+impl<T> TaskResult for Result<T, Retry> {
+    type Output = T;
+}
+
+/// The kinds of task that an application's contexts take results of.
+#[derive(Default)]
+pub struct TaskKinds(Vec<(TypeId, TaskSpec)>);
+
+impl TaskKinds {
+    /// # Panics
+    /// If another task has the same name.
+    pub fn add<T: TaskKind>(&mut self) {
+        if let Some((id, _)) = self.0.iter().find(|(_, spec)| spec.name == T::NAME) {
+            let name = T::NAME;
+            return assert!(
+                *id == TypeId::of::<T>(),
+                "two tasks have the name `{name}`: give one another, with `#[loom::task(name = \"…\")]`"
+            );
+        }
+        let spec = TaskSpec {
+            name: T::NAME,
+            concurrency: T::CONCURRENCY,
+            timeout: T::TIMEOUT,
+            backoff: T::BACKOFF,
+            deadline: T::DEADLINE,
+            run: try_once::<T>,
+        };
+        self.0.push((TypeId::of::<T>(), spec));
+    }
+
+    pub(crate) fn named(&self, name: &str) -> Option<TaskSpec> {
+        self.0.iter().map(|(_, spec)| *spec).find(|spec| spec.name == name)
+    }
+}
+
+pub(crate) fn start<T: TaskKind>(scope: &Scope, input: &T::Input) -> String {
+    match encode_checked(input) {
+        Ok(input) => scope.start_task(T::NAME, &input).to_string(),
+        Err(error) => {
+            let message = format!("the input of `{}` could not be read back: {error}", T::NAME);
+            scope.abort(Rejection::new("handler_failed", message))
+        }
+    }
+}
+
+/// Encodes an input or a result, if it can be read back from among the arguments of an `#[on_finished]` method.
+fn encode_checked<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, String> {
+    let array = encode(&(value,));
+    decode::<(T,)>(&array).map_err(|error| error.to_string())?;
+    Ok(array[1..].to_vec())
+}
+
+fn try_once<T: TaskKind>(task: TaskRef, input: Vec<u8>) -> TaskFuture {
+    Box::pin(async move {
+        let task = Task { key: task.key.to_string(), context: task.context };
+        let input = match decode::<T::Input>(&input) {
+            Ok(input) => input,
+            Err(error) => return TryEnding::failed(format!("this build can't read its input: {error}")),
+        };
+        ending::<T>(T::run(&task, input).await)
+    })
+}
+
+pub(crate) fn ending<T: TaskKind>(result: Result<T::Output, Retry>) -> TryEnding {
+    match result.map(|output| encode_checked(&output)) {
+        Ok(Ok(output)) => TryEnding::Finished(output),
+        Ok(Err(error)) => TryEnding::GaveUp(format!("its result could not be read back: {error}")),
+        Err(Retry { why, least_pause: Some(least_pause) }) => TryEnding::Failed { why, least_pause },
+        Err(Retry { why, least_pause: None }) => TryEnding::GaveUp(why),
+    }
+}
+
+/// Whether `method` is the one that takes the results of `T`.
+#[inline]
+pub fn is_finish_of<T: TaskKind>(method: &str) -> bool {
+    method.strip_suffix(TASK_FINISHED) == Some(T::NAME)
+}
+
+/// The input and the result, from that method's arguments.
+pub fn decode_finish<T: TaskKind>(args: &Payload) -> Result<(T::Input, T::Output), CallError> {
+    decode(&args.bytes).map_err(|error| {
+        CallError::new(
+            ErrorCode::BadRequest,
+            format!("the input or the result of `{}` can't be read: {error}", T::NAME),
+        )
+    })
+}
