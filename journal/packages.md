@@ -53,7 +53,7 @@ What I guessed wrong:
 
 ## Examples
 
-`cargo xtask examples` finds the public types of the five public libraries that have no example. There were 111. In Rust's 2024 edition a crate's
+`cargo xtask examples` finds the public types of the five public libraries that have no example. There were over a hundred. In Rust's 2024 edition a crate's
 examples compile as one program, so they cost seconds. Writing them found two faults that no test inside the workspace could: `Outbox` takes a `Moment`,
 which `loom-client` did not export, and `TokenArgs` holds a `Role`, which `loom-keys` did not.
 

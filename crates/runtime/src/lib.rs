@@ -66,7 +66,27 @@ pub use context::{Address, BadAddress, Beneath, Context, Events, OwnedBy, Ref, R
 pub use cx::Cx;
 pub use fields::{Children, Counter, Field, Key, Map, Outputs, Parcel, Recent, Value};
 pub use invocation::Refuse;
-pub use loom_engine::{Application, Placement};
+/// What [`application()`] makes of a root type, for the engine to run.
+///
+/// ```
+/// # #[loom::context] struct World {}
+/// # #[loom::events] impl World {}
+/// let application: std::sync::Arc<dyn loom::Application> = loom::application::<World>();
+/// println!("{}", application.schema());
+/// ```
+///
+pub use loom_engine::Application;
+/// The values of the `placement` option of [`#[loom::context]`](macro@context).
+///
+/// ```
+/// # #[loom::context] struct World { rooms: loom::Children<Room> }
+/// # #[loom::events] impl World {}
+/// #[loom::context(owner = World, placement = Apart)]
+/// struct Room {}
+/// # #[loom::events] impl Room {}
+/// ```
+///
+pub use loom_engine::Placement;
 pub use loom_macros::{context, data, events, refusal, task};
 pub use loom_protocol::{Caller, Path, Rejection, Role};
 pub use post::{Alarm, FollowUp, Timer};

@@ -21,6 +21,14 @@ pub const UPGRADE: &str = "loom.upgrade";
 pub const ROOT: &str = "/";
 
 /// The stored schema of one build.
+///
+/// ```
+/// use loom_protocol::schema::{Build, Remembered};
+///
+/// fn may_be_rolled_out(build: &Build, cluster: &Remembered) -> bool {
+///     build.differences(&cluster.kinds).is_empty()
+/// }
+/// ```
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Build {
     /// Sorted by name.
@@ -28,6 +36,14 @@ pub struct Build {
 }
 
 /// What the contexts of one kind store.
+///
+/// ```
+/// # fn example(build: loom_protocol::schema::Build) {
+/// for kind in &build.kinds {
+///     println!("Version {} of {} has {} fields.", kind.version, kind.name, kind.fields.len());
+/// }
+/// # }
+/// ```
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Kind {
@@ -48,6 +64,14 @@ pub struct Kind {
 }
 
 /// A field that holds data.
+///
+/// ```
+/// # fn example(kind: loom_protocol::schema::Kind) {
+/// for (name, field) in &kind.fields {
+///     println!("{name} is a {} of {}.", field.shape, field.value);
+/// }
+/// # }
+/// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Field {
     /// Such as `value`, `map` or `counter`. Each lays out its cells in its own way.
@@ -59,11 +83,27 @@ pub struct Field {
 }
 
 /// Tells stored schemas apart. Builds that differ only in their code have the same.
+///
+/// ```
+/// use loom_protocol::schema::{Build, SchemaId};
+///
+/// let id: SchemaId = Build::default().id();
+/// assert_eq!(id.to_string().parse().ok(), Some(id));
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct SchemaId(pub u64);
 
 /// A way in which a build would lose or misread what is stored.
+///
+/// ```
+/// # use loom_protocol::schema::{Build, Remembered};
+/// # fn example(build: Build, cluster: Remembered) {
+/// for difference in build.differences(&cluster.kinds) {
+///     println!("{}: {}", difference.change, difference.remedy);
+/// }
+/// # }
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Difference {
     /// What has changed.
@@ -73,6 +113,14 @@ pub struct Difference {
 }
 
 /// The answer to `GET /v1/stored-schema`.
+///
+/// ```
+/// use loom_protocol::schema::{Build, Remembered};
+///
+/// fn is_running_everywhere(build: &Build, cluster: &Remembered) -> bool {
+///     cluster.running.values().all(|id| *id == build.id())
+/// }
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Remembered {
     /// The kinds of all the builds that have joined the cluster, or whose state was restored into it.

@@ -6,6 +6,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The values that a type may store. Only their form counts, so a Rust type may be renamed.
+///
+/// ```
+/// use loom_protocol::schema::Type;
+///
+/// // The form of a `(bool, u8)`.
+/// let pair = Type::Tuple(vec![Type::Bool, Type::Integer { min: 0, max: 255 }]);
+/// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Type {
@@ -66,6 +73,14 @@ pub enum Type {
 }
 
 /// A member of a struct.
+///
+/// ```
+/// use loom_protocol::schema::{Member, Type};
+///
+/// // The form of `struct Door { open: bool }`.
+/// let open = Member { value: Type::Bool, required: true };
+/// let door = Type::Struct([("open".to_owned(), open)].into());
+/// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     /// Its type.
