@@ -12,6 +12,17 @@ use serde::de::DeserializeOwned;
 use crate::encoding::{decode, encode};
 
 /// A kind of task. Written by [`#[loom::task]`](macro@crate::task), for a type that has the function's name.
+///
+/// ```
+/// use loom::{Retry, Task, TaskKind};
+///
+/// #[loom::task(concurrency = 4)]
+/// async fn notify(_task: &Task, _text: String) -> Result<(), Retry> {
+///     Ok(())
+/// }
+///
+/// assert_eq!((notify::NAME, notify::CONCURRENCY), ("notify", 4));
+/// ```
 #[diagnostic::on_unimplemented(message = "`{Self}` is not a task", note = "put `#[loom::task]` on its `async fn`")]
 pub trait TaskKind: 'static {
     /// What it is started with.
@@ -35,6 +46,21 @@ pub trait TaskKind: 'static {
 }
 
 /// A context that takes the results of the task `T`.
+///
+/// ```
+/// # use loom::prelude::*;
+/// # #[loom::task] async fn charge(_task: &Task, _gems: u32) -> Result<bool, Retry> { Ok(true) }
+/// # #[loom::context] struct Wallet { gems: Counter }
+/// #[loom::events]
+/// impl Wallet {
+///     #[on_finished(charge)] // With this, a wallet may start a `charge`.
+///     fn credit(&self, gems: u32, is_paid: bool) {
+///         if is_paid {
+///             self.gems.add(gems.into());
+///         }
+///     }
+/// }
+/// ```
 #[diagnostic::on_unimplemented(
     message = "a `{Self}` has no method for the result of `{T}`, so it can't start one",
     note = "add an `#[on_finished({T})]` method, even if it stays empty",
@@ -43,6 +69,16 @@ pub trait TaskKind: 'static {
 pub trait Finishes<T> {}
 
 /// The task that is being tried.
+///
+/// ```
+/// use loom::{Retry, Task};
+///
+/// # async fn post_to_provider(_idempotency_key: &str, _cents: u32) -> std::io::Result<bool> { Ok(true) }
+/// #[loom::task]
+/// async fn charge(task: &Task, cents: u32) -> Result<bool, Retry> {
+///     Ok(post_to_provider(task.key(), cents).await?)
+/// }
+/// ```
 #[derive(Clone, Debug)]
 pub struct Task {
     key: String,
@@ -66,6 +102,21 @@ impl Task {
 /// Why a try has no result. `?` makes one from any error.
 ///
 /// A final answer, such as a declined card, is a result and not a `Retry`.
+///
+/// ```
+/// use std::time::Duration;
+///
+/// use loom::Retry;
+///
+/// fn is_paid(http_status: u16) -> Result<bool, Retry> {
+///     match http_status {
+///         200 => Ok(true),
+///         402 => Ok(false),
+///         429 => Err(Retry::after(Duration::from_secs(60), "the provider is busy")),
+///         other => Err(Retry::because(format!("the provider answered {other}"))),
+///     }
+/// }
+/// ```
 #[derive(Clone, Debug)]
 pub struct Retry {
     why: String,

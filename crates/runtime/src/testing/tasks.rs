@@ -12,6 +12,23 @@ use crate::task::ending;
 use crate::{Retry, Root, TaskKind};
 
 /// A try of a task, which waits for the test to end it.
+///
+/// ```
+/// # use loom::{prelude::*, testing::Sandbox};
+/// # #[loom::task] async fn charge(_task: &Task, _gems: u32) -> Result<bool, Retry> { Ok(true) }
+/// # #[loom::context] struct Wallet { gems: Counter }
+/// # #[loom::events] impl Wallet {
+/// #     #[event] fn buy(&self, cx: &Cx<Self>, gems: u32) { cx.start::<charge>(gems); }
+/// #     #[on_finished(charge)] fn credit(&self, gems: u32, _is_paid: bool) { self.gems.add(gems.into()); }
+/// # }
+/// let wallet = Sandbox::<Wallet>::new();
+/// wallet.root().buy(100);
+///
+/// let payment = &wallet.tasks::<charge>()[0];
+/// assert_eq!(payment.input, 100);
+/// payment.finish(true);
+/// assert_eq!(wallet.inspect("/")["gems"], 100);
+/// ```
 pub struct OpenTask<'a, T: TaskKind> {
     /// What the task was started with.
     pub input: T::Input,
