@@ -49,5 +49,10 @@ An alias is an address beneath the bucket with a forwarding address that never e
 it, and a journey that stands for "whoever lives there". The letter never leaves its sender's page, so the caller, rejections and dead
 letters are as for any follow-up. The price is a second round trip for each batch of letters, and a small page for each name.
 
+**What the simulator found.** The 60 seeds in the tests passed, and 5 of the first 539 did not: a name was taken again at a *lower* stamp than its deletion. In real
+time the order was right. But a follow-up did not carry its sender's clock, so on a shard whose clock lagged, it and all that depended on it were stamped before
+their cause. That was true of every follow-up, and no earlier workload had replayed a reply that depends on one. The receiver now raises its clock to
+the follow-up's number, which is its sender's clock already.
+
 **Guessed wrong.** The first plan kept each entry in its alias's page. But the follow-ups that update it would then have been
 forwarded like any others.

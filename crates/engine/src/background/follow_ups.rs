@@ -389,7 +389,9 @@ impl FollowUps {
         let sent = queue.sent.iter_mut().find(|sent| sent.request == request).expect("a queue knows what it has sent");
         let now = core.now.moment;
         match response {
-            Response::Done(outcome @ (Outcome::Ok(..) | Outcome::Rejected(..))) => {
+            Response::Done(outcome @ (Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _))) => {
+                // The event that reports a rejection is stamped after it.
+                core.state.advance_clock(stamp.clock);
                 sent.outcome = Some(outcome);
                 queue.deadline = now + RESEND_AFTER;
                 self.active.push(id);

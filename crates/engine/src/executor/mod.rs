@@ -123,6 +123,8 @@ impl Executor {
         let expires = parts.core.now.moment + CALL_LIFETIME;
         let is_follow_up = purpose == Purpose::FollowUp;
         let client = if is_follow_up {
+            // Its `seq` is its sender's clock, and it must be stamped after the event that sent it. The bound is a restore's.
+            parts.core.state.advance_clock(call.seq.min(u64::MAX / 2));
             records::sender_key(&caller.subject, &call.client)
         } else {
             records::client_key(&caller, &call.client)

@@ -10,6 +10,7 @@ mod every_step;
 mod follow_ups;
 mod found;
 mod moves;
+mod names;
 mod operations;
 mod outputs;
 mod postponing;
