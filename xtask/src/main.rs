@@ -15,6 +15,15 @@ use clap::Parser;
 const QUICK_TESTS: &[&str] =
     &["api", "cluster", "golden", "group", "model", "properties", "rules", "scripts", "secret", "tokens"];
 
+/// What a profile-guided build of Emberfall is trained on. Code that none of them reaches is optimized for size, so one
+/// run has JSON, TLS, faults and several lanes. Threads that share counters are slow, so the others have few.
+const TRAINING: &[&str] = &[
+    "steady.toml --seconds 15 --nodes 5 --threads 1 --max-open 4",
+    "trade.toml --seconds 20 --cores 1 --threads 1 --max-open 2",
+    "overload.toml --seconds 25 --rate-scale 2 --threads 2 --max-open 4",
+    "smoke.toml --seconds 15 --rate-scale 10 --cores 2 --encoding json --secure",
+];
+
 /// The repository's chores.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -27,6 +36,8 @@ enum Task {
     Examples,
     /// Make the packages of a release in `target/package`, then build and run the guide's application from them alone
     Packages,
+    /// Build Emberfall guided by a profile of the game, of trades and of overload, and print the program's path
+    Pgo,
 }
 
 fn main() -> Result<()> {
@@ -37,6 +48,7 @@ fn main() -> Result<()> {
         Task::Cycles => check_cycles(),
         Task::Examples => examples::check(),
         Task::Packages => packages::check(),
+        Task::Pgo => build_profile_guided(),
     }
 }
 
@@ -58,6 +70,12 @@ fn check() -> Result<()> {
 
     println!("All passed in {} s.", start.elapsed().as_secs());
     Ok(())
+}
+
+fn build_profile_guided() -> Result<()> {
+    let runs = Vec::from_iter(TRAINING.iter().map(|run| format!("emberfall play --no-check scenarios/{run}")));
+    let mut build = cargo("run --quiet --package loom-cli -- build --profile-guided --package emberfall -- sh -c");
+    run(build.arg(runs.join(" && ")))
 }
 
 fn check_cycles() -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod advice;
 mod backup;
+mod build;
 mod change;
 mod connection;
 mod dead_letters;
@@ -44,6 +45,8 @@ enum Command {
     New(new::NewArgs),
     /// Replace the copy of Loom in an application's folder with another version
     Vendor(vendor::Source),
+    /// Build the application in this folder for production, optionally guided by a profile
+    Build(build::BuildArgs),
     /// Show the cluster's health and nodes
     Status(status::StatusArgs),
     /// Show the busiest contexts and nodes, live
@@ -150,6 +153,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
     match command {
         Command::New(args) => new::create(&args, screen),
         Command::Vendor(source) => vendor::update(&source, screen),
+        Command::Build(args) => build::build(&args, screen),
         Command::Status(args) => status::status(args, cluster, screen).await,
         Command::Top(args) => status::top(args, cluster, screen).await,
         Command::Call(args) => events::call(args, cluster, screen).await,

@@ -1,0 +1,183 @@
+//! `loom build`: an application's release build, optionally guided by the profile of a training run.
+//!
+//! A profile-guided build compiles twice. The first build counts the branches that it takes while the training runs, and
+//! the second is optimized for those counts. A process normally writes its counts when it exits, and a node that is
+//! killed would write none. So the first build keeps them in a mapped file, which LLVM calls continuous mode.
+//! That mode can't record which function an indirect call reaches, and its files are unreadable unless that is turned off.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
+
+use crate::screen::Screen;
+
+const NO_VALUE_PROFILE: &str = "-Cllvm-args=-disable-vp";
+
+#[derive(clap::Args)]
+pub(crate) struct BuildArgs {
+    /// Optimize for what the training command does. Needs `llvm-profdata`
+    #[arg(long, requires = "training")]
+    profile_guided: bool,
+    /// The package to build, in a workspace of several
+    #[arg(long, short)]
+    package: Option<String>,
+    /// A command that puts the application under its usual load. It finds the build to run first in its $PATH
+    #[arg(last = true, requires = "profile_guided")]
+    training: Vec<OsString>,
+}
+
+pub(crate) fn build(args: &BuildArgs, screen: Screen) -> Result<()> {
+    let programs = if args.profile_guided { build_guided(args)? } else { compile(&mut cargo_build(args))? };
+    let lines = Vec::from_iter(programs.iter().map(|program| program.display().to_string()));
+    screen.show(&json!({ "programs": programs }), |_| lines.join("\n"))
+}
+
+fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
+    let compiler = Compiler::find()?;
+    let merger = compiler.profile_merger()?;
+    let metadata: Value =
+        serde_json::from_str(&output_of(cargo().args(["metadata", "--no-deps", "--format-version=1"]))?)?;
+    let folder = Path::new(metadata["target_directory"].as_str().context("cargo names no target folder")?)
+        .join("profile-guided");
+    let counts = folder.join("counts");
+    let profile = folder.join("merged.profdata");
+    let compile_with = |name: &str, flags: &[String]| {
+        let mut command = cargo_build(args);
+        // With a target named, the flags spare build scripts and macros.
+        command.args(["--target", &compiler.host, "--target-dir"]).arg(folder.join(name));
+        add_compiler_flags(&mut command, flags);
+        compile(&mut command)
+    };
+
+    eprintln!("1 of 3: building with counters");
+    let counting = [
+        format!("-Cprofile-generate={}", counts.display()),
+        "-Cllvm-args=-runtime-counter-relocation".into(),
+        NO_VALUE_PROFILE.into(),
+    ];
+    let programs = compile_with("counting", &counting)?;
+
+    eprintln!("2 of 3: training");
+    let files = train(&args.training, &programs[0], &counts)?;
+    // A process that was killed as it started leaves half a file, which is skipped.
+    output_of(Command::new(merger).args(["merge", "--failure-mode=all", "-o"]).arg(&profile).args(files))?;
+
+    eprintln!("3 of 3: building for the profile");
+    compile_with("optimized", &[format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()])
+}
+
+/// Runs the training, and returns the files of counts that it left.
+fn train(training: &[OsString], program: &Path, counts: &Path) -> Result<Vec<PathBuf>> {
+    if counts.exists() {
+        std::fs::remove_dir_all(counts)?;
+    }
+    std::fs::create_dir_all(counts)?;
+    let mut path = Vec::from_iter(program.parent().map(Path::to_owned));
+    path.extend(std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default()));
+    let status = Command::new(&training[0])
+        .args(&training[1..])
+        .env("PATH", std::env::join_paths(path)?)
+        .env("LLVM_PROFILE_FILE", counts.join("%c%p.profraw"))
+        .stdout(std::io::stderr())
+        .status()
+        .with_context(|| format!("can't start {}", training[0].display()))?;
+    ensure!(status.success(), "the training failed ({status})");
+
+    let mut files = Vec::new();
+    for entry in std::fs::read_dir(counts)? {
+        files.push(entry?.path());
+    }
+    ensure!(!files.is_empty(), "the training never ran {}; have it start that by its bare name", program.display());
+    Ok(files)
+}
+
+struct Compiler {
+    host: String,
+    llvm_major: String,
+    sysroot: PathBuf,
+}
+
+impl Compiler {
+    fn find() -> Result<Self> {
+        let version = output_of(Command::new("rustc").arg("-vV"))?;
+        let host = version.lines().find_map(|line| line.strip_prefix("host: ")).context("rustc names no host")?;
+        Ok(Self {
+            host: host.to_owned(),
+            llvm_major: llvm_major(&version).context("rustc names no version of LLVM")?.to_owned(),
+            sysroot: output_of(Command::new("rustc").args(["--print", "sysroot"]))?.trim().into(),
+        })
+    }
+
+    /// An `llvm-profdata` that reads what this compiler writes. The format changes between major versions of LLVM.
+    fn profile_merger(&self) -> Result<PathBuf> {
+        let Self { host, llvm_major: wanted, sysroot } = self;
+        let of_rustup = sysroot.join("lib/rustlib").join(host).join("bin/llvm-profdata");
+        for candidate in [of_rustup, format!("llvm-profdata-{wanted}").into(), "llvm-profdata".into()] {
+            let version = output_of(Command::new(&candidate).args(["merge", "--version"])).unwrap_or_default();
+            if llvm_major(&version) == Some(wanted) {
+                return Ok(candidate);
+            }
+        }
+        bail!(
+            "a profile-guided build needs the `llvm-profdata` of LLVM {wanted}: run `rustup component add llvm-tools`, \
+             or install your system's package `llvm-{wanted}`"
+        )
+    }
+}
+
+fn llvm_major(version: &str) -> Option<&str> {
+    let (_, number) = version.split_once("LLVM version")?;
+    number.trim_start_matches([':', ' ']).split('.').next()
+}
+
+fn cargo() -> Command {
+    Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()))
+}
+
+fn cargo_build(args: &BuildArgs) -> Command {
+    let mut command = cargo();
+    command.args(["build", "--release", "--message-format=json-render-diagnostics"]);
+    if let Some(package) = &args.package {
+        command.args(["--package", package]);
+    }
+    command
+}
+
+/// Keeps the user's own flags. Cargo takes those of the environment in place of any that are configured.
+fn add_compiler_flags(cargo: &mut Command, flags: &[String]) {
+    match std::env::var("RUSTFLAGS") {
+        Ok(own) => {
+            let all = Vec::from_iter(own.split_whitespace().chain(flags.iter().map(String::as_str)));
+            cargo.env("CARGO_ENCODED_RUSTFLAGS", all.join("\x1f"))
+        }
+        Err(_) => cargo.arg("--config").arg(format!("build.rustflags={}", json!(flags))),
+    };
+}
+
+/// Returns the programs that were built, of which there is at least one.
+fn compile(cargo: &mut Command) -> Result<Vec<PathBuf>> {
+    let mut programs = Vec::new();
+    for line in output_of(cargo.stderr(Stdio::inherit()))?.lines() {
+        let message: Value = serde_json::from_str(line).unwrap_or_default();
+        programs.extend(message["executable"].as_str().map(PathBuf::from));
+    }
+    ensure!(!programs.is_empty(), "this package has no program; name the one that does with `--package`");
+    Ok(programs)
+}
+
+fn output_of(command: &mut Command) -> Result<String> {
+    let program = command.get_program().display().to_string();
+    let output = command.output().with_context(|| format!("can't start {program}"))?;
+    ensure!(output.status.success(), "{program} failed\n{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+#[test]
+fn the_compiler_and_the_tools_spell_their_versions_differently() {
+    assert_eq!(llvm_major("release: 1.95.0\nLLVM version: 22.1.2\n"), Some("22"));
+    assert_eq!(llvm_major("Debian LLVM version 14.0.6\n  Optimized build.\n"), Some("14"));
+    assert_eq!(llvm_major(""), None);
+}
