@@ -159,7 +159,7 @@ async def an_unread_page_rots(drill):
     await asyncio.sleep(CHECKPOINT)
 
     def holding(node, text):
-        return [path for path in node.data.glob("pages/*") if text in path.read_bytes()]
+        return [path for path in node.data.glob("pages/*/*") if text in path.read_bytes()]
 
     for node in drill.cluster.running():
         node.process.terminate()

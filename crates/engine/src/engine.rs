@@ -329,6 +329,12 @@ impl Engine {
         self.parts.core.state.note_checkpoint(batch);
     }
 
+    /// A [load](Committed::load) has ended.
+    pub fn handle_load(&mut self, load: u64) {
+        self.parts.core.release(Blocker::Load(load));
+        self.end_step();
+    }
+
     /// Whether resident pages take too much memory. Those that the engine keeps can leave only after a checkpoint.
     pub fn is_short_of_memory(&self) -> bool {
         self.resident_bytes() > self.max_resident_bytes

@@ -28,6 +28,8 @@ pub enum WaitedFor {
     Quarantine,
     /// Room in the log.
     Log,
+    /// A page from the disk.
+    Disk,
 }
 
 /// The waits of one job, earliest first. Each lasts until the job is woken.

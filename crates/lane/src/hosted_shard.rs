@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use loom_engine::{Committed, Damaged, Engine, Incoming, SomeKeys, Uncertainty, read_map};
-use loom_replica::{Pages, Replica};
+use loom_engine::{Committed, Damaged, Engine, Image, Incoming, SomeKeys, Uncertainty, read_map};
+use loom_replica::{KeptPages, PUBLIC_PAGE, Pages, Replica};
 use loom_units::{HashMap, LogIndex, Moment, NodeId, Now, Term};
 
 use crate::outbox::Outbox;
@@ -39,25 +39,79 @@ pub(crate) struct Leading {
     last_proposal: Moment,
     /// How many batches have.
     committed: u64,
+    /// The last batch that the running checkpoint covers.
+    checkpoint_covers: Option<u64>,
 }
-
-/// How many bytes of pages one listing of keys may read.
-const LISTED_BYTES: usize = 4 << 20;
 
 struct Store(Pages);
 
 impl Committed for Store {
     fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
-        self.0.read(page).map_err(|_| Damaged)
+        self.0.read_run(page).map_err(|_| Damaged)
+    }
+
+    fn load(&self, page: &[u8]) -> Option<u64> {
+        self.0.load(page)
     }
 
     fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
-        self.0.possible_keys(prefix, after, limit, usize::MAX).map(|(keys, _)| keys).map_err(|_| Damaged)
+        let mut all = self.some_keys(prefix, after, limit)?;
+        while all.may_be_more && all.keys.len() < limit {
+            let more = self.some_keys(prefix, all.keys.last().map(Vec::as_slice), limit - all.keys.len())?;
+            all.keys.extend(more.keys);
+            all.may_be_more = more.may_be_more;
+        }
+        Ok(all.keys)
     }
 
     fn some_keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<SomeKeys, Damaged> {
-        let (keys, may_be_more) = self.0.possible_keys(prefix, after, limit, LISTED_BYTES).map_err(|_| Damaged)?;
+        let (keys, may_be_more) = self.0.possible_keys(prefix, after, limit).map_err(|_| Damaged)?;
         Ok(SomeKeys { keys, may_be_more })
+    }
+}
+
+/// All that a follower can read: the run that builds the shard's map.
+struct PublicPage(Vec<u8>);
+
+impl Committed for PublicPage {
+    fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
+        assert_eq!(page, PUBLIC_PAGE, "the engine keeps its map in another page");
+        Ok(self.0.clone())
+    }
+
+    fn keys(&self, _: &[u8], _: Option<&[u8]>, _: usize) -> Result<Vec<Vec<u8>>, Damaged> {
+        Err(Damaged)
+    }
+}
+
+impl KeptPages for Leading {
+    fn image(&self, page: &[u8], from: &[u8], max_bytes: usize, run: &mut Vec<u8>) -> Option<Vec<u8>> {
+        match self.engine.image(page, from, max_bytes, run) {
+            Image::ContinuesAt(key) => Some(key),
+            // A batch that the checkpoint does not cover has erased the page, so any image will do.
+            Image::Complete | Image::NotResident => None,
+        }
+    }
+}
+
+impl Leading {
+    fn propose(&mut self, now: Moment, replica: &mut Replica, begins_checkpoint: bool) -> LogIndex {
+        assert_eq!(replica.serving_term(), Some(self.term), "an engine writes only in its own term");
+        let previous = self.proposed.back().copied().unwrap_or(replica.applied());
+        let batch = self.engine.seal(begins_checkpoint);
+        #[cfg(feature = "planted")]
+        if loom_replica::planted::is_planted(loom_replica::planted::Bug::EarlyImage) {
+            replica.advance_checkpoint(now, self);
+        }
+        let index = replica.propose(&batch).expect("a serving leader takes every proposal");
+        assert!(index > previous, "a batch comes after all that was proposed or applied before it");
+        self.proposed.push_back(index);
+        self.last_proposal = now;
+        if begins_checkpoint {
+            replica.begin_checkpoint(now);
+            self.checkpoint_covers = Some(self.committed + self.proposed.len() as u64);
+        }
+        index
     }
 }
 
@@ -103,11 +157,15 @@ impl HostedShard {
             term: self.leading.as_ref().map_or(Term::NONE, |leading| leading.term),
             serving: self.leading.is_some(),
             members: self.replica.members().voters.clone(),
-            map: with_map.then(|| read_map(&Store(self.replica.pages())).ok()).flatten(),
+            map: if with_map {
+                self.replica.public_page().and_then(|page| read_map(&PublicPage(page)).ok())
+            } else {
+                None
+            },
         }))
     }
 
-    /// Tells the engine what has committed, or drops it if its term is over. Returns whether either happened.
+    /// Tells the engine what has committed or been loaded, or drops it if its term is over. Returns whether either happened.
     pub(crate) fn follow_log(&mut self, now: Moment, outbox: &mut Outbox, timing: &Timing) -> bool {
         let Some(leading) = &mut self.leading else { return false };
         let open = leading.proposed.len();
@@ -116,10 +174,16 @@ impl HostedShard {
                 let first = leading.engine.outbox().len();
                 leading.engine.handle_commit();
                 leading.committed += 1;
-                leading.engine.handle_checkpoint(leading.committed);
                 self.shard_times.note_commit(timing, self.replica.members(), first..leading.engine.outbox().len());
             }
-            return leading.proposed.len() < open;
+            let loaded = self.replica.served_pages().map(|pages| pages.take_loaded()).unwrap_or_default();
+            for &load in &loaded {
+                leading.engine.handle_load(load);
+            }
+            if let Some(batch) = leading.checkpoint_covers.take_if(|_| !self.replica.is_checkpointing()) {
+                leading.engine.handle_checkpoint(batch);
+            }
+            return leading.proposed.len() < open || !loaded.is_empty();
         }
         self.leading = None;
         self.shard_times = ShardTimes::default();
@@ -142,7 +206,8 @@ impl HostedShard {
             return false;
         };
         let is_fresh = std::mem::replace(&mut self.spent_term, term) < term;
-        let engine = is_fresh.then(|| Engine::open(now, settings(term), Box::new(Store(self.replica.pages()))));
+        let pages = self.replica.served_pages().filter(|_| is_fresh);
+        let engine = pages.map(|pages| Engine::open(now, settings(term), Box::new(Store(pages))));
         let Some(Ok(mut engine)) = engine else {
             // Its pages can't be read. This is tried again at every turn until the term has ended.
             self.replica.give_up_term(now.moment);
@@ -157,6 +222,7 @@ impl HostedShard {
             term,
             events: 0,
             committed: 0,
+            checkpoint_covers: None,
             proposed: VecDeque::new(),
             last_proposal: Moment::default(),
         });
@@ -165,27 +231,36 @@ impl HostedShard {
         true
     }
 
-    /// Lets the engine work, and proposes its batch if the window has passed. Returns when to call again.
+    /// Lets the engine work, proposes its batch if the window has passed, and then the images that this has paid for.
+    /// Returns when to call again.
     pub(crate) fn work(&mut self, now: Now, window: Duration, timing: &mut Timing) -> Moment {
         let Some(leading) = &mut self.leading else { return Moment::NEVER };
         let may_propose = !self.replica.is_transferring();
         timing.ledger.switch_to(Activity::Events);
-        let deadline = leading.engine.work(now, may_propose && self.replica.has_room());
-        let Some(bytes) = leading.engine.unsealed().filter(|_| may_propose) else { return deadline };
-        let due = leading.last_proposal + window;
-        if now.moment < due && bytes < BATCH_BYTES {
+        let mut deadline = leading.engine.work(now, may_propose && self.replica.has_room());
+        if !may_propose || leading.engine.is_damaged() {
+            return deadline;
+        }
+        let checkpoint_due = self.replica.checkpoint_due(now.moment, leading.engine.is_short_of_memory());
+        let begins_checkpoint = checkpoint_due <= now.moment;
+        let (unsealed, due) = (leading.engine.unsealed(), leading.last_proposal + window);
+        let is_full = unsealed >= Some(BATCH_BYTES);
+        if begins_checkpoint || is_full || unsealed.is_some() && now.moment >= due {
+            timing.ledger.switch_to(Activity::Replication);
+            let index = leading.propose(now.moment, &mut self.replica, begins_checkpoint);
+            self.shard_times.note_seal(timing, index);
+            if is_full {
+                // Events may have been waiting for a fresh batch.
+                deadline = now.moment;
+            }
+        } else if unsealed.is_some() {
             return deadline.min(due);
         }
+        if !self.replica.is_checkpointing() {
+            return deadline.min(checkpoint_due);
+        }
         timing.ledger.switch_to(Activity::Replication);
-        assert_eq!(self.replica.serving_term(), Some(leading.term), "an engine writes only in its own term");
-        let previous = leading.proposed.back().copied().unwrap_or(self.replica.applied());
-        let index = self.replica.propose(&leading.engine.seal(true)).expect("a serving leader takes every proposal");
-        assert!(index > previous, "a batch comes after all that was proposed or applied before it");
-        leading.proposed.push_back(index);
-        self.shard_times.note_seal(timing, index);
-        leading.last_proposal = now.moment;
-        // Events may have been waiting for a fresh batch.
-        if bytes < BATCH_BYTES { deadline } else { now.moment }
+        deadline.min(self.replica.advance_checkpoint(now.moment, leading))
     }
 
     fn announce(&mut self, now: Moment, outbox: &mut Outbox) {

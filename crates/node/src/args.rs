@@ -105,7 +105,7 @@ pub struct NodeArgs {
     /// How much memory resident contexts may take, in MiB [default: 1024 for each core]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
-    /// How much memory each replica's writes may take before a checkpoint, in MiB. Less costs more CPU [default: 192]
+    /// How much a shard may write between two checkpoints, in MiB. Less costs more CPU, and more a slower failover [default: 64]
     #[arg(long, env = "LOOM_PENDING_MIB", value_name = "MIB")]
     pub pending_mib: Option<NonZeroUsize>,
     /// How long an event's id is remembered, in seconds [default: 600]

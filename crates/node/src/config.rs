@@ -154,7 +154,7 @@ fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
     }
     tuning.resident_bytes = args.resident_mib.unwrap_or(1024 * lanes).saturating_mul(1 << 20);
     if let Some(mib) = args.pending_mib {
-        tuning.replicas.checkpoint_pending_bytes = mib.get().saturating_mul(1 << 20);
+        tuning.replicas.checkpoint_log_bytes = mib.get().saturating_mul(1 << 20);
     }
     tuning.longest_window = args.batch_us.map_or(tuning.longest_window, Duration::from_micros);
     if args.eager_replication {

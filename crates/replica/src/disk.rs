@@ -1,29 +1,19 @@
 //! What a replica asks of its disk. A node implements this on files, and the simulator in memory.
 //!
-//! For each shard a disk keeps two independent things: a *log* (entries and a small state) and a *page store* (pages
-//! and a small record). States and records are opaque to it. It must notice damage to anything that it returns.
+//! For each shard a disk keeps two independent things: a *log* (entries and a small state) and a *page store*
+//! (segments and a small record). All are opaque to it. It must notice damage to entries, states and records, while
+//! segments have checksums of their own.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use loom_units::{LogIndex, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::Changes;
-
-/// One lane's handle on its node's disk.
-///
-/// Writes return at once, and end with a [`Completion`] that the driver hands to the lane. One shard's log jobs are
-/// done and reported in order, and so are its page jobs, but neither queue waits for the other. Replicas bound what
-/// they submit. Reads block, and see at least every job that was reported done.
-pub trait Disk {
-    /// The replicas of this lane that have a log state. Called once, at the start.
-    fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError>;
-    /// Queues a write to a shard's log. [`Completion::Log`] follows.
-    fn submit_log(&self, shard: ShardId, job: LogJob);
-    /// Queues a write to a shard's page store. [`Completion::Pages`] follows.
-    fn submit_pages(&self, shard: ShardId, job: PageJob);
+/// The reads of a disk. They block, and see at least every job that was reported done.
+pub trait Reader {
     /// The entries with these indexes, stopping after the one that brings their data to `max_bytes`.
     /// Never empty: a missing entry is [`DiskError::Damaged`].
     fn read_entries(
@@ -32,10 +22,30 @@ pub trait Disk {
         indexes: Range<LogIndex>,
         max_bytes: usize,
     ) -> Result<Vec<LogEntry>, DiskError>;
-    /// A stored page, or nothing (an empty vector) if there is none.
-    fn read_page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError>;
-    /// Shows `visit` each stored page whose key is at least `from`, in order, until it returns false.
-    fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError>;
+    /// These bytes of a segment. If any are missing, that is [`DiskError::Damaged`].
+    fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError>;
+}
+
+/// One lane's handle on its node's disk.
+///
+/// Writes return at once, and end with a [`Completion`] that the driver hands to the lane. One shard's log jobs are
+/// done and reported in order, and so are its page jobs, but neither queue waits for the other. Replicas bound what
+/// they submit.
+pub trait Disk: Reader {
+    /// The replicas of this lane that have a log state. Called once, at the start.
+    fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError>;
+    /// Queues a write to a shard's log. [`Completion::Log`] follows.
+    fn submit_log(&self, shard: ShardId, job: LogJob);
+    /// Queues a write to a shard's page store. [`Completion::Pages`] follows.
+    fn submit_pages(&self, shard: ShardId, job: PageJob);
+    /// Has a side job run away from the lane, in no order with anything else. [`Completion::SideJob`] follows.
+    fn submit_side_job(&self, shard: ShardId, side_job: SideJob);
+    /// As [`Reader::read_segment`], but `None` if that would have to wait for the device. A disk that can't tell waits.
+    fn read_cached(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Option<Vec<u8>>, DiskError> {
+        self.read_segment(shard, segment, range).map(Some)
+    }
+    /// The shard's replica has found damage. Its page store is to be set aside when it is cleared, even after a restart.
+    fn mark_damaged(&self, _shard: ShardId) {}
     /// An item of node metadata: a small named value that belongs to the node as a whole.
     fn read_metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError>;
     /// Replaces one of those, atomically and durably, in order with the others. [`Completion::Metadata`] follows.
@@ -61,8 +71,50 @@ pub struct SetAside {
     pub shard: Option<ShardId>,
 }
 
-/// Takes a page's key and the page, and says whether to go on.
-pub type PageVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
+/// Work that would hold a lane up: reading, unpacking, sorting or freeing.
+pub struct SideJob(Box<Work>);
+
+type Work = dyn FnOnce(&dyn Reader) + Send;
+
+impl SideJob {
+    /// The side job that does `work`.
+    pub fn new(work: impl FnOnce(&dyn Reader) + Send + 'static) -> Self {
+        Self(Box::new(work))
+    }
+
+    /// Does the work, on the caller's thread.
+    pub fn run(self, reader: &dyn Reader) {
+        self.0(reader);
+    }
+}
+
+/// Names a segment, which has the same bytes at every replica of its shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SegmentId {
+    /// The term of the leader that made it.
+    pub term: Term,
+    /// Counts that term's segments.
+    pub number: u64,
+}
+
+impl fmt::Display for SegmentId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.term.0, self.number)
+    }
+}
+
+/// Some bytes of a segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentPart {
+    /// Whose they are.
+    pub segment: SegmentId,
+    /// Where they go. All before them have been written, and after a restart they may have been too.
+    pub offset: u64,
+    /// How many pages a checkpoint has imaged in them, for metrics.
+    pub pages: u32,
+    /// Opaque to the disk.
+    pub data: Bytes,
+}
 
 /// A write to one shard's log. Each is atomic, and flushed before it is reported done; a trim need not be flushed.
 #[derive(Clone, Debug)]
@@ -86,21 +138,20 @@ pub enum LogJob {
     Remove,
 }
 
-/// A write to one shard's page store. It need not be atomic, and is flushed before it is reported done.
+/// A write to one shard's page store. It need not be atomic.
 #[derive(Clone, Debug)]
 pub enum PageJob {
-    /// Replaces each changed page with `loom_pages::fold(&[stored, run])`, deleting it if that is empty, in as many
-    /// transactions as suit the disk.
-    Fold {
-        /// The runs.
-        changes: Arc<Changes>,
-        /// The new [`SavedReplica::record`], if any. It must not become durable before all the pages are.
+    /// Writes to segments, which it creates if need be. It is flushed before it is reported done only if it has a record.
+    Write {
+        /// In order.
+        parts: Vec<SegmentPart>,
+        /// The new [`SavedReplica::record`], if any. It replaces the old one atomically, and must not become durable
+        /// before these parts and all earlier ones are.
         record: Option<Bytes>,
-        /// True for a checkpoint, which is spread over a few seconds so as not to delay the log's flushes. False for
-        /// a chunk of a snapshot, which its sender has paced.
-        paced: bool,
     },
-    /// Drops the record and every page. A store in which the disk has found damage is set aside.
+    /// Drops these segments, if they exist. It need not be flushed.
+    Remove(Vec<SegmentId>),
+    /// Drops the record and every segment, durably. A store that is marked as damaged is set aside.
     Clear,
 }
 
@@ -111,6 +162,8 @@ pub enum Completion {
     Log(ShardId, Outcome),
     /// Of this shard's oldest open [`PageJob`].
     Pages(ShardId, Outcome),
+    /// Of one of this shard's side jobs.
+    SideJob(ShardId),
     /// Of the oldest open write of the metadata with this name.
     Metadata(String, Outcome),
 }
@@ -119,7 +172,7 @@ impl Completion {
     /// The shard whose replica must be told, unless this is about node metadata.
     pub fn shard(&self) -> Option<ShardId> {
         match self {
-            Self::Log(shard, _) | Self::Pages(shard, _) => Some(*shard),
+            Self::Log(shard, _) | Self::Pages(shard, _) | Self::SideJob(shard) => Some(*shard),
             Self::Metadata(..) => None,
         }
     }
@@ -133,8 +186,6 @@ pub enum Outcome {
     /// It failed, as on a full disk, and *stays open* at the head of its queue. The disk tries it again a few times a
     /// second, and reports [`Self::Done`] when it succeeds. This may be reported any number of times before that.
     Stalled(String),
-    /// A [`PageJob::Fold`] met a damaged page, and was given up without writing its record.
-    Damaged(String),
 }
 
 /// Why a read failed.
@@ -177,8 +228,10 @@ pub struct SavedReplica {
     pub state: Bytes,
     /// The indexes of the stored entries, if there are any.
     pub entries: Option<RangeInclusive<LogIndex>>,
-    /// From the last [`PageJob::Fold`] that had one. `Some` of nothing if it is damaged.
+    /// From the last [`PageJob::Write`] that had one. `Some` of nothing if it is damaged.
     pub record: Option<Bytes>,
+    /// The length of each segment that the page store has.
+    pub segments: BTreeMap<SegmentId, u64>,
     /// The last mark recorded in the rollback guard, which is outside the data directory, or `None` after a reboot. The
     /// replica compares it with its state to learn whether its disk is intact, unverified or stale.
     pub guarded_mark: Option<FlushMark>,

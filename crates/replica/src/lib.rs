@@ -3,7 +3,7 @@
 //! A lane owns one [`Replica`] for each shard that it holds, and joins it to the network and to a [`Disk`].
 //! `docs/replication.md` describes the protocol, above all how a replica whose disk may be old gets its vote back.
 
-mod changes;
+pub mod audit;
 mod consensus;
 mod disk;
 #[doc(hidden)]
@@ -11,22 +11,22 @@ pub mod fuzzing;
 mod log;
 mod message;
 mod outbox;
-mod pages;
 mod payload;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod replica;
 mod saved;
 mod settings;
+mod side_job;
+mod store;
 mod view;
 
-pub use changes::Changes;
 pub use disk::{
-    CLUSTER_ID_METADATA, Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, PageVisitor,
-    SavedReplica, SetAside,
+    CLUSTER_ID_METADATA, Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Reader,
+    SavedReplica, SegmentId, SegmentPart, SetAside, SideJob,
 };
 pub use message::{Append, Message};
-pub use pages::Pages;
-pub use replica::Replica;
+pub use replica::{KeptPages, Replica};
 pub use settings::{Host, Replication, Settings};
+pub use store::{PUBLIC_PAGE, Pages};
 pub use view::{CommandError, Counters, Members, RecoveryElectionView, RecoveryStatus, ReplicaView, View};

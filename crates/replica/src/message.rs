@@ -4,9 +4,9 @@ use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::RecoveryStatus;
 use crate::log::Position;
-use crate::saved::Checkpoint;
+use crate::saved::Manifest;
+use crate::{RecoveryStatus, SegmentPart};
 
 /// Stands for a generation that is not known. No replica draws it.
 pub(crate) const NO_GENERATION: GenerationId = GenerationId(0);
@@ -102,7 +102,7 @@ pub(crate) enum Body {
         generations: Vec<(NodeId, GenerationId)>,
     },
     Chunk(Box<Chunk>),
-    /// The chunks before `number` are stored. Zero asks for a fresh start.
+    /// The chunks before `number` have come. Zero asks for a fresh start.
     WantChunk {
         snapshot: u64,
         number: u64,
@@ -138,6 +138,17 @@ pub struct Append {
     /// Lets a recovering replica acknowledge in this term. It may vote once it holds the entry with this index,
     /// committed.
     pub rejoin_grant: Option<LogIndex>,
+    pub(crate) succession: Succession,
+}
+
+/// How likely a leader thinks it that a follower will lead next. No promise rests on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Succession {
+    None,
+    /// It has the longest log, or nearly. Should the leader fall silent, it gets ready and campaigns before the others.
+    Successor,
+    /// It is about to be handed the lead, and gets ready now.
+    Transferee,
 }
 
 impl Append {
@@ -154,6 +165,8 @@ pub(crate) struct Ack {
     /// And up to here that is durable.
     pub(crate) flushed: LogIndex,
     pub(crate) members_version: LogIndex,
+    /// Whether it could serve almost at once.
+    pub(crate) is_ready_to_lead: bool,
 }
 
 /// A replica's account of itself: a request to rejoin, and what a recovery election is planned from.
@@ -178,14 +191,14 @@ pub(crate) enum Ballot {
     Transfer,
 }
 
-/// Some pages of a snapshot. They are read while the log moves on, and are right once it is replayed from `base`.
+/// Some of the segments that a manifest lists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     /// Rises within a term.
     pub(crate) snapshot: u64,
     pub(crate) number: u64,
-    pub(crate) base: Checkpoint,
-    /// A payload of writes.
-    pub(crate) pages: Bytes,
+    pub(crate) base: Manifest,
+    /// Nothing, if the manifest lists no segments.
+    pub(crate) part: Option<SegmentPart>,
     pub(crate) is_last: bool,
 }

@@ -31,6 +31,8 @@ pub(crate) struct Contact {
     pub(crate) recovery_status: Option<RecoveryStatus>,
     pub(crate) heard: Option<Moment>,
     pub(crate) last_status: Option<LastStatus>,
+    /// Its messages are dropped until then. That is not for ever, since the news of its end may be about an earlier one.
+    pub(crate) dead_until: Moment,
 }
 
 /// From a replica's last status.
@@ -84,8 +86,21 @@ impl Outbox {
         let evicted = strangers.min_by_key(|contact| contact.heard).filter(|_| self.contacts.len() >= MOST_CONTACTS);
         let evicted = evicted.map(|contact| contact.node);
         self.contacts.retain(|contact| contact.node != node && Some(contact.node) != evicted);
-        self.contacts.push(Contact { node, generation, recovery_status: None, heard: None, last_status: None });
+        self.contacts.push(Contact {
+            node,
+            generation,
+            recovery_status: None,
+            heard: None,
+            last_status: None,
+            dead_until: Moment(0),
+        });
         true
+    }
+
+    /// Whether a message is from a generation that has just been reported to have ended.
+    pub(crate) fn is_from_the_dead(&self, now: Moment, from: NodeId, message: &Message) -> bool {
+        self.contact(from)
+            .is_some_and(|contact| now < contact.dead_until && contact.generation == message.from_generation)
     }
 
     /// Notes a message's sender, and says whether its generation id is new.

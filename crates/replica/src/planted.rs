@@ -11,6 +11,12 @@ pub enum Bug {
     SkippedFlush,
     /// A replica with an empty or old disk votes at once.
     WipedNodeVotes,
+    /// A leader images pages before it has proposed their latest writes.
+    EarlyImage,
+    /// A manifest leaves out a segment that has not been cleaned.
+    DroppedSegment,
+    /// A replica trims its log before its page store has saved the manifest.
+    EarlyTrim,
 }
 
 thread_local! {

@@ -1,4 +1,4 @@
-//! The two small values that a replica keeps on disk beside its entries and pages. The disk adds the checksums.
+//! The two small values that a replica keeps on disk beside its entries and segments. The disk adds the checksums.
 
 use bytes::Bytes;
 use loom_units::{LogIndex, Term};
@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
-use crate::{FlushMark, Members, RecoveryStatus};
+use crate::{FlushMark, Members, RecoveryStatus, SegmentId};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -57,11 +57,27 @@ pub(crate) enum Contents {
     Partial,
 }
 
-/// The page store holds every write up to this entry, and perhaps later committed ones.
+/// What ends a checkpoint: an entry of the log, and then the page store's record. The default stands for none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Checkpoint {
-    pub(crate) position: Position,
+pub(crate) struct Manifest {
+    /// Its own place in the log.
+    pub(crate) entry: Position,
+    /// The segments hold every write up to this entry, and perhaps later committed ones. A numbering ends here.
+    pub(crate) covers: Position,
+    /// As of that entry.
     pub(crate) members: Members,
+    /// Oldest first.
+    pub(crate) segments: Vec<SegmentFile>,
+    /// A run that builds the public page as of that entry.
+    pub(crate) public_page: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SegmentFile {
+    pub(crate) id: SegmentId,
+    /// Where its last block starts, which holds its index.
+    pub(crate) index_offset: u64,
+    pub(crate) bytes: u64,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

@@ -27,12 +27,15 @@ pub struct Settings {
     pub election_timeout: Duration,
     /// When followers are sent new entries.
     pub replication: Replication,
-    /// A checkpoint starts when about this much has been applied since the last one, counted before compression.
+    /// A checkpoint starts when at most this much has been written since the last one began, counted before compression.
+    /// A small shard's start after a quarter of it. It is also the size at which a segment is closed.
     pub checkpoint_log_bytes: usize,
-    /// Or when changes not yet in the page store take about this much memory.
-    pub checkpoint_pending_bytes: usize,
-    /// Or when the oldest of them is about this old.
+    /// Or when the oldest of those writes is about this old.
     pub checkpoint_age: Duration,
+    /// The pace of a checkpoint while nothing else is written, counted before compression. Writes make it faster.
+    pub image_bytes_per_second: usize,
+    /// A replica acknowledges no more, and a leader has no room, while this much of images waits for its page store.
+    pub unwritten_image_bytes: usize,
     /// The most checkpointed log that a leader keeps for a lagging follower; for one that is sent a snapshot, four
     /// times the sum of this and the snapshot.
     pub retained_log_bytes: usize,
@@ -40,13 +43,13 @@ pub struct Settings {
     pub backlog_bytes: usize,
     /// The most that a leader keeps in memory of entries that only lagging followers still need.
     pub cache_bytes: usize,
-    /// The size at which a message of entries, or a chunk of a snapshot, is closed.
+    /// The size at which a message of entries, or a chunk of a snapshot, is closed. An entry of images is half of it.
     pub message_bytes: usize,
     /// The most that is sent to one follower and not yet acknowledged.
     pub window_bytes: usize,
-    /// The pace of one snapshot, counted before compression.
+    /// The pace of one snapshot.
     pub snapshot_bytes_per_second: usize,
-    /// The pace at which stored pages are read only to check them.
+    /// The pace at which segments are read only to check them.
     pub scrub_bytes_per_second: usize,
     /// The pause after all have been read.
     pub scrub_rest: Duration,
@@ -60,9 +63,10 @@ impl Default for Settings {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(500),
             replication: Replication::THRIFTY,
-            checkpoint_log_bytes: 512 << 20,
-            checkpoint_pending_bytes: 192 << 20,
+            checkpoint_log_bytes: 64 << 20,
             checkpoint_age: Duration::from_secs(60),
+            image_bytes_per_second: 32 << 20,
+            unwritten_image_bytes: 32 << 20,
             retained_log_bytes: 1 << 30,
             backlog_bytes: 8 << 20,
             cache_bytes: 8 << 20,

@@ -118,9 +118,9 @@ pub struct Counters {
     pub elections: u64,
     /// Checkpoints finished.
     pub checkpoints: u64,
-    /// Bytes of pages and entries read to bring other replicas up to date.
+    /// Bytes of segments and entries read to bring other replicas up to date.
     pub repair_bytes_read: u64,
-    /// Bytes of those sent, after compression.
+    /// Bytes of those sent, which is more if some had to be sent again.
     pub repair_bytes_sent: u64,
     /// Snapshots installed here.
     pub snapshots_installed: u64,

@@ -1,7 +1,7 @@
-//! Tells damage from passing trouble: turns the libraries' panics into errors, sorts their errors, and seals small
+//! Tells damage from passing trouble: turns the log's panics into errors, sorts the system's errors, and seals small
 //! values with a checksum.
 //!
-//! Both `raft-engine` and `redb` may panic on a damaged file. The former also does on a failed flush, and when it gets
+//! `raft-engine` may panic on a damaged file. It also does on a failed flush, and when it gets
 //! no thread. So a panic is no proof of damage, and each caller says what it means.
 
 use std::io;
@@ -29,21 +29,6 @@ pub(crate) fn classify(error: &io::Error) -> DiskError {
     match error.kind() {
         io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => DiskError::Damaged(error.to_string()),
         _ => DiskError::Unavailable(error.to_string()),
-    }
-}
-
-/// The same, for an error of `redb`.
-pub(crate) fn convert(error: impl Into<redb::Error>) -> DiskError {
-    use redb::Error;
-    match error.into() {
-        Error::Io(error) => classify(&error),
-        error @ (Error::Corrupted(_)
-        | Error::UpgradeRequired(_)
-        | Error::TableDoesNotExist(_)
-        | Error::TableIsMultimap(_)
-        | Error::TableTypeMismatch(_)
-        | Error::TypeDefinitionChanged(_)) => DiskError::Damaged(error.to_string()),
-        error => DiskError::Unavailable(error.to_string()),
     }
 }
 

@@ -11,7 +11,7 @@ use loom_units::ShardId;
 use crate::damage::{classify, seal, unseal};
 
 /// The version of everything in the directory.
-const FORMAT: &str = "3";
+const FORMAT: &str = "4";
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);
@@ -37,8 +37,8 @@ pub enum OpenError {
     },
     /// The directory was written by another version.
     #[error(
-        "{} is in format {found}, and this program reads format {}; run the version that wrote it, or start with an \
-         empty directory and let the node fetch its replicas again", .directory.display(), FORMAT
+        "{} is in format {found}, and this program reads format {}; nothing in it was changed. Run the version that wrote \
+         it and take a `loom backup`; then start this version with empty directories, `loom init`, and `loom restore`", .directory.display(), FORMAT
     )]
     OtherFormat {
         /// The data directory.
@@ -105,10 +105,10 @@ impl DataDirectory {
     }
 }
 
-/// The shard whose file has this name.
-pub(crate) fn shard_of(name: &str, extension: &str) -> Option<ShardId> {
-    let id = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
-    (name == format!("{id:016x}.{extension}")).then_some(ShardId(id))
+/// The shard whose page store has this name.
+pub(crate) fn shard_of(name: &str) -> Option<ShardId> {
+    let id = u64::from_str_radix(name, 16).ok()?;
+    (name == format!("{id:016x}")).then_some(ShardId(id))
 }
 
 /// Tells a file that is not there from one that can't be used now.

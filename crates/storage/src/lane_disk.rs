@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use loom_replica::{
-    CLUSTER_ID_METADATA, Disk, DiskError, LogEntry, LogJob, PageJob, PageVisitor, SavedReplica, SetAside,
+    CLUSTER_ID_METADATA, Disk, DiskError, LogEntry, LogJob, PageJob, Reader, SavedReplica, SegmentId, SetAside, SideJob,
 };
 use loom_units::{LogIndex, ShardId};
 
-use crate::checkpointer::Request;
 use crate::log::Job;
 use crate::shared::Shared;
+use crate::side_jobs::SideJobs;
+use crate::store_writer::Request;
 use crate::submitted::SubmittedLogs;
 
 /// A lane's [`Disk`]. Its driver calls [`Self::dispatch`] after every turn of the lane.
@@ -26,6 +27,7 @@ pub struct LaneDisk {
     gathered: RefCell<Vec<Job>>,
     to_log: Sender<Vec<Job>>,
     to_pages: Sender<Request>,
+    side_jobs: Arc<SideJobs>,
 }
 
 impl LaneDisk {
@@ -35,9 +37,10 @@ impl LaneDisk {
         saved: Vec<SavedReplica>,
         to_log: Sender<Vec<Job>>,
         to_pages: Sender<Request>,
+        side_jobs: Arc<SideJobs>,
     ) -> Self {
         let submitted = RefCell::new(SubmittedLogs::new(&saved));
-        Self { shared, lane, saved, submitted, gathered: RefCell::default(), to_log, to_pages }
+        Self { shared, lane, saved, submitted, gathered: RefCell::default(), to_log, to_pages, side_jobs }
     }
 
     /// Hands the log jobs and metadata submitted so far to the log's thread. Were each handed over at once, the first
@@ -47,6 +50,16 @@ impl LaneDisk {
         if !jobs.is_empty() && self.to_log.send(jobs).is_err() {
             assert!(self.shared.is_stopping(), "the log's thread has died");
         }
+    }
+}
+
+impl Reader for LaneDisk {
+    fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        self.shared.read_entries(shard, indexes, most)
+    }
+
+    fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.shared.read_segment(shard, segment, range)
     }
 }
 
@@ -62,25 +75,21 @@ impl Disk for LaneDisk {
 
     fn submit_pages(&self, shard: ShardId, job: PageJob) {
         if self.to_pages.send(Request::Pages(shard, job)).is_err() {
-            assert!(self.shared.is_stopping(), "the checkpoint thread has died");
+            assert!(self.shared.is_stopping(), "the page stores' thread has died");
         }
     }
 
-    fn read_entries(
-        &self,
-        shard: ShardId,
-        indexes: Range<LogIndex>,
-        max_bytes: usize,
-    ) -> Result<Vec<LogEntry>, DiskError> {
-        self.shared.log.entries(shard, indexes, max_bytes)
+    fn submit_side_job(&self, shard: ShardId, side_job: SideJob) {
+        self.side_jobs.add(shard, side_job);
     }
 
-    fn read_page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        self.shared.stores.page(shard, key)
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Option<Vec<u8>>, DiskError> {
+        self.shared.stores.read_cached(shard, segment, range)
     }
 
-    fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {
-        self.shared.stores.scan(shard, from, visit)
+    fn mark_damaged(&self, shard: ShardId) {
+        self.shared.stores.mark_damaged(shard);
     }
 
     fn read_metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
@@ -104,7 +113,7 @@ impl Disk for LaneDisk {
 
     fn discard(&self, item: SetAside) {
         if self.to_pages.send(Request::Discard(item)).is_err() {
-            assert!(self.shared.is_stopping(), "the checkpoint thread has died");
+            assert!(self.shared.is_stopping(), "the page stores' thread has died");
         }
     }
 }

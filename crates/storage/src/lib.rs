@@ -5,15 +5,13 @@
 //! DATA/identity       the format's version and the node's name
 //! DATA/cluster-id     the cluster that the node belongs to
 //! DATA/log/           one raft-engine log for all shards, and the node metadata
-//! DATA/pages/ID.redb  one page store for each replica
+//! DATA/pages/ID/      one page store for each replica: its manifest and its segments
 //! DATA/set-aside/     damaged logs and page stores, until their replicas have been rebuilt
 //! ```
 //!
-//! The log's thread puts every waiting job of every lane into one flush. The checkpoint threads fold changes into the
-//! page stores, slowly enough to leave the disk to the log. Lanes read on their own threads. All of them sleep without
-//! a timeout while there is nothing to do.
+//! The log's thread puts every waiting job of every lane into one flush. Each lane has a thread that writes its page
+//! stores, and all share some that run long reads. All of them sleep without a timeout while there is nothing to do.
 
-mod checkpointer;
 mod damage;
 mod data_directory;
 mod lane_disk;
@@ -23,10 +21,10 @@ mod log_writer;
 mod rollback_guard;
 mod set_aside;
 mod shared;
-mod shelf;
+mod side_jobs;
 mod store;
+mod store_writer;
 mod submitted;
-mod verify;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -41,18 +39,18 @@ pub use data_directory::OpenError;
 pub use lane_disk::LaneDisk;
 pub use shared::Counters;
 
-use crate::checkpointer::Checkpointer;
 use crate::data_directory::DataDirectory;
 use crate::log::Log;
 use crate::log_writer::LogWriter;
 use crate::rollback_guard::RollbackGuard;
 use crate::set_aside::SetAsideDirectory;
 use crate::shared::Shared;
+use crate::side_jobs::SideJobs;
 use crate::store::Stores;
+use crate::store_writer::StoreWriter;
 
-/// Checkpoints take about a tenth of what a busy lane does, and on a full machine their threads get a quarter of a core
-/// each.
-const LANES_PER_CHECKPOINTER: usize = 2;
+/// Side jobs mostly wait for the disk, and one that a new leader waits for must not queue behind a checkpoint's.
+const SIDE_JOB_THREADS_PER_LANE: usize = 4;
 
 /// Where and how a node keeps its data.
 #[derive(Clone, Debug)]
@@ -68,7 +66,7 @@ pub struct Options {
     /// The size of one file of the log.
     pub log_file_bytes: u64,
     /// The least time between two purges of the log. Entries that outlive ten purges are copied, on the thread that
-    /// writes checkpoints. So ten times this must be well over a checkpoint's age, or a busy log starves what would
+    /// writes page stores. So ten times this must be well over a checkpoint's age, or a busy log starves what would
     /// trim it.
     pub purge_spacing: Duration,
 }
@@ -93,7 +91,8 @@ pub struct Storage {
     shared: Arc<Shared>,
     saved: Vec<SavedReplica>,
     to_log: mpsc::Sender<Vec<log::Job>>,
-    to_pages: Vec<mpsc::Sender<checkpointer::Request>>,
+    to_pages: Vec<mpsc::Sender<store_writer::Request>>,
+    side_jobs: Arc<SideJobs>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -113,7 +112,8 @@ impl Storage {
             .map_err(unreadable)?;
         let logged = log.replicas().map_err(unreadable)?;
         let shards: Vec<_> = logged.iter().map(|replica| replica.shard).collect();
-        let stores = Stores::open(directory.path().join("pages"), &shards, &set_aside).map_err(unreadable)?;
+        let stores = Stores::open(directory.path().join("pages"), &shards, &set_aside)
+            .map_err(|error| refused(error.to_string()))?;
         data_directory::flush_listing(directory.path()).map_err(|error| refused(error.to_string()))?;
 
         let mut rollback_guard =
@@ -124,7 +124,8 @@ impl Storage {
                 shard: replica.shard,
                 state: replica.state,
                 entries: replica.entries,
-                record: stores.record(replica.shard).map_err(unreadable)?,
+                record: stores.record(replica.shard).map_err(|error| refused(error.to_string()))?,
+                segments: stores.segments(replica.shard).map_err(|error| refused(error.to_string()))?,
                 guarded_mark: rollback_guard
                     .recall(replica.shard, replica.mark)
                     .map_err(|error| refused(error.to_string()))?,
@@ -143,14 +144,19 @@ impl Storage {
             directory,
         });
         let (to_log, log_jobs) = mpsc::channel();
-        let (to_pages, page_jobs): (Vec<_>, Vec<_>) =
-            (0..options.lanes.div_ceil(LANES_PER_CHECKPOINTER)).map(|_| mpsc::channel()).unzip();
+        let (to_pages, page_jobs): (Vec<_>, Vec<_>) = (0..options.lanes).map(|_| mpsc::channel()).unzip();
         let writer = LogWriter::new(shared.clone(), rollback_guard, to_pages[0].clone());
-        let mut storage = Self { shared, saved, to_log, to_pages, threads: Vec::new() };
+        let mut storage = Self { shared, saved, to_log, to_pages, side_jobs: Arc::default(), threads: Vec::new() };
         storage.spawn("loom-log", move || writer.run(&log_jobs)).map_err(|error| refused(error.to_string()))?;
         for jobs in page_jobs {
-            let checkpointer = Checkpointer::new(storage.shared.clone(), options.purge_spacing);
-            storage.spawn("loom-pages", move || checkpointer.run(&jobs)).map_err(|error| refused(error.to_string()))?;
+            let writer = StoreWriter::new(storage.shared.clone(), options.purge_spacing);
+            storage.spawn("loom-pages", move || writer.run(&jobs)).map_err(|error| refused(error.to_string()))?;
+        }
+        for _ in 0..SIDE_JOB_THREADS_PER_LANE * options.lanes {
+            let (side_jobs, shared) = (storage.side_jobs.clone(), storage.shared.clone());
+            storage
+                .spawn("loom-side-jobs", move || side_jobs.run(&shared))
+                .map_err(|error| refused(error.to_string()))?;
         }
         Ok(storage)
     }
@@ -158,8 +164,8 @@ impl Storage {
     /// The handle for the lane with this index.
     pub fn disk(&self, lane: usize) -> LaneDisk {
         let saved = self.saved.iter().filter(|replica| self.shared.lane_of(replica.shard) == lane).cloned().collect();
-        let to_pages = self.to_pages[lane / LANES_PER_CHECKPOINTER].clone();
-        LaneDisk::new(self.shared.clone(), lane, saved, self.to_log.clone(), to_pages)
+        let to_pages = self.to_pages[lane].clone();
+        LaneDisk::new(self.shared.clone(), lane, saved, self.to_log.clone(), to_pages, self.side_jobs.clone())
     }
 
     /// Has `observer` told how long each flush of the log took. It is called on the log's thread, just before the flush's
@@ -184,7 +190,8 @@ impl Drop for Storage {
         self.shared.stopping.store(true, Ordering::Relaxed);
         // Only to wake the threads. A send fails if its thread has already ended.
         let _ = self.to_log.send(Vec::new());
-        self.to_pages.iter().for_each(|to_pages| _ = to_pages.send(checkpointer::Request::PurgeLog));
+        self.to_pages.iter().for_each(|to_pages| _ = to_pages.send(store_writer::Request::PurgeLog));
+        self.side_jobs.wake_all();
         for thread in self.threads.drain(..) {
             if thread.join().is_err() {
                 tracing::error!("a storage thread panicked");

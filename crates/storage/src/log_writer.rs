@@ -7,10 +7,10 @@ use std::time::Instant;
 
 use loom_replica::{CLUSTER_ID_METADATA, Completion, DiskError, LogJob, Outcome};
 
-use crate::checkpointer::Request;
 use crate::log::Job;
 use crate::rollback_guard::RollbackGuard;
 use crate::shared::{RETRY_INTERVAL, Shared};
+use crate::store_writer::Request;
 
 /// A batch takes no more jobs once its entries are this large. The rest wait for the next.
 const BATCH_BYTES: usize = 8 << 20;
@@ -18,16 +18,16 @@ const BATCH_BYTES: usize = 8 << 20;
 pub(crate) struct LogWriter {
     shared: Arc<Shared>,
     rollback_guard: RollbackGuard,
-    to_checkpointer: Sender<Request>,
+    to_store_writer: Sender<Request>,
     /// The number of the last batch that was reported done.
     serial: u64,
     unpurged_bytes: u64,
 }
 
 impl LogWriter {
-    pub(crate) fn new(shared: Arc<Shared>, rollback_guard: RollbackGuard, to_checkpointer: Sender<Request>) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, rollback_guard: RollbackGuard, to_store_writer: Sender<Request>) -> Self {
         let serial = shared.log.last_batch().expect("the log was just opened");
-        Self { shared, rollback_guard, to_checkpointer, serial, unpurged_bytes: 0 }
+        Self { shared, rollback_guard, to_store_writer, serial, unpurged_bytes: 0 }
     }
 
     pub(crate) fn run(mut self, inbox: &Receiver<Vec<Job>>) {
@@ -108,7 +108,7 @@ impl LogWriter {
         if self.unpurged_bytes >= self.shared.log.purge_interval_bytes() {
             self.unpurged_bytes = 0;
             // This fails only while the storage is being dropped.
-            let _ = self.to_checkpointer.send(Request::PurgeLog);
+            let _ = self.to_store_writer.send(Request::PurgeLog);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Where damaged files wait until the replicas that they held have been rebuilt: `DATA/set-aside/`.
 //!
-//! A log becomes `NUMBER-log`, and a page store `NUMBER-SHARD.redb`. Each gets there by one rename, so after a crash it
+//! A log becomes `NUMBER-log`, and a page store `NUMBER-SHARD`. Each gets there by one rename, so after a crash it
 //! is in one place or the other, and no space is needed. The directory's listing is the only record.
 
 use std::collections::BTreeMap;
@@ -76,8 +76,7 @@ impl SetAsideDirectory {
     /// Removes an item for good. What a crash leaves of it is listed again at the next start.
     pub(crate) fn discard(&self, item: SetAside) -> io::Result<()> {
         let path = self.path_of(item);
-        let removed = if item.shard.is_some() { fs::remove_file(&path) } else { fs::remove_dir_all(&path) };
-        if unless_missing(removed)?.is_some() {
+        if unless_missing(fs::remove_dir_all(&path))?.is_some() {
             tracing::info!(path = %path.display(), "damaged data was removed, since its replicas have been rebuilt");
         }
         self.contents().items.remove(&item.number);
@@ -86,7 +85,7 @@ impl SetAsideDirectory {
 
     fn path_of(&self, SetAside { number, shard }: SetAside) -> PathBuf {
         self.path.join(match shard {
-            Some(shard) => format!("{number}-{:016x}.redb", shard.0),
+            Some(shard) => format!("{number}-{:016x}", shard.0),
             None => format!("{number}-log"),
         })
     }
@@ -98,6 +97,6 @@ impl SetAsideDirectory {
 
 fn parse_name(name: &str) -> Option<SetAside> {
     let (number, what) = name.split_once('-')?;
-    let shard = if what == "log" { None } else { Some(shard_of(what, "redb")?) };
+    let shard = if what == "log" { None } else { Some(shard_of(what)?) };
     Some(SetAside { number: number.parse::<u32>().ok()?.into(), shard })
 }

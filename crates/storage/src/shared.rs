@@ -1,11 +1,12 @@
 //! What the lanes and the storage's threads have in common.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use loom_replica::Completion;
-use loom_units::ShardId;
+use loom_replica::{Completion, DiskError, LogEntry, Reader, SegmentId};
+use loom_units::{LogIndex, ShardId};
 
 use crate::data_directory::DataDirectory;
 use crate::log::Log;
@@ -24,13 +25,15 @@ pub struct Counters {
     pub log_flush_micros: AtomicU64,
     /// Bytes written to the log.
     pub log_bytes: AtomicU64,
-    /// Pages written to the page stores.
-    pub pages_folded: AtomicU64,
+    /// Images of pages written to the page stores.
+    pub pages_written: AtomicU64,
+    /// Bytes written to the page stores.
+    pub segment_bytes: AtomicU64,
     /// Writes that failed and had to be tried again.
     pub failed_writes: AtomicU64,
 }
 
-/// What the lanes and both threads use.
+/// What the lanes and the threads use.
 pub(crate) struct Shared {
     pub(crate) log: Log,
     pub(crate) stores: Stores,
@@ -42,6 +45,16 @@ pub(crate) struct Shared {
     pub(crate) stopping: AtomicBool,
     /// Last, so that the lock outlives the open files.
     pub(crate) directory: DataDirectory,
+}
+
+impl Reader for Shared {
+    fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        self.log.entries(shard, indexes, most)
+    }
+
+    fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.stores.read(shard, segment, range)
+    }
 }
 
 impl Shared {

@@ -4,11 +4,10 @@ mod support;
 
 use std::sync::Arc;
 
-use loom_pages::Write;
-use loom_replica::{Disk, Outcome};
+use loom_replica::{Disk, Outcome, Reader};
 use loom_units::LogIndex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use support::{Machine, Running, SHARD, append, entry, fold, key, run};
+use support::{Machine, Running, SHARD, append, checkpoint, entry};
 
 fn limit_files_to(bytes: Option<u64>) {
     setrlimit(Resource::Fsize, Rlimit { current: bytes, ..getrlimit(Resource::Fsize) }).unwrap();
@@ -23,11 +22,11 @@ fn wait_until_done(node: &Running) {
 fn a_full_disk_only_delays_writes() {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default()).unwrap();
     let unlimited = getrlimit(Resource::Fsize).current;
-    let big = Write::Put(b"a", &[1; 2000]);
+    let big = vec![1; 4_000_000];
     let machine = Machine::new();
     let node = machine.start();
     node.log(append(1..=10, 1, 1));
-    node.pages(fold(0..10, big, "first"));
+    node.pages(checkpoint(0..10, &big[..2000], "first"));
 
     limit_files_to(Some(100_000));
     assert!(matches!(node.log(append(11..=200, 1, 2)), Outcome::Stalled(_)));
@@ -36,7 +35,7 @@ fn a_full_disk_only_delays_writes() {
     wait_until_done(&node);
 
     limit_files_to(Some(2_000_000));
-    assert!(matches!(node.pages(fold(0..2000, big, "second")), Outcome::Stalled(_)));
+    assert!(matches!(node.pages(checkpoint([10], &big, "second")), Outcome::Stalled(_)));
     limit_files_to(unlimited);
     wait_until_done(&node);
     drop(node);
@@ -48,5 +47,5 @@ fn a_full_disk_only_delays_writes() {
         (Some(LogIndex(1)..=LogIndex(200)), Some("second".into()), 2)
     );
     assert_eq!(node.disk.read_entries(SHARD, LogIndex(1)..LogIndex(201), usize::MAX).unwrap().len(), 200);
-    assert_eq!(node.disk.read_page(SHARD, &key(1999)).unwrap(), run(big));
+    assert_eq!(node.read(10, big.len()).unwrap(), big);
 }

@@ -7,11 +7,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use loom_pages::Write;
-use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, LogJob, Outcome, PageJob, SavedReplica};
+use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, LogJob, Outcome, PageJob, Reader, SavedReplica, SideJob};
 use loom_storage::{OpenError, Options, Storage};
-use loom_units::{LogIndex, Random, ShardId};
-use support::{Machine, Running, SHARD, append, entry, fold, key, run};
+use loom_units::{LogIndex, ShardId};
+use support::{Machine, Running, SHARD, append, checkpoint, entry, part, segment};
 
 fn saved(machine: &Machine) -> SavedReplica {
     machine.start().disk.saved_replicas().unwrap().remove(0)
@@ -46,8 +45,13 @@ fn entries_state_pages_and_metadata_survive_a_restart() {
     node.log(append(1..=9, 1, 1));
     node.log(append(6..=7, 2, 2));
     node.log(LogJob::Trim(LogIndex(3)));
-    node.pages(fold(0..3000, Write::Put(b"a", &[1; 700]), "first"));
-    node.pages(fold(1..2999, Write::ERASE, "second"));
+    node.pages(checkpoint(0..3, b"old", "first"));
+    node.pages(PageJob::Write {
+        parts: vec![part(3, 0, b"one "), part(4, 0, b"x"), part(3, 4, b"two ")],
+        record: None,
+    });
+    node.pages(PageJob::Remove([1, 2, 4, 9].map(segment).into()));
+    node.pages(PageJob::Write { parts: vec![part(3, 8, b"three")], record: Some("second".into()) });
     node.disk.write_metadata("cluster", b"founded".to_vec());
     node.outcome();
     drop(node);
@@ -62,15 +66,9 @@ fn entries_state_pages_and_metadata_survive_a_restart() {
     );
     assert_eq!(node.disk.read_entries(SHARD, LogIndex(5)..LogIndex(8), 1).unwrap().len(), 1);
     assert!(matches!(node.disk.read_entries(SHARD, LogIndex(3)..LogIndex(5), 1), Err(DiskError::Damaged(_))));
-    assert_eq!(node.disk.read_page(SHARD, &key(0)).unwrap(), run(Write::Put(b"a", &[1; 700])));
-    assert!(node.disk.read_page(SHARD, &key(1)).unwrap().is_empty());
-    let mut keys = Vec::new();
-    let mut visit = |key: &[u8], _: &[u8]| {
-        keys.push(key.to_vec());
-        true
-    };
-    node.disk.scan_pages(SHARD, &key(1), &mut visit).unwrap();
-    assert_eq!(keys, [key(2999)]);
+    assert_eq!(replica.segments, [(segment(0), 3), (segment(3), 13)].into());
+    assert_eq!(node.read(3, 13).unwrap(), b"one two three");
+    assert!([node.read(3, 14), node.read(1, 1)].iter().all(|read| matches!(read, Err(DiskError::Damaged(_)))));
     assert_eq!(node.disk.read_metadata("cluster").unwrap().unwrap(), b"founded");
 }
 
@@ -92,7 +90,7 @@ fn a_cleared_log_keeps_its_state_and_a_removed_one_nothing() {
     assert_eq!(saved(&machine).entries, Some(LogIndex(3)..=LogIndex(4)));
 
     let node = machine.start();
-    node.pages(fold(0..1, Write::Put(b"a", b"b"), "record"));
+    node.pages(checkpoint(0..1, b"b", "record"));
     node.log(LogJob::Remove);
     drop(node);
     assert!(machine.start().disk.saved_replicas().unwrap().is_empty());
@@ -149,7 +147,7 @@ fn used_machine(appends: u64) -> Machine {
     for index in 1..=appends {
         node.log(append([index], 1, index));
     }
-    node.pages(fold(0..10, Write::Put(b"a", b"b"), "record"));
+    node.pages(checkpoint(0..10, b"b", "record"));
     drop(node);
     machine
 }
@@ -190,7 +188,7 @@ fn a_damaged_log_is_set_aside_whole_and_never_served_in_part() {
             assert!(node.disk.saved_replicas().unwrap().is_empty(), "{what}");
             assert_eq!(node.disk.read_metadata(CLUSTER_ID_METADATA).unwrap().unwrap(), b"ours", "{what}");
             let [kept_log, kept_store] = &files(&machine.path("data/set-aside"))[..] else { panic!("{what}") };
-            assert!(contents(kept_log) == log && pages.values().eq([&fs::read(kept_store).unwrap()]), "{what}");
+            assert!(contents(kept_log) == log && pages.values().eq(contents(kept_store).values()), "{what}");
         }
 
         let node = machine.start();
@@ -260,63 +258,32 @@ fn setting_aside_carries_on_after_a_crash_and_keeps_what_is_there() {
 fn a_damaged_store_is_set_aside_when_it_is_cleared_but_only_the_first() {
     let machine = used_machine(1);
     for needle in [&b"first needle"[..], b"second needle"] {
-        machine.start().pages(fold([5], Write::Put(b"b", needle), "record"));
-        damage(&machine.path("data/pages"), needle);
-        assert!(matches!(machine.start().disk.read_page(SHARD, &key(5)), Err(DiskError::Damaged(_))));
+        machine.start().pages(checkpoint([50], needle, "record"));
+        machine.start().disk.mark_damaged(SHARD);
         // A leader may let the replica rejoin only after another restart.
         machine.start().pages(PageJob::Clear);
         let [kept] = &files(&machine.path("data/set-aside"))[..] else { panic!("not one store is set aside") };
-        assert!(fs::read(kept).unwrap().windows(11).any(|text| text == b"irst needle"));
+        assert!(contents(kept).values().any(|file| file == b"first needle"));
         assert!(files(&machine.path("data/pages")).is_empty());
     }
 }
 
-/// An abort ends the whole test program.
 #[test]
-fn no_damage_to_a_page_store_aborts_the_process() {
+fn a_segment_that_has_lost_its_start_gets_no_record() {
     let machine = used_machine(1);
-    let node = machine.start();
-    for round in 0..4 {
-        node.pages(fold(round * 50..300, Write::Put(b"a", b"hay"), "record"));
-    }
-    drop(node);
-    let path = files(&machine.path("data/pages")).remove(0);
-    let whole = fs::read(&path).unwrap();
-    // Each block begins with the lengths and offsets that `redb` trusts.
-    let blocks: Vec<_> = (0..whole.len()).step_by(4096).filter(|&start| whole[start] != 0).collect();
-    let mut random = Random(1);
-    for round in 0..600 {
-        let mut bytes = whole.clone();
-        bytes[blocks[random.below(blocks.len() as u64) as usize] + random.below(96) as usize] ^= 1 << random.below(8);
-        fs::write(&path, bytes).unwrap();
-        let node = machine.start();
-        // Closing a store that was never written is a case of its own, and so is a commit that reuses space.
-        for _ in 0..round % 3 {
-            node.pages(fold(0..400, Write::Put(b"b", b"c"), "later"));
-        }
-    }
+    let job = PageJob::Write { parts: vec![part(50, 4, b"late")], record: Some("later".into()) };
+    assert!(matches!(machine.start().pages(job), Outcome::Stalled(_)));
+    assert_eq!(saved(&machine).record.unwrap(), "record");
 }
 
 #[test]
-fn a_damaged_page_or_key_is_an_error_until_the_store_is_cleared() {
-    for text in [&b"the needle"[..], &key(500)] {
-        let machine = Machine::new();
-        let node = machine.start();
-        node.log(append(1..=1, 1, 1));
-        node.pages(fold(0..1000, Write::Put(b"a", b"hay"), "record"));
-        node.pages(fold([500], Write::Put(b"b", b"the needle"), "record"));
-        drop(node);
-        damage(&machine.path("data/pages"), text);
-
-        let node = machine.start();
-        if node.disk.saved_replicas().unwrap()[0].record.as_deref() == Some(b"record") {
-            assert!(matches!(node.disk.read_page(SHARD, &key(500)), Err(DiskError::Damaged(_))));
-        }
-        assert!(matches!(node.pages(fold([500], Write::Put(b"c", b""), "later")), Outcome::Damaged(_)));
-        assert!(matches!(node.pages(PageJob::Clear), Outcome::Done));
-        assert!(matches!(node.pages(fold([1], Write::Put(b"a", b""), "anew")), Outcome::Done));
-        assert!(node.disk.read_page(SHARD, &key(500)).unwrap().is_empty());
-    }
+fn a_side_job_reads_what_the_lane_does() {
+    let machine = used_machine(1);
+    let (node, (sender, read)) = (machine.start(), std::sync::mpsc::channel());
+    let side_job = move |reader: &dyn Reader| sender.send(reader.read_segment(SHARD, segment(0), 0..1)).unwrap();
+    node.disk.submit_side_job(SHARD, SideJob::new(side_job));
+    node.outcome();
+    assert_eq!(read.try_recv().unwrap(), node.read(0, 1));
 }
 
 #[test]
@@ -326,11 +293,11 @@ fn an_unreadable_store_costs_only_its_own_replica() {
     for shard in [SHARD, other] {
         node.disk.submit_log(shard, append(1..=1, 1, 1));
         node.outcome();
-        node.disk.submit_pages(shard, fold(0..10, Write::Put(b"a", b"b"), "record"));
+        node.disk.submit_pages(shard, checkpoint(0..10, b"b", "record"));
         node.outcome();
     }
     drop(node);
-    fs::write(&files(&machine.path("data/pages"))[0], [0xab; 9000]).unwrap();
+    fs::write(files(&machine.path("data/pages"))[0].join("manifest"), [0xab; 9000]).unwrap();
     let records: Vec<_> =
         machine.start().disk.saved_replicas().unwrap().into_iter().map(|replica| replica.record).collect();
     assert_eq!(records, [Some("".into()), Some("record".into())]);
@@ -379,24 +346,4 @@ fn a_directory_serves_one_process_and_one_name() {
     drop(node);
     let renamed = Options { node: "n2".to_owned(), ..machine.options() };
     assert!(matches!(Storage::open(renamed, |_, _| ()), Err(OpenError::OtherNode { .. })));
-}
-
-#[test]
-fn a_long_page_grows_shrinks_and_shows_its_damage() {
-    let machine = Machine::new();
-    let node = machine.start();
-    node.log(append(1..=1, 1, 1));
-    for length in [200_000, 40_000, 10, 100_000] {
-        let value = [&b"the needle"[..], &vec![7; length]].concat();
-        node.pages(fold([1], Write::Put(b"a", &value), "record"));
-        assert_eq!(node.disk.read_page(SHARD, &key(1)).unwrap(), run(Write::Put(b"a", &value)));
-        assert!(node.disk.read_page(SHARD, &key(2)).unwrap().is_empty());
-    }
-    drop(node);
-    damage(&machine.path("data/pages"), b"the needle");
-
-    let node = machine.start();
-    if node.disk.saved_replicas().unwrap()[0].record.as_deref() == Some(b"record") {
-        assert!(matches!(node.disk.read_page(SHARD, &key(1)), Err(DiskError::Damaged(_))));
-    }
 }

@@ -8,11 +8,10 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use loom_pages::Write;
 use loom_replica::{Disk, LogJob, Outcome};
 use loom_storage::Options;
 use loom_units::{LogIndex, Random, ShardId};
-use support::{Machine, Running, SHARD, append, fold};
+use support::{Machine, Running, SHARD, append, checkpoint};
 
 /// Set for the process that is killed, which is this same test.
 const MACHINE: &str = "LOOM_KILLED_MACHINE";
@@ -50,12 +49,13 @@ fn write_until_killed(machine: PathBuf) -> ! {
         node.log(append([1], 1, 1));
     }
     assert!(node.disk.set_aside().is_empty());
-    assert!(matches!(node.pages(fold(0..1, Write::Put(b"a", b"b"), "record")), Outcome::Done));
+    assert!(saved.iter().all(|replica| replica.record.as_ref().is_none_or(|record| record == "record")));
+    assert!(matches!(node.pages(checkpoint(0..1, b"b", "record")), Outcome::Done));
     println!("intact");
 
     let mut last = saved.first().and_then(|replica| replica.entries.clone()).map_or(1, |entries| entries.end().0);
     loop {
-        node.disk.submit_pages(SHARD, fold(0..(last % 500) as u32, Write::Put(b"a", &[1; 900]), "record"));
+        node.disk.submit_pages(SHARD, checkpoint(0..last % 7, &[1; 60_000], "record"));
         node.disk.submit_log(SHARD, LogJob::Trim(LogIndex(last - 1)));
         node.log(append(last + 1..=last + 30, 1, last));
         node.outcome();

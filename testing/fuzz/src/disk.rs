@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{LazyLock, mpsc};
 
 use loom_pages::{Batch, Cells, Write};
-use loom_replica::{Changes, Disk, FlushMark, LogEntry, LogJob, PageJob};
+use loom_replica::{Disk, FlushMark, LogEntry, LogJob, PageJob, Reader, SegmentId, SegmentPart};
 use loom_storage::{Options, Storage};
 use loom_units::{LogIndex, ShardId, Term};
 
@@ -14,13 +14,13 @@ use crate::Target;
 pub(crate) const TARGETS: &[Target] = &[
     Target { name: "log_entry", run: log_entry, seeds: log_entry_seeds, test_cases: 5000 },
     Target { name: "page", run: page, seeds: || vec![run()], test_cases: 5000 },
+    Target { name: "segment", run: loom_replica::fuzzing::segment, seeds: || vec![(0..24).collect()], test_cases: 500 },
     Target { name: "saved_state", run: saved_state, seeds: || vec![vec![1; 40]], test_cases: 5000 },
     Target { name: "data_folder", run: data_folder, seeds: || vec![(0..48).map(|n| n * 5).collect()], test_cases: 40 },
 ];
 
 const SHARD: ShardId = ShardId(0x100);
 const ENTRIES: u64 = 8;
-const PAGES: u8 = 8;
 
 fn run() -> Vec<u8> {
     let mut run = Vec::new();
@@ -65,9 +65,8 @@ static FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let disk = storage.disk(0);
     let entries = (1..=ENTRIES).map(LogIndex).map(entry).collect();
     disk.submit_log(SHARD, LogJob::Append { entries, state: "state".into(), mark: FlushMark::default() });
-    let mut changes = Changes::default();
-    (0..PAGES).for_each(|page| changes.add(&[page], &run()).unwrap());
-    disk.submit_pages(SHARD, PageJob::Fold { changes: Arc::new(changes), record: Some("record".into()), paced: false });
+    let parts = vec![SegmentPart { segment: SegmentId::default(), offset: 0, pages: 1, data: run().into() }];
+    disk.submit_pages(SHARD, PageJob::Write { parts, record: Some("record".into()) });
     disk.dispatch();
     assert_eq!(done.iter().flatten().take(2).count(), 2);
     drop((disk, storage));
@@ -99,7 +98,7 @@ fn data_folder(input: &[u8]) {
     let mut files = FILES.clone();
     for &[file, high, low, flips] in input.as_chunks().0 {
         let bytes = &mut files[usize::from(file) % FILES.len()].1;
-        // Most of a store's file is unused zeros.
+        // Most of a log's file is unused zeros.
         let used: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
         if !used.is_empty() {
             bytes[used[usize::from(u16::from_be_bytes([high, low])) % used.len()]] ^= flips;
@@ -119,9 +118,6 @@ fn data_folder(input: &[u8]) {
         for read in disk.read_entries(SHARD, indexes, usize::MAX).unwrap_or_default() {
             assert_eq!(read, entry(read.index));
         }
-        if replica.record.is_some_and(|record| record == "record") {
-            let expected = loom_pages::fold(&[&run()]).unwrap();
-            (0..PAGES).flat_map(|page| disk.read_page(SHARD, &[page])).for_each(|page| assert_eq!(page, expected));
-        }
+        assert!(replica.record.is_none_or(|record| record.is_empty() || record == "record"));
     }
 }

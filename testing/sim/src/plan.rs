@@ -57,6 +57,8 @@ impl Shape {
         replicas.message_bytes = random.pick(&[300, 4 << 10, 256 << 10]);
         replicas.window_bytes = replicas.message_bytes * random.pick(&[2, 8]);
         replicas.snapshot_bytes_per_second = random.pick(&[50 << 10, 32 << 20]);
+        replicas.image_bytes_per_second = replicas.snapshot_bytes_per_second;
+        replicas.unwritten_image_bytes = replicas.window_bytes * 8;
         if random.one_in(3) {
             replicas.replication = loom_replica::Replication::Eager;
         }

@@ -22,7 +22,7 @@ enum Site {
 }
 
 /// All of them.
-pub const BUGS: [Bug; 10] = [
+pub const BUGS: [Bug; 13] = [
     Bug { name: "a reply before commit", site: Site::Engine(engine::Bug::EarlyReply) },
     Bug { name: "commit on two replicas", site: Site::Replica(replica::Bug::CommitOnTwo) },
     Bug { name: "a skipped flush", site: Site::Replica(replica::Bug::SkippedFlush) },
@@ -33,6 +33,9 @@ pub const BUGS: [Bug; 10] = [
     Bug { name: "a wiped node that votes", site: Site::Replica(replica::Bug::WipedNodeVotes) },
     Bug { name: "a task tried before commit", site: Site::Tasks(engine::Bug::EarlyTask) },
     Bug { name: "a task that outlives its result", site: Site::Tasks(engine::Bug::TaskOutlivesResult) },
+    Bug { name: "an image with writes that are not in the log yet", site: Site::Replica(replica::Bug::EarlyImage) },
+    Bug { name: "a manifest that drops a live segment", site: Site::Replica(replica::Bug::DroppedSegment) },
+    Bug { name: "trimming before the manifest is saved", site: Site::Replica(replica::Bug::EarlyTrim) },
 ];
 
 impl Bug {

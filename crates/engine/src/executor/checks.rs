@@ -40,7 +40,10 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
     {
         return Err(Stop::Wait(Blocker::Barrier(reader)));
     }
-    let Some(slot) = state.open(job.home()) else { return Err(redirect(&mut parts.core, job)) };
+    let mut loads = job.history.loads;
+    let opened = state.open_or_load(job.home(), &mut loads);
+    job.history.loads = loads;
+    let Some(slot) = opened.map_err(Stop::Wait)? else { return Err(redirect(&mut parts.core, job)) };
     match &job.origin {
         Origin::Call(_) => check_call(parts, jobs, job, slot)?,
         Origin::Timer(entry) => {

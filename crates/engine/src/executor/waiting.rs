@@ -54,6 +54,7 @@ impl Executor {
             Some(Blocker::Predecessor(_)) => WaitedFor::EarlierCall,
             Some(Blocker::Quarantine) => WaitedFor::Quarantine,
             Some(Blocker::Batch) => WaitedFor::Log,
+            Some(Blocker::Load(_)) => WaitedFor::Disk,
             None => WaitedFor::OtherShard(job.awaited_shard()?, job.attempt_id()?),
         })
     }
@@ -121,7 +122,7 @@ fn wound(parts: &mut Parts, blocker: Blocker, priority: Priority) {
     match blocker {
         Blocker::Intent(attempt) => parts.participant.wound(&mut parts.core, attempt, priority),
         Blocker::Barrier(attempt) => parts.snapshot_reads.wound(&mut parts.core, attempt, priority),
-        Blocker::Claim(_) | Blocker::Predecessor(_) | Blocker::Quarantine | Blocker::Batch => {}
+        Blocker::Claim(_) | Blocker::Predecessor(_) | Blocker::Quarantine | Blocker::Batch | Blocker::Load(_) => {}
     }
 }
 
@@ -132,6 +133,7 @@ fn describe(now: Moment, job: &Job) -> Wait {
         Some((Blocker::Barrier(owner), _)) => ("a move or a snapshot read", Some(owner.shard)),
         Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
         Some((Blocker::Batch, _)) => ("room in the log", None),
+        Some((Blocker::Load(_), _)) => ("a page from the disk", None),
         Some((Blocker::Quarantine, _)) => ("a handler that may never return", None),
         None => ("another shard's answer", job.awaited_shard()),
     };

@@ -101,6 +101,8 @@ pub(crate) struct History {
     pub(crate) timeouts: u32,
     /// How often it has had to wait without claims, because the holder was taking too long.
     lapses: u32,
+    /// How often it has waited for a page to come from the disk.
+    pub(crate) loads: u8,
     pub(crate) breadth: Breadth,
     /// What it read here changed while it waited for another shard, so its claims now keep younger writers out.
     protects_reads: bool,

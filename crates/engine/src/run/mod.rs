@@ -354,7 +354,8 @@ impl Run {
         let slot = if self.job.history.remote_only.iter().any(|subtree| subtree.contains(path)) {
             None
         } else {
-            self.state.open(path)
+            let opened = self.state.open_or_load(path, &mut self.job.history.loads);
+            opened.unwrap_or_else(|load| self.interrupt(Interrupt::Blocked(load)))
         };
         slot.inspect(|&slot| self.state.prefetch(slot)).ok_or_else(|| path.clone())
     }

@@ -165,6 +165,8 @@ pub(crate) enum Blocker {
     Quarantine,
     /// The sealing of a batch that is full.
     Batch,
+    /// The loading of a page from the disk.
+    Load(u64),
 }
 
 #[cfg(test)]

@@ -50,6 +50,8 @@ use crate::routes::Route;
 
 /// What a resident page costs beyond its cells.
 const PAGE_OVERHEAD: usize = size_of::<Page>() + 64;
+/// A job is run again after each page that it waits for. After so many, the lane waits for the disk in its place.
+const MOST_LOADS: u8 = 16;
 /// The number of a context's own page.
 const OWN_PAGE: u64 = 0;
 
@@ -60,7 +62,13 @@ pub trait Committed {
     /// In order, up to `limit` keys of pages that start with `prefix` and come after `after`. Some may be empty.
     fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged>;
 
-    /// The same, but a store that has to read pages in order to list them stops early among long ones.
+    /// If reading the page would have to wait for a disk, begins to load it and returns a number, with which
+    /// [`Engine::handle_load`](crate::Engine::handle_load) follows.
+    fn load(&self, _page: &[u8]) -> Option<u64> {
+        None
+    }
+
+    /// The same as [`Self::keys`], but a store that has to read pages in order to list them stops early among long ones.
     fn some_keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<SomeKeys, Damaged> {
         self.keys(prefix, after, limit).map(|keys| SomeKeys { may_be_more: keys.len() == limit, keys })
     }
@@ -265,6 +273,22 @@ impl State {
     #[inline]
     pub(crate) fn open(&mut self, path: &Path) -> Option<Slot> {
         self.resident(path.as_str()).or_else(|| self.load_page(path))
+    }
+
+    /// The same, unless the page must first come from the disk. `loads` counts how often a job has waited for that.
+    #[inline]
+    pub(crate) fn open_or_load(&mut self, path: &Path, loads: &mut u8) -> Result<Option<Slot>, Blocker> {
+        if let Some(slot) = self.resident(path.as_str()) {
+            return Ok(Some(slot));
+        }
+        if *loads < MOST_LOADS
+            && self.map.owns(path)
+            && let Some(load) = self.committed.load(&page_key(path))
+        {
+            *loads += 1;
+            return Err(Blocker::Load(load));
+        }
+        Ok(self.load_page(path))
     }
 
     /// The page of `path`, if this shard owns it and it is in memory.

@@ -312,7 +312,7 @@ impl ShardControl {
 
 fn take_step(now: Moment, step: Step, replica: &mut Replica, directory: &Directory) {
     let (done, doing, node) = match step {
-        _ if replica.is_transferring() => return,
+        _ if replica.is_handing_over() => return,
         Step::HandOver(to) => (replica.transfer_leadership(now, Some(to)), "handing the lead over", to),
         Step::Replace { old, new } => (replica.replace_replica(old, new), "moving a replica", new),
         Step::Add(new) => (replica.add_replica(new), "adding a replica", new),

@@ -35,7 +35,7 @@ pub enum Activity {
     Clients,
     /// Links to other nodes, and packets between lanes.
     Peers,
-    /// Sealing, appending and applying log entries, and preparing checkpoints.
+    /// Sealing, appending and applying log entries, and imaging pages.
     Replication,
     /// Gossip, balancing, operators' requests and metrics.
     Control,

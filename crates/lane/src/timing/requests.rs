@@ -194,6 +194,7 @@ fn blocked(awaited: WaitedFor, micros: u64, me: NodeId, leader_of: &dyn Fn(Shard
         WaitedFor::OtherShard(shard, attempt) => named(Cause::OtherShard, shard, attempt),
         WaitedFor::EarlierCall => plain(Cause::EarlierCall),
         WaitedFor::Quarantine => plain(Cause::Quarantine),
+        WaitedFor::Disk => plain(Cause::Blocked),
         WaitedFor::Log => plain(Cause::Admission),
     }
 }

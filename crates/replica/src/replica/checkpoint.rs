@@ -1,71 +1,114 @@
-//! From committed entries to pending changes, from those to the page store, and then trimming the log.
+//! A leader's checkpoints. It images every page that the log has changed up to some entry, proposes the images as
+//! ordinary entries, and then a manifest.
+//!
+//! Each image is proposed after all the writes that it reflects, so it commits only if they do. It may reflect writes
+//! that the manifest does not cover, and replaying those over it changes nothing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use loom_units::{LogIndex, Moment, Random};
 
 use super::Replica;
-use super::writer::OpenPageJob;
-use crate::log::ENTRY_OVERHEAD_BYTES;
-use crate::payload::{self, Payload};
-use crate::saved::{self, Checkpoint};
-use crate::{Changes, DiskError, LogEntry, LogJob, Members, PageJob};
+use crate::log::Position;
+use crate::saved::Manifest;
+use crate::side_job::{self, Pending};
+use crate::store::{Builder, Built, Kind, Place, Rewriter, SegmentIds, Segments, Sieve, Sizes, Tail};
+use crate::{CommandError, DiskError, Members, Reader, payload};
 
-/// One poll applies about this much, compressed, so that a long replay does not starve the lane's other shards.
-const APPLY_BYTES_PER_POLL: usize = 512 << 10;
-/// Nobody waits for a follower's pages, while the shard that its lane leads waits for every poll. So it starts with a
-/// sixteenth, and doubles that for each second in which it has not caught up.
-const FOLLOWERS_HALVINGS: u64 = 4;
-/// Pending changes may grow to this many times their usual limit while a slow checkpoint runs. Then a follower stops
-/// applying, and a leader has no room.
-const PENDING_OVERDRAFT: usize = 4;
-/// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
-/// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
-const SNAPSHOT_RETENTION: u64 = 4;
-const LONG_HISTORY_MESSAGES: u64 = 4;
-const FREE_EVERY: Duration = Duration::from_millis(5);
+/// The time between two checkpoints follows their size, down to this share of the longest. A shard whose engine is short
+/// of memory waits for that share of the shortest.
+const SHORTEST_PERIOD_SHARE: usize = 4;
+/// Such a shard also waits only for this share of the usual age.
+const SHORT_OF_MEMORY_AGE_SHARE: u32 = 60;
+/// Each byte of writes pays for at most so many bytes of images.
+const MOST_IMAGES_PER_WRITE: usize = 8;
+/// A leader has no room once its tail is this many times the longest period, or as many times the images that may wait
+/// for a disk.
+const LONGEST_TAIL: usize = 3;
+/// The rewriter builds so many parts at a time.
+const PARTS_PER_SIDE_JOB: usize = 8;
 
+/// The writer of a leader's batches, which has the pages that it has said it [keeps](loom_pages::Keeper::Writer).
+pub trait KeptPages {
+    /// Appends the page's cells to `run` as puts, from the key `from` on, until about `max_bytes` are added. Returns the
+    /// key of the first that was left out. They must reflect just what has been proposed.
+    fn image(&self, page: &[u8], from: &[u8], max_bytes: usize, run: &mut Vec<u8>) -> Option<Vec<u8>>;
+}
+
+/// What a serving leader keeps for its checkpoints.
 pub(super) struct Checkpoints {
-    /// The last entry that the page store covers.
-    pub(super) covered: LogIndex,
-    /// All that was ever applied, before compression. Differences of it measure stretches of the log.
-    applied_bytes: u64,
-    /// `applied_bytes` at the last freeze.
-    frozen_bytes: u64,
-    /// `applied_bytes` at the log's compaction index.
-    compacted_bytes: u64,
-    first_change: Option<Moment>,
-    /// Since when committed entries have always been left to apply.
-    behind_since: Option<Moment>,
-    /// The share of each limit, in percent, that starts the next one. It differs so that replicas don't coincide.
+    sieve: Sieve,
+    /// What the sieve has left of each batch that has not committed yet.
+    uncommitted: VecDeque<(LogIndex, Vec<u8>)>,
+    ids: SegmentIds,
+    /// The writes since the last checkpoint began, before compression.
+    logged_bytes: usize,
+    /// The size of the last checkpoint, before compression.
+    imaged_bytes: usize,
+    /// The share of each limit, in percent, that starts the next one. It differs so that shards don't coincide.
     percent: u32,
     running: Option<Running>,
-    /// Finished checkpoints that the log has not been trimmed to, each with `applied_bytes` at its entry.
-    untrimmed: VecDeque<(LogIndex, u64)>,
 }
 
 struct Running {
-    checkpoint: Checkpoint,
-    /// Until they are submitted.
-    changes: Option<Arc<Changes>>,
-    paced: bool,
+    covers: Position,
+    stage: Stage,
+    /// How many bytes of images have been paid for and not proposed, as of when, and `logged_bytes` at that time.
+    credit: i64,
+    credited_at: Moment,
+    credited_bytes: usize,
 }
 
-impl Checkpoints {
-    pub(super) fn new(covered: LogIndex, random: &mut Random) -> Self {
-        Self {
-            covered,
-            applied_bytes: 0,
-            frozen_bytes: 0,
-            compacted_bytes: 0,
-            first_change: None,
-            behind_since: None,
-            percent: draw_percent(random),
-            running: None,
-            untrimmed: VecDeque::new(),
+enum Stage {
+    /// The last entry that it covers has not committed yet.
+    Begun,
+    Imaging(Box<Imaging>),
+    /// Its manifest has this position, and is on its way to this replica's own disk.
+    Proposed(Position),
+}
+
+struct Imaging {
+    /// As of the last entry that it covers.
+    members: Members,
+    public_page: Bytes,
+    tail: Arc<Tail>,
+    segments: Segments,
+    /// It is here, or in a side job. The first side job also returns `kept`.
+    rewriter: Option<Rewriter>,
+    rewriting: Option<Pending<(Rewriter, Option<Vec<Place>>)>>,
+    rewritten: VecDeque<Built>,
+    /// The pages that the engine has yet to image, by key, and the cell at which the first of them goes on.
+    kept: VecDeque<Place>,
+    resume_at: Option<Vec<u8>>,
+    builder: Builder,
+    bytes: usize,
+}
+
+impl Imaging {
+    /// The next part for the log, unless the rewriter must be waited for or all is done.
+    fn next_part(&mut self, pages: &dyn KeptPages, sizes: Sizes) -> Option<Built> {
+        if let Some(built) = self.rewritten.pop_front() {
+            return Some(built);
         }
+        let mut run = Vec::new();
+        while let (true, Some(&place)) = (self.builder.built().is_empty(), self.kept.front()) {
+            let (key, from) = (self.tail.key(place), self.resume_at.take());
+            run.clear();
+            self.resume_at = pages.image(key, from.as_deref().unwrap_or_default(), sizes.piece / 2, &mut run);
+            if !run.is_empty() || from.is_none() && self.segments.may_hold(key) {
+                self.builder.add(key, if from.is_none() { Kind::Whole } else { Kind::Continued }, &run);
+            }
+            if self.resume_at.is_none() {
+                self.kept.pop_front();
+            }
+        }
+        if self.kept.is_empty() {
+            self.builder.close_segment();
+        }
+        self.builder.built().pop_front()
     }
 }
 
@@ -74,137 +117,229 @@ fn draw_percent(random: &mut Random) -> u32 {
 }
 
 impl Replica {
-    /// Applies some committed entries, and fewer unless it `is_urgent`.
-    pub(super) fn apply_committed(&mut self, now: Moment, is_urgent: bool) -> Moment {
-        let may_apply = |replica: &Self| {
-            replica.applied() < replica.committed() && (replica.lead.is_some() || !replica.is_page_store_behind())
-        };
-        if !may_apply(self) {
+    /// Appends an encoded `loom_pages::Batch`, which may be empty, and returns its index. It is committed once
+    /// [`Self::applied`] reaches that index while [`Self::serving_term`] is unchanged. A term's first batch begins a
+    /// numbering.
+    pub fn propose(&mut self, batch: &[u8]) -> Result<LogIndex, CommandError> {
+        let is_transferring = self.is_transferring();
+        let checkpoints = self.lead.as_mut().and_then(|lead| lead.checkpoints.as_mut());
+        let checkpoints = checkpoints.ok_or(CommandError::NotServing)?;
+        if is_transferring {
+            return Err(CommandError::Busy);
+        }
+        let sifted = checkpoints.sieve.sift(batch).expect("a leader proposes well-formed batches");
+        let index = self.consensus.append_own(payload::encode_writes(batch, &sifted.public_run, &mut self.scratch));
+        checkpoints.logged_bytes += batch.len();
+        checkpoints.uncommitted.push_back((index, sifted.batch));
+        Ok(index)
+    }
+
+    /// When to call [`Self::begin_checkpoint`], as things stand.
+    pub fn checkpoint_due(&self, now: Moment, is_short_of_memory: bool) -> Moment {
+        let (Some(checkpoints), Some(promotion)) = (self.checkpoints(), &self.promotion) else { return Moment::NEVER };
+        // A checkpoint builds on the last manifest, which may be an earlier leader's.
+        if checkpoints.running.is_some() || promotion.manifest() != self.store.latest().entry || self.is_transferring()
+        {
             return Moment::NEVER;
         }
-        self.checkpoints.first_change.get_or_insert(now);
-        let behind_since = self.checkpoints.behind_since.take().unwrap_or(now);
-        let halvings = if is_urgent { 0 } else { FOLLOWERS_HALVINGS.saturating_sub((now - behind_since).as_secs()) };
-        let entries = self.log().read(self.applied().next(), self.committed(), APPLY_BYTES_PER_POLL >> halvings);
-        match entries.and_then(|entries| entries.iter().try_for_each(|entry| self.apply(now, entry))) {
-            Ok(()) if may_apply(self) => {
-                self.checkpoints.behind_since = Some(behind_since);
-                now
-            }
-            Ok(()) => Moment::NEVER,
-            Err(error) => self.note_failed_read(now, &error),
+        let (mut period, mut age) = (self.checkpoint_period(checkpoints), self.host.settings.checkpoint_age);
+        if is_short_of_memory {
+            period = self.host.settings.checkpoint_log_bytes / SHORTEST_PERIOD_SHARE / SHORTEST_PERIOD_SHARE;
+            age /= SHORT_OF_MEMORY_AGE_SHARE;
         }
-    }
-
-    fn apply(&mut self, now: Moment, entry: &LogEntry) -> Result<(), DiskError> {
-        match payload::decode(&entry.data, &mut self.scratch)? {
-            Payload::Writes(batch) => {
-                self.pages.apply(batch)?;
-                self.checkpoints.applied_bytes += batch.len() as u64;
-            }
-            Payload::Members(members) => self.adopt_members(now, Members { version: entry.index, ..members }),
+        if checkpoints.logged_bytes > period.saturating_mul(checkpoints.percent as usize) / 100 {
+            return now;
         }
-        self.checkpoints.applied_bytes += ENTRY_OVERHEAD_BYTES as u64;
-        self.consensus.note_applied(entry.index);
-        Ok(())
+        self.store.first_change().map_or(Moment::NEVER, |first| first + age * checkpoints.percent / 100)
     }
 
-    /// Whether sending the pages to an empty replica is less work than having it apply the whole log.
-    pub(super) fn has_long_history(&self) -> bool {
-        self.checkpoints.applied_bytes > LONG_HISTORY_MESSAGES * self.host.settings.message_bytes as u64
+    /// Begins a checkpoint that is due. It covers the batch that has just been proposed, whose numbering must end with it.
+    pub fn begin_checkpoint(&mut self, now: Moment) {
+        let (covers, percent) = (self.log().last(), draw_percent(&mut self.random));
+        let checkpoints = self.checkpoints_mut().expect("only a serving leader makes checkpoints");
+        assert!(checkpoints.running.is_none(), "two checkpoints would overlap");
+        assert_eq!(checkpoints.uncommitted.back().map(|(index, _)| *index), Some(covers.index), "it follows no batch");
+        checkpoints.running =
+            Some(Running { covers, stage: Stage::Begun, credit: 1, credited_at: now, credited_bytes: 0 });
+        checkpoints.logged_bytes = 0;
+        checkpoints.percent = percent;
     }
 
-    pub(super) fn is_page_store_behind(&self) -> bool {
-        self.checkpoints.running.is_some()
-            && self.pages.pending_bytes()
-                > self.host.settings.checkpoint_pending_bytes.saturating_mul(PENDING_OVERDRAFT)
+    /// Whether the last checkpoint that was begun in this term has yet to reach [`Self::served_pages`].
+    pub fn is_checkpointing(&self) -> bool {
+        self.checkpoints().is_some_and(|checkpoints| checkpoints.running.is_some())
     }
 
-    /// What a checkpoint or snapshot begun now would cover.
-    pub(super) fn applied_checkpoint(&self) -> Checkpoint {
-        Checkpoint { position: self.log().position(self.applied()), members: self.members.clone() }
-    }
-
-    pub(super) fn poll_checkpoints(&mut self, now: Moment) -> Moment {
-        let mut deadline = self.freeze_if_due(now);
-        if self.pages.free_some() {
-            deadline = deadline.min(now + FREE_EVERY);
+    /// Proposes the images that have been paid for, and at last the manifest. Returns when to call again. Call it after
+    /// each proposal and each disk completion, but only while `pages` has no write that has not been proposed.
+    ///
+    /// Writes pay in proportion to their bytes, so that a checkpoint can't fall behind them, and time pays for the rest.
+    pub fn advance_checkpoint(&mut self, now: Moment, pages: &dyn KeptPages) -> Moment {
+        let Some(checkpoints) = self.checkpoints().filter(|_| !self.is_transferring()) else { return Moment::NEVER };
+        let (logged_bytes, period) = (checkpoints.logged_bytes, self.checkpoint_period(checkpoints));
+        let price = (2 * checkpoints.imaged_bytes).div_ceil(period).clamp(2, MOST_IMAGES_PER_WRITE);
+        let has_room = self.has_room_in_log() && !self.is_page_store_behind();
+        let (sizes, pace) = (Sizes::of(&self.host.settings), self.host.settings.image_bytes_per_second as f64);
+        let running = self.lead.as_mut().and_then(|lead| lead.checkpoints.as_mut()?.running.as_mut());
+        let Some(Running { stage: Stage::Imaging(imaging), credit, credited_at, credited_bytes, .. }) = running else {
+            return Moment::NEVER;
+        };
+        // What one call does is in proportion to the batch before it. What can't be spent soon is forfeit.
+        let earned = price * (logged_bytes - std::mem::replace(credited_bytes, logged_bytes));
+        let accrued = (now - std::mem::replace(credited_at, now)).as_secs_f64() * pace;
+        *credit = (*credit + accrued as i64).min((PARTS_PER_SIDE_JOB * sizes.piece) as i64) + earned as i64;
+        let (allowed, mut spent) = (earned.max(usize::from(has_room)), 0);
+        while *credit > 0 && spent < allowed {
+            let Some(built) = imaging.next_part(pages, sizes) else { return self.propose_manifest_if_done() };
+            self.consensus.append_own(payload::encode_images(&built.part));
+            *credit -= built.weight as i64;
+            imaging.bytes += built.weight;
+            spent += built.weight;
         }
-        // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
-        if let Some(running) = &mut self.checkpoints.running
-            && running.checkpoint.position.index <= self.writer.flushed
-            && let Some(changes) = running.changes.take()
-        {
-            let job = PageJob::Fold { changes, record: Some(saved::encode(&running.checkpoint)), paced: running.paced };
-            self.submit_pages(job, OpenPageJob::Checkpoint);
-        }
-        self.trim(now);
-        let peers = self.lead.iter().flat_map(|lead| &lead.peers);
-        let unwanted = peers.map(|peer| peer.matched).fold(self.applied(), LogIndex::min);
-        let most = self.host.settings.cache_bytes.max(self.host.settings.backlog_bytes);
-        self.consensus.evict(self.writer.flushed, unwanted, most);
-        deadline
+        // Without room, a commit or a flush will wake the lane.
+        if has_room { now + Duration::from_secs_f64((1 - *credit).max(0) as f64 / pace) } else { Moment::NEVER }
     }
 
-    fn freeze_if_due(&mut self, now: Moment) -> Moment {
-        let (settings, state) = (&self.host.settings, &self.checkpoints);
-        let (None, Some(first_change)) = (&state.running, state.first_change) else { return Moment::NEVER };
-        let log_percent =
-            (state.applied_bytes - state.frozen_bytes) * 100 / settings.checkpoint_log_bytes.max(1) as u64;
-        let pending_percent = self.pages.pending_bytes() * 100 / settings.checkpoint_pending_bytes.max(1);
-        let fullness = log_percent.max(pending_percent as u64);
-        let due = first_change + settings.checkpoint_age * state.percent / 100;
-        if fullness < u64::from(state.percent) && now < due {
-            return due;
+    fn propose_manifest_if_done(&mut self) -> Moment {
+        let entry = Position { term: self.term(), index: self.log().last().index.next() };
+        let is_changing = self.is_changing();
+        let checkpoints = self.lead.as_mut().and_then(|lead| lead.checkpoints.as_mut()).expect("a leader has imaged");
+        let running = checkpoints.running.as_mut().expect("a checkpoint is running");
+        let Stage::Imaging(imaging) = &running.stage else { unreachable!("it has been imaging") };
+        let Some(rewriter) = imaging.rewriter.as_ref().filter(|rewriter| rewriter.is_done()) else {
+            return Moment::NEVER;
+        };
+        let mut manifest = Manifest {
+            entry,
+            covers: running.covers,
+            members: imaging.members.clone(),
+            segments: [&rewriter.files(), imaging.builder.files()].concat(),
+            public_page: imaging.public_page.clone(),
+        };
+        // If nothing has happened meanwhile, it covers its own images too. So an idle shard has an empty log.
+        if checkpoints.logged_bytes == 0 && !is_changing && manifest.members == self.members {
+            manifest.covers = entry;
         }
-        // Well past the limit means that the last one was too slow.
-        let paced = fullness < 150;
-        let running = Running { checkpoint: self.applied_checkpoint(), changes: Some(self.pages.freeze()), paced };
-        let state = &mut self.checkpoints;
-        state.running = Some(running);
-        state.frozen_bytes = state.applied_bytes;
-        state.first_change = None;
-        state.percent = draw_percent(&mut self.random);
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::DroppedSegment) && manifest.segments.len() > 4 {
+            manifest.segments.remove(0);
+        }
+        self.consensus.append_own(payload::encode_manifest(&manifest));
+        checkpoints.imaged_bytes = imaging.bytes;
+        if let Stage::Imaging(spent) = std::mem::replace(&mut running.stage, Stage::Proposed(entry)) {
+            side_job::discard(&*self.host.disk, self.shard, spent);
+        }
         Moment::NEVER
     }
 
-    pub(super) fn finish_checkpoint(&mut self) {
-        let state = &mut self.checkpoints;
-        let running = state.running.take().expect("a checkpoint's job is forgotten together with the checkpoint");
-        let index = running.checkpoint.position.index;
-        assert!(index >= state.covered, "the checkpoint at {index} follows one at {}", state.covered);
-        assert!(index <= self.writer.flushed, "the checkpoint at {index} is ahead of the flushed log");
-        state.covered = index;
-        state.untrimmed.push_back((state.covered, state.frozen_bytes));
-        self.pages.thaw();
-        self.counters.checkpoints += 1;
+    /// The leader has begun to serve, with a tail and segments of these sizes.
+    pub(super) fn start_checkpoints(&mut self, tail_bytes: usize, imaged_bytes: u64) {
+        let checkpoints = Checkpoints {
+            sieve: Sieve::default(),
+            uncommitted: VecDeque::new(),
+            ids: SegmentIds::new(self.term()),
+            // A new leader has enough to do. The tail stays within two periods, however often the leader changes.
+            logged_bytes: tail_bytes / 2,
+            imaged_bytes: imaged_bytes.min(self.host.settings.checkpoint_log_bytes as u64) as usize,
+            percent: draw_percent(&mut self.random),
+            running: None,
+        };
+        self.lead.as_mut().expect("only a leader serves").checkpoints = Some(checkpoints);
     }
 
-    /// Trims to the latest checkpoint that no follower is behind, or that one is too far behind to wait for.
-    fn trim(&mut self, now: Moment) {
-        let state = &mut self.checkpoints;
-        let mut compaction_index = None;
-        while let Some(&(index, bytes)) = state.untrimmed.front() {
-            let retained = state.untrimmed.back().map_or(0, |(_, newest)| newest - state.compacted_bytes);
-            let allowed = self.host.settings.retained_log_bytes as u64;
-            let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
-                let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base_index());
-                holds < index
-                    && retained
-                        <= peer
-                            .snapshot_bytes
-                            .map_or(allowed, |sent| allowed.saturating_add(sent).saturating_mul(SNAPSHOT_RETENTION))
-            });
-            if is_wanted {
-                break;
+    /// An entry has been applied. If it is a batch of this leader's, the served pages get it.
+    pub(super) fn note_own_commit(&mut self, index: LogIndex) -> Result<(), DiskError> {
+        let checkpoints = self.lead.as_mut().and_then(|lead| lead.checkpoints.as_mut());
+        let (Some(checkpoints), Some(promotion)) = (checkpoints, &self.promotion) else { return Ok(()) };
+        let Some((_, batch)) = checkpoints.uncommitted.pop_front_if(|(own, _)| *own == index) else { return Ok(()) };
+        let pages = promotion.pages().expect("a leader that proposes has its pages");
+        pages.apply(batch)?;
+        let Some(running) = checkpoints.running.as_mut().filter(|running| running.covers.index == index) else {
+            return Ok(());
+        };
+        let (tail, segments, sizes) = (pages.freeze(), promotion.segments(), Sizes::of(&self.host.settings));
+        let (frozen, ids, random) = (tail.clone(), checkpoints.ids.clone(), Random(self.random.next_u64()));
+        // Cleaning may cost about as much as the rest of the checkpoint.
+        let budget = checkpoints.imaged_bytes.max(tail.bytes()).min(sizes.segment as usize) as u64;
+        let plan = move |reader: &dyn Reader, _: &dyn Fn() -> bool| {
+            let (mut rewriter, kept) = Rewriter::plan(reader, frozen, segments, ids, sizes, budget, random);
+            rewriter.advance(reader, PARTS_PER_SIDE_JOB);
+            (rewriter, Some(kept))
+        };
+        running.stage = Stage::Imaging(Box::new(Imaging {
+            members: self.members.clone(),
+            public_page: self.store.public_page().into(),
+            tail,
+            segments: promotion.segments(),
+            rewriter: None,
+            rewriting: Some(Pending::submit(&*self.host.disk, self.shard, plan)),
+            rewritten: VecDeque::new(),
+            kept: VecDeque::new(),
+            resume_at: None,
+            builder: Builder::new(checkpoints.ids.clone(), sizes),
+            bytes: 0,
+        }));
+        Ok(())
+    }
+
+    /// Takes what the rewriter has built, and keeps it a little ahead of the proposals. Returns whether there is news for
+    /// [`Self::advance_checkpoint`].
+    pub(super) fn poll_rewriter(&mut self, now: Moment) -> bool {
+        let running = self.lead.as_mut().and_then(|lead| lead.checkpoints.as_mut()?.running.as_mut());
+        let Some(Running { stage: Stage::Imaging(imaging), .. }) = running else { return false };
+        let (mut has_news, mut failure) = (false, None);
+        if let Some((mut rewriter, kept)) = Pending::take_from(&mut imaging.rewriting) {
+            if let Some(kept) = kept {
+                imaging.kept = kept.into();
             }
-            state.untrimmed.pop_front();
-            state.compacted_bytes = bytes;
-            compaction_index = Some(index);
+            imaging.rewritten.append(rewriter.built());
+            failure = rewriter.take_failure();
+            imaging.rewriter = Some(rewriter);
+            has_news = true;
         }
-        if let Some(compaction_index) = compaction_index {
-            self.consensus.compact(compaction_index);
-            self.submit_housekeeping(now, LogJob::Trim(compaction_index));
+        if imaging.rewritten.len() <= PARTS_PER_SIDE_JOB
+            && let Some(mut rewriter) = imaging.rewriter.take_if(|rewriter| !rewriter.is_done())
+        {
+            imaging.rewriting = Some(Pending::submit(&*self.host.disk, self.shard, move |reader, _| {
+                rewriter.advance(reader, PARTS_PER_SIDE_JOB);
+                (rewriter, None)
+            }));
         }
+        if let Some(error) = failure {
+            self.note_failed_read(now, &error);
+        }
+        has_news
+    }
+
+    /// The served pages now have the manifest at this position.
+    pub(super) fn end_checkpoint(&mut self, manifest: Position) {
+        if let Some(checkpoints) = self.checkpoints_mut()
+            && let Some(running) = checkpoints.running.take()
+        {
+            let is_its_own = matches!(running.stage, Stage::Proposed(proposed) if proposed == manifest);
+            assert!(is_its_own, "the manifest at {} does not hold the frozen tail", manifest.index);
+        }
+    }
+
+    /// Whether so much has been written during one checkpoint that the next leader would be slow to serve.
+    pub(super) fn is_checkpoint_behind(&self) -> bool {
+        let settings = &self.host.settings;
+        let most = settings.checkpoint_log_bytes.max(settings.unwritten_image_bytes).saturating_mul(LONGEST_TAIL);
+        self.checkpoints().is_some_and(|checkpoints| checkpoints.running.is_some() && checkpoints.logged_bytes > most)
+    }
+
+    /// How many bytes of writes there are to each checkpoint. With twice as many as it has of images, which are written twice,
+    /// those cost no more than the writes, and a small shard has a short tail.
+    fn checkpoint_period(&self, checkpoints: &Checkpoints) -> usize {
+        let longest = self.host.settings.checkpoint_log_bytes.max(1);
+        (2 * checkpoints.imaged_bytes).clamp(longest.div_ceil(SHORTEST_PERIOD_SHARE), longest)
+    }
+
+    fn checkpoints(&self) -> Option<&Checkpoints> {
+        self.lead.as_ref()?.checkpoints.as_ref()
+    }
+
+    fn checkpoints_mut(&mut self) -> Option<&mut Checkpoints> {
+        self.lead.as_mut()?.checkpoints.as_mut()
     }
 }

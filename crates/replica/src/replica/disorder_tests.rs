@@ -1,7 +1,8 @@
 //! One replica among others that contradict themselves and each other, as they can once more disks have been lost than
 //! a group tolerates. What it then decides means nothing, but none of its invariants may break.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,44 +12,63 @@ use loom_units::{GenerationId, LogIndex, Moment, NodeId, Random, ShardId, Term};
 
 use super::Replica;
 use crate::log::Position;
-use crate::message::{Ack, Append, Ballot, Body, Chunk, Message, Status};
-use crate::saved::Checkpoint;
-use crate::{Completion, Disk, DiskError, Host, LogEntry, LogJob, Members, Outcome, PageJob, PageVisitor};
+use crate::message::{Ack, Append, Ballot, Body, Chunk, Message, Status, Succession};
+use crate::saved::Manifest;
+use crate::{
+    Completion, Disk, DiskError, Host, LogEntry, LogJob, Members, Outcome, PageJob, Reader, SegmentId, SideJob,
+};
 use crate::{RecoveryStatus, SavedReplica, Settings, payload};
 
 const SHARD: ShardId = ShardId(256);
 const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
-/// Counts the open jobs, and stores nothing. So every entry that has left memory is found damaged.
+/// Counts the open jobs, and stores nothing but perhaps entries. So whatever else is read from it is found damaged.
 #[derive(Default)]
 struct ForgetfulDisk {
     log_jobs: Cell<usize>,
     page_jobs: Cell<usize>,
+    /// Without them, no replica gets ready to lead.
+    entries: Option<RefCell<BTreeMap<LogIndex, LogEntry>>>,
+}
+
+impl Reader for ForgetfulDisk {
+    fn read_entries(&self, _: ShardId, indexes: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let entry = self.entries.as_ref().and_then(|entries| entries.borrow().get(&indexes.start).cloned());
+        Ok(vec![entry.ok_or(DiskError::Damaged("nothing is stored".into()))?])
+    }
+    fn read_segment(&self, _: ShardId, _: SegmentId, _: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        Err(DiskError::Damaged("nothing is stored".into()))
+    }
 }
 
 impl Disk for ForgetfulDisk {
     fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
         Ok(Vec::new())
     }
-    fn submit_log(&self, _: ShardId, _: LogJob) {
+    fn submit_log(&self, _: ShardId, job: LogJob) {
+        if let (Some(stored), LogJob::Append { entries, .. }) = (&self.entries, job) {
+            stored.borrow_mut().extend(entries.into_iter().map(|entry| (entry.index, entry)));
+        }
         self.log_jobs.update(|open| open + 1);
     }
     fn submit_pages(&self, _: ShardId, _: PageJob) {
         self.page_jobs.update(|open| open + 1);
     }
-    fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
-        Err(DiskError::Damaged("nothing is stored".into()))
-    }
-    fn read_page(&self, _: ShardId, _: &[u8]) -> Result<Vec<u8>, DiskError> {
-        Ok(Vec::new())
-    }
-    fn scan_pages(&self, _: ShardId, _: &[u8], _: &mut PageVisitor<'_>) -> Result<(), DiskError> {
-        Ok(())
+    fn submit_side_job(&self, _: ShardId, side_job: SideJob) {
+        side_job.run(self);
     }
     fn read_metadata(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
         Ok(None)
     }
     fn write_metadata(&self, _: &str, _: Vec<u8>) {}
+}
+
+struct NoPages;
+
+impl crate::KeptPages for NoPages {
+    fn image(&self, _: &[u8], _: &[u8], _: usize, _: &mut Vec<u8>) -> Option<Vec<u8>> {
+        unreachable!("the batches are empty")
+    }
 }
 
 struct Disorder {
@@ -60,7 +80,8 @@ struct Disorder {
 
 impl Disorder {
     fn new(seed: u64) -> Self {
-        let disk = Rc::new(ForgetfulDisk::default());
+        let entries = if seed.is_multiple_of(4) { None } else { Some(RefCell::default()) };
+        let disk = Rc::new(ForgetfulDisk { entries, ..ForgetfulDisk::default() });
         let settings = Settings { checkpoint_log_bytes: 200, retained_log_bytes: 200, ..Settings::default() };
         let host = Host { node: VOTERS[0], disk: disk.clone(), settings };
         let replica = Replica::found(Moment(0), host, SHARD, &VOTERS, seed);
@@ -93,14 +114,26 @@ impl Disorder {
     }
 
     fn append(&mut self, term: Term) -> Append {
-        let mut entries = Vec::new();
+        let (previous, mut entries) = (self.position(term), Vec::new());
         for _ in 0..self.random.below(3) {
-            let data = if self.one_in(20) { payload::encode_members(&self.members()) } else { Bytes::new() };
+            let entry = Position { term, index: previous.index.next() + entries.len() as u64 };
+            let covers = if self.one_in(8) { self.position(term) } else { entry };
+            let data = match self.random.below(20) {
+                0 => payload::encode_members(&self.members()),
+                1 => payload::encode_manifest(&Manifest {
+                    entry,
+                    covers,
+                    members: self.members(),
+                    ..Manifest::default()
+                }),
+                _ => Bytes::new(),
+            };
             entries.push((term, data));
         }
         let rejoin_grant = if self.one_in(2) { Some(self.index()) } else { None };
-        let previous = self.position(term);
-        Append { previous, entries, committed: self.index(), settled_version: self.index(), rejoin_grant }
+        let succession =
+            [Succession::None, Succession::Successor, Succession::Transferee][self.random.below(3) as usize];
+        Append { previous, entries, committed: self.index(), settled_version: self.index(), rejoin_grant, succession }
     }
 
     fn body(&mut self, term: Term) -> Body {
@@ -108,9 +141,9 @@ impl Disorder {
         match self.random.below(40) {
             0 | 1 => Body::Append(self.append(term)),
             2 => {
-                let base = Checkpoint { position: last, members: self.members() };
+                let base = Manifest { entry: last, covers: last, members: self.members(), ..Manifest::default() };
                 let (snapshot, number) = (self.random.below(2), self.random.below(2));
-                Body::Chunk(Box::new(Chunk { snapshot, number, base, pages: Bytes::new(), is_last: self.one_in(2) }))
+                Body::Chunk(Box::new(Chunk { snapshot, number, base, part: None, is_last: self.one_in(2) }))
             }
             3 => Body::AskVote {
                 kind: [Ballot::Pre, Ballot::Ordinary, Ballot::Transfer][self.random.below(3) as usize],
@@ -123,7 +156,12 @@ impl Disorder {
             9 | 10 => Body::WantChunk { snapshot: self.random.below(3), number: self.random.below(3) },
             11..=18 => Body::Vote { pre: self.one_in(2), granted: !self.one_in(5) },
             19..=23 => Body::RecoveryVote,
-            24..=33 => Body::Ack(Ack { agreed: self.index(), flushed: self.index(), members_version: self.index() }),
+            24..=33 => Body::Ack(Ack {
+                agreed: self.index(),
+                flushed: self.index(),
+                members_version: self.index(),
+                is_ready_to_lead: self.one_in(2),
+            }),
             _ => {
                 let (asks, has_leader) = (self.one_in(2), self.one_in(8));
                 Body::Status(Box::new(Status {
@@ -161,13 +199,20 @@ impl Disorder {
         let completion = match (is_of_log, has_failed) {
             (true, true) => Completion::Log(SHARD, Outcome::Stalled("the disk is full".into())),
             (true, false) => Completion::Log(SHARD, Outcome::Done),
-            (false, true) => Completion::Pages(SHARD, Outcome::Damaged("a page is rotten".into())),
+            (false, true) => Completion::Pages(SHARD, Outcome::Stalled("the disk is full".into())),
             (false, false) => Completion::Pages(SHARD, Outcome::Done),
         };
-        if !matches!(completion, Completion::Log(_, Outcome::Stalled(_))) {
+        if !has_failed {
             open.update(|open| open - 1);
         }
         self.replica.handle_disk(self.now, completion);
+    }
+
+    fn propose(&mut self) {
+        if self.replica.propose(&[]).is_ok() && self.replica.checkpoint_due(self.now, true) <= self.now {
+            self.replica.begin_checkpoint(self.now);
+        }
+        self.replica.advance_checkpoint(self.now, &NoPages);
     }
 
     fn step(&mut self) {
@@ -177,7 +222,7 @@ impl Disorder {
             20..=31 => self.finish_job(true),
             32..=35 => self.finish_job(false),
             36..=39 => self.now = self.now + Duration::from_millis(self.random.below(300)),
-            40 | 41 => _ = self.replica.propose(&[]),
+            40 | 41 => self.propose(),
             42 => _ = self.replica.add_replica(node),
             43 => _ = self.replica.remove_replica(node),
             44 => _ = self.replica.transfer_leadership(self.now, None),

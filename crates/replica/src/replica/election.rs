@@ -9,7 +9,7 @@ use super::recovery_election::RecoveryElection;
 use crate::RecoveryStatus;
 use crate::consensus::{ElectionInput, ElectionOutput, Role};
 use crate::log::Position;
-use crate::message::{Ballot, Body};
+use crate::message::{Ballot, Body, Succession};
 use crate::saved::Contents;
 
 /// A replica's search for a leader.
@@ -18,6 +18,10 @@ pub(super) struct Campaign {
     pub(super) at: Moment,
     /// The leader is trusted until then.
     lease_until: Moment,
+    /// What the last leader has said of this replica.
+    pub(super) succession: Succession,
+    /// When its silence becomes unusual. A leader that is well may leave almost two heartbeats between messages.
+    pub(super) suspicion_at: Moment,
     /// When to ask the others for their status, if there is still no leader.
     pub(super) status_at: Moment,
     /// Since there last was a leader: times that this replica campaigned, and terms that it began.
@@ -34,6 +38,8 @@ impl Campaign {
         Self {
             at: now,
             lease_until: now,
+            succession: Succession::None,
+            suspicion_at: now,
             status_at: now,
             tries: 0,
             candidacies: 0,
@@ -112,6 +118,18 @@ impl Replica {
         self.postpone_election(now);
     }
 
+    /// The leader has said whether this replica should follow it. If so, it is the first to give up on the leader, as
+    /// soon as the others may grant pre-votes, and they leave it time to win.
+    pub(super) fn note_succession(&mut self, now: Moment, succession: Succession) {
+        let timeout = self.host.settings.election_timeout;
+        self.campaign.succession = succession;
+        self.campaign.suspicion_at = now + timeout / 2;
+        self.campaign.at = match succession {
+            Succession::None => now + timeout * 6 / 5 + self.jitter(timeout * 2 / 5),
+            Succession::Successor | Succession::Transferee => now + timeout + timeout / 20,
+        };
+    }
+
     pub(super) fn has_living_leader(&self, now: Moment) -> bool {
         self.lead.is_some() || self.leader().is_some() && now < self.campaign.lease_until
     }
@@ -133,7 +151,12 @@ impl Replica {
 
     /// The leader is certainly gone, so there is no timeout to wait for.
     pub(super) fn lose_leader(&mut self, now: Moment) {
-        self.campaign.at = now + self.stagger();
+        let turn = self.host.settings.election_timeout / 50;
+        self.campaign.at = match self.campaign.succession {
+            Succession::None if self.leader().is_some() => now + turn + self.stagger(),
+            Succession::None => now + self.stagger(),
+            Succession::Successor | Succession::Transferee => now,
+        };
         self.consensus.forget_leader();
     }
 

@@ -3,10 +3,11 @@
 use loom_units::{GenerationId, LogIndex, Moment, NodeId, Term};
 
 use super::Replica;
+use super::promotion::Promotion;
 use crate::RecoveryStatus;
 use crate::consensus::{Appended, Role};
 use crate::log::Position;
-use crate::message::{Ack, Append, Body};
+use crate::message::{Ack, Append, Body, Succession};
 use crate::saved::Contents;
 
 /// A replica's dealings with the leader of one term. A new term starts afresh, which is what ends a rejoin grant.
@@ -21,6 +22,7 @@ pub(super) struct Following {
     pub(super) recovery_vote_for: Option<GenerationId>,
     acknowledged: LogIndex,
     acknowledged_at: Moment,
+    was_ready_to_lead: bool,
 }
 
 impl Following {
@@ -33,6 +35,7 @@ impl Following {
             recovery_vote_for: None,
             acknowledged: LogIndex::NONE,
             acknowledged_at: Moment(0),
+            was_ready_to_lead: false,
         }
     }
 }
@@ -53,6 +56,7 @@ impl Replica {
 
     pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: Term, append: Append) {
         self.follow(now, from, term);
+        self.note_succession(now, append.succession);
         self.settled_version = self.settled_version.max(append.settled_version);
         if let Some(index) = append.rejoin_grant.filter(|_| !self.may_acknowledge()) {
             self.following.rejoin_grant = Some(index);
@@ -114,14 +118,24 @@ impl Replica {
     pub(super) fn poll_follower(&mut self, now: Moment) {
         let Some(leader) = self.leader().filter(|_| self.lead.is_none()) else { return };
         let agreed = self.following.agreed;
-        let flushed = agreed.min(self.writer.flushed);
+        let mut flushed = agreed.min(self.writer.flushed);
+        if self.is_page_store_behind() {
+            flushed = flushed.min(self.following.acknowledged);
+        }
         #[cfg(feature = "planted")]
         let flushed = if crate::planted::is_planted(crate::planted::Bug::SkippedFlush) { agreed } else { flushed };
-        if self.following.owes_ack || flushed > self.following.acknowledged {
+        let is_ready_to_lead = self.promotion.as_ref().is_some_and(Promotion::is_ready);
+        let has_got_ready =
+            is_ready_to_lead && !self.following.was_ready_to_lead && self.campaign.succession == Succession::Transferee;
+        if self.following.owes_ack || flushed > self.following.acknowledged || has_got_ready && self.may_acknowledge() {
+            self.following.was_ready_to_lead = is_ready_to_lead;
             self.following.owes_ack = false;
             self.following.acknowledged = flushed;
             self.following.acknowledged_at = now;
-            self.send(leader, Body::Ack(Ack { agreed, flushed, members_version: self.members.version }));
+            self.send(
+                leader,
+                Body::Ack(Ack { agreed, flushed, members_version: self.members.version, is_ready_to_lead }),
+            );
         }
     }
 

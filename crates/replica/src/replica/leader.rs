@@ -6,11 +6,12 @@ use bytes::Bytes;
 use loom_units::{LogIndex, Moment, NodeId};
 
 use super::Replica;
+use super::checkpoint::Checkpoints;
 use super::peer::{Peer, Rejoin};
 use super::thrifty::Thrifty;
 use super::transfer::Transfer;
 use crate::log::{ENTRY_OVERHEAD_BYTES, Position};
-use crate::message::{Ack, Append, Body};
+use crate::message::{Ack, Append, Body, Succession};
 use crate::{DiskError, LogEntry, RecoveryStatus};
 
 /// A leader whose own flush has taken this many election timeouts, while others commit, hands over.
@@ -20,6 +21,8 @@ const STUCK_DISK_TIMEOUTS: u32 = 6;
 pub(super) struct Lead {
     /// The first entry of the term.
     pub(super) first_index: LogIndex,
+    /// From when it serves.
+    pub(super) checkpoints: Option<Checkpoints>,
     pub(super) peers: Vec<Peer>,
     /// The replicas that the recovery election named, this one too, until all of them hold the first entry.
     pub(super) named: Vec<NodeId>,
@@ -69,6 +72,7 @@ impl Replica {
         }
         self.lead = Some(Lead {
             first_index,
+            checkpoints: None,
             peers,
             named,
             change_index: LogIndex::NONE,
@@ -127,7 +131,7 @@ impl Replica {
     }
 
     pub(super) fn handle_mismatch(&mut self, now: Moment, from: NodeId, previous: LogIndex, hint: Position) {
-        let is_shorter_by_snapshot = hint.index == LogIndex::NONE && self.has_long_history();
+        let is_shorter_by_snapshot = hint.index == LogIndex::NONE && self.store.saved().covers.index > LogIndex::NONE;
         let log = self.consensus.log();
         let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
         // A fenced replica must not count as answering, or a leader that can let nobody rejoin would never make way.
@@ -187,9 +191,21 @@ impl Replica {
             lead.thrifty.broadcast(last_index);
             self.counters.broadcasts += 1;
         }
-        let delay = if lead.transfer.is_some() { Duration::ZERO } else { lead.thrifty.delay(replication, committed) };
+        let delay = if lead.transfer.as_ref().is_some_and(Transfer::is_draining) {
+            Duration::ZERO
+        } else {
+            lead.thrifty.delay(replication, committed)
+        };
         let deadline = lead.tick_at.min(lead.thrifty.late_at(replication, committed));
-        let fed = lead.peers.iter_mut().try_fold(deadline, |due, peer| Ok(due.min(self.feed(now, peer, delay)?)));
+        let transferee = lead.transfer.as_ref().map(Transfer::to);
+        let fed = lead.peers.iter_mut().try_fold(deadline, |due, peer| {
+            let succession = match transferee {
+                Some(node) if node == peer.node => Succession::Transferee,
+                None if peer.is_successor => Succession::Successor,
+                _ => Succession::None,
+            };
+            Ok(due.min(self.feed(now, peer, delay, succession)?))
+        });
         self.lead = Some(lead);
         fed.unwrap_or_else(|error| self.note_failed_read(now, &error))
     }
@@ -206,11 +222,13 @@ impl Replica {
         let committed = self.committed();
         let timeout = self.host.settings.election_timeout;
         let healthy = self.members.all().filter(|node| self.is_healthy(now, *node)).count();
+        let successor = self.choose_successor(now);
         let lead = self.lead.as_mut().expect("only a leader ticks");
         lead.tick_at = tick_at;
         lead.healthy = healthy;
         lead.recent_commits = [lead.recent_commits[1], committed];
         for peer in &mut lead.peers {
+            peer.is_successor = Some(peer.node) == successor;
             peer.owes_heartbeat |= !std::mem::take(&mut peer.was_fed);
             if peer.matched >= lead.recent_commits[0] && !peer.is_probing {
                 peer.snapshot_bytes = None;
@@ -229,8 +247,20 @@ impl Replica {
         }
     }
 
+    /// One of the followers that are sent entries at once, since the others' logs are too short to win an election.
+    fn choose_successor(&self, now: Moment) -> Option<NodeId> {
+        let is_fit = |peer: &&Peer| peer.is_eager && self.may_lead(peer.node) && self.is_healthy(now, peer.node);
+        self.lead.as_ref()?.peers.iter().filter(is_fit).max_by_key(|peer| peer.is_successor).map(|peer| peer.node)
+    }
+
     /// Sends one follower what is due, and returns when more will be.
-    fn feed(&mut self, now: Moment, peer: &mut Peer, delay: Duration) -> Result<Moment, DiskError> {
+    fn feed(
+        &mut self,
+        now: Moment,
+        peer: &mut Peer,
+        delay: Duration,
+        succession: Succession,
+    ) -> Result<Moment, DiskError> {
         if let Rejoin::Fenced(index) = peer.rejoin
             && self.applied() >= index
         {
@@ -258,19 +288,19 @@ impl Replica {
                 self.counters.repair_bytes_sent += bytes as u64;
             }
             let sent_index = peer.next.previous() + entries.len() as u64;
-            self.send_append(peer, entries);
+            self.send_append(peer, entries, succession);
             peer.note_sent(sent_index, bytes);
         }
         if peer.next > last_index {
             peer.waiting_since = None;
         }
         if peer.owes_heartbeat {
-            self.send_append(peer, Vec::new());
+            self.send_append(peer, Vec::new(), succession);
         }
         Ok(due)
     }
 
-    fn send_append(&mut self, peer: &mut Peer, entries: Vec<LogEntry>) {
+    fn send_append(&mut self, peer: &mut Peer, entries: Vec<LogEntry>, succession: Succession) {
         assert!(peer.matched < peer.next, "{:?} has flushed entry {}, which it was not sent", peer.node, peer.matched);
         assert!(entries.is_empty() || !peer.is_fenced(), "{:?} would be sent entries while it is fenced", peer.node);
         peer.owes_heartbeat = false;
@@ -280,6 +310,7 @@ impl Replica {
             committed: self.committed(),
             settled_version: self.settled_version,
             rejoin_grant: if let Rejoin::Granted(index) = peer.rejoin { Some(index) } else { None },
+            succession,
         };
         self.send(peer.node, Body::Append(append));
     }

@@ -53,7 +53,7 @@ impl Replica {
 
     fn check_may_change(&self) -> Result<(), CommandError> {
         self.serving_term().ok_or(CommandError::NotServing)?;
-        if self.is_transferring() || self.has_unapplied_change() { Err(CommandError::Busy) } else { Ok(()) }
+        if self.is_handing_over() || self.has_unapplied_change() { Err(CommandError::Busy) } else { Ok(()) }
     }
 
     fn has_unapplied_change(&self) -> bool {

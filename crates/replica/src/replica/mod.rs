@@ -11,12 +11,14 @@ mod follower;
 mod leader;
 mod membership;
 mod peer;
+mod promotion;
 mod rebuild;
 mod recovery_election;
 mod report;
 mod scrub;
 mod snapshot;
 mod start;
+mod storing;
 #[cfg(test)]
 mod tests;
 mod thrifty;
@@ -27,19 +29,22 @@ use std::time::Duration;
 
 use loom_units::{LogIndex, Moment, NodeId, Random, ShardId, Term};
 
-use self::checkpoint::Checkpoints;
+pub use self::checkpoint::KeptPages;
 use self::election::Campaign;
 use self::follower::Following;
 use self::leader::Lead;
+use self::promotion::Promotion;
 use self::rebuild::Incoming;
 use self::scrub::Scrub;
+use self::storing::Store;
 use self::writer::Writer;
 use crate::consensus::{Consensus, Role};
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body, Message};
 use crate::outbox::Outbox;
 use crate::saved::Contents;
-use crate::{CommandError, Counters, DiskError, Host, Members, Pages, RecoveryStatus, payload};
+use crate::store::DamageReport;
+use crate::{Counters, DiskError, Host, Members, RecoveryStatus};
 
 /// One replica of a shard.
 ///
@@ -53,8 +58,11 @@ pub struct Replica {
     consensus: Consensus,
     writer: Writer,
     outbox: Outbox,
-    pages: Pages,
-    checkpoints: Checkpoints,
+    store: Store,
+    damage: DamageReport,
+    promotion: Option<Promotion>,
+    /// After a failed read, no promotion begins before this.
+    promotion_retry_at: Moment,
     scrub: Scrub,
     /// As of the last applied entry.
     members: Members,
@@ -72,7 +80,7 @@ pub struct Replica {
     incoming: Option<Incoming>,
     /// When any other replica was last heard from.
     heard: Moment,
-    /// Reused for compression, both ways.
+    /// Reused for compression.
     scratch: Vec<u8>,
     counters: Counters,
 }
@@ -92,6 +100,7 @@ impl Replica {
             || self.writer.trouble().is_some()
             || from == self.host.node
             || from.0 == 0
+            || self.outbox.is_from_the_dead(now, from, &message)
         {
             return;
         }
@@ -132,13 +141,17 @@ impl Replica {
             contact.last_status = None;
         }
         if self.lead.is_none() && self.leader() == Some(node) {
+            // Its last appends may still be on their way, and would be taken for signs of life.
+            if let Some(contact) = self.outbox.contact_mut(node) {
+                contact.dead_until = now + self.host.settings.heartbeat;
+            }
             self.lose_leader(now);
         }
     }
 
     /// Writes, applies and sends what is due. Returns when to call again at the latest, which may be now.
     pub fn poll(&mut self, now: Moment, out: &mut Vec<(NodeId, Message)>) -> Moment {
-        if let Some(reason) = self.pages.take_damage() {
+        if let Some(reason) = self.damage.take() {
             self.note_damage(now, &reason);
         }
         if self.lifecycle != Lifecycle::Running {
@@ -147,43 +160,41 @@ impl Replica {
         assert_eq!(self.lead.is_some(), self.consensus.role() == Role::Leader, "the role has changed unnoticed");
         let mut deadline = self.poll_transfer(now);
         self.advance_commit(now);
-        deadline = deadline.min(self.apply_committed(now, self.leader().is_none_or(|leader| leader == self.host.node)));
+        deadline = deadline.min(self.apply_committed(now));
+        deadline = deadline.min(self.poll_promotion(now));
+        if self.poll_rewriter(now) {
+            deadline = now;
+        }
         self.improve_recovery_status();
         deadline = deadline.min(self.poll_campaign(now));
         self.steer_membership(now);
         deadline = deadline.min(self.poll_lead(now));
         self.poll_follower(now);
         self.write(now);
-        deadline = deadline.min(self.poll_checkpoints(now));
+        self.poll_store(now);
         self.poll_scrub(now);
         self.check_invariants();
         self.outbox.deliver(self.recovery_status, out);
         if self.is_drained() { now } else { deadline }
     }
 
-    /// Appends an encoded `loom_pages::Batch`, which may be empty, and returns its index. It is committed once
-    /// [`Self::applied`] reaches that index while [`Self::serving_term`] is unchanged.
-    pub fn propose(&mut self, batch: &[u8]) -> Result<LogIndex, CommandError> {
-        self.serving_term().ok_or(CommandError::NotServing)?;
-        if self.is_transferring() {
-            return Err(CommandError::Busy);
-        }
-        let data = payload::encode_writes(batch, &mut self.scratch);
-        Ok(self.consensus.append_own(data))
-    }
-
-    /// Whether a leader's backlog is within its bound. A proposal is taken even if not.
+    /// Whether a leader's backlog is within its bounds. A proposal is taken even if not.
     pub fn has_room(&self) -> bool {
+        self.has_room_in_log() && !self.is_page_store_behind() && !self.is_checkpoint_behind()
+    }
+
+    fn has_room_in_log(&self) -> bool {
         let backlog = self.log().bytes_after(self.applied().min(self.writer.flushed));
-        backlog.is_some_and(|bytes| bytes < self.host.settings.backlog_bytes) && !self.is_page_store_behind()
+        backlog.is_some_and(|bytes| bytes < self.host.settings.backlog_bytes)
     }
 
-    /// The term, if this replica leads and has applied an entry of that term. Once it ends, a term never serves again.
+    /// The term, if this replica leads, has applied an entry of that term, and can read its pages. Once it ends, a term
+    /// never serves again.
     pub fn serving_term(&self) -> Option<Term> {
-        self.lead.as_ref().filter(|lead| self.applied() >= lead.first_index).map(|_| self.term())
+        self.lead.as_ref().filter(|lead| lead.checkpoints.is_some()).map(|_| self.term())
     }
 
-    /// The last entry that [`Self::pages`] reflects. At a leader it rises only in [`Self::poll`].
+    /// The last entry that the pages reflect. At a leader it rises only in [`Self::poll`].
     pub fn applied(&self) -> LogIndex {
         self.consensus.applied()
     }
@@ -203,19 +214,13 @@ impl Replica {
         &self.members
     }
 
-    /// A handle that stays good as long as this replica. Only a serving leader's pages are sure to be whole and
-    /// current.
-    pub fn pages(&self) -> Pages {
-        self.pages.clone()
-    }
-
     /// What must hold between the replica's parts before it writes, and before its messages leave. None of it depends
     /// on what other replicas say or on what the disk returns.
     fn check_invariants(&self) {
         self.consensus.check_invariants();
         let last_index = self.log().last().index;
         self.writer.check_invariants(last_index);
-        let indexes = [self.log().compaction_index(), self.checkpoints.covered, self.applied()];
+        let indexes = [self.log().compaction_index(), self.store.saved().covers.index, self.applied()];
         assert!(indexes.is_sorted(), "the compaction, checkpointed and applied indexes are {indexes:?}");
         assert_eq!(self.following.term, self.term(), "a rejoin grant could outlive its term");
         assert!(self.contents == Contents::Whole || last_index == LogIndex::NONE, "entries belong to no whole log");
@@ -265,6 +270,7 @@ impl Replica {
             (false, true) => {
                 tracing::info!(shard = ?self.shard, term = self.term().0, "no longer leading");
                 self.lead = None;
+                self.drop_promotion();
                 self.postpone_election(now);
             }
             _ => {}

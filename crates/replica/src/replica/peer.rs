@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use loom_units::{LogIndex, Moment, NodeId};
 
 use crate::message::{Ack, Chunk};
-use crate::saved::Checkpoint;
+use crate::saved::Manifest;
 
 pub(super) struct Peer {
     pub(super) node: NodeId,
@@ -27,6 +27,10 @@ pub(super) struct Peer {
     pub(super) was_fed: bool,
     /// Whether it is sent entries at once.
     pub(super) is_eager: bool,
+    /// Whether it campaigns first, should this leader be lost.
+    pub(super) is_successor: bool,
+    /// As of its last acknowledgement.
+    pub(super) is_ready_to_lead: bool,
     /// Since when it has had entries waiting to be sent.
     pub(super) waiting_since: Option<Moment>,
     /// The last index and the size of each message that is not yet flushed there.
@@ -47,26 +51,18 @@ pub(super) enum Rejoin {
 /// A snapshot that is being sent.
 pub(super) struct Outgoing {
     pub(super) id: u64,
-    pub(super) base: Checkpoint,
+    pub(super) base: Manifest,
     /// The number of the chunk that is in flight, or is to be read next.
     pub(super) number: u64,
     pub(super) in_flight: Option<Chunk>,
-    /// What has been read and not yet sent.
-    pub(super) pieces: VecDeque<Vec<u8>>,
-    /// The key that the next read starts at, unless all is read.
-    pub(super) cursor: Option<Vec<u8>>,
+    /// Where the next read starts: a place among the segments of `base`, and an offset in that one.
+    pub(super) cursor: (usize, u64),
     /// When the pace allows the next chunk.
     pub(super) next_at: Moment,
     /// Whether the shard can commit nothing until a snapshot ends. The pace, which is there to spare events, is then
     /// off.
     pub(super) is_urgent: bool,
     pub(super) resend_at: Moment,
-}
-
-impl Outgoing {
-    pub(super) fn base_index(&self) -> LogIndex {
-        self.base.position.index
-    }
 }
 
 impl Peer {
@@ -84,6 +80,8 @@ impl Peer {
             owes_heartbeat: false,
             was_fed: false,
             is_eager: false,
+            is_successor: false,
+            is_ready_to_lead: false,
             waiting_since: None,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -125,6 +123,7 @@ impl Peer {
         self.answered = now;
         self.matched = self.matched.max(ack.flushed.min(ack.agreed));
         self.members_version = self.members_version.max(ack.members_version);
+        self.is_ready_to_lead = ack.is_ready_to_lead;
         if ack.agreed.next() >= self.next {
             self.next = ack.agreed.next();
             self.is_probing = false;

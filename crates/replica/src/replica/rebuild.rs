@@ -1,37 +1,44 @@
 //! Giving up a replica's contents: for a snapshot, because they are damaged, or because the replica is no longer
 //! wanted.
 //!
-//! The state is first marked `Partial`, then the log is cleared, then the pages. A crash at any point leaves a replica
+//! The state is first marked `Partial`, then the log is cleared, then the page store. A crash at any point leaves a replica
 //! that starts empty and clears again. Its term, vote and recovery status are kept: it lacks a committed entry, so the
 //! three disks that committed that entry hold all that this replica gives up; and it goes on voting as if it held that
 //! entry.
 
-use std::sync::Arc;
-
-use loom_pages::Malformed;
 use loom_units::{GenerationId, Moment, NodeId, Term};
 
 use super::follower::Following;
+use super::storing::Store;
 use super::writer::{OpenLogJob, OpenPageJob};
 use super::{Lifecycle, Replica};
 use crate::log::{Log, Position};
 use crate::message::{Body, Chunk};
 use crate::outbox::Outbox;
-use crate::payload::{self, Payload};
-use crate::saved::{self, Checkpoint, Contents};
-use crate::{Changes, LogJob, Members, PageJob, RecoveryStatus};
+use crate::saved::{self, Contents, Manifest};
+use crate::{LogJob, PageJob, RecoveryStatus, SegmentPart};
 
 /// A snapshot that is being received.
 pub(super) struct Incoming {
     /// The leader's term, and its number for the snapshot.
     id: (Term, u64),
-    base: Checkpoint,
-    /// How many chunks are stored.
-    stored: u64,
-    /// The first chunk, while the old contents are cleared.
-    waiting: Option<Chunk>,
-    /// Set while a chunk is being stored: whether it is the last.
-    storing: Option<bool>,
+    base: Manifest,
+    /// How many chunks have come, and whether the last is among them.
+    received: u64,
+    has_last: bool,
+    /// What they hold, until the disk is ready for it.
+    waiting: Vec<SegmentPart>,
+    step: Step,
+}
+
+/// What the disk is doing for a snapshot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Clearing,
+    Idle,
+    Writing,
+    /// With the manifest.
+    Saving,
 }
 
 impl Replica {
@@ -61,6 +68,7 @@ impl Replica {
     /// rejoin.
     pub(super) fn set_aside(&mut self, now: Moment, reason: &str) {
         tracing::error!(shard = ?self.shard, reason, "this replica is damaged, and will be rebuilt from the others");
+        self.host.disk.mark_damaged(self.shard);
         self.become_follower(now, self.term());
         self.recovery_status = RecoveryStatus::Stale;
         self.following = Following::new(self.term());
@@ -77,18 +85,18 @@ impl Replica {
     fn forget_contents(&mut self, now: Moment, contents: Contents) {
         self.contents = contents;
         self.incoming = None;
-        self.restart_from(now, Log::new(self.host.disk.clone(), self.shard, Position::default()), Members::default());
+        let log = Log::new(self.host.disk.clone(), self.shard, Position::default());
+        self.restart_from(now, log, Store::new(Manifest::default(), []));
         self.write(now);
     }
 
     pub(super) fn finish_clearing(&mut self, now: Moment) {
         if self.lifecycle == Lifecycle::Destroying {
             self.submit_log(now, LogJob::Remove, OpenLogJob::Remove);
-        } else if let Some(chunk) = self.incoming.as_mut().and_then(|incoming| incoming.waiting.take()) {
-            self.store_chunk(now, &chunk);
+        } else if self.incoming.is_some() {
+            self.finish_snapshot_step(now);
         } else {
             self.contents = Contents::Whole;
-            self.pages.reset(true);
         }
     }
 
@@ -97,68 +105,66 @@ impl Replica {
         if !self.may_acknowledge() {
             return self.send_status(from, false);
         }
-        let (id, base) = ((term, chunk.snapshot), chunk.base.position);
+        let (id, base) = ((term, chunk.snapshot), chunk.base.covers);
         if base.index <= self.committed() || self.consensus.holds(base) {
             self.following.agreed = self.following.agreed.max(base.index);
             self.following.owes_ack = true;
             return;
         }
         match &self.incoming {
-            // A late chunk of an earlier snapshot, or one that was sent again while the disk is busy.
-            Some(incoming) if incoming.id > id => {}
-            Some(incoming) if incoming.id == id && (incoming.waiting.is_some() || incoming.storing.is_some()) => {}
-            Some(incoming) if incoming.id == id && incoming.stored == chunk.number => self.store_chunk(now, &chunk),
-            Some(incoming) if incoming.id == id => {
-                self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: incoming.stored });
-            }
-            _ if chunk.number > 0 => self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: 0 }),
+            // A late chunk of an earlier snapshot.
+            Some(incoming) if incoming.id > id => return,
+            Some(incoming) if incoming.id == id => {}
+            _ if chunk.number > 0 => return self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: 0 }),
             _ => {
                 self.least_candidate = self.least_candidate.max(base);
                 self.clear(now);
-                let base = chunk.base.clone();
-                self.incoming = Some(Incoming { id, base, stored: 0, waiting: Some(chunk), storing: None });
+                let (base, waiting) = (chunk.base, Vec::new());
+                self.incoming =
+                    Some(Incoming { id, base, received: 0, has_last: false, waiting, step: Step::Clearing });
             }
+        }
+        let incoming = self.incoming.as_mut().expect("the chunk belongs to it");
+        if chunk.number == incoming.received && !incoming.has_last {
+            incoming.received += 1;
+            incoming.has_last = chunk.is_last;
+            incoming.waiting.extend(chunk.part);
+        }
+        self.advance_snapshot();
+    }
+
+    /// Submits the chunks that have gathered, and asks for the next without waiting for the disk, unless that is far behind.
+    fn advance_snapshot(&mut self) {
+        let incoming = self.incoming.as_mut().expect("a snapshot is being received");
+        let mut job = None;
+        if incoming.step == Step::Idle && (incoming.has_last || !incoming.waiting.is_empty()) {
+            incoming.step = if incoming.has_last { Step::Saving } else { Step::Writing };
+            let record = if incoming.has_last { Some(saved::encode(&incoming.base)) } else { None };
+            job = Some(PageJob::Write { parts: std::mem::take(&mut incoming.waiting), record });
+        }
+        let waiting_bytes: usize = incoming.waiting.iter().map(|part| part.data.len()).sum();
+        let wants_more = !incoming.has_last && waiting_bytes <= self.host.settings.unwritten_image_bytes;
+        let ((term, snapshot), number) = (incoming.id, incoming.received);
+        if let Some(leader) = self.leader().filter(|_| wants_more && term == self.term()) {
+            self.send(leader, Body::WantChunk { snapshot, number });
+        }
+        if let Some(job) = job {
+            self.submit_pages(job, OpenPageJob::Chunks);
         }
     }
 
-    fn store_chunk(&mut self, now: Moment, chunk: &Chunk) {
-        let Ok(changes) = unpack(chunk, &mut self.scratch) else { return self.clear(now) };
-        let incoming = self.incoming.as_mut().expect("a chunk belongs to a snapshot");
-        assert!(incoming.storing.is_none(), "chunks are stored one at a time");
-        incoming.storing = Some(chunk.is_last);
-        let record = chunk.is_last.then(|| saved::encode(&incoming.base));
-        self.submit_pages(PageJob::Fold { changes: Arc::new(changes), record, paced: false }, OpenPageJob::Chunk);
-    }
-
-    pub(super) fn finish_chunk(&mut self, now: Moment) {
-        let mut incoming = self.incoming.take().expect("a chunk's job is forgotten together with its snapshot");
-        let was_last = incoming.storing.take().expect("a chunk was being stored");
-        let (term, snapshot) = incoming.id;
-        let leader = self.leader().filter(|_| term == self.term());
-        if !was_last {
-            incoming.stored += 1;
-            if let Some(leader) = leader {
-                self.send(leader, Body::WantChunk { snapshot, number: incoming.stored });
-            }
-            self.incoming = Some(incoming);
-            return;
+    pub(super) fn finish_snapshot_step(&mut self, now: Moment) {
+        let incoming = self.incoming.as_mut().expect("a snapshot's jobs are forgotten together with it");
+        if std::mem::replace(&mut incoming.step, Step::Idle) != Step::Saving {
+            return self.advance_snapshot();
         }
-        let Checkpoint { position, members } = incoming.base;
+        let Incoming { id: (term, _), base, .. } = self.incoming.take().expect("it was just there");
+        let (position, has_leader) = (base.covers, self.leader().is_some() && term == self.term());
         self.contents = Contents::Whole;
-        self.restart_from(now, Log::new(self.host.disk.clone(), self.shard, position), members);
+        self.restart_from(now, Log::new(self.host.disk.clone(), self.shard, position), Store::new(base, []));
         self.counters.snapshots_installed += 1;
-        if leader.is_some() {
+        if has_leader {
             self.following.agreed = position.index;
         }
     }
-}
-
-fn unpack(chunk: &Chunk, scratch: &mut Vec<u8>) -> Result<Changes, Malformed> {
-    let Payload::Writes(batch) = payload::decode(&chunk.pages, scratch)? else { return Err(Malformed) };
-    let mut changes = Changes::default();
-    for run in loom_pages::runs(batch) {
-        let (key, run) = run?;
-        changes.add(key, run)?;
-    }
-    Ok(changes)
 }

@@ -27,7 +27,7 @@ impl Replica {
             recovery_status: self.durable_recovery_status(),
             committed: self.committed(),
             applied: self.applied(),
-            checkpointed: self.checkpoints.covered,
+            checkpointed: self.store.saved().covers.index,
             disk_trouble: self.writer.trouble().cloned(),
             counters: self.counters,
         }

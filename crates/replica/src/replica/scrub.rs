@@ -1,14 +1,15 @@
 //! Reads the whole page store, slowly, so that damage is found while the other replicas can still make up for it.
 //!
-//! A follower reads only the pages that a checkpoint changes, so rot could otherwise gather on one replica after
-//! another. The scrub asks for no wakeup: it takes its steps when a heartbeat has the replica polled anyway.
+//! A follower reads none of its segments, so rot could otherwise gather on one replica after another.
+//! The scrub asks for no wakeup: it takes its steps when a heartbeat has the replica polled anyway.
 
 use std::time::Duration;
 
 use loom_units::Moment;
 
 use super::Replica;
-use crate::RecoveryStatus;
+use crate::store::read_checked;
+use crate::{DiskError, RecoveryStatus, SegmentId};
 
 /// One step reads about this much, on the lane's own thread.
 const STEP_BYTES: usize = 32 << 10;
@@ -17,8 +18,10 @@ const STEP_BYTES: usize = 32 << 10;
 pub(super) struct Scrub {
     /// How many replicas the cluster last took for healthy. A follower can't see that for itself.
     healthy_by_hearsay: usize,
-    /// The first page that this pass has not read.
-    next: Vec<u8>,
+    /// The first block that this pass has not read, by its segment and offset.
+    next: (SegmentId, u64),
+    /// The newest segment when this pass began. A pass that went on to later ones might never end.
+    last: Option<SegmentId>,
     step_at: Moment,
 }
 
@@ -40,14 +43,25 @@ impl Replica {
         if now < self.scrub.step_at || self.recovery_status != RecoveryStatus::Trusted || !self.can_be_spared(now) {
             return;
         }
-        let settings = &self.host.settings;
-        // The next poll hears of damage from the pages, as after any read.
-        (self.scrub.next, self.scrub.step_at) = match self.pages.check_stored(&self.scrub.next, STEP_BYTES) {
-            Ok((bytes, Some(next))) => {
-                let seconds = bytes as f64 / settings.scrub_bytes_per_second as f64;
-                (next, now + Duration::from_secs_f64(seconds))
+        let (settings, scrub, files) = (&self.host.settings, &mut self.scrub, &self.store.saved().segments);
+        scrub.last = scrub.last.or_else(|| files.iter().map(|file| file.id).max());
+        let unread = files.iter().filter(|file| (file.id, file.bytes) > scrub.next && Some(file.id) <= scrub.last);
+        if let Some(file) = unread.min_by_key(|file| file.id) {
+            let offset = if file.id == scrub.next.0 { scrub.next.1 } else { 0 };
+            match read_checked(&*self.host.disk, self.shard, file, offset, STEP_BYTES) {
+                Ok(blocks) => {
+                    let seconds = blocks.len() as f64 / settings.scrub_bytes_per_second as f64;
+                    scrub.next = (file.id, offset + blocks.len() as u64);
+                    scrub.step_at = now + Duration::from_secs_f64(seconds);
+                    return;
+                }
+                // The next poll hears of it, as after any read.
+                Err(DiskError::Damaged(reason)) => drop(self.damage.replace(Some(reason))),
+                Err(DiskError::Unavailable(_)) => {}
             }
-            Ok((_, None)) | Err(_) => (Vec::new(), now + settings.scrub_rest),
-        };
+        }
+        scrub.next = Default::default();
+        scrub.last = None;
+        scrub.step_at = now + settings.scrub_rest;
     }
 }

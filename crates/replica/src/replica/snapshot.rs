@@ -1,33 +1,28 @@
-//! Sending the pages to a follower that needs entries which have been trimmed, or all of a long log.
+//! Sending the page store to a follower that is empty, or that needs entries which have been trimmed.
 //!
-//! Nothing is frozen for this. Each chunk is read from the live pages when its turn comes, and since writes are blind,
-//! replaying the log from where the snapshot began makes them all agree. One chunk is in flight at a time.
+//! A snapshot is the saved manifest and its segments, copied as they are. The leader keeps those, and the log that follows,
+//! until it ends. One chunk is in flight at a time.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use loom_pages::{Batch, Malformed, runs, writes};
 use loom_units::{LogIndex, Moment, NodeId};
 
 use super::Replica;
 use super::peer::{Outgoing, Peer};
 use crate::message::{Body, Chunk};
-use crate::{DiskError, payload};
-
-/// A page that is longer than this many usual chunks is cut up, since no link carries a packet of any length. The
-/// pieces are large because the follower rewrites the page for each.
-const LONGEST_CHUNK: usize = 64;
+use crate::store::read_checked;
+use crate::{DiskError, SegmentPart};
 
 impl Replica {
     pub(super) fn begin_snapshot(&mut self, now: Moment, to: NodeId) {
-        let base = self.applied_checkpoint();
+        let base = self.store.saved().clone();
         let lead = self.lead.as_mut().expect("only a leader sends snapshots");
         lead.snapshots_begun += 1;
         let id = lead.snapshots_begun;
         let peer = lead.peer_mut(to).expect("snapshots are sent to members");
-        tracing::info!(shard = ?self.shard, ?to, index = base.position.index.0, "sending a snapshot");
+        tracing::info!(shard = ?self.shard, ?to, index = base.covers.index.0, "sending a snapshot");
         // Heartbeats now ask for the base, so an ordinary acknowledgement tells when the snapshot is installed.
-        peer.probe(base.position.index);
+        peer.probe(base.covers.index);
         peer.matched = LogIndex::NONE;
         peer.snapshot_bytes = Some(0);
         peer.snapshot = Some(Outgoing {
@@ -35,8 +30,7 @@ impl Replica {
             base,
             number: 0,
             in_flight: None,
-            pieces: VecDeque::new(),
-            cursor: Some(Vec::new()),
+            cursor: (0, 0),
             next_at: now,
             is_urgent: false,
             resend_at: now,
@@ -80,47 +74,33 @@ impl Replica {
             Some(chunk) => chunk.clone(),
             None if now < snapshot.next_at && !snapshot.is_urgent => return Ok(snapshot.next_at),
             None => {
-                if let Some(cursor) = snapshot.cursor.as_ref().filter(|_| snapshot.pieces.is_empty()) {
-                    let (batch, next) = self.pages.export(cursor, settings.message_bytes)?;
-                    (snapshot.pieces, snapshot.cursor) = (cut_up(batch, LONGEST_CHUNK * settings.message_bytes)?, next);
+                let (place, offset) = snapshot.cursor;
+                let mut part = None;
+                if let Some(file) = snapshot.base.segments.get(place) {
+                    // Damage here must not be copied.
+                    let data = read_checked(&*self.host.disk, self.shard, file, offset, settings.message_bytes)?;
+                    let bytes = data.len() as u64;
+                    snapshot.cursor =
+                        if offset + bytes < file.bytes { (place, offset + bytes) } else { (place + 1, 0) };
+                    let seconds = bytes as f64 / settings.snapshot_bytes_per_second.max(1) as f64;
+                    snapshot.next_at = now + Duration::from_secs_f64(seconds);
+                    self.counters.repair_bytes_read += bytes;
+                    *peer.snapshot_bytes.get_or_insert(0) += bytes;
+                    part = Some(SegmentPart { segment: file.id, offset, pages: 0, data: data.into() });
                 }
-                let batch = snapshot.pieces.pop_front().unwrap_or_default();
-                let seconds = batch.len() as f64 / settings.snapshot_bytes_per_second.max(1) as f64;
-                snapshot.next_at = now + Duration::from_secs_f64(seconds);
-                self.counters.repair_bytes_read += batch.len() as u64;
-                *peer.snapshot_bytes.get_or_insert(0) += batch.len() as u64;
                 let chunk = Chunk {
                     snapshot: snapshot.id,
                     number: snapshot.number,
                     base: snapshot.base.clone(),
-                    pages: payload::encode_writes(&batch, &mut self.scratch),
-                    is_last: snapshot.cursor.is_none() && snapshot.pieces.is_empty(),
+                    part,
+                    is_last: snapshot.cursor.0 == snapshot.base.segments.len(),
                 };
                 snapshot.in_flight.insert(chunk).clone()
             }
         };
         snapshot.resend_at = now + settings.election_timeout;
-        self.counters.repair_bytes_sent += chunk.pages.len() as u64;
+        self.counters.repair_bytes_sent += chunk.part.as_ref().map_or(0, |part| part.data.len() as u64);
         self.send(peer.node, Body::Chunk(Box::new(chunk)));
         Ok(snapshot.resend_at)
     }
-}
-
-/// Batches of about `max_bytes` at most that, one after another, do what `batch` does.
-fn cut_up(batch: Vec<u8>, max_bytes: usize) -> Result<VecDeque<Vec<u8>>, Malformed> {
-    if batch.len() <= max_bytes {
-        return Ok([batch].into());
-    }
-    let (mut pieces, mut piece) = (VecDeque::new(), Batch::default());
-    for run in runs(&batch) {
-        let (key, run) = run?;
-        for write in writes(run) {
-            if piece.len() >= max_bytes {
-                pieces.push_back(piece.take());
-            }
-            piece.write(key, write?);
-        }
-    }
-    pieces.push_back(piece.take());
-    Ok(pieces)
 }

@@ -2,19 +2,17 @@
 
 use loom_units::{GenerationId, LogIndex, Moment, NodeId, Random, ShardId, Term};
 
-use super::checkpoint::Checkpoints;
 use super::election::Campaign;
 use super::follower::Following;
 use super::scrub::Scrub;
+use super::storing::Store;
 use super::writer::Writer;
 use super::{Lifecycle, Replica};
 use crate::consensus::Consensus;
 use crate::log::{FOUNDING, Log, Position};
 use crate::outbox::Outbox;
-use crate::saved::{self, Checkpoint, Contents, HardState, State};
-use crate::{
-    Counters, DiskError, FlushMark, Host, LogEntry, LogJob, Members, Pages, RecoveryStatus, SavedReplica, payload,
-};
+use crate::saved::{self, Contents, HardState, Manifest, State};
+use crate::{Counters, DiskError, FlushMark, Host, LogEntry, LogJob, Members, RecoveryStatus, SavedReplica, payload};
 
 impl Replica {
     /// Starts a replica that the disk holds. `seed` must differ at every call, also across restarts: the generation id
@@ -46,7 +44,7 @@ impl Replica {
         replica.become_follower(now, FOUNDING.term);
         let data = payload::encode_members(&members);
         replica.consensus.found(LogEntry { index: FOUNDING.index, term: FOUNDING.term, data });
-        replica.apply_committed(now, true);
+        replica.apply_committed(now);
         replica.lose_leader(now);
         replica
     }
@@ -60,8 +58,10 @@ impl Replica {
             consensus: Consensus::new(host.node, Log::new(host.disk.clone(), shard, Position::default())),
             writer: Writer::new(FlushMark { lineage: random.next_u64(), serial: 0 }),
             outbox: Outbox::new(GenerationId(random.next_u64())),
-            pages: Pages::new(host.disk.clone(), shard),
-            checkpoints: Checkpoints::new(LogIndex::NONE, &mut random),
+            store: Store::new(Manifest::default(), []),
+            damage: Default::default(),
+            promotion: None,
+            promotion_retry_at: now,
             scrub: Scrub::default(),
             members: Members::default(),
             recovery_status: HardState::NONE.recovery_status,
@@ -105,11 +105,14 @@ impl Replica {
             }
         }
 
-        let checkpoint: Checkpoint = match &saved.record {
-            None => Checkpoint::default(),
-            Some(record) => saved::decode(record).ok_or_else(|| damaged("the checkpoint's record is unreadable"))?,
+        let manifest: Manifest = match &saved.record {
+            None => Manifest::default(),
+            Some(record) => saved::decode(record).ok_or_else(|| damaged("the manifest is unreadable"))?,
         };
-        let base = checkpoint.position;
+        if manifest.segments.iter().any(|file| saved.segments.get(&file.id) != Some(&file.bytes)) {
+            return Err(damaged("a segment is missing, or is not as long as it was"));
+        }
+        let (base, manifest_term) = (manifest.covers, manifest.entry.term);
         let mut log = Log::new(self.host.disk.clone(), self.shard, base);
         let mut is_log_useless = false;
         if let Some(stored) = &saved.entries {
@@ -127,8 +130,8 @@ impl Replica {
             // The log and the page store are from different times, or entries are missing from the end.
             self.recovery_status = RecoveryStatus::Stale;
         }
-        self.restart_from(now, log, checkpoint.members);
-        self.become_follower(now, base.term);
+        self.restart_from(now, log, Store::new(manifest, saved.segments.keys().copied()));
+        self.become_follower(now, manifest_term);
         self.consensus.restore_committed(state.committed);
         if is_log_useless {
             self.submit_housekeeping(now, LogJob::Clear);
@@ -140,14 +143,16 @@ impl Replica {
         Ok(())
     }
 
-    /// Carries on, in the same term, from a checkpoint at the compaction index of `log`.
-    pub(super) fn restart_from(&mut self, now: Moment, log: Log, members: Members) {
-        self.checkpoints = Checkpoints::new(log.compaction_index(), &mut self.random);
+    /// Carries on, in the same term, from a store whose manifest covers the compaction index of `log`.
+    pub(super) fn restart_from(&mut self, now: Moment, log: Log, store: Store) {
+        let members = store.saved().members.clone();
+        self.store = store;
+        self.drop_promotion();
         self.writer.forget_contents(log.last().index);
         self.consensus.replace_log(log);
         self.follow_consensus(now);
         self.following.agreed = LogIndex::NONE;
-        self.pages.reset(self.contents == Contents::Whole);
+        self.damage.take();
         self.members = Members::default();
         self.adopt_members(now, members);
     }

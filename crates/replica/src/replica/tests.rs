@@ -10,10 +10,11 @@ use loom_units::{GenerationId, LogIndex, Moment, NodeId, ShardId, Term};
 
 use super::Replica;
 use crate::log::Position;
-use crate::message::{Append, Body, Message};
+use crate::message::{Append, Body, Message, Succession};
 use crate::saved::{self, HardState, State};
 use crate::{
-    Completion, Disk, DiskError, FlushMark, Host, LogEntry, LogJob, Outcome, PageJob, PageVisitor, SavedReplica,
+    Completion, Disk, DiskError, FlushMark, Host, LogEntry, LogJob, Outcome, PageJob, Reader, SavedReplica, SegmentId,
+    SideJob,
 };
 use crate::{Members, RecoveryStatus, Settings, payload};
 
@@ -24,6 +25,15 @@ const SECOND: u64 = 1_000_000_000;
 #[derive(Default)]
 struct CountingDisk(Cell<usize>);
 
+impl Reader for CountingDisk {
+    fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+        Err(DiskError::Damaged("nothing is stored".into()))
+    }
+    fn read_segment(&self, _: ShardId, _: SegmentId, _: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        Err(DiskError::Damaged("nothing is stored".into()))
+    }
+}
+
 impl Disk for CountingDisk {
     fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
         Ok(Vec::new())
@@ -32,14 +42,8 @@ impl Disk for CountingDisk {
         self.0.update(|open| open + 1);
     }
     fn submit_pages(&self, _: ShardId, _: PageJob) {}
-    fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
-        Err(DiskError::Damaged("nothing is stored".into()))
-    }
-    fn read_page(&self, _: ShardId, _: &[u8]) -> Result<Vec<u8>, DiskError> {
-        Ok(Vec::new())
-    }
-    fn scan_pages(&self, _: ShardId, _: &[u8], _: &mut PageVisitor<'_>) -> Result<(), DiskError> {
-        Ok(())
+    fn submit_side_job(&self, _: ShardId, side_job: SideJob) {
+        side_job.run(self);
     }
     fn read_metadata(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
         Ok(None)
@@ -110,7 +114,14 @@ fn append(previous: Position, terms: &[u64], committed: u64, rejoin_grant: Optio
     let entries = terms.iter().map(|term| (Term(*term), Bytes::new())).collect();
     let committed = LogIndex(committed);
     let rejoin_grant = rejoin_grant.map(LogIndex);
-    Body::Append(Append { previous, entries, committed, settled_version: LogIndex::NONE, rejoin_grant })
+    Body::Append(Append {
+        previous,
+        entries,
+        committed,
+        settled_version: LogIndex::NONE,
+        rejoin_grant,
+        succession: Succession::None,
+    })
 }
 
 #[test]
@@ -170,6 +181,7 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
                 committed: LogIndex(2),
                 settled_version: LogIndex::NONE,
                 rejoin_grant: Some(LogIndex(2)),
+                succession: Succession::None,
             }),
         );
         assert!(bench.replica.pages().read(b"any").is_err(), "{data:?}");
@@ -191,7 +203,15 @@ fn the_formats_stay_as_they_are() {
 
     let members = Members { version: LogIndex(1), voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
     assert_eq!(payload::encode_members(&members), [3, 1, 1, 2, 1, 3, 0][..]);
-    assert_eq!(saved::encode(&saved::Checkpoint { position: at(8, 9), members }), [1, 8, 9, 1, 1, 2, 1, 3, 0][..]);
+    let id = SegmentId { term: Term(4), number: 5 };
+    let segments = vec![saved::SegmentFile { id, index_offset: 6, bytes: 7 }];
+    let manifest = saved::Manifest { entry: at(8, 10), covers: at(8, 9), members, segments, public_page: "p".into() };
+    let fields = [8, 10, 8, 9, 1, 1, 2, 1, 3, 0, 1, 4, 5, 6, 7, 1, b'p'];
+    assert_eq!(saved::encode(&manifest), [&[1][..], &fields].concat());
+    assert_eq!(payload::encode_manifest(&manifest), [&[6][..], &fields].concat());
+    let part = crate::SegmentPart { segment: id, offset: 6, pages: 7, data: "d".into() };
+    assert_eq!(payload::encode_images(&part), [5, 4, 5, 6, 7, b'd'][..]);
+    assert_eq!(payload::encode_writes(b"w", b"p", &mut Vec::new()), [4, 1, b'p', 1, b'w'][..]);
 
     let body = append(at(4, 5), &[6], 7, Some(8));
     let message = Message {
@@ -201,11 +221,20 @@ fn the_formats_stay_as_they_are() {
         recovery_status: RecoveryStatus::Unverified,
         body,
     };
-    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8]);
+    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0]);
 }
 
 /// Stores nothing, and can't read its log just now.
 struct BusyDisk;
+
+impl Reader for BusyDisk {
+    fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+        Err(DiskError::Unavailable("out of memory".into()))
+    }
+    fn read_segment(&self, _: ShardId, _: SegmentId, _: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        Err(DiskError::Unavailable("out of memory".into()))
+    }
+}
 
 impl Disk for BusyDisk {
     fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
@@ -217,14 +246,8 @@ impl Disk for BusyDisk {
     fn submit_pages(&self, _: ShardId, _: PageJob) {
         panic!("the page store was written");
     }
-    fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
-        Err(DiskError::Unavailable("out of memory".into()))
-    }
-    fn read_page(&self, _: ShardId, _: &[u8]) -> Result<Vec<u8>, DiskError> {
-        Ok(Vec::new())
-    }
-    fn scan_pages(&self, _: ShardId, _: &[u8], _: &mut PageVisitor<'_>) -> Result<(), DiskError> {
-        Ok(())
+    fn submit_side_job(&self, _: ShardId, side_job: SideJob) {
+        side_job.run(self);
     }
     fn read_metadata(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {
         Ok(None)
@@ -245,6 +268,7 @@ fn a_failed_read_at_the_start_is_no_damage() {
         state,
         entries: Some(LogIndex(1)..=LogIndex(1)),
         record: None,
+        segments: Default::default(),
         guarded_mark: None,
     };
     let host = Host { node: NodeId(1), disk: Rc::new(BusyDisk), settings: Settings::default() };

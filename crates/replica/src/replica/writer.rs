@@ -43,8 +43,9 @@ pub(super) enum OpenLogJob {
 }
 
 pub(super) enum OpenPageJob {
-    Checkpoint,
-    Chunk,
+    Images,
+    Removal,
+    Chunks,
     Clear,
     /// It was for contents that have since been given up.
     Forgotten,
@@ -92,6 +93,10 @@ impl Writer {
         self.log_trouble.as_ref().or(self.page_trouble.as_ref())
     }
 
+    pub(super) fn is_writing_segments(&self) -> bool {
+        self.page_jobs.iter().any(|job| matches!(job, OpenPageJob::Images))
+    }
+
     /// When the oldest open log job was submitted.
     pub(super) fn busy_since(&self) -> Option<Moment> {
         self.log_jobs.front().map(|(since, _)| *since)
@@ -134,17 +139,17 @@ impl Replica {
     pub fn handle_disk(&mut self, now: Moment, completion: Completion) {
         match completion {
             Completion::Log(_, Outcome::Done) => self.finish_log_job(now),
-            Completion::Log(_, Outcome::Stalled(reason) | Outcome::Damaged(reason)) => {
+            Completion::Log(_, Outcome::Stalled(reason)) => {
                 self.note_stall(now, &reason);
                 self.writer.log_trouble = Some(reason);
             }
-            Completion::Pages(_, Outcome::Done) => self.finish_page_job(now, None),
-            Completion::Pages(_, Outcome::Damaged(reason)) => self.finish_page_job(now, Some(reason)),
+            Completion::Pages(_, Outcome::Done) => self.finish_page_job(now),
             Completion::Pages(_, Outcome::Stalled(reason)) => {
                 self.note_stall(now, &reason);
                 self.writer.page_trouble = Some(reason);
             }
-            Completion::Metadata(..) => {}
+            // The next poll finds what a side job has left.
+            Completion::SideJob(_) | Completion::Metadata(..) => {}
         }
     }
 
@@ -178,16 +183,14 @@ impl Replica {
         }
     }
 
-    fn finish_page_job(&mut self, now: Moment, damage: Option<String>) {
+    fn finish_page_job(&mut self, now: Moment) {
         self.writer.page_trouble = None;
         let finished = self.writer.page_jobs.pop_front().expect("the disk finishes only jobs that are open");
-        match (finished, damage) {
-            (OpenPageJob::Forgotten, _) => {}
-            (OpenPageJob::Clear, _) => self.finish_clearing(now),
-            (OpenPageJob::Checkpoint, None) => self.finish_checkpoint(),
-            (OpenPageJob::Checkpoint, Some(reason)) => self.note_damage(now, &reason),
-            (OpenPageJob::Chunk, None) => self.finish_chunk(now),
-            (OpenPageJob::Chunk, Some(_)) => self.clear(now),
+        match finished {
+            OpenPageJob::Images => self.finish_images(),
+            OpenPageJob::Chunks => self.finish_snapshot_step(now),
+            OpenPageJob::Clear => self.finish_clearing(now),
+            OpenPageJob::Removal | OpenPageJob::Forgotten => {}
         }
     }
 
@@ -235,7 +238,7 @@ impl Replica {
     pub(super) fn submit_log(&mut self, now: Moment, job: LogJob, open_job: OpenLogJob) {
         match job {
             LogJob::Trim(index) => {
-                assert!(index <= self.checkpoints.covered, "no flushed checkpoint covers entry {index}")
+                assert!(index <= self.store.saved().covers.index, "no flushed checkpoint covers entry {index}")
             }
             LogJob::Clear => assert_eq!(self.log().last().index, self.log().compaction_index(), "the log is in use"),
             LogJob::Remove => assert_eq!(self.lifecycle, Lifecycle::Destroying, "the replica is in use"),
@@ -246,8 +249,12 @@ impl Replica {
     }
 
     pub(super) fn submit_pages(&mut self, job: PageJob, open_job: OpenPageJob) {
-        // A crash amid any other job leaves pages that mean nothing, which the saved state must tell the next start.
-        let expected = if matches!(open_job, OpenPageJob::Checkpoint) { Contents::Whole } else { Contents::Partial };
+        // A crash amid any other job leaves segments that mean nothing, which the saved state must tell the next start.
+        let expected = if matches!(open_job, OpenPageJob::Images | OpenPageJob::Removal) {
+            Contents::Whole
+        } else {
+            Contents::Partial
+        };
         assert_eq!(self.contents, expected, "the job does not suit the page store's contents");
         self.writer.page_jobs.push_back(open_job);
         self.host.disk.submit_pages(self.shard, job);

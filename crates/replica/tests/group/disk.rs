@@ -3,9 +3,11 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
-use loom_replica::{Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, PageVisitor, SavedReplica};
+use loom_replica::audit::Audit;
+use loom_replica::{Disk, DiskError, FlushMark, LogEntry, LogJob, PageJob, Reader, SavedReplica, SegmentId, SideJob};
 use loom_units::{LogIndex, ShardId, Term};
 
 use crate::world::SHARD;
@@ -16,8 +18,9 @@ pub(crate) struct DataDirectory {
     pub(crate) state: Option<Bytes>,
     pub(crate) entries: BTreeMap<LogIndex, LogEntry>,
     pub(crate) record: Option<Bytes>,
-    pub(crate) pages: BTreeMap<Vec<u8>, Vec<u8>>,
-    pub(crate) rotten_pages: BTreeSet<Vec<u8>>,
+    pub(crate) segments: BTreeMap<SegmentId, Vec<u8>>,
+    /// The first byte of each of these reads wrong.
+    pub(crate) rotten_segments: BTreeSet<SegmentId>,
 }
 
 #[derive(Default)]
@@ -26,6 +29,11 @@ pub(crate) struct MemoryDisk {
     pub(crate) rollback_guard: RefCell<Option<FlushMark>>,
     pub(crate) log_jobs: RefCell<VecDeque<LogJob>>,
     pub(crate) page_jobs: RefCell<VecDeque<PageJob>>,
+    pub(crate) side_jobs: RefCell<VecDeque<SideJob>>,
+    /// The length of each segment when the page store was last flushed.
+    pub(crate) flushed_lengths: RefCell<BTreeMap<SegmentId, usize>>,
+    /// All the disks of a world share it.
+    pub(crate) audit: Rc<RefCell<Audit>>,
     /// The index and term of every entry that was ever flushed here.
     pub(crate) ever_flushed: RefCell<BTreeSet<(LogIndex, Term)>>,
 }
@@ -48,10 +56,13 @@ impl MemoryDisk {
                     self.rollback_guard.replace(Some(mark));
                 }
             }
-            Some(LogJob::Trim(index)) => directory.entries = directory.entries.split_off(&index.next()),
+            Some(LogJob::Trim(index)) => {
+                assert!(index <= Audit::covered_by(directory.record.as_deref()), "entry {index} is trimmed too early");
+                directory.entries = directory.entries.split_off(&index.next());
+            }
             Some(LogJob::Clear) => directory.entries.clear(),
             Some(LogJob::Remove) => {
-                assert!(directory.pages.is_empty(), "a removed replica would leak its pages");
+                assert!(directory.segments.is_empty(), "a removed replica would leak its segments");
                 *directory = DataDirectory::default();
                 self.rollback_guard.replace(None);
             }
@@ -59,32 +70,93 @@ impl MemoryDisk {
         }
     }
 
-    /// Does the oldest page job, or only its first `most_pages` pages if a crash interrupts it.
-    pub(crate) fn do_page_job(&self, most_pages: usize) -> Outcome {
+    /// Does the oldest page job, or only its first `most_steps` steps if a crash interrupts it.
+    pub(crate) fn do_page_job(&self, most_steps: usize) {
         let directory = &mut *self.directory.borrow_mut();
         match self.page_jobs.borrow_mut().pop_front() {
-            Some(PageJob::Fold { changes, record, .. }) => {
-                let changes = changes.sorted();
-                for &(key, run) in changes.iter().take(most_pages) {
-                    if directory.rotten_pages.contains(key) {
-                        return Outcome::Damaged("a rotten page".into());
-                    }
-                    let page = loom_pages::fold(&[&directory.pages.remove(key).unwrap_or_default(), run]).unwrap();
-                    directory.pages.extend((!page.is_empty()).then(|| (key.to_vec(), page)));
+            Some(PageJob::Write { parts, record }) => {
+                for part in parts.iter().take(most_steps) {
+                    let (file, offset) = (directory.segments.entry(part.segment).or_default(), part.offset as usize);
+                    assert!(offset <= file.len(), "segment {} would have a gap", part.segment);
+                    file.splice(offset..file.len().min(offset + part.data.len()), part.data.iter().copied());
                 }
-                if changes.len() <= most_pages && record.is_some() {
-                    directory.record = record;
+                if let Some(record) = record.filter(|_| parts.len() < most_steps) {
+                    self.audit.borrow_mut().check(&Sound(directory), SHARD, &record).unwrap();
+                    directory.record = Some(record);
+                    self.note_flush(directory);
                 }
             }
-            Some(PageJob::Clear) if most_pages == usize::MAX => {
+            Some(PageJob::Remove(ids)) => {
+                for id in ids.iter().take(most_steps) {
+                    directory.segments.remove(id);
+                    directory.rotten_segments.remove(id);
+                }
+            }
+            Some(PageJob::Clear) if most_steps == usize::MAX => {
                 directory.record = None;
-                directory.pages.clear();
-                directory.rotten_pages.clear();
+                directory.segments.clear();
+                directory.rotten_segments.clear();
             }
-            Some(PageJob::Clear) => drop(directory.pages.pop_first()),
+            Some(PageJob::Clear) => drop(directory.segments.pop_first()),
             None => {}
         }
-        Outcome::Done
+    }
+
+    pub(crate) fn note_flush(&self, directory: &DataDirectory) {
+        self.flushed_lengths.replace(directory.segments.iter().map(|(&id, file)| (id, file.len())).collect());
+    }
+
+    /// What a loss of power does to the page store.
+    pub(crate) fn lose_unflushed_segments(&self) {
+        for (id, file) in &mut self.directory.borrow_mut().segments {
+            let flushed = self.flushed_lengths.borrow().get(id).copied().unwrap_or(0).min(file.len());
+            file[flushed..].fill(0);
+        }
+    }
+}
+
+impl DataDirectory {
+    /// Rots the oldest segment, which is the least likely to be read or cleaned soon.
+    pub(crate) fn rot(&mut self) {
+        self.rotten_segments.extend(self.segments.keys().next());
+    }
+}
+
+/// A directory as it would read without rot.
+struct Sound<'a>(&'a DataDirectory);
+
+impl Reader for Sound<'_> {
+    fn read_entries(&self, _: ShardId, indexes: Range<LogIndex>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in indexes.start.until(indexes.end) {
+            let entry = self.0.entries.get(&index).ok_or(DiskError::Damaged(format!("entry {index} is missing")))?;
+            entries.push(entry.clone());
+            bytes += entry.data.len();
+            if bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn read_segment(&self, _: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        let bytes = self.0.segments.get(&segment).and_then(|file| file.get(range.start as usize..range.end as usize));
+        bytes.map(Vec::from).ok_or(DiskError::Damaged(format!("some of segment {segment} is missing")))
+    }
+}
+
+impl Reader for MemoryDisk {
+    fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        Sound(&self.directory.borrow()).read_entries(shard, indexes, most)
+    }
+
+    fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        let directory = self.directory.borrow();
+        let mut bytes = Sound(&directory).read_segment(shard, segment, range.clone())?;
+        if range.start == 0 && directory.rotten_segments.contains(&segment) {
+            bytes[0] ^= 1;
+        }
+        Ok(bytes)
     }
 }
 
@@ -97,6 +169,7 @@ impl Disk for MemoryDisk {
             state,
             entries: ends.map(|((first, _), (last, _))| *first..=*last),
             record: directory.record.clone(),
+            segments: directory.segments.iter().map(|(&id, file)| (id, file.len() as u64)).collect(),
             guarded_mark: *self.rollback_guard.borrow(),
         })))
     }
@@ -109,34 +182,8 @@ impl Disk for MemoryDisk {
         self.page_jobs.borrow_mut().push_back(job);
     }
 
-    fn read_entries(&self, _: ShardId, indexes: Range<LogIndex>, max_bytes: usize) -> Result<Vec<LogEntry>, DiskError> {
-        let (directory, mut entries, mut bytes) = (self.directory.borrow(), Vec::new(), 0);
-        for index in indexes.start.until(indexes.end) {
-            let entry = directory.entries.get(&index).ok_or(DiskError::Damaged(format!("entry {index} is missing")))?;
-            entries.push(entry.clone());
-            bytes += entry.data.len();
-            if bytes >= max_bytes {
-                break;
-            }
-        }
-        Ok(entries)
-    }
-
-    fn read_page(&self, _: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        let directory = self.directory.borrow();
-        if directory.rotten_pages.contains(key) {
-            return Err(DiskError::Damaged("a rotten page".into()));
-        }
-        Ok(directory.pages.get(key).cloned().unwrap_or_default())
-    }
-
-    fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {
-        for (key, _) in self.directory.borrow().pages.range(from.to_vec()..) {
-            if !visit(key, &self.read_page(shard, key)?) {
-                break;
-            }
-        }
-        Ok(())
+    fn submit_side_job(&self, _: ShardId, side_job: SideJob) {
+        self.side_jobs.borrow_mut().push_back(side_job);
     }
 
     fn read_metadata(&self, _: &str) -> Result<Option<Vec<u8>>, DiskError> {

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use loom_replica::{CommandError, Replication, Settings};
+use loom_units::Moment;
 
-use crate::world::{World, id};
+use crate::world::{World, id, small_settings};
 
 fn time_to_next_leader(world: &mut World) -> Duration {
     let terms = world.leaders.len();
@@ -88,6 +89,53 @@ fn a_transfer_confirms_what_was_proposed_first() {
     assert_eq!(world.replica(0).propose(&[]), Err(CommandError::Busy));
     assert!(time_to_next_leader(&mut world) < Duration::from_millis(20));
     assert_eq!((world.leader(), world.confirmed.len()), (Some(3), confirmed + 5));
+}
+
+/// Five voters whose tail is long. From now on, it takes each of them this long to read it.
+fn with_a_long_tail(reading: Duration) -> World {
+    let settings =
+        Settings { checkpoint_log_bytes: 1 << 30, checkpoint_age: Duration::from_secs(3600), ..small_settings() };
+    let mut world = World::founding(1, 5, settings);
+    world.write(200);
+    world.run(300);
+    for node in &mut world.nodes {
+        node.side_jobs_wait_until = world.now + reading;
+    }
+    world
+}
+
+#[test]
+fn a_transferee_reads_a_long_tail_while_writes_go_on() {
+    let mut world = with_a_long_tail(Duration::from_millis(800));
+    let now = world.now;
+    world.replica(0).transfer_leadership(now, Some(id(3))).unwrap();
+    while world.leader() != Some(3) {
+        let began = world.now;
+        world.write(1);
+        assert!(world.now - began < Duration::from_millis(30) && world.now - now < Duration::from_secs(1));
+    }
+    world.settle();
+}
+
+#[test]
+fn the_successor_of_a_silent_leader_has_read_its_tail_before_it_is_elected() {
+    let mut world = with_a_long_tail(Duration::from_millis(400));
+    world.nodes[0].is_paused = true;
+    world.run(410);
+    for node in &mut world.nodes {
+        node.side_jobs_wait_until = Moment::NEVER;
+    }
+    assert!(time_to_next_leader(&mut world) < Duration::from_millis(200));
+}
+
+#[test]
+fn a_killed_leaders_last_append_does_not_put_off_the_election() {
+    let mut world = World::five();
+    world.propose(0);
+    world.step();
+    world.kill(0);
+    world.refuse(0);
+    assert!(time_to_next_leader(&mut world) < Duration::from_millis(80));
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn a_seed_reproduces_its_run() {
 #[test]
 fn planted_bugs_are_caught() {
     use loom_replica::planted::{Bug, plant};
-    for bug in [Bug::CommitOnTwo, Bug::SkippedFlush, Bug::WipedNodeVotes] {
+    for bug in [Bug::CommitOnTwo, Bug::SkippedFlush, Bug::WipedNodeVotes, Bug::DroppedSegment, Bug::EarlyTrim] {
         plant(Some(bug));
         let caught = (0..2000).find(|seed| catch_unwind(|| play(*seed)).is_err());
         println!("{bug:?} was caught by seed {caught:?}");
@@ -149,7 +149,7 @@ impl Mischief {
         let world = &mut self.world;
         self.lost.retain(|&node| {
             let disk = &world.nodes[node].disk;
-            let is_sound = disk.log_jobs.borrow().is_empty() && disk.directory.borrow().rotten_pages.is_empty();
+            let is_sound = disk.log_jobs.borrow().is_empty() && disk.directory.borrow().rotten_segments.is_empty();
             !(is_sound && world.recovery_status(node) == Some(RecoveryStatus::Trusted))
         });
         if self.lost.len() == self.tolerance {
@@ -163,14 +163,10 @@ impl Mischief {
                 let old = self.old_directories[node].clone();
                 world.restart_with(
                     node,
-                    DataDirectory { pages: old.pages, record: old.record, ..world.directory(node) },
+                    DataDirectory { segments: old.segments, record: old.record, ..world.directory(node) },
                 );
             }
-            _ => {
-                let mut directory = world.nodes[node].disk.directory.borrow_mut();
-                let key = directory.pages.keys().next_back().cloned();
-                directory.rotten_pages.extend(key);
-            }
+            _ => world.nodes[node].disk.directory.borrow_mut().rot(),
         }
     }
 

@@ -134,6 +134,18 @@ fn a_snapshot_keeps_its_pace_only_while_the_shard_can_commit_without_it() {
 }
 
 #[test]
+fn a_snapshot_does_not_wait_for_the_disk_after_each_chunk() {
+    let mut world = with_history();
+    world.restart_with(4, Default::default());
+    world.nodes[4].has_stuck_pages = true;
+    world.sent.clear();
+    world.run(450);
+    assert!(world.sent["chunk"] > 1 && world.sent["want-chunk"] == world.sent["chunk"] - 1, "{:?}", world.sent);
+    world.nodes[4].has_stuck_pages = false;
+    world.settle();
+}
+
+#[test]
 fn a_snapshot_that_a_recovery_election_waits_for_is_not_paced() {
     let mut world = with_laggards(&[4]);
     (0..5).for_each(|node| world.power_off(node));
@@ -226,16 +238,15 @@ fn a_page_that_is_longer_than_any_message_reaches_a_new_replica() {
 }
 
 #[test]
-fn a_new_replica_is_sent_pages_rather_than_a_long_log_that_was_never_trimmed() {
-    let never = loom_replica::Settings::default();
-    let (checkpoint_log_bytes, checkpoint_pending_bytes, checkpoint_age) =
-        (never.checkpoint_log_bytes, never.checkpoint_pending_bytes, never.checkpoint_age);
-    let small = crate::world::small_settings();
-    let settings = loom_replica::Settings { checkpoint_log_bytes, checkpoint_pending_bytes, checkpoint_age, ..small };
-    let mut world = World::founding(1, 5, settings);
+fn a_new_replica_is_sent_segments_rather_than_a_long_log_that_was_never_trimmed() {
+    let mut world = World::founding(1, 5, Settings { retained_log_bytes: usize::MAX / 8, ..small_settings() });
+    world.settle();
+    // The leader keeps all of its log for this one.
+    world.kill(4);
     world.write(300);
+    assert!(world.directory(0).entries.contains_key(&LogIndex(1)));
     let leader = world.leader().unwrap();
-    world.replica(leader).replace_replica(id((leader + 1) % 5), id(5)).unwrap();
+    world.replica(leader).replace_replica(id(4), id(5)).unwrap();
     world.run_until("a snapshot starts", |world| {
         world.view(leader).replicas.iter().any(|replica| replica.receiving_snapshot)
     });

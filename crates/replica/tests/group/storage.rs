@@ -1,9 +1,118 @@
 //! Checkpoints, trimming, and disks that are full or damaged.
 
-use loom_replica::RecoveryStatus;
+use std::collections::BTreeMap;
+
+use loom_pages::{Batch, Write};
+use loom_replica::{PUBLIC_PAGE, RecoveryStatus};
 
 use crate::disk::DataDirectory;
-use crate::world::World;
+use crate::world::{World, small_settings};
+
+/// Has node 0 commit one write.
+fn commit(world: &mut World, page: &[u8], write: Write<'_>) {
+    world.run_until("there is room", |world| world.replica(0).has_room());
+    let mut batch = Batch::default();
+    batch.write(page, write);
+    let index = world.replica(0).propose(&batch.take()).unwrap();
+    world.run_until("the write commits", |world| world.replica(0).applied() >= index);
+}
+
+fn noise(world: &mut World, bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|_| world.random.next_u64() as u8).collect()
+}
+
+fn stored_bytes(world: &World, node: usize) -> usize {
+    world.nodes[node].disk.directory.borrow().segments.values().map(Vec::len).sum()
+}
+
+#[test]
+fn the_page_store_levels_off_and_shrinks_when_its_pages_go() {
+    let mut world = World::founding(1, 3, small_settings());
+    world.settle();
+    let mut pages = BTreeMap::new();
+    for round in 0..6000 {
+        // A few pages are hot, most are cold, and some of the keys are never used again.
+        let number = if round % 5 == 0 { 1000 + round } else { world.random.below(300) >> world.random.below(6) };
+        let value = noise(&mut world, 300);
+        commit(&mut world, &number.to_be_bytes(), Write::Put(b"cell", &value));
+        pages.insert(number, value);
+        if round % 5 == 0 && pages.remove(&(900 + round)).is_some() {
+            commit(&mut world, &(900 + round).to_be_bytes(), Write::ERASE);
+        }
+        let (stored, live) = (stored_bytes(&world, 1), 400 * pages.len());
+        assert!(stored < 3 * live + 30_000, "{stored} bytes hold {live} after {round} writes");
+    }
+    for (number, value) in &pages {
+        let page = world.replica(0).served_pages().unwrap().read(&number.to_be_bytes()).unwrap();
+        assert!(page.ends_with(value));
+        commit(&mut world, &number.to_be_bytes(), Write::ERASE);
+    }
+    for _ in 0..10 {
+        commit(&mut world, b"last", Write::Put(b"cell", b"value"));
+        world.run(3000);
+    }
+    assert!(stored_bytes(&world, 1) < 3000, "{} bytes are left", stored_bytes(&world, 1));
+}
+
+#[test]
+fn a_large_page_is_not_written_again_for_a_small_change_but_gives_back_what_it_removes() {
+    let mut world = World::five();
+    for cell in 0..100 {
+        let value = noise(&mut world, 1000);
+        commit(&mut world, b"large", Write::Put(&[0, cell], &value));
+    }
+    world.run(6000);
+    let before = world.directory(1).segments;
+    for cell in 0..30 {
+        commit(&mut world, b"large", Write::Put(&[1, cell], b"small"));
+        world.run(3100);
+    }
+    let later = world.directory(1).segments;
+    let written: usize = later.iter().filter(|(id, _)| !before.contains_key(id)).map(|(_, file)| file.len()).sum();
+    assert!(written < 50_000 && later.len() < 20, "{written} bytes, and {} segments", later.len());
+
+    commit(&mut world, b"large", Write::Clear(&[0]));
+    for _ in 0..3 {
+        world.run(3100);
+        commit(&mut world, b"other", Write::Put(b"cell", b"value"));
+    }
+    assert!(stored_bytes(&world, 1) < 20_000, "{} bytes are left", stored_bytes(&world, 1));
+}
+
+#[test]
+fn a_follower_has_the_public_page_from_its_log_its_manifest_or_a_snapshot() {
+    let mut world = World::five();
+    let is_everywhere = |world: &mut World| {
+        let page = world.replica(0).served_pages().unwrap().read(PUBLIC_PAGE).ok();
+        (1..5).all(|node| world.nodes[node].replica.as_ref().is_some_and(|replica| replica.public_page() == page))
+    };
+    commit(&mut world, PUBLIC_PAGE, Write::Put(b"route", b"there"));
+    world.run(300);
+    assert!(is_everywhere(&mut world));
+    world.run(5000);
+    world.restart_with(1, world.directory(1));
+    world.restart_with(2, DataDirectory::default());
+    world.run_until("all have the page", is_everywhere);
+}
+
+#[test]
+fn a_replica_whose_page_store_hangs_stops_acknowledging() {
+    let mut world = World::five();
+    world.nodes[4].has_stuck_pages = true;
+    world.write(1000);
+    assert!(world.view(0).replicas[4].lag > 500 && world.directory(4).entries.len() < 1000);
+    world.nodes[4].has_stuck_pages = false;
+    world.settle();
+
+    world.nodes[0].has_stuck_pages = true;
+    world.run_until("the leader has no room", |world| {
+        world.propose(0);
+        world.run(20);
+        !world.replica(0).has_room()
+    });
+    world.nodes[0].has_stuck_pages = false;
+    world.write(5);
+}
 
 #[test]
 fn the_log_stays_bounded_even_with_a_dead_follower() {
@@ -60,9 +169,9 @@ fn a_leader_that_reads_a_damaged_page_is_rebuilt() {
     let mut world = World::five();
     world.write(200);
     world.run(5000);
-    let key = world.directory(0).pages.into_keys().next().unwrap();
-    world.nodes[0].disk.directory.borrow_mut().rotten_pages.insert(key.clone());
-    assert!(world.replica(0).pages().read(&key).is_err());
+    let segments = world.directory(0).segments.into_keys();
+    world.nodes[0].disk.directory.borrow_mut().rotten_segments.extend(segments);
+    assert!(world.replica(0).served_pages().unwrap().keys(&[], None, usize::MAX).is_err());
     world.step();
     assert_eq!((world.leader(), world.recovery_status(0)), (None, Some(RecoveryStatus::Stale)));
     world.settle();
@@ -74,8 +183,7 @@ fn damage_to_a_page_that_nobody_reads_is_found_and_repaired() {
     world.write(200);
     world.run(5000);
     for node in [0, 3] {
-        let (key, _) = world.directory(node).pages.pop_last().unwrap();
-        world.nodes[node].disk.directory.borrow_mut().rotten_pages.insert(key);
+        world.nodes[node].disk.directory.borrow_mut().rot();
     }
     world.run(20_000);
     assert!([0, 3].iter().all(|&node| world.view(node).counters.snapshots_installed == 1));
@@ -90,8 +198,7 @@ fn the_scrub_waits_while_the_shard_has_a_bare_quorum() {
         world.run(5000);
         world.cut(&[3, 4]);
         world.run(1000);
-        let (key, _) = world.directory(rotten).pages.pop_last().unwrap();
-        world.nodes[rotten].disk.directory.borrow_mut().rotten_pages.insert(key);
+        world.nodes[rotten].disk.directory.borrow_mut().rot();
         world.run(30_000);
         assert_eq!((world.leader(), world.recovery_status(rotten)), (Some(0), Some(RecoveryStatus::Trusted)));
         world.cut(&[]);
@@ -107,7 +214,7 @@ fn a_damaged_replica_keeps_its_files_while_the_others_are_away() {
     world.cut(&[1]);
     world.restart_with(1, DataDirectory { record: Some(Default::default()), ..world.directory(1) });
     world.run(20_000);
-    assert!(!world.directory(1).pages.is_empty());
+    assert!(!world.directory(1).segments.is_empty());
     world.cut(&[]);
     world.settle();
 }

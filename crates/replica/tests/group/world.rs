@@ -7,7 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use loom_pages::{Batch, Write};
-use loom_replica::{Completion, Disk, Host, Members, Message, Outcome, RecoveryStatus, Replica, Settings, View};
+use loom_replica::{
+    Completion, Disk, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica, Settings, View,
+};
 use loom_units::{LogIndex, Moment, NodeId, Random, ShardId, Term};
 
 use self::checks::marker;
@@ -32,6 +34,9 @@ pub(crate) struct Node {
     pub(crate) is_down: bool,
     pub(crate) is_paused: bool,
     pub(crate) is_full: bool,
+    pub(crate) has_stuck_pages: bool,
+    /// No side job runs before this.
+    pub(crate) side_jobs_wait_until: Moment,
     /// How many steps a flush takes at most, beyond one.
     pub(crate) flush_steps: u64,
     log_done: Option<(u64, usize)>,
@@ -71,7 +76,7 @@ pub(crate) struct World {
 pub(crate) fn small_settings() -> Settings {
     Settings {
         checkpoint_log_bytes: 8000,
-        checkpoint_pending_bytes: 8000,
+        unwritten_image_bytes: 32_000,
         checkpoint_age: Duration::from_secs(3),
         retained_log_bytes: 8000,
         backlog_bytes: 8000,
@@ -85,14 +90,34 @@ pub(crate) fn small_settings() -> Settings {
     }
 }
 
+/// These batches leave every page to the store.
+struct NoPages;
+
+impl KeptPages for NoPages {
+    fn image(&self, page: &[u8], _: &[u8], _: usize, _: &mut Vec<u8>) -> Option<Vec<u8>> {
+        panic!("nobody has kept {page:?}")
+    }
+}
+
+/// Does what a lane does for a leader's checkpoints, and returns when to call again.
+fn make_checkpoints(now: Moment, replica: &mut Replica) -> Moment {
+    if replica.checkpoint_due(now, false) <= now {
+        replica.propose(&[]).unwrap();
+        replica.begin_checkpoint(now);
+    }
+    replica.advance_checkpoint(now, &NoPages).min(replica.checkpoint_due(now, false))
+}
+
 impl World {
     /// Node 0 has just begun to found a shard on the first `voters` nodes.
     pub(crate) fn founding(seed: u64, voters: usize, settings: Settings) -> Self {
+        let audit = Rc::default();
+        let disk = || Rc::new(MemoryDisk { audit: Rc::clone(&audit), ..MemoryDisk::default() });
         let mut world = Self {
             now: Moment(0),
             random: Random(seed),
             settings,
-            nodes: (0..NODES).map(|_| Node { flush_steps: 2, ..Node::default() }).collect(),
+            nodes: (0..NODES).map(|_| Node { disk: disk(), flush_steps: 2, ..Node::default() }).collect(),
             loses: Box::new(|_, _, _| false),
             unreliability: 0,
             longest_message: usize::MAX,
@@ -162,6 +187,7 @@ impl World {
     /// Ends the process and loses its open writes, and the rollback guard too.
     pub(crate) fn power_off(&mut self, node: usize) {
         self.stop(node);
+        self.nodes[node].disk.lose_unflushed_segments();
         self.nodes[node].disk.rollback_guard.replace(None);
     }
 
@@ -169,6 +195,7 @@ impl World {
         let Node { disk, flush_steps, is_full, .. } = std::mem::take(&mut self.nodes[node]);
         disk.log_jobs.take();
         disk.page_jobs.take();
+        disk.side_jobs.take();
         self.nodes[node] = Node { disk, flush_steps, is_full, is_down: true, ..Node::default() };
     }
 
@@ -189,6 +216,7 @@ impl World {
     /// Restarts the node with another data directory: an old one, or an empty one.
     pub(crate) fn restart_with(&mut self, node: usize, directory: DataDirectory) {
         self.stop(node);
+        self.nodes[node].disk.note_flush(&directory);
         self.nodes[node].disk.directory.replace(directory);
         self.start(node);
     }
@@ -326,9 +354,18 @@ impl World {
                 completions.push(Completion::Log(SHARD, if node.is_full { stalled() } else { Outcome::Done }));
             }
         }
-        if node.pages_done.take_if(|at| *at <= self.step).is_some() {
-            let outcome = if node.is_full { stalled() } else { node.disk.do_page_job(usize::MAX) };
-            completions.push(Completion::Pages(SHARD, outcome));
+        if node.pages_done.take_if(|at| *at <= self.step && !node.has_stuck_pages).is_some() {
+            if !node.is_full {
+                node.disk.do_page_job(usize::MAX);
+            }
+            completions.push(Completion::Pages(SHARD, if node.is_full { stalled() } else { Outcome::Done }));
+        }
+        let side_jobs = node.disk.side_jobs.borrow().len();
+        if side_jobs > 0 && self.now >= node.side_jobs_wait_until && self.random.below(2) == 0 {
+            let side_job =
+                node.disk.side_jobs.borrow_mut().remove(self.random.below(side_jobs as u64) as usize).unwrap();
+            side_job.run(&*node.disk);
+            completions.push(Completion::SideJob(SHARD));
         }
         let jobs = node.disk.log_jobs.borrow().len();
         if node.log_done.is_none() && jobs > 0 {
@@ -346,7 +383,8 @@ impl World {
         let leader = self.leader().and_then(|leader| self.nodes[leader].replica.as_ref());
         let healthy = leader.map_or(0, Replica::healthy_replicas);
         self.replica(node).handle_healthy_replicas(healthy);
-        self.nodes[node].poll_at = self.replica(node).poll(now, &mut out);
+        let checkpoint_at = make_checkpoints(now, self.replica(node));
+        self.nodes[node].poll_at = self.replica(node).poll(now, &mut out).min(checkpoint_at);
         for (to, message) in out {
             self.send(node, number(to), &message);
         }

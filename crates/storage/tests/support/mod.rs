@@ -1,13 +1,13 @@
 //! A node's storage in a temporary directory, with calls that wait for their completions.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use bytes::Bytes;
-use loom_pages::Write;
-use loom_replica::{Changes, Completion, Disk, FlushMark, LogEntry, LogJob, Outcome, PageJob};
+use loom_replica::{
+    Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Reader, SegmentId, SegmentPart,
+};
 use loom_storage::{LaneDisk, Options, Storage};
 use loom_units::{LogIndex, ShardId, Term};
 
@@ -54,9 +54,15 @@ impl Running {
 
     pub(crate) fn outcome(&self) -> Outcome {
         self.disk.dispatch();
-        let (Completion::Log(_, outcome) | Completion::Pages(_, outcome) | Completion::Metadata(_, outcome)) =
-            self.completions.recv().unwrap();
-        outcome
+        match self.completions.recv().unwrap() {
+            Completion::Log(_, outcome) | Completion::Pages(_, outcome) | Completion::Metadata(_, outcome) => outcome,
+            Completion::SideJob(_) => Outcome::Done,
+        }
+    }
+
+    /// The first bytes of a segment.
+    pub(crate) fn read(&self, number: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
+        self.disk.read_segment(SHARD, segment(number), 0..bytes as u64)
     }
 
     pub(crate) fn log(&self, job: LogJob) -> Outcome {
@@ -81,21 +87,16 @@ pub(crate) fn append(indexes: impl IntoIterator<Item = u64>, term: u64, serial: 
     LogJob::Append { entries, state: format!("state {serial:06}").into(), mark: FlushMark { lineage: 7, serial } }
 }
 
-pub(crate) fn key(number: u32) -> Vec<u8> {
-    format!("page {number:06}").into_bytes()
+pub(crate) fn segment(number: u64) -> SegmentId {
+    SegmentId { term: Term(1), number }
 }
 
-pub(crate) fn run(write: Write<'_>) -> Vec<u8> {
-    let mut run = Vec::new();
-    write.encode(&mut run);
-    run
+pub(crate) fn part(number: u64, offset: u64, data: &[u8]) -> SegmentPart {
+    SegmentPart { segment: segment(number), offset, pages: 1, data: Bytes::copy_from_slice(data) }
 }
 
-/// A checkpoint that makes the same write to each of these pages.
-pub(crate) fn fold(pages: impl IntoIterator<Item = u32>, write: Write<'_>, record: &'static str) -> PageJob {
-    let mut changes = Changes::default();
-    for page in pages {
-        changes.add(&key(page), &run(write)).unwrap();
-    }
-    PageJob::Fold { changes: Arc::new(changes), record: Some(Bytes::from(record)), paced: true }
+/// A checkpoint that writes the same to each of these segments.
+pub(crate) fn checkpoint(segments: impl IntoIterator<Item = u64>, data: &[u8], record: &'static str) -> PageJob {
+    let parts = segments.into_iter().map(|number| part(number, 0, data)).collect();
+    PageJob::Write { parts, record: Some(Bytes::from(record)) }
 }

@@ -2,16 +2,20 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::{Bound, Range};
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use loom_replica::audit::Audit;
 use loom_replica::{
-    Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, PageVisitor, SavedReplica,
+    Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Reader, SavedReplica, SegmentId,
+    SegmentPart, SideJob,
 };
-use loom_units::{LogIndex, Random, ShardId};
+use loom_units::{HashMap, LogIndex, Random, ShardId};
 
 use crate::dice::Dice;
+
+const CACHED_READS: usize = 32;
 
 /// What is done to a stopped machine's disk. Each but the first may lose what the machine had acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,9 +32,9 @@ pub enum Harm {
     OldPages,
     /// One page store can't be opened.
     BrokenStore,
-    /// One entry and one page fail their checksums when they are next read.
+    /// One entry and one block of a segment fail their checksums when they are next read.
     Rot,
-    /// The same, but the page is a context's. The shard's own tables are read by the checkpoints of even an idle shard.
+    /// The same, but the block holds pages. Directories and indexes are read by the checkpoints of even an idle shard.
     RotInContext,
 }
 
@@ -51,10 +55,18 @@ struct Log {
 
 #[derive(Clone, Default)]
 struct Store {
-    /// `None` is a page that fails its checksum.
-    pages: BTreeMap<Bytes, Option<Bytes>>,
+    segments: BTreeMap<SegmentId, SegmentFile>,
     record: Option<Bytes>,
     is_broken: bool,
+}
+
+#[derive(Clone, Default)]
+struct SegmentFile {
+    bytes: Vec<u8>,
+    /// A loss of power may take what follows.
+    flushed: usize,
+    /// The bytes at these offsets read wrong.
+    rotten: BTreeSet<u64>,
 }
 
 enum Job {
@@ -71,8 +83,13 @@ pub(crate) struct Platter {
     pub(crate) ever_flushed: BTreeMap<ShardId, LogIndex>,
     waiting: Vec<Job>,
     flushing: Vec<Job>,
-    /// Each shard's open jobs, and how many pages of the first are done.
+    /// Each shard's open jobs, and how many parts of the first are done.
     page_jobs: BTreeMap<ShardId, (VecDeque<PageJob>, usize)>,
+    side_jobs: Vec<(ShardId, SideJob)>,
+    /// Where the last few reads of segments began. Only those can be repeated without waiting.
+    cached: RefCell<VecDeque<(ShardId, SegmentId, u64)>>,
+    /// For the checks: a manifest that does not give what the log does, or a trim that no saved manifest allows.
+    pub(crate) wrong_checkpoint: Option<String>,
     pub(crate) is_full: bool,
     pub(crate) fails_reads: bool,
 }
@@ -107,35 +124,53 @@ impl Platter {
         !self.page_jobs.is_empty()
     }
 
-    /// One transaction of one shard's oldest job.
-    pub(crate) fn step_pages(&mut self, random: &mut Random) -> Option<Report> {
-        let shard = random.any(self.page_jobs.keys().copied())?;
-        let (jobs, done) = self.page_jobs.get_mut(&shard)?;
+    /// Some of one shard's oldest job.
+    pub(crate) fn step_pages(&mut self, random: &mut Random, audits: &mut HashMap<ShardId, Audit>) -> Vec<Report> {
+        let Some(shard) = random.any(self.page_jobs.keys().copied()) else { return Vec::new() };
+        let (jobs, done) = self.page_jobs.get_mut(&shard).expect("it was just picked");
         let store = self.image.stores.entry(shard).or_default();
-        let outcome = match &jobs[0] {
-            PageJob::Fold { .. } if self.is_full => return Some((0, Completion::Pages(shard, no_room()))),
-            PageJob::Clear => {
-                *store = Store::default();
-                Outcome::Done
-            }
-            PageJob::Fold { changes, record, .. } => {
-                let runs = &changes.sorted()[*done..];
-                let taken = runs.len().min(1 + random.index(24));
-                *done += taken;
-                match store.fold(&runs[..taken]) {
-                    Err(error) => Outcome::Damaged(error.to_string()),
-                    Ok(()) if taken < runs.len() => return None,
-                    Ok(()) => {
-                        store.record = record.clone().or(store.record.take());
-                        Outcome::Done
-                    }
+        match &jobs[0] {
+            PageJob::Write { .. } if self.is_full => return vec![(0, Completion::Pages(shard, no_room()))],
+            PageJob::Write { parts, record } => {
+                let is_interrupted = random.one_in(4);
+                let end = if is_interrupted { *done + random.index(parts.len() - *done + 1) } else { parts.len() };
+                for part in &parts[std::mem::replace(done, end)..end] {
+                    store.write(part);
+                }
+                if is_interrupted {
+                    return Vec::new();
+                }
+                if let Some(record) = record {
+                    store.save(record.clone());
+                    let checked = audits.entry(shard).or_default().check(&self.image, shard, record);
+                    self.wrong_checkpoint = self.wrong_checkpoint.take().or(checked.err());
                 }
             }
-        };
+            PageJob::Remove(segments) => store.segments.retain(|id, _| !segments.contains(id)),
+            PageJob::Clear => *store = Store::default(),
+        }
         *done = 0;
         jobs.pop_front();
         self.page_jobs.retain(|_, (jobs, _)| !jobs.is_empty());
-        Some((0, Completion::Pages(shard, outcome)))
+        vec![(0, Completion::Pages(shard, Outcome::Done))]
+    }
+
+    pub(crate) fn has_side_jobs(&self) -> bool {
+        !self.side_jobs.is_empty()
+    }
+
+    /// Runs most of the waiting side jobs, so that some are overtaken.
+    pub(crate) fn run_side_jobs(&mut self, random: &mut Random) -> Vec<Report> {
+        let mut reports = Vec::new();
+        for (shard, side_job) in std::mem::take(&mut self.side_jobs) {
+            if random.one_in(4) {
+                self.side_jobs.push((shard, side_job));
+            } else {
+                side_job.run(self);
+                reports.push((0, Completion::SideJob(shard)));
+            }
+        }
+        reports
     }
 
     /// The process ends. A flush that was under way has either happened, or left a torn batch that recovery drops.
@@ -146,10 +181,17 @@ impl Platter {
         self.flushing.clear();
         self.waiting.clear();
         self.page_jobs.clear();
+        self.side_jobs.clear();
     }
 
-    pub(crate) fn reboot(&mut self) {
+    pub(crate) fn reboot(&mut self, random: &mut Random) {
         self.rollback_guard.clear();
+        for file in self.image.stores.values_mut().flat_map(|store| store.segments.values_mut()) {
+            if file.flushed < file.bytes.len() {
+                file.bytes[file.flushed..].fill(0);
+                file.bytes.truncate(file.flushed + random.index(file.bytes.len() - file.flushed + 1));
+            }
+        }
     }
 
     /// What opening the data folder does: page stores without a log are set aside, and never used again.
@@ -176,10 +218,12 @@ impl Platter {
                 self.image.stores.iter_mut().for_each(|(shard, store)| store.is_broken |= Some(*shard) == victim)
             }
             Harm::Rot | Harm::RotInContext => {
-                if let Some(store) = victim.and_then(|shard| self.image.stores.get_mut(&shard)) {
-                    let key = random
-                        .any(store.pages.keys().filter(|key| harm == Harm::Rot || key.starts_with(b"/")).cloned());
-                    store.pages.extend(key.map(|key| (key, None)));
+                let store = victim.and_then(|shard| self.image.stores.get_mut(&shard));
+                let files = store.into_iter().flat_map(|store| store.segments.values_mut());
+                let mut files: Vec<_> = files.filter(|file| file.flushed > 0).collect();
+                if let Some(place) = random.any(0..files.len()) {
+                    let file = &mut files[place];
+                    file.rotten.insert(if harm == Harm::Rot { random.below(file.flushed as u64) } else { 0 });
                 }
                 if let Some(log) =
                     random.any(self.image.logs.keys().copied()).and_then(|shard| self.image.logs.get_mut(&shard))
@@ -193,7 +237,11 @@ impl Platter {
     /// Whether damage is still waiting to be found.
     pub(crate) fn is_damaged(&self) -> bool {
         self.image.logs.values().any(|log| log.entries.iter().any(|entry| log.rotten.contains(&entry.index)))
-            || self.image.stores.values().any(|store| store.is_broken || store.pages.values().any(Option::is_none))
+            || self
+                .image
+                .stores
+                .values()
+                .any(|store| store.is_broken || store.segments.values().any(|file| !file.rotten.is_empty()))
     }
 
     fn apply(&mut self, job: Job) {
@@ -210,7 +258,13 @@ impl Platter {
                 log.state = Some(state);
                 self.rollback_guard.insert(shard, mark);
             }
-            LogJob::Trim(last) => while log.entries.pop_front_if(|entry| entry.index <= last).is_some() {},
+            LogJob::Trim(last) => {
+                let record = self.image.stores.get(&shard).and_then(|store| store.record.as_deref());
+                if last > Audit::covered_by(record) {
+                    self.wrong_checkpoint = Some(format!("no saved manifest of {shard:?} covers trimmed entry {last}"));
+                }
+                while log.entries.pop_front_if(|entry| entry.index <= last).is_some() {}
+            }
             LogJob::Clear => log.entries.clear(),
             LogJob::Remove => {
                 log.state = None;
@@ -245,27 +299,68 @@ impl Log {
 }
 
 impl Store {
-    fn page(&self, key: &[u8]) -> Result<&[u8], DiskError> {
-        match self.pages.get(key) {
-            _ if self.is_broken => Err(damaged("the store can't be opened")),
-            Some(page) => page.as_deref().ok_or_else(|| damaged("a page fails its checksum")),
-            None => Ok(&[]),
-        }
+    fn write(&mut self, part: &SegmentPart) {
+        let (file, start) = (self.segments.entry(part.segment).or_default(), part.offset as usize);
+        assert!(start <= file.bytes.len(), "segment {} would have a gap", part.segment);
+        let end = start + part.data.len();
+        file.bytes.resize(end.max(file.bytes.len()), 0);
+        file.bytes[start..end].copy_from_slice(&part.data);
     }
 
-    fn fold(&mut self, runs: &[(&[u8], &[u8])]) -> Result<(), DiskError> {
-        if self.is_broken {
-            return Err(damaged("the store can't be opened"));
+    fn save(&mut self, record: Bytes) {
+        for file in self.segments.values_mut() {
+            file.flushed = file.bytes.len();
         }
-        for (key, run) in runs {
-            let page = loom_pages::fold(&[self.page(key)?, run]).expect("a replica submits only well-formed runs");
-            if page.is_empty() {
-                self.pages.remove(*key);
-            } else {
-                self.pages.insert(Bytes::copy_from_slice(key), Some(page.into()));
+        self.record = Some(record);
+    }
+}
+
+/// Reads what was written, whatever rot there is.
+impl Reader for Image {
+    fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let log = self.logs.get(&shard).ok_or_else(|| damaged("there is no log"))?;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in indexes.start.until(indexes.end) {
+            let place = log.entries.front().and_then(|first| index.0.checked_sub(first.index.0));
+            let entry = place.and_then(|place| log.entries.get(place as usize));
+            let entry = entry.ok_or_else(|| damaged("an entry is missing"))?;
+            bytes += entry.data.len();
+            entries.push(entry.clone());
+            if bytes >= most {
+                break;
             }
         }
-        Ok(())
+        Ok(entries)
+    }
+
+    fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        let file = self.stores.get(&shard).and_then(|store| store.segments.get(&segment));
+        let bytes = file.and_then(|file| file.bytes.get(range.start as usize..range.end as usize));
+        bytes.map(Vec::from).ok_or_else(|| damaged("some of a segment is missing"))
+    }
+}
+
+impl Reader for Platter {
+    fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let entries = self.image.read_entries(shard, indexes, most)?;
+        if entries.iter().any(|entry| self.image.logs[&shard].rotten.contains(&entry.index)) {
+            return Err(damaged("an entry fails its checksum"));
+        }
+        Ok(entries)
+    }
+
+    fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        if self.fails_reads {
+            return Err(DiskError::Unavailable("the disk does not answer".to_owned()));
+        }
+        let cached = &mut *self.cached.borrow_mut();
+        cached.truncate(CACHED_READS - 1);
+        cached.push_front((shard, segment, range.start));
+        let mut bytes = self.image.read_segment(shard, segment, range.clone())?;
+        for offset in self.image.stores[&shard].segments[&segment].rotten.range(range.clone()) {
+            bytes[(offset - range.start) as usize] ^= 0x10;
+        }
+        Ok(bytes)
     }
 }
 
@@ -276,16 +371,28 @@ pub(crate) struct LaneDisk {
     pub(crate) lanes: usize,
 }
 
+impl Reader for LaneDisk {
+    fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        self.platter.borrow().read_entries(shard, indexes, most)
+    }
+
+    fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.platter.borrow().read_segment(shard, segment, range)
+    }
+}
+
 impl Disk for LaneDisk {
     fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
         let Platter { image, rollback_guard, .. } = &*self.platter.borrow();
         let record = |store: &Store| if store.is_broken { Some(Bytes::new()) } else { store.record.clone() };
+        let lengths = |store: &Store| store.segments.iter().map(|(&id, file)| (id, file.bytes.len() as u64)).collect();
         let own = image.logs.iter().filter(|(shard, _)| shard.lane().index(self.lanes) == self.lane);
         let saved = own.map(|(&shard, log)| SavedReplica {
             shard,
             state: log.state.clone().unwrap_or_default(),
             entries: log.entries.front().zip(log.entries.back()).map(|(first, last)| first.index..=last.index),
             record: image.stores.get(&shard).and_then(record),
+            segments: image.stores.get(&shard).map(lengths).unwrap_or_default(),
             guarded_mark: rollback_guard.get(&shard).copied(),
         });
         Ok(saved.collect())
@@ -299,47 +406,13 @@ impl Disk for LaneDisk {
         self.platter.borrow_mut().page_jobs.entry(shard).or_default().0.push_back(job);
     }
 
-    fn read_entries(
-        &self,
-        shard: ShardId,
-        indexes: Range<LogIndex>,
-        max_bytes: usize,
-    ) -> Result<Vec<LogEntry>, DiskError> {
-        let platter = self.platter.borrow();
-        let log = platter.image.logs.get(&shard).ok_or_else(|| damaged("there is no log"))?;
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        for index in indexes.start.until(indexes.end) {
-            let place = log.entries.front().and_then(|first| index.0.checked_sub(first.index.0));
-            let entry =
-                place.and_then(|place| log.entries.get(place as usize)).filter(|_| !log.rotten.contains(&index));
-            let entry = entry.ok_or_else(|| damaged("an entry is missing or fails its checksum"))?;
-            bytes += entry.data.len();
-            entries.push(entry.clone());
-            if bytes >= max_bytes {
-                break;
-            }
-        }
-        Ok(entries)
+    fn read_cached(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Option<Vec<u8>>, DiskError> {
+        let is_cached = self.platter.borrow().cached.borrow().contains(&(shard, segment, range.start));
+        if is_cached { self.read_segment(shard, segment, range).map(Some) } else { Ok(None) }
     }
 
-    fn read_page(&self, shard: ShardId, key: &[u8]) -> Result<Vec<u8>, DiskError> {
-        let platter = self.platter.borrow();
-        if platter.fails_reads {
-            return Err(DiskError::Unavailable("the disk does not answer".to_owned()));
-        }
-        platter.image.stores.get(&shard).map_or(Ok(Vec::new()), |store| store.page(key).map(Vec::from))
-    }
-
-    fn scan_pages(&self, shard: ShardId, from: &[u8], visit: &mut PageVisitor<'_>) -> Result<(), DiskError> {
-        let platter = self.platter.borrow();
-        let Some(store) = platter.image.stores.get(&shard) else { return Ok(()) };
-        store.page(from)?;
-        for (key, _) in store.pages.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)) {
-            if !visit(key, store.page(key)?) {
-                break;
-            }
-        }
-        Ok(())
+    fn submit_side_job(&self, shard: ShardId, side_job: SideJob) {
+        self.platter.borrow_mut().side_jobs.push((shard, side_job));
     }
 
     fn read_metadata(&self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {

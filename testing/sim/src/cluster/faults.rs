@@ -47,7 +47,7 @@ impl Cluster {
         trace!("n{node} loses power");
         self.machines[node].has_power = false;
         self.kill(node);
-        self.machines[node].disk.borrow_mut().reboot();
+        self.machines[node].disk.borrow_mut().reboot(&mut self.random);
     }
 
     /// Asks the process to hand its leadership over. It still has to be killed.
@@ -92,7 +92,7 @@ impl Cluster {
         self.machines[node].disk.borrow_mut().is_full = is_full;
     }
 
-    /// Makes every read of a page fail, or succeed again.
+    /// Makes every read of a segment fail, or succeed again.
     pub fn fail_reads(&mut self, node: usize, fails: bool) {
         trace!("n{node}'s reads {}", if fails { "fail" } else { "succeed" });
         self.machines[node].disk.borrow_mut().fails_reads = fails;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use loom_engine::{Committed, Damaged};
-use loom_replica::{DiskError, RecoveryStatus, Replica, View};
+use loom_replica::{DiskError, PUBLIC_PAGE, Pages, RecoveryStatus, Replica, View};
 use loom_units::{LogIndex, ShardId, Term};
 
 use super::machine::Machine;
@@ -104,7 +104,8 @@ impl Cluster {
             if let Some(replica) = led.replicas.iter().find(|replica| !replica.healthy && is_running(replica.node)) {
                 return Some(format!("{shard:?}, led by n{node}, has not repaired {replica:?}"));
             }
-            let left = UNFINISHED.iter().find(|key| replica.pages().read(key).is_ok_and(|page| !page.is_empty()))?;
+            let pages = replica.served_pages()?;
+            let left = UNFINISHED.iter().find(|key| pages.read(key).is_ok_and(|page| !page.is_empty()))?;
             Some(format!("{shard:?}, led by n{node}, still has {}", left.escape_ascii()))
         })
     }
@@ -119,6 +120,9 @@ impl Cluster {
                 .filter(|(.., view)| view.applied == led.applied && view.recovery_status == RecoveryStatus::Trusted);
             level.into_iter().find_map(|(second, replica, _)| {
                 let found = contents(replica).ok()?;
+                if replica.public_page()? != found.get(PUBLIC_PAGE).cloned().unwrap_or_default() {
+                    return Some(format!("n{second} has a wrong copy of the public page of {shard:?}"));
+                }
                 let key = expected.keys().chain(found.keys()).find(|&key| expected.get(key) != found.get(key))?;
                 Some(format!("n{first} and n{second} differ on page {} of {shard:?}", key.escape_ascii()))
             })
@@ -129,7 +133,7 @@ impl Cluster {
     pub(crate) fn wrong_account(&self) -> Option<String> {
         self.groups().iter().find_map(|(&shard, group)| {
             let (_, replica, _) = leader(group)?;
-            let wrong = loom_engine::find_wrong_account(shard, &Store(replica)).ok()??;
+            let wrong = loom_engine::find_wrong_account(shard, &Store(replica.pages())).ok()??;
             Some(format!("at {shard:?}, {wrong}"))
         })
     }
@@ -148,15 +152,15 @@ impl Cluster {
     }
 }
 
-struct Store<'a>(&'a Replica);
+struct Store(Pages);
 
-impl Committed for Store<'_> {
+impl Committed for Store {
     fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
-        self.0.pages().read(page).map_err(|_| Damaged)
+        self.0.read(page).map_err(|_| Damaged)
     }
 
     fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
-        self.0.pages().keys(prefix, after, limit).map_err(|_| Damaged)
+        self.0.keys(prefix, after, limit).map_err(|_| Damaged)
     }
 }
 

@@ -46,7 +46,8 @@ pub(crate) struct Process {
     pub(crate) running_since: Moment,
     /// The nodes whose addresses it knows.
     pub(crate) can_dial: HashSet<NodeId>,
-    pub(crate) is_folding: bool,
+    pub(crate) is_writing_pages: bool,
+    pub(crate) is_running_side_jobs: bool,
     /// Where its monotonic clock began.
     clock_origin: u64,
 }
@@ -111,8 +112,15 @@ impl Machine {
             Core { lane, inbox: Vec::new(), wake_at: Moment::NEVER, spins: 0, stages: StageCheck::default() }
         });
         let (lanes, can_dial) = (lanes.collect(), HashSet::default());
-        self.process =
-            Some(Process { lanes, is_paused: false, running_since: time, can_dial, is_folding: false, clock_origin });
+        self.process = Some(Process {
+            lanes,
+            is_paused: false,
+            running_since: time,
+            can_dial,
+            is_writing_pages: false,
+            is_running_side_jobs: false,
+            clock_origin,
+        });
     }
 
     /// What this machine's process takes the simulator's `time` for.

@@ -19,6 +19,7 @@ use std::time::Duration;
 use loom_engine::{Application, Quarantine};
 use loom_lane::{ConnectionId, Identity, LinkNews, NodeSettings, Tuning};
 use loom_protocol::schema::Build;
+use loom_replica::audit::Audit;
 use loom_units::{GenerationId, HashMap, Moment, NodeId, Random, ShardId, stable_hash};
 
 use self::connections::Connection;
@@ -48,6 +49,7 @@ pub struct Cluster {
     network: Network,
     /// Every shard that was ever served.
     leaderships: HashMap<ShardId, Leadership>,
+    audits: HashMap<ShardId, Audit>,
     connections: HashMap<ConnectionId, Connection>,
     /// Numbers connections and operators' requests.
     last_number: u64,
@@ -78,7 +80,8 @@ enum Happening {
     Input(usize, u32, usize, Input),
     News(usize, u32, LinkNews),
     Flushed(usize, u32),
-    Fold(usize, u32),
+    PagesWritten(usize, u32),
+    SideJobsRun(usize, u32),
     Quarantine(usize, u32, u64, Quarantine),
     Packet(Packet),
     Notice(Notice),
@@ -91,6 +94,7 @@ impl Cluster {
             machines: Vec::new(),
             network: Network { latency, ..Network::default() },
             leaderships: HashMap::default(),
+            audits: HashMap::default(),
             connections: HashMap::default(),
             last_number: 0,
             notices: VecDeque::new(),
@@ -180,7 +184,8 @@ impl Cluster {
                 self.tell_lanes(node, || Input::Link(news.clone()))
             }
             Happening::Flushed(node, generation) if is_current(node, generation) => self.end_flush(node),
-            Happening::Fold(node, generation) if is_current(node, generation) => self.fold(node),
+            Happening::PagesWritten(node, generation) if is_current(node, generation) => self.write_pages(node),
+            Happening::SideJobsRun(node, generation) if is_current(node, generation) => self.run_side_jobs(node),
             Happening::Quarantine(node, generation, fingerprint, quarantine) if self.generation(node) == generation => {
                 self.spread_quarantine(node, fingerprint, quarantine)
             }
@@ -264,13 +269,17 @@ impl Cluster {
             let takes = self.random.between(machine.flush_time / 2, machine.flush_time * 4);
             self.schedule.add(now + takes, Happening::Flushed(node, machine.generation));
         }
-        if disk.has_page_jobs() && !std::mem::replace(&mut process.is_folding, true) {
+        if disk.has_page_jobs() && !std::mem::replace(&mut process.is_writing_pages, true) {
             let takes = if disk.is_full {
                 DISK_RETRY_INTERVAL
             } else {
                 self.random.between(machine.flush_time, machine.flush_time + ms(30))
             };
-            self.schedule.add(now + takes, Happening::Fold(node, machine.generation));
+            self.schedule.add(now + takes, Happening::PagesWritten(node, machine.generation));
+        }
+        if disk.has_side_jobs() && !std::mem::replace(&mut process.is_running_side_jobs, true) {
+            let takes = self.random.between(micros(50), machine.flush_time * 8);
+            self.schedule.add(now + takes, Happening::SideJobsRun(node, machine.generation));
         }
     }
 
@@ -280,15 +289,28 @@ impl Cluster {
         if machine.disk.borrow().is_full {
             self.schedule.add(self.time() + DISK_RETRY_INTERVAL, Happening::Flushed(node, machine.generation));
         }
-        reports.into_iter().for_each(|report| self.report(node, report));
-        self.drive_disk(node);
+        self.report_all(node, reports);
     }
 
-    fn fold(&mut self, node: usize) {
+    fn write_pages(&mut self, node: usize) {
         let machine = &mut self.machines[node];
-        machine.process.iter_mut().for_each(|process| process.is_folding = false);
-        let report = machine.disk.borrow_mut().step_pages(&mut self.random);
-        report.into_iter().for_each(|report| self.report(node, report));
+        machine.process.iter_mut().for_each(|process| process.is_writing_pages = false);
+        let reports = machine.disk.borrow_mut().step_pages(&mut self.random, &mut self.audits);
+        self.report_all(node, reports);
+    }
+
+    fn run_side_jobs(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        machine.process.iter_mut().for_each(|process| process.is_running_side_jobs = false);
+        let reports = machine.disk.borrow_mut().run_side_jobs(&mut self.random);
+        self.report_all(node, reports);
+    }
+
+    fn report_all(&mut self, node: usize, reports: Vec<Report>) {
+        if let Some(evidence) = self.machines[node].disk.borrow_mut().wrong_checkpoint.take() {
+            self.notices.push_back(Notice::Broken("checkpoints", format!("at n{node}, {evidence}")));
+        }
+        reports.into_iter().for_each(|report| self.report(node, report));
         self.drive_disk(node);
     }
 

@@ -24,7 +24,7 @@ fn counted(nodes: usize) -> (Fixture, TempDir) {
     }
     eventually("checkpoints", || {
         socket.call("shout", json!({ "bytes": 50_000 }));
-        fixture.cluster.all().all(|node| !stores(&fixture, node).is_empty())
+        fixture.cluster.all().all(|node| stores(&fixture, node).iter().any(|store| store.join("manifest").exists()))
     });
     (fixture, guards)
 }
@@ -37,7 +37,7 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 
 fn stores(fixture: &Fixture, node: usize) -> Vec<PathBuf> {
     let mut files = files(&fixture.cluster.data_directory(node).join("pages"));
-    files.retain(|file| file.extension().is_some_and(|extension| extension == "redb"));
+    files.retain(|file| file.is_dir());
     files
 }
 
@@ -158,7 +158,8 @@ fn damaged_files_are_kept_until_their_replicas_are_rebuilt() {
     fixture.cluster.await_health().unwrap();
 
     fixture.cluster.kill(1);
-    flip(&stores(&fixture, 1)[0], 0);
+    let mut manifests = stores(&fixture, 1).into_iter().map(|store| store.join("manifest"));
+    flip(&manifests.find(|manifest| manifest.exists()).unwrap(), 0);
     fixture.cluster.restart(1).unwrap();
     eventually("the store to be set aside and removed", || fixture.log(1).contains("damaged data was removed"));
     assert!(set_aside(&fixture, 1).is_empty());

@@ -1,9 +1,12 @@
 // Loaded into a node with LD_PRELOAD, this gives it a wrong wall clock, a slow disk or lossy links when a test says so.
 // The test writes its orders to the file $MISHAPS/PID.
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <stdatomic.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -23,9 +26,23 @@ struct orders {
     _Atomic int64_t flush_ms;
     // The kernel drops this share of the packets that come for the sockets that lanes read.
     _Atomic int64_t loss_percent;
+    // The next read by a side job takes this long, and sets it to zero.
+    _Atomic int64_t side_stall_s;
 };
 
 static struct orders none, *orders = &none;
+
+// Fails every read that must not wait, as if nothing were cached. A node makes those without the C library.
+static void empty_the_cache(void) {
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EAGAIN),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog filter = {sizeof steps / sizeof *steps, steps};
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) != 0) abort();
+}
 
 __attribute__((constructor)) static void listen_for_orders(void) {
     char path[4096];
@@ -38,6 +55,7 @@ __attribute__((constructor)) static void listen_for_orders(void) {
     // A node treats the clock that it starts with differently from a step, so this order can't wait for the file.
     const char *ahead_s = getenv("CLOCK_AHEAD_S");
     if (ahead_s != NULL) orders->clock_ahead_s = atoll(ahead_s);
+    if (getenv("NOTHING_CACHED") != NULL) empty_the_cache();
     close(file);
 }
 
@@ -51,6 +69,9 @@ ssize_t pread64(int file, void *bytes, size_t length, off64_t from) {
     char name[16] = "";
     if (orders->stall_s != 0 && prctl(PR_GET_NAME, name) == 0 && strstr(name, "lane-") == name) {
         sleep(atomic_exchange(&orders->stall_s, 0));
+    }
+    if (orders->side_stall_s != 0 && prctl(PR_GET_NAME, name) == 0 && strcmp(name, "loom-side-jobs") == 0) {
+        sleep(atomic_exchange(&orders->side_stall_s, 0));
     }
     return syscall(SYS_pread64, file, bytes, length, from);
 }

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use crate::support::{Fixture, PROGRAM, code, eventually};
 
-/// Together they are far larger than the page store's cache.
+/// Together they fill many checkpoints.
 const VAULTS: u32 = 250;
 const HOUR_S: i64 = 3600;
 /// Well over the time that a handler may take.
@@ -26,6 +26,7 @@ pub(crate) enum Order {
     Stall = 8,
     SlowFlush = 16,
     LosePackets = 24,
+    StallSideJob = 32,
 }
 
 pub(crate) struct Mishaps {
@@ -59,15 +60,16 @@ impl Mishaps {
         self.orders(node).write_all_at(&amount.to_ne_bytes(), order as u64).unwrap();
     }
 
-    fn has_stalled(&self, node: usize) -> bool {
+    fn has_stalled(&self, node: usize, order: Order) -> bool {
         let mut seconds = [0; 8];
-        self.orders(node).read_exact_at(&mut seconds, Order::Stall as u64).unwrap();
+        self.orders(node).read_exact_at(&mut seconds, order as u64).unwrap();
         seconds == [0; 8]
     }
 
     /// A lone node, with vaults that are on its disk and not in its memory.
     fn with_cold_vaults() -> Self {
-        let mut this = Self::start(1);
+        let (flags, environment) = (vec!["--pending-mib=1".into()], vec![("NOTHING_CACHED".into(), "1".into())]);
+        let mut this = Self::start_with(Options { nodes: 1, flags, environment, ..Options::new(PROGRAM) });
         let mut socket = this.fixture.socket(0, "builder");
         for vault in 0..VAULTS {
             assert_ok(&socket.call("fill", json!({"name": vault.to_string(), "bytes": 64 << 10})));
@@ -99,7 +101,7 @@ fn a_slow_read_neither_rejects_a_call_nor_spends_a_timer() {
     let mut visits = 0;
     for event in ["visit", "visit_later"] {
         mishaps.order(0, Order::Stall, STALL_S);
-        while !mishaps.has_stalled(0) {
+        while !mishaps.has_stalled(0, Order::Stall) {
             assert!(visits < VAULTS, "no vault was read from the disk");
             assert_ok(&socket.call(event, json!({"name": visits.to_string(), "ms": 0})));
             visits += 1;
@@ -107,6 +109,19 @@ fn a_slow_read_neither_rejects_a_call_nor_spends_a_timer() {
         }
     }
     assert_eq!(mishaps.fixture.metric("loom_hung_calls"), 0.0);
+}
+
+#[test]
+fn a_page_that_is_slow_to_load_holds_up_no_other_call() {
+    let mishaps = Mishaps::with_cold_vaults();
+    let (mut visitor, mut other) = (mishaps.fixture.socket(0, "visitor"), mishaps.fixture.socket(0, "other"));
+    assert_eq!(other.count(), 1);
+    // Had the other call waited for the read, it would outlast every time limit of this test.
+    mishaps.order(0, Order::StallSideJob, HOUR_S);
+    let visit = visitor.prepare("/", "visit", json!({"name": "0", "ms": 0}));
+    visitor.send(&visit);
+    eventually("the read", || mishaps.has_stalled(0, Order::StallSideJob));
+    assert_eq!(other.count(), 2);
 }
 
 /// Has the clock of the root's leader go a day ahead and then a day behind, with a timer set before and one meanwhile.

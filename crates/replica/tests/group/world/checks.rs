@@ -2,14 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loom_replica::Pages;
 use loom_units::Term;
 
 use super::World;
 
 impl World {
     pub(crate) fn check_pages(&self, node: usize) {
-        let pages = self.nodes[node].replica.as_ref().unwrap().pages();
-        let held = self.held_markers(node).expect("the pages are readable");
+        let replica = self.nodes[node].replica.as_ref().unwrap();
+        for pages in replica.served_pages().into_iter().chain([replica.pages()]) {
+            self.check_contents(node, &pages);
+        }
+    }
+
+    fn check_contents(&self, node: usize, pages: &Pages) {
+        let held = held_markers(pages).expect("the pages are readable");
         let mut expected = BTreeMap::<Vec<u8>, Vec<u8>>::new();
         for (proposal, batch) in &self.proposed {
             let is_held = held.contains(marker_of(batch));
@@ -34,20 +41,20 @@ impl World {
 
     pub(super) fn check_new_leader(&mut self, node: usize, term: Term) {
         assert_eq!(self.leaders.insert(term, node), None, "term {term} served twice");
-        let Some(held) = self.held_markers(node) else { return };
+        let pages = self.nodes[node].replica.as_ref().unwrap().served_pages().unwrap();
+        let Some(held) = held_markers(&pages) else { return };
         for proposal in self.confirmed.iter().filter(|(_, of_term)| *of_term < term) {
             assert!(held.contains(marker_of(&self.proposed[proposal])), "the leader of {term} lost {proposal:?}");
         }
     }
+}
 
-    fn held_markers(&self, node: usize) -> Option<BTreeSet<Vec<u8>>> {
-        let pages = self.nodes[node].replica.as_ref()?.pages();
-        let mut held = BTreeSet::new();
-        for key in pages.keys(b"m", None, usize::MAX).ok()? {
-            held.extend(loom_pages::writes(&pages.read(&key).ok()?).map(|write| write.unwrap().key().to_vec()));
-        }
-        Some(held)
+fn held_markers(pages: &Pages) -> Option<BTreeSet<Vec<u8>>> {
+    let mut held = BTreeSet::new();
+    for key in pages.keys(b"m", None, usize::MAX).ok()? {
+        held.extend(loom_pages::writes(&pages.read(&key).ok()?).map(|write| write.unwrap().key().to_vec()));
     }
+    Some(held)
 }
 
 pub(super) fn marker(proposal: usize) -> ([u8; 2], [u8; 4]) {

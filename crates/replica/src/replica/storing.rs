@@ -1,0 +1,283 @@
+//! What every replica does with committed entries. It unpacks none: images go to their segments' files as they are.
+//!
+//! At a manifest the files are flushed and the manifest is saved. Only then is the log trimmed, and are the files
+//! removed that the manifest leaves out.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use loom_pages::{Cells, Malformed};
+use loom_units::{LogIndex, Moment};
+
+use super::Replica;
+use super::writer::OpenPageJob;
+use crate::log::{ENTRY_OVERHEAD_BYTES, Position};
+use crate::payload::{self, Payload};
+use crate::saved::{self, Contents, Manifest};
+use crate::{DiskError, LogEntry, LogJob, Members, PageJob, SegmentId, SegmentPart};
+
+/// One poll applies about this much, so that a long replay does not starve the lane's other shards.
+const APPLY_BYTES_PER_POLL: usize = 512 << 10;
+/// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
+/// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
+const SNAPSHOT_RETENTION: u64 = 4;
+
+/// A replica's page store, as it will be once the disk has done all that it was given.
+pub(super) struct Store {
+    /// The manifest that the disk has.
+    saved: Manifest,
+    /// The later ones that have been applied.
+    unsaved: VecDeque<Manifest>,
+    /// How many of those the open job saves, by saving the last of them.
+    saving: usize,
+    /// The length of each segment that the last manifest lists, or that has been begun since.
+    files: BTreeMap<SegmentId, u64>,
+    /// The segments that are no longer needed once the manifest at this position is saved.
+    dead: Vec<(Position, SegmentId)>,
+    /// They have not been submitted. The bytes also count those of the open job.
+    parts: Vec<SegmentPart>,
+    unwritten_bytes: usize,
+    /// The applied entries that hold images, as far as the log has them. Nobody needs to read those again.
+    image_entries: VecDeque<LogIndex>,
+    public_page: Cells,
+    /// The log's compaction index, and for it and each applied entry after it, the size of all up to there.
+    first_measured: LogIndex,
+    bytes_through: VecDeque<u64>,
+    /// What each saved manifest covers that the log has not been trimmed to.
+    untrimmed: VecDeque<LogIndex>,
+    /// Since when the log has had entries that no manifest covers.
+    first_change: Option<Moment>,
+}
+
+impl Store {
+    /// A store that has this manifest. Any other segment that the disk holds is a leftover of an unfinished checkpoint.
+    pub(super) fn new(saved: Manifest, on_disk: impl IntoIterator<Item = SegmentId>) -> Self {
+        let mut files: BTreeMap<_, _> = on_disk.into_iter().map(|id| (id, 0)).collect();
+        files.extend(saved.segments.iter().map(|file| (file.id, file.bytes)));
+        Self {
+            public_page: Cells::from_run(&saved.public_page).unwrap_or_default(),
+            first_measured: saved.covers.index,
+            saved,
+            unsaved: VecDeque::new(),
+            saving: 0,
+            files,
+            dead: Vec::new(),
+            parts: Vec::new(),
+            unwritten_bytes: 0,
+            image_entries: VecDeque::new(),
+            bytes_through: [0].into(),
+            untrimmed: VecDeque::new(),
+            first_change: None,
+        }
+    }
+
+    pub(super) fn saved(&self) -> &Manifest {
+        &self.saved
+    }
+
+    /// The last manifest that was applied.
+    pub(super) fn latest(&self) -> &Manifest {
+        self.unsaved.back().unwrap_or(&self.saved)
+    }
+
+    /// The size of the applied entries after `index`, which is not before the compaction index.
+    pub(super) fn bytes_after(&self, index: LogIndex) -> u64 {
+        self.applied_bytes() - self.bytes_through[index.entries_since(self.first_measured) as usize]
+    }
+
+    fn applied_bytes(&self) -> u64 {
+        self.bytes_through[self.bytes_through.len() - 1]
+    }
+
+    pub(super) fn first_change(&self) -> Option<Moment> {
+        self.first_change
+    }
+
+    /// In order, the applied entries after `index` that hold images.
+    pub(super) fn image_entries_after(&self, index: LogIndex) -> impl Iterator<Item = LogIndex> {
+        self.image_entries.range(self.image_entries.partition_point(|&image| image <= index)..).copied()
+    }
+
+    pub(super) fn public_page(&self) -> Vec<u8> {
+        let mut run = Vec::new();
+        self.public_page.encode(&[], &mut run);
+        run
+    }
+
+    fn add_images(&mut self, part: SegmentPart) -> Result<(), DiskError> {
+        let length = self.files.entry(part.segment).or_default();
+        if part.offset != *length {
+            return Err(DiskError::Damaged(format!("segment {} does not end at {}", part.segment, part.offset)));
+        }
+        // After a restart, a leftover is taken for dead until the replay gets to it.
+        if part.offset == 0 {
+            self.dead.retain(|&(_, id)| id != part.segment);
+        }
+        *length += part.data.len() as u64;
+        self.unwritten_bytes += part.data.len();
+        self.parts.push(part);
+        Ok(())
+    }
+
+    fn add_manifest(&mut self, now: Moment, manifest: Manifest) -> Result<(), DiskError> {
+        let mut live = BTreeMap::new();
+        for file in &manifest.segments {
+            if self.files.remove(&file.id) != Some(file.bytes) {
+                return Err(DiskError::Damaged(format!("a manifest lists segment {}, which is not here", file.id)));
+            }
+            live.insert(file.id, file.bytes);
+        }
+        let left_out = std::mem::replace(&mut self.files, live);
+        self.dead.extend(left_out.into_keys().map(|id| (manifest.entry, id)));
+        self.first_change = if manifest.covers == manifest.entry { None } else { Some(now) };
+        self.unsaved.push_back(manifest);
+        Ok(())
+    }
+}
+
+impl Replica {
+    /// The [public page](crate::PUBLIC_PAGE) as far as this replica has applied the log, unless it is being rebuilt.
+    pub fn public_page(&self) -> Option<Vec<u8>> {
+        if self.contents == Contents::Whole { Some(self.store.public_page()) } else { None }
+    }
+
+    /// Applies some committed entries, and returns when to go on.
+    pub(super) fn apply_committed(&mut self, now: Moment) -> Moment {
+        let may_apply = |replica: &Self| {
+            replica.applied() < replica.committed() && (replica.lead.is_some() || !replica.is_page_store_behind())
+        };
+        if !may_apply(self) {
+            return Moment::NEVER;
+        }
+        let entries = self.log().read(self.applied().next(), self.committed(), APPLY_BYTES_PER_POLL);
+        match entries.and_then(|entries| entries.iter().try_for_each(|entry| self.apply(now, entry))) {
+            Ok(()) if may_apply(self) => now,
+            Ok(()) => Moment::NEVER,
+            Err(error) => self.note_failed_read(now, &error),
+        }
+    }
+
+    fn apply(&mut self, now: Moment, entry: &LogEntry) -> Result<(), DiskError> {
+        let position = Position { term: entry.term, index: entry.index };
+        // After a restart or a snapshot, the log goes over the saved manifest's own checkpoint once more.
+        let is_stored = position <= self.store.saved.entry;
+        self.store.first_change.get_or_insert(now);
+        match payload::decode(&entry.data)? {
+            Payload::Writes { public_run: [], .. } => {}
+            Payload::Writes { public_run, .. } => self.store.public_page.apply_run(public_run)?,
+            Payload::Members(members) => self.adopt_members(now, Members { version: entry.index, ..members }),
+            Payload::Images(part) => {
+                if !is_stored {
+                    self.store.add_images(part)?;
+                }
+                self.store.image_entries.push_back(entry.index);
+            }
+            Payload::Manifest(_) if is_stored => {}
+            Payload::Manifest(manifest) => {
+                let may_cover = self.store.latest().covers.index..=entry.index;
+                if manifest.entry != position
+                    || !may_cover.contains(&manifest.covers.index)
+                    || !self.consensus.holds(manifest.covers)
+                {
+                    return Err(Malformed.into());
+                }
+                self.store.add_manifest(now, manifest)?;
+            }
+        }
+        let bytes = (entry.data.len() + ENTRY_OVERHEAD_BYTES) as u64;
+        self.store.bytes_through.push_back(self.store.applied_bytes() + bytes);
+        self.consensus.note_applied(entry.index);
+        self.note_own_commit(entry.index)
+    }
+
+    /// Whether too many images wait for the disk. A follower then acknowledges no more, and a leader has no room.
+    pub(super) fn is_page_store_behind(&self) -> bool {
+        self.store.unwritten_bytes > self.host.settings.unwritten_image_bytes
+    }
+
+    pub(super) fn poll_store(&mut self, now: Moment) {
+        self.write_segments();
+        self.remove_dead_segments();
+        self.trim(now);
+        let peers = self.lead.iter().flat_map(|lead| &lead.peers);
+        let unwanted = peers.map(|peer| peer.matched).fold(self.applied(), LogIndex::min);
+        let most = self.host.settings.cache_bytes.max(self.host.settings.backlog_bytes);
+        self.consensus.evict(self.writer.flushed, unwanted, most);
+    }
+
+    /// Submits, as one job, whatever has gathered while the last was open.
+    fn write_segments(&mut self) {
+        if self.writer.is_writing_segments() {
+            return;
+        }
+        let store = &mut self.store;
+        // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
+        store.saving = store.unsaved.partition_point(|manifest| manifest.entry.index <= self.writer.flushed);
+        if store.saving > 0 || !store.parts.is_empty() {
+            let record = store.saving.checked_sub(1).map(|last| saved::encode(&store.unsaved[last]));
+            let job = PageJob::Write { parts: std::mem::take(&mut store.parts), record };
+            self.submit_pages(job, OpenPageJob::Images);
+        }
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::EarlyTrim) && self.store.saving > 0 {
+            self.finish_images();
+        }
+    }
+
+    pub(super) fn finish_images(&mut self) {
+        let store = &mut self.store;
+        store.unwritten_bytes = store.parts.iter().map(|part| part.data.len()).sum();
+        for manifest in store.unsaved.drain(..std::mem::take(&mut store.saving)) {
+            let index = manifest.entry.index;
+            assert!(index <= self.writer.flushed, "the manifest at {index} is ahead of the flushed log");
+            store.untrimmed.push_back(manifest.covers.index);
+            store.saved = manifest;
+            self.counters.checkpoints += 1;
+        }
+    }
+
+    fn remove_dead_segments(&mut self) {
+        if self.store.dead.is_empty() {
+            return;
+        }
+        let oldest_in_use = self.promotion.as_ref().map_or(self.store.saved.entry, |promotion| promotion.manifest());
+        let is_being_sent = |id: SegmentId| {
+            let mut snapshots = self.lead.iter().flat_map(|lead| &lead.peers).flat_map(|peer| &peer.snapshot);
+            snapshots.any(|snapshot| snapshot.base.segments.iter().any(|file| file.id == id))
+        };
+        let unused = self.store.dead.extract_if(.., |&mut (since, id)| since <= oldest_in_use && !is_being_sent(id));
+        let unused: Vec<_> = unused.map(|(_, id)| id).collect();
+        if !unused.is_empty() {
+            self.submit_pages(PageJob::Remove(unused), OpenPageJob::Removal);
+        }
+    }
+
+    /// Trims to the latest manifest that no follower is behind, or that one is too far behind to wait for.
+    fn trim(&mut self, now: Moment) {
+        let store = &mut self.store;
+        let mut compaction_index = None;
+        while let (Some(&index), Some(&newest)) = (store.untrimmed.front(), store.untrimmed.back()) {
+            let retained = store.bytes_after(store.first_measured) - store.bytes_after(newest);
+            let allowed = self.host.settings.retained_log_bytes as u64;
+            let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
+                let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base.covers.index);
+                holds < index
+                    && retained
+                        <= peer
+                            .snapshot_bytes
+                            .map_or(allowed, |sent| allowed.saturating_add(sent).saturating_mul(SNAPSHOT_RETENTION))
+            });
+            if is_wanted || self.promotion.as_ref().is_some_and(|promotion| promotion.needs_entry(index)) {
+                break;
+            }
+            store.untrimmed.pop_front();
+            store.bytes_through.drain(..index.entries_since(store.first_measured) as usize);
+            store.first_measured = index;
+            compaction_index = Some(index);
+        }
+        if let Some(compaction_index) = compaction_index {
+            while store.image_entries.pop_front_if(|index| *index <= compaction_index).is_some() {}
+            self.consensus.compact(compaction_index);
+            self.submit_housekeeping(now, LogJob::Trim(compaction_index));
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Turns images, in the order of their keys, into the parts of segments.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use loom_units::Term;
+use sbbf_rs_safe::Filter;
+
+use super::block;
+use super::segment::{Directory, Index, Item, Kind, Piece, filter_hash};
+use crate::saved::SegmentFile;
+use crate::{SegmentId, SegmentPart, Settings};
+
+/// Reading one page unpacks about this much.
+const BLOCK_BYTES: usize = 4 << 10;
+/// And a directory of at most so many keys.
+const MOST_ITEMS_IN_PIECE: usize = 256;
+/// About one key in a thousand then passes a filter that it is not in.
+const FILTER_BITS_PER_KEY: usize = 16;
+
+/// The sizes, before compression, at which each thing is closed.
+#[derive(Clone, Copy)]
+pub(crate) struct Sizes {
+    pub(crate) block: usize,
+    pub(crate) piece: usize,
+    pub(crate) segment: u64,
+}
+
+impl Sizes {
+    pub(crate) fn of(settings: &Settings) -> Self {
+        let piece = settings.message_bytes.div_ceil(2).max(1);
+        Self { block: BLOCK_BYTES.min(piece), piece, segment: settings.checkpoint_log_bytes.max(8 * piece) as u64 }
+    }
+}
+
+/// Names one term's segments. Its clones share the count.
+#[derive(Clone)]
+pub(crate) struct SegmentIds {
+    term: Term,
+    used: Arc<AtomicU64>,
+}
+
+impl SegmentIds {
+    pub(crate) fn new(term: Term) -> Self {
+        Self { term, used: Arc::default() }
+    }
+
+    fn next(&self) -> SegmentId {
+        SegmentId { term: self.term, number: self.used.fetch_add(1, Ordering::Relaxed) }
+    }
+}
+
+/// The content of one log entry.
+pub(crate) struct Built {
+    pub(crate) part: SegmentPart,
+    /// About its size before compression.
+    pub(crate) weight: usize,
+}
+
+pub(crate) struct Builder {
+    ids: SegmentIds,
+    sizes: Sizes,
+    open: Option<OpenSegment>,
+    built: VecDeque<Built>,
+    files: Vec<SegmentFile>,
+}
+
+struct OpenSegment {
+    id: SegmentId,
+    pieces: Vec<Piece>,
+    hashes: Vec<u64>,
+    /// The length and the weight of those pieces.
+    offset: u64,
+    weight: u64,
+    piece: OpenPiece,
+}
+
+#[derive(Default)]
+struct OpenPiece {
+    keys: Vec<u8>,
+    items: Vec<Item>,
+    weight: usize,
+    /// The blocks that are closed, and the offset of each.
+    blocks: Vec<u8>,
+    block_starts: Vec<u64>,
+    /// The content of the next block.
+    content: Vec<u8>,
+}
+
+impl Builder {
+    pub(crate) fn new(ids: SegmentIds, sizes: Sizes) -> Self {
+        Self { ids, sizes, open: None, built: VecDeque::new(), files: Vec::new() }
+    }
+
+    /// Adds a page's image, or with [`Kind::Continued`] more of the last one. A page never spans two segments.
+    pub(crate) fn add(&mut self, key: &[u8], mut kind: Kind, mut run: &[u8]) {
+        if kind != Kind::Continued && self.open.as_ref().is_some_and(|open| open.weight >= self.sizes.segment) {
+            self.close_segment();
+        }
+        let open = self.open.get_or_insert_with(|| OpenSegment::new(self.ids.next()));
+        if kind != Kind::Continued {
+            assert!(open.last_key() < Some(key), "a segment's keys would be out of order");
+            open.hashes.push(filter_hash(key));
+        }
+        loop {
+            if kind == Kind::Continued {
+                self.built.extend(open.close_piece());
+            }
+            let (part, rest) = run.split_at(run.len().min(self.sizes.piece));
+            open.add(key, kind, part, self.sizes.block);
+            if open.piece.weight >= self.sizes.piece || open.piece.items.len() >= MOST_ITEMS_IN_PIECE {
+                self.built.extend(open.close_piece());
+            }
+            if rest.is_empty() {
+                return;
+            }
+            kind = Kind::Continued;
+            run = rest;
+        }
+    }
+
+    /// Ends the open segment, if there is one. The next may start with any key.
+    pub(crate) fn close_segment(&mut self) {
+        let Some(mut open) = self.open.take() else { return };
+        self.built.extend(open.close_piece());
+        let mut filter = Filter::new(FILTER_BITS_PER_KEY, open.hashes.len());
+        for &hash in &open.hashes {
+            filter.insert_hash(hash);
+        }
+        let index = encode(&Index { pieces: open.pieces, filter: Bytes::copy_from_slice(filter.as_bytes()) });
+        let mut data = Vec::new();
+        block::append(open.id, open.offset, &index, &mut data);
+        self.files.push(SegmentFile { id: open.id, index_offset: open.offset, bytes: open.offset + data.len() as u64 });
+        let part = SegmentPart { segment: open.id, offset: open.offset, pages: 0, data: data.into() };
+        self.built.push_back(Built { part, weight: index.len() });
+    }
+
+    /// Forgets all that was added. No manifest will list the parts that have been taken.
+    pub(crate) fn start_over(&mut self) {
+        *self = Self::new(self.ids.clone(), self.sizes);
+    }
+
+    /// The parts that are ready for the log, in order. The caller empties it.
+    pub(crate) fn built(&mut self) -> &mut VecDeque<Built> {
+        &mut self.built
+    }
+
+    /// The segments that have been closed, in order.
+    pub(crate) fn files(&self) -> &[SegmentFile] {
+        &self.files
+    }
+}
+
+impl OpenSegment {
+    fn new(id: SegmentId) -> Self {
+        Self { id, pieces: Vec::new(), hashes: Vec::new(), offset: 0, weight: 0, piece: OpenPiece::default() }
+    }
+
+    fn last_key(&self) -> Option<&[u8]> {
+        match self.piece.items.last() {
+            Some(item) => Some(&self.piece.keys[item.key_start as usize..]),
+            None => self.pieces.last().map(|piece| &piece.last_key[..]),
+        }
+    }
+
+    fn add(&mut self, key: &[u8], kind: Kind, run: &[u8], block_bytes: usize) {
+        // A long run gets a block of its own, so that its short neighbours are quick to read.
+        let filled = self.piece.content.len();
+        if filled >= block_bytes || filled > 0 && run.len() >= block_bytes {
+            self.close_block();
+        }
+        let piece = &mut self.piece;
+        let item = Item {
+            key_start: piece.keys.len() as u32,
+            key_bytes: key.len() as u32,
+            kind,
+            block: piece.block_starts.len() as u32,
+            start: piece.content.len() as u32,
+            bytes: run.len() as u32,
+        };
+        piece.items.push(item);
+        piece.keys.extend_from_slice(key);
+        piece.content.extend_from_slice(run);
+        piece.weight += item.weight() as usize;
+    }
+
+    fn close_block(&mut self) {
+        let piece = &mut self.piece;
+        piece.block_starts.push(self.offset + piece.blocks.len() as u64);
+        block::append(self.id, self.offset, &piece.content, &mut piece.blocks);
+        piece.content.clear();
+    }
+
+    fn close_piece(&mut self) -> Option<Built> {
+        if self.piece.items.is_empty() {
+            return None;
+        }
+        let last_key = self.last_key()?.into();
+        self.close_block();
+        let OpenPiece { keys, items, weight, blocks: mut data, block_starts: mut block_bounds, content } =
+            std::mem::take(&mut self.piece);
+        self.piece.content = content;
+        let pages = items.iter().filter(|item| item.kind != Kind::Continued).count() as u32;
+        let (offset, directory_offset) = (self.offset, self.offset + data.len() as u64);
+        block_bounds.push(directory_offset);
+        block::append(self.id, offset, &encode(&Directory { keys: keys.into(), items, block_bounds }), &mut data);
+        self.offset += data.len() as u64;
+        self.weight += weight as u64;
+        self.pieces.push(Piece { last_key, directory: (directory_offset, self.offset), weight_through: self.weight });
+        Some(Built { part: SegmentPart { segment: self.id, offset, pages, data: data.into() }, weight })
+    }
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector takes any value")
+}
+
+/// Logs and segments hold these bytes, so a change to them is a new disk format. The filter's must also be the same on
+/// every kind of processor.
+#[test]
+fn the_format_is_pinned() {
+    let mut builder = Builder::new(SegmentIds::new(Term(3)), Sizes { block: 4, piece: 100, segment: 1000 });
+    builder.add(b"a", Kind::Whole, b"first");
+    builder.add(b"b", Kind::Delta, b"second");
+    builder.close_segment();
+    let bytes: Vec<u8> = builder.built().iter().flat_map(|built| built.part.data.clone()).collect();
+    assert_eq!((bytes.len(), crc32fast::hash(&bytes)), (124, 2_035_613_877));
+}

@@ -1,0 +1,95 @@
+//! Chooses the segments that a checkpoint does away with, by copying what is still live in them.
+
+use loom_units::Random;
+
+use super::builder::Sizes;
+use super::segments::Segments;
+use super::tail::Tail;
+use crate::{DiskError, Reader};
+
+/// A segment's live share is estimated from so many of its items, evenly spread by weight.
+const SAMPLES: u64 = 16;
+/// One checkpoint examines so many of the newest segments, and as many of the others.
+const EXAMINED: usize = 16;
+/// Beyond this many small segments, some are merged.
+const MOST_SMALL: usize = 8;
+/// A segment is small if all of them together weigh this many times as much, or it is this far from being full.
+const SMALL_SHARE: u64 = 64;
+const SMALL_FILL: u64 = 16;
+
+/// For each segment, whether it is to go. About `budget` bytes of them are live at most, unless only one goes.
+pub(super) fn choose_victims(
+    reader: &dyn Reader,
+    segments: &mut Segments,
+    tail: &Tail,
+    sizes: Sizes,
+    budget: u64,
+    random: &mut Random,
+) -> Result<Vec<bool>, DiskError> {
+    let weights: Vec<u64> = segments.iter().map(|segment| segment.weight()).collect();
+    let older = weights.len().saturating_sub(EXAMINED);
+    let first = random.below(older.max(1) as u64) as usize;
+    let examined = (0..older.min(EXAMINED)).map(|nth| (first + nth) % older).chain(older..weights.len());
+    let mut sparse = Vec::new();
+    for place in examined {
+        let live_samples = count_live_samples(reader, segments, tail, place, weights[place], random)?;
+        if live_samples < SAMPLES / 2 {
+            sparse.push((live_samples, place));
+        }
+    }
+    sparse.sort_unstable();
+
+    let (mut is_victim, mut copied) = (vec![false; weights.len()], 0);
+    for (live_samples, place) in sparse {
+        let live = weights[place] * live_samples / SAMPLES;
+        if copied == 0 || copied + live <= budget {
+            is_victim[place] = true;
+            copied += live;
+        }
+    }
+
+    let limit = (weights.iter().sum::<u64>() / SMALL_SHARE).clamp(sizes.segment / SMALL_FILL, sizes.segment / 2);
+    let mut small: Vec<_> = (0..weights.len()).filter(|&place| !is_victim[place] && weights[place] < limit).collect();
+    if small.len() > MOST_SMALL {
+        small.sort_unstable_by_key(|&place| (weights[place], place));
+        // A segment is merged only with others of about its weight, so no byte is copied more than a few times. The
+        // smallest few are always merged, since a checkpoint may add that many.
+        let (excess, mut merged) = (small.len() - MOST_SMALL, 0);
+        for (nth, place) in small.into_iter().enumerate() {
+            if nth > excess.min(3) && (weights[place] > merged || merged + weights[place] > budget) {
+                break;
+            }
+            is_victim[place] = true;
+            merged += weights[place];
+        }
+    }
+    Ok(is_victim)
+}
+
+fn count_live_samples(
+    reader: &dyn Reader,
+    segments: &mut Segments,
+    tail: &Tail,
+    place: usize,
+    weight: u64,
+    random: &mut Random,
+) -> Result<u64, DiskError> {
+    if weight == 0 {
+        return Ok(0);
+    }
+    let (start, mut live) = (random.below(weight), 0);
+    for sample in 0..SAMPLES {
+        let key = segments.key_at(reader, place, (start + sample * weight) / SAMPLES)?;
+        if tail.supersedes(&key) {
+            continue;
+        }
+        let is_live = match segments.chain(reader, &key)?[..] {
+            [(holder, only)] if holder == place && only.bytes == 0 => {
+                segments.any_holds(reader, &key, |other| other < place)?
+            }
+            ref chain => chain.iter().any(|&(holder, _)| holder == place),
+        };
+        live += u64::from(is_live);
+    }
+    Ok(live)
+}

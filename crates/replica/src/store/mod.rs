@@ -1,0 +1,26 @@
+//! A shard's committed pages: segments of page images, under the tail of the log. `docs/storage.md` has the design.
+//!
+//! A page is its newest whole image, then every later delta, then its runs in the tail.
+
+mod block;
+mod builder;
+mod cleaning;
+mod listing;
+mod loads;
+mod pages;
+mod rewriter;
+mod segment;
+mod segments;
+mod sieve;
+mod tail;
+
+pub(crate) use block::read_checked;
+pub(crate) use builder::{Builder, Built, SegmentIds, Sizes};
+pub(crate) use pages::DamageReport;
+pub use pages::Pages;
+pub(crate) use rewriter::Rewriter;
+pub(crate) use segment::{Kind, Segment};
+pub(crate) use segments::Segments;
+pub use sieve::PUBLIC_PAGE;
+pub(crate) use sieve::Sieve;
+pub(crate) use tail::{Place, Tail};

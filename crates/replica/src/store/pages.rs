@@ -1,0 +1,208 @@
+//! The committed pages as a reader sees them: the segments, under the tail that is being imaged, under the newest tail.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use loom_pages::Malformed;
+use loom_units::ShardId;
+
+use super::listing::{Listing, successor};
+use super::loads::{Impatient, Loads};
+use super::segments::Segments;
+use super::tail::{Order, PageState, Tail};
+use crate::{Disk, DiskError, side_job};
+
+/// A listing that meets only pages that are gone gives up after so many tries, each for as many keys as were asked for.
+const LISTING_TRIES: usize = 16;
+
+/// A cheap handle on a shard's committed pages. Damage that a read finds makes the replica rebuild itself from the
+/// others.
+#[derive(Clone)]
+pub struct Pages(Rc<RefCell<Layers>>);
+
+/// Where readers leave word of damage for their replica's next poll.
+pub(crate) type DamageReport = Rc<RefCell<Option<String>>>;
+
+struct Layers {
+    disk: Rc<dyn Disk>,
+    shard: ShardId,
+    damage: DamageReport,
+    /// If set, every read fails with this.
+    failure: Option<DiskError>,
+    segments: Segments,
+    /// What the segments hold of the page that was last found to need no load, since it is about to be read.
+    at_hand: Option<(Vec<u8>, Vec<u8>)>,
+    loads: Loads,
+    frozen: Arc<Tail>,
+    frozen_order: Order,
+    tail: Tail,
+    tail_order: Order,
+}
+
+impl Pages {
+    /// A run that builds the page from nothing.
+    pub fn read_run(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
+        self.reading(|layers| {
+            let mut needed = Vec::new();
+            let mut needs_segments = true;
+            for tail in [&layers.tail, &*layers.frozen] {
+                let Some(place) = tail.find(key).filter(|_| needs_segments) else { continue };
+                needs_segments = tail.state(place) == PageState::Changed;
+                needed.push((tail, place));
+                if tail.state(place) == PageState::Kept {
+                    // The term ends over this, and the next leader has all of the page from the log.
+                    debug_assert!(false, "the engine has let go of page {} too early", key.escape_ascii());
+                    return Err(DiskError::Unavailable("the engine was to keep this page".into()));
+                }
+            }
+            let mut run = Vec::new();
+            if needs_segments {
+                run = match layers.at_hand.take() {
+                    Some((its_key, run)) if its_key == key => run,
+                    _ => layers.segments.read_page(&*layers.disk, key)?,
+                };
+            }
+            for (tail, place) in needed.into_iter().rev() {
+                tail.append_runs(place, &mut run);
+            }
+            Ok(run)
+        })
+    }
+
+    /// If reading this page would have to wait for the device, begins to load it and returns a number, which
+    /// [`Self::take_loaded`] gives back when the read is likely to be quick.
+    pub fn load(&self, key: &[u8]) -> Option<u64> {
+        let layers = &mut *self.0.borrow_mut();
+        if layers.tail.supersedes(key) || layers.frozen.supersedes(key) {
+            return None;
+        }
+        if let Some(number) = layers.loads.number_of(key) {
+            return Some(number);
+        }
+        let reader = Impatient::new(&*layers.disk);
+        layers.at_hand = layers.segments.read_page(&reader, key).ok().map(|run| (key.to_vec(), run));
+        if !reader.has_missed() {
+            return None;
+        }
+        layers.loads.begin(&*layers.disk, layers.shard, key, layers.segments.for_page(key))
+    }
+
+    /// The loads that have ended since the last call, well or badly.
+    pub fn take_loaded(&self) -> Vec<u64> {
+        self.0.borrow_mut().loads.take_ended()
+    }
+
+    /// The page as a run of sorted puts, which is empty if there is no such page.
+    pub fn read(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
+        let run = self.read_run(key)?;
+        self.reading(|_| Ok(loom_pages::fold(&[&run])?))
+    }
+
+    /// In order, the first `limit` keys of pages that start with `prefix` and are greater than `after`. It reads each.
+    pub fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
+        let (mut keys, mut after) = (Vec::new(), after.map(<[u8]>::to_vec));
+        loop {
+            let (mut possible, may_be_more) = self.possible_keys(prefix, after.as_deref(), limit - keys.len())?;
+            after = possible.last().cloned();
+            for key in possible.drain(..) {
+                if !self.read(&key)?.is_empty() {
+                    keys.push(key);
+                }
+            }
+            if !may_be_more || keys.len() == limit {
+                return Ok(keys);
+            }
+        }
+    }
+
+    /// The same without reading any page, so that some may be empty; and whether more may follow the last. It may stop
+    /// short of `limit`, but then gives at least one key if there may be more.
+    pub fn possible_keys(
+        &self,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<(Vec<Vec<u8>>, bool), DiskError> {
+        self.reading(|layers| {
+            let mut from = after.map(successor).unwrap_or_default();
+            for tries in 1.. {
+                let mut listing = Listing::new(prefix, &from, limit);
+                layers.tail_order.list(&layers.tail, &mut listing);
+                layers.frozen_order.list(&layers.frozen, &mut listing);
+                layers.segments.list(&*layers.disk, &mut listing, |_| true)?;
+                let may_be_more = listing.is_full();
+                let listed = listing.into_keys();
+                let Some(last) = listed.keys().next_back().cloned() else { break };
+                let keys: Vec<_> = listed.into_iter().filter(|(_, is_gone)| !is_gone).map(|(key, _)| key).collect();
+                if !keys.is_empty() || !may_be_more {
+                    return Ok((keys, may_be_more));
+                } else if tries == LISTING_TRIES {
+                    return Ok((vec![last], true));
+                }
+                from = successor(&last);
+            }
+            Ok((Vec::new(), false))
+        })
+    }
+
+    pub(crate) fn new(
+        disk: Rc<dyn Disk>,
+        shard: ShardId,
+        damage: DamageReport,
+        contents: Result<(Segments, Tail), DiskError>,
+    ) -> Self {
+        let failure = contents.as_ref().err().cloned();
+        let (segments, tail) = contents.unwrap_or_default();
+        let (at_hand, loads, frozen, frozen_order, tail_order) = Default::default();
+        let layers =
+            Layers { disk, shard, damage, failure, segments, at_hand, loads, frozen, frozen_order, tail, tail_order };
+        Self(Rc::new(RefCell::new(layers)))
+    }
+
+    /// Adds a committed batch of this term, which has been through the sieve.
+    pub(crate) fn apply(&self, batch: Vec<u8>) -> Result<(), Malformed> {
+        self.0.borrow_mut().tail.add_sifted(batch)
+    }
+
+    /// Sets the tail aside for a checkpoint. The previous one must have ended.
+    pub(crate) fn freeze(&self) -> Arc<Tail> {
+        let layers = &mut *self.0.borrow_mut();
+        let fresh = Tail::sized_like(&layers.tail);
+        layers.frozen = Arc::new(std::mem::replace(&mut layers.tail, fresh));
+        layers.frozen_order = std::mem::take(&mut layers.tail_order);
+        layers.frozen.clone()
+    }
+
+    /// Goes on with the segments of a later manifest, which hold all that the frozen tail does.
+    pub(crate) fn install(&self, segments: Segments) {
+        let layers = &mut *self.0.borrow_mut();
+        let spent = (std::mem::replace(&mut layers.segments, segments), std::mem::take(&mut layers.frozen));
+        layers.frozen_order = Order::default();
+        layers.at_hand = None;
+        side_job::discard(&*layers.disk, layers.shard, spent);
+    }
+
+    /// Fails every later read. The segments' files may soon be removed, and that must not be taken for damage.
+    pub(crate) fn close(&self) {
+        self.install(Segments::default());
+        let layers = &mut *self.0.borrow_mut();
+        layers.failure = Some(DiskError::Unavailable("this replica no longer leads".into()));
+        side_job::discard(&*layers.disk, layers.shard, std::mem::take(&mut layers.tail));
+    }
+
+    fn reading<T>(&self, read: impl FnOnce(&mut Layers) -> Result<T, DiskError>) -> Result<T, DiskError> {
+        let layers = &mut *self.0.borrow_mut();
+        let result = layers.failure.clone().map_or_else(|| read(layers), Err);
+        if let Err(DiskError::Damaged(reason)) = &result {
+            layers.damage.replace(Some(reason.clone()));
+        }
+        result
+    }
+}
+
+impl From<Malformed> for DiskError {
+    fn from(error: Malformed) -> Self {
+        Self::Damaged(error.to_string())
+    }
+}

@@ -1,0 +1,247 @@
+//! One segment: images of pages in the order of their keys, and the way to find one of them.
+//!
+//! ```text
+//! segment = pieces, a block with the index         the index has each piece's last key, and a filter of all keys
+//! piece   = blocks of images, a block with their directory
+//! ```
+//!
+//! Each piece, and the index, is one log entry. Listing and cleaning read directories, and unpack no images.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loom_units::{ShardId, stable_digest};
+use sbbf_rs_safe::Filter;
+use serde::{Deserialize, Serialize};
+
+use super::block;
+use crate::saved::SegmentFile;
+use crate::{DiskError, Reader};
+
+/// What an item counts for beyond its key and its run, so that a bound in bytes also bounds tombstones.
+pub(super) const ITEM_OVERHEAD_BYTES: usize = 32;
+/// A cursor keeps the last block that it has read, unless that is longer than this.
+const LONGEST_KEPT_BLOCK: usize = 16 << 10;
+
+/// What an item's run means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    /// It builds the page from nothing. An empty one is a *tombstone*.
+    Whole,
+    /// It changes what older segments hold.
+    Delta,
+    /// It is more of the item before it, which ended the previous piece.
+    Continued,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Index {
+    pub(super) pieces: Vec<Piece>,
+    /// A split-block Bloom filter, as Parquet defines it, of each key's [`filter_hash`].
+    pub(super) filter: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Piece {
+    pub(super) last_key: Box<[u8]>,
+    /// The offsets in the segment at which its directory starts and ends.
+    pub(super) directory: (u64, u64),
+    /// The weight of its items and of all before them.
+    pub(super) weight_through: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Directory {
+    /// End to end.
+    pub(super) keys: Bytes,
+    pub(super) items: Vec<Item>,
+    /// The offset in the segment at which each block starts, and that at which the last ends.
+    pub(super) block_bounds: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Item {
+    pub(super) key_start: u32,
+    pub(super) key_bytes: u32,
+    pub(super) kind: Kind,
+    pub(super) block: u32,
+    /// Where its run lies in that block's content.
+    pub(super) start: u32,
+    pub(super) bytes: u32,
+}
+
+impl Item {
+    pub(super) fn weight(&self) -> u64 {
+        u64::from(self.key_bytes) + u64::from(self.bytes) + ITEM_OVERHEAD_BYTES as u64
+    }
+
+    pub(super) fn is_tombstone(&self) -> bool {
+        self.kind == Kind::Whole && self.bytes == 0
+    }
+}
+
+impl Directory {
+    pub(super) fn key(&self, item: &Item) -> &[u8] {
+        &self.keys[item.key_start as usize..][..item.key_bytes as usize]
+    }
+
+    fn is_consistent(&self) -> bool {
+        let fits = |item: &Item| {
+            item.key_start as usize + item.key_bytes as usize <= self.keys.len()
+                && item.block as usize + 1 < self.block_bounds.len()
+        };
+        !self.items.is_empty() && self.items.iter().all(fits) && self.block_bounds.is_sorted()
+    }
+}
+
+/// Clients choose keys, and one that is taken for another's costs a needless read.
+pub(super) fn filter_hash(key: &[u8]) -> u64 {
+    stable_digest(key)
+}
+
+/// What a leader keeps in memory of a segment: about three bytes for each page.
+pub(crate) struct Segment {
+    shard: ShardId,
+    file: SegmentFile,
+    pieces: Vec<Piece>,
+    filter: Filter,
+}
+
+impl Segment {
+    pub(crate) fn load(reader: &dyn Reader, shard: ShardId, file: SegmentFile) -> Result<Self, DiskError> {
+        let damaged = || block::damaged(file.id, file.index_offset);
+        let content = block::read(reader, shard, file.id, file.index_offset..file.bytes)?;
+        let Index { pieces, filter } = postcard::from_bytes(&content).map_err(|_| damaged())?;
+        Ok(Self { shard, file, pieces, filter: Filter::from_bytes(&filter).ok_or_else(damaged)? })
+    }
+
+    pub(crate) fn file(&self) -> SegmentFile {
+        self.file
+    }
+
+    /// About how many bytes its items take before compression.
+    pub(crate) fn weight(&self) -> u64 {
+        self.pieces.last().map_or(0, |piece| piece.weight_through)
+    }
+
+    pub(super) fn may_hold(&self, hash: u64) -> bool {
+        self.filter.contains_hash(hash)
+    }
+
+    fn first_piece_reaching(&self, key: &[u8]) -> usize {
+        self.pieces.partition_point(|piece| *piece.last_key < *key)
+    }
+}
+
+/// A page's image in one segment.
+#[derive(Clone, Copy)]
+pub(super) struct Found {
+    pub(super) is_whole: bool,
+    pub(super) bytes: usize,
+    piece: usize,
+    item: usize,
+    /// How many of the following pieces start with more of it.
+    continuations: usize,
+}
+
+/// Reads a segment, and keeps the last directory and block, since keys often come in order.
+pub(super) struct Cursor {
+    pub(super) segment: Arc<Segment>,
+    directory: Option<(usize, Directory)>,
+    block: Option<(u64, Vec<u8>)>,
+}
+
+impl Cursor {
+    pub(super) fn new(segment: Arc<Segment>) -> Self {
+        Self { segment, directory: None, block: None }
+    }
+
+    pub(super) fn find(&mut self, reader: &dyn Reader, key: &[u8], hash: u64) -> Result<Option<Found>, DiskError> {
+        if !self.segment.may_hold(hash) {
+            return Ok(None);
+        }
+        let (piece, pieces) = (self.segment.first_piece_reaching(key), self.segment.pieces.len());
+        if piece == pieces {
+            return Ok(None);
+        }
+        let directory = self.directory(reader, piece)?;
+        let Ok(item) = directory.items.binary_search_by(|item| directory.key(item).cmp(key)) else { return Ok(None) };
+        let Item { kind, bytes, .. } = directory.items[item];
+        let mut found = Found { is_whole: kind == Kind::Whole, bytes: bytes as usize, piece, item, continuations: 0 };
+        for next in piece + 1..pieces {
+            if *self.segment.pieces[next - 1].last_key != *key {
+                break;
+            }
+            let first = self.directory(reader, next)?.items[0];
+            if first.kind == Kind::Continued {
+                found.bytes += first.bytes as usize;
+                found.continuations += 1;
+            }
+        }
+        Ok(Some(found))
+    }
+
+    /// Appends an image's run to `run`.
+    pub(super) fn read(&mut self, reader: &dyn Reader, found: Found, run: &mut Vec<u8>) -> Result<(), DiskError> {
+        let (shard, id) = (self.segment.shard, self.segment.file.id);
+        for piece in found.piece..=found.piece + found.continuations {
+            let directory = self.directory(reader, piece)?;
+            let item = directory.items[if piece == found.piece { found.item } else { 0 }];
+            let range = directory.block_bounds[item.block as usize]..directory.block_bounds[item.block as usize + 1];
+            let content = match self.block.take() {
+                Some((offset, content)) if offset == range.start => content,
+                _ => block::read(reader, shard, id, range.clone())?,
+            };
+            let part = content.get(item.start as usize..item.start as usize + item.bytes as usize);
+            run.extend_from_slice(part.ok_or_else(|| block::damaged(id, range.start))?);
+            if content.len() <= LONGEST_KEPT_BLOCK {
+                self.block = Some((range.start, content));
+            }
+        }
+        Ok(())
+    }
+
+    /// Shows `visit` each key from `from` on, and whether its item is a tombstone, until it returns false.
+    pub(super) fn visit_keys(
+        &mut self,
+        reader: &dyn Reader,
+        from: &[u8],
+        mut visit: impl FnMut(&[u8], bool) -> bool,
+    ) -> Result<(), DiskError> {
+        for piece in self.segment.first_piece_reaching(from)..self.segment.pieces.len() {
+            let directory = self.directory(reader, piece)?;
+            let skipped = directory.items.partition_point(|item| directory.key(item) < from);
+            for item in &directory.items[skipped..] {
+                if item.kind != Kind::Continued && !visit(directory.key(item), item.is_tombstone()) {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The key of the item that takes the segment's weight past `weight`, which must be less than all of it.
+    pub(super) fn key_at(&mut self, reader: &dyn Reader, weight: u64) -> Result<Vec<u8>, DiskError> {
+        let piece = self.segment.pieces.partition_point(|piece| piece.weight_through <= weight);
+        let mut passed = piece.checked_sub(1).map_or(0, |before| self.segment.pieces[before].weight_through);
+        let directory = self.directory(reader, piece)?;
+        let item = directory.items.iter().find(|item| {
+            passed += item.weight();
+            passed > weight
+        });
+        Ok(directory.key(item.unwrap_or(&directory.items[0])).to_vec())
+    }
+
+    fn directory(&mut self, reader: &dyn Reader, piece: usize) -> Result<&Directory, DiskError> {
+        let directory = match self.directory.take() {
+            Some((kept, directory)) if kept == piece => directory,
+            _ => {
+                let (id, (start, end)) = (self.segment.file.id, self.segment.pieces[piece].directory);
+                let content = block::read(reader, self.segment.shard, id, start..end)?;
+                let directory = postcard::from_bytes(&content).ok().filter(Directory::is_consistent);
+                directory.ok_or_else(|| block::damaged(id, start))?
+            }
+        };
+        Ok(&self.directory.insert((piece, directory)).1)
+    }
+}

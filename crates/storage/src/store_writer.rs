@@ -1,0 +1,117 @@
+//! A thread that writes one lane's page stores. The first also recycles the log's files.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use loom_replica::{Completion, Outcome, PageJob, SetAside};
+use loom_units::ShardId;
+
+use crate::shared::{RETRY_INTERVAL, Shared};
+use crate::store::Unflushed;
+
+pub(crate) enum Request {
+    Pages(ShardId, PageJob),
+    PurgeLog,
+    Discard(SetAside),
+}
+
+pub(crate) struct StoreWriter {
+    shared: Arc<Shared>,
+    /// In the order of their turns. None is empty.
+    queues: VecDeque<Queue>,
+    unflushed: HashMap<ShardId, Unflushed>,
+    purge_spacing: Duration,
+    /// A purge that is asked for before this is skipped. The log asks again as it grows.
+    next_purge: Instant,
+}
+
+/// One shard's open jobs.
+struct Queue {
+    shard: ShardId,
+    jobs: VecDeque<PageJob>,
+    retry_at: Instant,
+}
+
+impl StoreWriter {
+    pub(crate) fn new(shared: Arc<Shared>, purge_spacing: Duration) -> Self {
+        Self { shared, queues: VecDeque::new(), unflushed: HashMap::new(), purge_spacing, next_purge: Instant::now() }
+    }
+
+    pub(crate) fn run(mut self, inbox: &Receiver<Request>) {
+        loop {
+            let now = Instant::now();
+            let next = self.queues.iter().map(|queue| queue.retry_at.max(now)).enumerate().min_by_key(|(_, due)| *due);
+            let request = match next {
+                Some((_, due)) => inbox.recv_timeout(due - now),
+                None => inbox.recv().map_err(RecvTimeoutError::from),
+            };
+            match (request, next) {
+                _ if self.shared.is_stopping() => return,
+                (Ok(request), _) => self.accept(request),
+                (Err(RecvTimeoutError::Timeout), Some((place, _))) => self.take_turn(place),
+                (Err(_), _) => return,
+            }
+        }
+    }
+
+    fn accept(&mut self, request: Request) {
+        match request {
+            Request::Pages(shard, job) => match self.queues.iter_mut().find(|queue| queue.shard == shard) {
+                Some(queue) => queue.jobs.push_back(job),
+                None => self.queues.push_back(Queue { shard, jobs: [job].into(), retry_at: Instant::now() }),
+            },
+            Request::Discard(item) => {
+                if let Err(error) = self.shared.set_aside.discard(item) {
+                    tracing::warn!(%error, "damaged data that is no longer needed can't be removed");
+                }
+            }
+            Request::PurgeLog if Instant::now() < self.next_purge => {}
+            Request::PurgeLog => {
+                if let Err(error) = self.shared.log.purge() {
+                    tracing::warn!(%error, "old files of the log were not recycled this time");
+                }
+                self.next_purge = Instant::now() + self.purge_spacing;
+            }
+        }
+    }
+
+    fn take_turn(&mut self, place: usize) {
+        let mut queue = self.queues.remove(place).expect("the place was just found");
+        let outcome = match self.do_job(queue.shard, &mut queue.jobs[0]) {
+            Ok(()) => {
+                queue.jobs.pop_front();
+                Outcome::Done
+            }
+            Err(error) => {
+                self.shared.counters.failed_writes.fetch_add(1, Ordering::Relaxed);
+                queue.retry_at = Instant::now() + RETRY_INTERVAL;
+                Outcome::Stalled(error.to_string())
+            }
+        };
+        (self.shared.report)(self.shared.lane_of(queue.shard), vec![Completion::Pages(queue.shard, outcome)]);
+        if !queue.jobs.is_empty() {
+            self.queues.push_back(queue);
+        }
+    }
+
+    fn do_job(&mut self, shard: ShardId, job: &mut PageJob) -> std::io::Result<()> {
+        let Shared { stores, set_aside, counters, .. } = &*self.shared;
+        match job {
+            PageJob::Write { parts, record } => {
+                for part in &*parts {
+                    counters.pages_written.fetch_add(part.pages.into(), Ordering::Relaxed);
+                    counters.segment_bytes.fetch_add(part.data.len() as u64, Ordering::Relaxed);
+                }
+                stores.write(shard, self.unflushed.entry(shard).or_default(), parts, record.as_deref())
+            }
+            PageJob::Remove(segments) => stores.remove(shard, self.unflushed.entry(shard).or_default(), segments),
+            PageJob::Clear => {
+                self.unflushed.remove(&shard);
+                stores.clear(shard, set_aside)
+            }
+        }
+    }
+}
