@@ -62,6 +62,19 @@ the nodes' time, without what they allocate. The runner went from 5.6 to 6.5 µs
   the latency that the allowed number of calls reached in the last half second. Calls of one frame and one batch also share their spans.
 - **That every reply has stages.** The simulator's check at once found the reads of a backup, which have none, and should not.
 
+## What `trade` leaves unattributed
+For two runs on eight shared cores, the runner was patched to split `unknown` in three. These are shares of the slowest 1%, for the run and for its worst 10 s.
+
+| part | 90,000 events/s | 48,000 events/s, with far less of the cores |
+| --- | --- | --- |
+| replies without stages, which the lane's threshold passed over | 1.0%, 4.0% | 0.1%, 0.1% |
+| at most the runner's last sleep, in which it may have waited for a core | 0.0%, 0.1% | 0.1%, 0.1% |
+| the rest of replies with stages | 0.8%, 2.5% | 4.2%, 5.3% |
+
+We had guessed at the runner's sleep, which is not the cause. The first part is the price of the threshold: a lane that has more than its share of the cluster's slowest calls
+explains only some. The last grows as cores get scarce. That fits a lane that loses its core between explaining a reply and writing it, which no reply can
+tell of itself, but it was not shown. Neither run reached 16%, and nothing was changed.
+
 ## Left
 
 `events` does not name the handler, since that would take a reading of the clock for each call. `other_shard` is not split by

@@ -48,6 +48,22 @@ one before (`run/sequence.rs`). It has to track targets as well: the items of an
 sequence too. The price is that a loop which reads 5,000 local children one by one, and used to work, now fails and names
 the limit. It would have stopped working on the day that those children moved.
 
+### What counting sequences cost
+A flood of audits of 3,000 rooms fell from about 1,100 calls a second to about 670. Each call to a room hashed its whole path twice, a byte at a time, and
+the table of where calls ended was shrunk after every run and grown again in the next. It now uses a quick keyed hash, and keeps its room.
+
+| an audit on one core, in three alternating runs on a busy machine | µs a room, in the best round of each |
+| --- | --- |
+| 9d8fa1b | 0.19, 0.26, 0.23 |
+| with the counting as it was | 0.51, 0.61, 0.54 |
+| with the cheaper counting | 0.33, 0.35, 0.33 |
+
+The largest item left in the profile was the wait for the index of pages, which since 9d8fa1b comes after a SipHash of the child's path. With the cheaper counting alone
+the flood was served at 668 calls a second, in one run while the machine was overloaded. With pages that find their children without their paths as well, it was 1,059, on a quieter one.
+
+`convoy` had seemed to cost 124 to 130 µs an event against 86 to 119. After both changes, two alternating pairs of 20 s gave 83.5 and 84.1, against 80.5 and 95.7 for 9d8fa1b.
+So no difference is left to see, and whether there was one is not known.
+
 ## Random numbers
 One stream for the event can't be kept, since calls that travel together would have to know how many numbers each will
 draw. A stream for each *call*, seeded by its position, makes every later call a new one when a run adds an earlier call.
