@@ -118,6 +118,55 @@ fn the_parts_of_a_run_merge_into_one_that_is_checked() {
 }
 
 #[test]
+fn parts_that_meet_split_regions_and_each_judges_a_fault_that_was_made_from_outside() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let mut cluster = LocalCluster::start(Options::new(BINARY)).unwrap();
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let start = now() as u64 + 6;
+    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let meet = listeners.map(|listener| listener.local_addr().unwrap().to_string()).join(",");
+    let parts = [0, 1].map(|part| {
+        let flags = format!(
+            "--cluster {} --part {part}/2 --meet {meet} --faults faults --start-at {start} --seconds 8 \
+             --json {part}.json --history {part}.history",
+            cluster.address(0)
+        );
+        play("smoke", folder.path()).args(flags.split(' ')).spawn().unwrap()
+    });
+    std::thread::sleep(Duration::from_secs_f64(start as f64 + 6.0 - now()));
+    let fault = json!({ "node": cluster.name(4), "what": "kill", "from": now() });
+    cluster.kill(4);
+    std::fs::write(folder.path().join("faults"), fault.to_string()).unwrap();
+
+    let read =
+        |file: String| serde_json::from_slice::<Value>(&std::fs::read(folder.path().join(file)).unwrap()).unwrap();
+    for (part, process) in parts.into_iter().enumerate() {
+        let output = process.wait_with_output().unwrap();
+        let printed = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success() && printed.contains("check passed"), "{printed}{output:?}");
+        let result = read(format!("{part}.json"));
+        assert_eq!(result["summary"]["total"]["failed"], 0, "{printed}");
+        for check in result["raw"]["verdict"]["checks"].as_array().unwrap() {
+            let must_work = ["replay", "order", "outputs", "bystanders"].contains(&check["name"].as_str().unwrap());
+            assert!(!must_work || check["examined"] != 0, "{printed}");
+        }
+    }
+    let words = "merge 0.json 1.json --history 0.history 1.history --json result.json".split(' ');
+    let output = Command::new(BINARY).args(words).current_dir(folder.path()).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && printed.contains("2000 of 2000 players were inspected"), "{printed}");
+}
+
+#[test]
+fn a_runner_that_is_offered_more_than_it_can_send_says_so() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let flags = "--json result.json --peak-rate 100000000 --threads 1 --max-open 1 --seconds 1 --no-check";
+    let output = play("five-nodes", folder.path()).args(flags.split(' ')).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(printed.contains("limited by the runner's"), "{printed}");
+}
+
+#[test]
 fn a_malformed_scenario_is_refused_with_its_line() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "seed = 1\nseconds = \"long\"\n").unwrap();

@@ -9,9 +9,11 @@ mod history;
 mod model;
 mod parts;
 mod report;
+mod share;
 #[cfg(test)]
 mod tests;
 
-pub use checks::{Limits, Patience, check, closing_reads};
+pub use checks::{Limits, Patience, check, check_share, closing_reads, closing_reads_of_share};
 pub use history::*;
 pub use report::{Check, Report};
+pub use share::Share;

@@ -39,6 +39,26 @@ impl Report {
         self.broken().next().is_none()
     }
 
+    /// The verdicts on two load machines' shares, as one.
+    pub fn plus(mut self, other: Self) -> Self {
+        for theirs in other.checks {
+            let Some(ours) = self.checks.iter_mut().find(|check| check.name == theirs.name) else {
+                self.checks.push(theirs);
+                continue;
+            };
+            ours.examined += theirs.examined;
+            ours.violations += theirs.violations;
+            ours.examples.extend(theirs.examples);
+            ours.examples.truncate(EXAMPLES_PER_CHECK);
+            for note in theirs.notes {
+                if !ours.notes.contains(&note) {
+                    ours.notes.push(note);
+                }
+            }
+        }
+        self
+    }
+
     /// The names of the checks that failed.
     pub fn broken(&self) -> impl Iterator<Item = &str> {
         self.checks.iter().filter(|check| check.violations > 0).map(|check| check.name.as_str())

@@ -32,7 +32,8 @@ fn serve(mut stream: TcpStream, address: &str) -> Result<()> {
         return echo(stream);
     }
     let _request = stream.read(&mut start)?;
-    let status = json!({ "ready": true, "nodes": [{ "name": "echo", "address": address, "state": "up" }] }).to_string();
+    let node = json!({ "name": "echo", "address": address, "state": "up", "contexts": 0, "events_per_s": 0 });
+    let status = json!({ "ready": true, "tolerates": 0, "nodes": [node] }).to_string();
     Ok(write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{status}", status.len())?)
 }
 
@@ -49,7 +50,7 @@ fn echo(stream: TcpStream) -> Result<()> {
     let mut socket = accepted.ok().context("the handshake failed")?;
     let encoding = encoding.context("no known subprotocol")?;
     let result =
-        Payload::from_value(Encoding::Binary, &json!({ "entry": 9, "fee": 2, "seller_gold": 999, "buyer_gold": 999 }))?;
+        Payload::from_value(encoding, &json!({ "entry": 9, "fee": 2, "seller_gold": 999, "buyer_gold": 999 }))?;
     let mut answers = vec![NodeMessage::Hello { node: "echo".into(), time: 0 }];
     loop {
         let mut frame = Vec::new();

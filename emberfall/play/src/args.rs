@@ -20,15 +20,18 @@ pub struct PlayArgs {
     /// Multiply every rate by this.
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pub(crate) rate_scale: f64,
+    /// Scale every rate so that together they peak at this many events/s.
+    #[arg(long, value_name = "RATE", conflicts_with = "rate_scale")]
+    pub(crate) peak_rate: Option<f64>,
     /// Use this seed instead.
     #[arg(long)]
     pub(crate) seed: Option<u64>,
     /// Record no history, and check nothing.
     #[arg(long)]
     pub(crate) no_check: bool,
-    /// Check up to this many million events exactly. Each million takes 250 to 400 MB.
-    #[arg(long, value_name = "N", default_value_t = 25, conflicts_with = "no_check")]
-    pub(crate) check_millions: u32,
+    /// Check up to this many million events exactly. Each million takes about 100 MB [default: as many as fit in memory]
+    #[arg(long, value_name = "N", conflicts_with = "no_check")]
+    pub(crate) check_millions: Option<u32>,
     /// Write the history to this file, for `emberfall merge` or `emberfall-check`.
     #[arg(long, value_name = "FILE", conflicts_with = "no_check")]
     pub(crate) history: Option<PathBuf>,
@@ -40,6 +43,20 @@ pub struct PlayArgs {
     pub(crate) own: OwnClusterArgs,
     #[command(flatten)]
     pub(crate) running: RunningClusterArgs,
+    #[command(flatten)]
+    pub(crate) search: SearchArgs,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Searching, with a new cluster for each run")]
+#[group(multiple = false, conflicts_with_all = ["cluster", "history", "html", "keys"])]
+pub(crate) struct SearchArgs {
+    /// Find the most events/s that the cluster answers when it is full, with one call open for each client.
+    #[arg(long)]
+    pub find_capacity: bool,
+    /// Find the highest rate at which the p99 of every 10 s window stays within so many milliseconds.
+    #[arg(long, value_name = "P99")]
+    pub find_rate: Option<f64>,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -58,7 +75,7 @@ pub(crate) struct ClientArgs {
     /// `binary` or `json`.
     #[arg(long, default_value = "binary", value_parser = parse_encoding)]
     pub encoding: Encoding,
-    /// Load threads [default: one for every 125,000 events/s of the peak, or for every 2,500 sockets]
+    /// Load threads [default: one for every 250,000 events/s of the peak, or for every 2,500 sockets]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub threads: Option<u16>,
     /// Hold the runner to these processors, such as 8-31.
@@ -73,6 +90,9 @@ pub(crate) struct ClientArgs {
     /// Give each player a socket of its own, subscribed to its room.
     #[arg(long)]
     pub socket_per_player: bool,
+    /// What this machine's network carries each way, if its interface does not say. The report tells when it is full.
+    #[arg(long, value_name = "MBIT/S")]
+    pub link_mbit: Option<f64>,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -132,6 +152,13 @@ pub(crate) struct RunningClusterArgs {
     /// Play one share of the world, as load machine i of n, counting from 0. Machine 0 does the happenings.
     #[arg(long, value_name = "I/N", requires_all = ["cluster", "start_at"])]
     pub part: Option<Part>,
+    /// Where each part listens for the others, in order. With it, busy regions are split, and players travel between parts.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "part")]
+    pub meet: Vec<String>,
+    /// A file in which something else reports the faults that it makes, read by machine 0 when play ends. Each line is
+    /// like {"node":"n3","what":"power loss","from":1798841306.25,"until":1798841326}, with Unix times.
+    #[arg(long, value_name = "FILE", requires = "cluster")]
+    pub faults: Option<PathBuf>,
     /// Start to play at this Unix time, in seconds. Leave time for setting up the world.
     #[arg(long, value_name = "TIME")]
     pub start_at: Option<u32>,
@@ -143,7 +170,7 @@ pub struct MergeArgs {
     /// The file that `--json` wrote, from every part.
     #[arg(required = true)]
     pub(crate) results: Vec<PathBuf>,
-    /// The file that `--history` wrote, from every part. Without them, nothing is checked.
+    /// The file that `--history` wrote, from every part. Without them, the parts' own verdicts are added up.
     #[arg(long, value_name = "FILE", num_args = 1..)]
     pub(crate) history: Vec<PathBuf>,
     #[command(flatten)]

@@ -8,15 +8,23 @@ mod args;
 mod clock;
 mod demo;
 mod load;
+mod machine;
 mod measure;
+mod meeting;
 mod merge;
 mod plan;
 mod report;
 mod run;
 mod scenario;
+mod search;
 mod stage;
 
 pub use args::{MergeArgs, PlayArgs};
 pub use demo::demo;
 pub use merge::merge;
-pub use run::play;
+
+/// Runs `emberfall play`.
+pub fn play(args: &PlayArgs) -> std::process::ExitCode {
+    let is_search = args.search.find_capacity || args.search.find_rate.is_some();
+    report::exit_code(if is_search { search::find(args) } else { run::once(args) })
+}

@@ -29,6 +29,7 @@ fn run(args: &MergeArgs) -> Result<bool> {
         whole.about.parts.extend(part.about.parts);
         whole.about.runner_cpu_s += part.about.runner_cpu_s;
         whole.observations.notices.extend(part.observations.notices);
+        whole.verdict = whole.verdict.zip(part.verdict).map(|(verdict, other)| verdict.plus(other));
     }
     let (given, count) = (&whole.about.parts, whole.about.part_count);
     ensure!(given.iter().copied().eq(0..count), "the run had {count} parts, but these results are of {given:?}");
@@ -38,7 +39,10 @@ fn run(args: &MergeArgs) -> Result<bool> {
         for file in &args.history {
             history.merge(History::load(file).with_context(|| named(file))?);
         }
-        whole.verdict = Some(crate::run::check(&mut history, whole.about.tolerates));
+        eprintln!("Checking {} events…", history.event_count());
+        let verdict = emberfall_check::check(&mut history, &crate::run::limits(whole.about.tolerates));
+        whole.verdict = Some(verdict);
+        whole.about.is_checked_by_parts = false;
     }
     report::publish(&whole, &args.outputs)
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::str::FromStr;
 
-use emberfall_check::{Focus, Name, Room};
+use emberfall_check::{Focus, Name, Room, Share};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
@@ -20,17 +20,19 @@ pub(crate) type Rng = Xoshiro256PlusPlus;
 pub(crate) type RoomId = u32;
 
 /// What one thread is given, which leaves it time to read replies as they come.
-const EVENTS_PER_THREAD: f64 = 125_000.0;
+const EVENTS_PER_THREAD: f64 = 250_000.0;
 
 /// One of several load machines, written `i/n` with `i` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Part {
     pub index: u32,
     pub count: u32,
+    /// Whether the machines can reach each other, and so hand over travellers.
+    pub meets: bool,
 }
 
 impl Part {
-    pub(crate) const WHOLE: Self = Self { index: 0, count: 1 };
+    pub(crate) const WHOLE: Self = Self { index: 0, count: 1, meets: false };
 }
 
 impl FromStr for Part {
@@ -39,7 +41,9 @@ impl FromStr for Part {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let numbers = text.split_once('/').map(|(index, count)| (index.parse::<u16>(), count.parse::<u16>()));
         match numbers {
-            Some((Ok(index), Ok(count))) if index < count => Ok(Self { index: index.into(), count: count.into() }),
+            Some((Ok(index), Ok(count))) if index < count => {
+                Ok(Self { index: index.into(), count: count.into(), meets: false })
+            }
             _ => Err("expected i/n, with i from 0 to n - 1"),
         }
     }
@@ -54,6 +58,8 @@ pub(crate) struct Plan {
     pub players: u32,
     /// For each room and one more, the first of the consecutive players who start in it.
     first_player: Vec<u32>,
+    /// For each room, the machine that plays it.
+    part_of: Vec<u32>,
     /// For each room, the thread that plays it, or `None` if another machine does.
     thread_of: Vec<Option<u16>>,
 }
@@ -61,8 +67,7 @@ pub(crate) struct Plan {
 impl Plan {
     /// Without `threads`, takes as many as the scenario's peak needs.
     pub(crate) fn new(scenario: Scenario, part: Part, threads: Option<usize>) -> Self {
-        let peak: f64 = scenario.streams.iter().map(|stream| stream.rate.peak()).sum();
-        let needed = (peak / f64::from(part.count) / EVENTS_PER_THREAD).ceil() as usize;
+        let needed = Self::threads_needed(&scenario, part);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut plan = Self {
             part,
@@ -72,11 +77,17 @@ impl Plan {
             players: *scenario.world.players.get_ref(),
             scenario,
             first_player: Vec::new(),
+            part_of: Vec::new(),
             thread_of: Vec::new(),
         };
         plan.seat_players();
         plan.deal_rooms();
         plan
+    }
+
+    pub(crate) fn threads_needed(scenario: &Scenario, part: Part) -> usize {
+        let peak: f64 = scenario.streams.iter().map(|stream| stream.rate.peak()).sum();
+        (peak / f64::from(part.count) / EVENTS_PER_THREAD).ceil() as usize
     }
 
     pub(crate) fn rooms_in(&self, place: Place) -> Range<RoomId> {
@@ -116,6 +127,20 @@ impl Plan {
     /// The rooms in `place` that this machine plays.
     pub(crate) fn own_rooms(&self, place: Place) -> impl Iterator<Item = RoomId> {
         self.rooms_in(place).filter(|&room| self.thread_of(room).is_some())
+    }
+
+    pub(crate) fn part_of(&self, room: RoomId) -> u32 {
+        self.part_of[room as usize]
+    }
+
+    /// Whether this machine's players may travel there.
+    pub(crate) fn is_reachable(&self, room: RoomId) -> bool {
+        self.part.meets || self.thread_of(room).is_some()
+    }
+
+    pub(crate) fn share_of(&self, part: u32) -> Share {
+        let rooms = self.rooms_in(Place::World).map(|room| (self.name_of(room), self.part_of(room) == part));
+        Share::new(part as u16, rooms)
     }
 
     /// The rooms that have a subscriber, on any machine.
@@ -190,11 +215,21 @@ impl Plan {
     }
 
     /// Machines take whole regions if there are enough, and each gives its threads runs of rooms of equal load. So a
-    /// thread talks to few nodes, and its frames are full.
+    /// thread talks to few nodes, and its frames are full. Machines that meet also split each region that would be over
+    /// half of what one of them should play.
     fn deal_rooms(&mut self) {
-        let Part { index, count } = self.part;
-        let is_own = |room| if self.regions >= count { self.region_of(room) } else { room } % count == index;
+        let Part { index, count, meets } = self.part;
         let loads = self.load_by_room(|stream| stream.rate.peak() + 1.0);
+        let per_machine = loads.iter().sum::<f64>() / f64::from(count);
+        let mut whole_regions = 0;
+        for (region, rooms) in (0..).zip(loads.chunks(self.rooms_per_region as usize)) {
+            let is_split = self.regions < count || (meets && rooms.iter().sum::<f64>() > per_machine / 2.0);
+            for room in self.rooms_in(Place::Region(region)) {
+                self.part_of.push(if is_split { room } else { whole_regions } % count);
+            }
+            whole_regions += u32::from(!is_split);
+        }
+        let is_own = |room| self.part_of(room) == index;
         let own = || self.rooms_in(Place::World).filter(|&room| is_own(room));
         let per_thread = own().map(|room| loads[room as usize]).sum::<f64>() / self.threads as f64;
         let mut thread_of = vec![None; loads.len()];
@@ -240,7 +275,7 @@ mod tests {
     #[test]
     fn each_room_is_played_by_one_machine() {
         for count in [1, 2, 7] {
-            let plans: Vec<Plan> = (0..count).map(|index| smoke(Part { index, count })).collect();
+            let plans: Vec<Plan> = (0..count).map(|index| smoke(Part { index, count, meets: count == 2 })).collect();
             assert!((0..60).all(|room| plans.iter().filter(|plan| plan.thread_of(room).is_some()).count() == 1));
         }
     }

@@ -104,12 +104,17 @@ impl<Node: Clone + Ord> Profile<Node> {
 
     /// Adds the spans of a slow call, which is also to be counted.
     pub fn record(&mut self, spans: &[Span<Node>]) {
+        self.record_sample(spans, 1);
+    }
+
+    /// Adds the spans of a slow call that stands for so many `calls`.
+    pub fn record_sample(&mut self, spans: &[Span<Node>], calls: u64) {
         let latency = spans.iter().map(|span| u64::from(span.micros)).sum::<u64>().max(4);
         let doublings = latency.ilog2() - 2;
         let class = self.classes.entry((doublings * 4) as u8 + (latency >> doublings & 3) as u8).or_default();
-        class.calls += 1;
+        class.calls += calls;
         for span in spans {
-            class.add(span.cause, &span.node, span.micros.into());
+            class.add(span.cause, &span.node, calls * u64::from(span.micros));
         }
     }
 

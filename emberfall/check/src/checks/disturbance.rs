@@ -8,8 +8,8 @@ use loom_units::{HashMap, HashSet};
 use rayon::prelude::*;
 
 use super::periods::{Periods, PeriodsBy};
-use super::{Index, Run, sorted_by};
-use crate::history::LONGEST_WAIT;
+use super::{Index, Run};
+use crate::history::{Header, LONGEST_WAIT};
 use crate::parts::Part;
 use crate::{Client, Event, Fault, Move, Name, Record, Time};
 
@@ -119,29 +119,26 @@ pub(super) struct Timeline<'a> {
 }
 
 /// How the bystanders of one disturbance fared.
-pub(super) struct Bystanders<'a> {
-    /// How long each took, by the second of the disturbance in which it was sent.
-    waits: BTreeMap<u64, Vec<Duration>>,
+pub(super) struct Bystanders {
+    /// How many microseconds each took, by the second of the disturbance in which it was sent.
+    waits: BTreeMap<u64, Vec<u32>>,
     pub(super) limit: Duration,
     /// Those that took longer than the limit, first sent first.
-    pub(super) stalled: Vec<&'a Record>,
+    pub(super) stalled: Vec<Record>,
 }
 
 impl<'a> Timeline<'a> {
     /// No wait will be judged by a limit below `least_limit`.
     pub(super) fn new(run: &'a Run<'a>, disturbances: Vec<Disturbance>, least_limit: Duration) -> Self {
-        let by_time = if disturbances.is_empty() {
-            Vec::new()
-        } else {
-            sorted_by(run.records, |record| (record.sent, record.seq))
-        };
+        let by_time =
+            if disturbances.is_empty() { Vec::new() } else { run.sorted_by(|header| (header.sent, header.seq)) };
         let first_of_play = by_time.iter().map(|&index| run.record(index)).find(|record| !builds(&record.event));
         let all: Periods<()> = disturbances.iter().map(|it| (it.from, it.to, ())).collect();
         let blows: PeriodsBy<Blow, ()> =
             disturbances.iter().flat_map(|it| it.blows().map(|blow| (blow, it.from, it.to, ()))).collect();
 
         let span = |record: &Record| (record.sent.minus(run.margin), record.ended.plus(run.margin));
-        let slow = select(run, &by_time, |record| record.wait() > least_limit / 4);
+        let slow = select_by_header(run, &by_time, |record| record.wait() > least_limit / 4);
         let unexplained = select(run, &slow, |record| {
             let (from, to) = span(record);
             let is_unexplained = all.meeting(from, to).next().is_none() || record.wait() + run.margin >= LONGEST_WAIT;
@@ -149,17 +146,19 @@ impl<'a> Timeline<'a> {
         });
         let late = select(run, &slow, |record| record.wait() > least_limit);
         let mut by_client: HashMap<Client, Vec<Index>> =
-            late.iter().map(|&index| (run.record(index).client, Vec::new())).collect();
-        for index in select(run, &by_time, |record| by_client.contains_key(&record.client)) {
-            by_client.entry(run.record(index).client).or_default().push(index);
+            late.iter().map(|&index| (run.header(index).client, Vec::new())).collect();
+        let wanted = if late.is_empty() { &[][..] } else { &by_time };
+        for index in select_by_header(run, wanted, |header| by_client.contains_key(&header.client)) {
+            by_client.entry(run.header(index).client).or_default().push(index);
         }
         let hit = select(run, &slow, |record| is_hit(&blows, &record.event, span(record)));
         let holding = hit.into_iter().flat_map(|index| {
-            let ((from, to), parts) = (span(run.record(index)), run.record(index).event.parts());
-            parts.flat_map(Blow::of_holding).map(move |blow| (blow, from, to, index))
+            let record = run.record(index);
+            let (from, to) = span(&record);
+            record.event.parts().flat_map(Blow::of_holding).map(move |blow| (blow, from, to, index))
         });
         Self {
-            late: late.into_iter().map(|index| (run.record(index).sent, run.record(index).ended, index)).collect(),
+            late: late.into_iter().map(|index| (run.header(index).sent, run.header(index).ended, index)).collect(),
             holding: holding.collect(),
             play_began: first_of_play.map_or(Time::NEVER, |record| record.sent),
             faults: disturbances.iter().filter_map(|it| Some((it.from, it.to, it.node?))).collect(),
@@ -174,13 +173,14 @@ impl<'a> Timeline<'a> {
         }
     }
 
-    /// The events of each of these parts that need nothing outside it, first sent first.
-    pub(super) fn confined_to(&self, parts: &HashSet<Part>) -> HashMap<Part, Vec<Index>> {
+    /// For each part, the events that need nothing outside it and were sent in one of its periods, first sent first.
+    pub(super) fn confined_to(&self, parts: &PeriodsBy<Part, ()>) -> HashMap<Part, Vec<Index>> {
         let pairs = self.by_time.par_iter().flat_map_iter(|&index| {
-            let event = &self.run.record(index).event;
+            let Record { event, sent, .. } = self.run.record(index);
             let first = event.parts().next().filter(|_| event.passes().next().is_none());
-            let is_enclosing = |enclosing: &Part| {
-                parts.contains(enclosing) && event.parts().all(|part| part.lineage().any(|outer| outer == *enclosing))
+            let is_enclosing = move |enclosing: &Part| {
+                parts.meeting(*enclosing, sent, sent).next().is_some()
+                    && event.parts().all(|part| part.lineage().any(|outer| outer == *enclosing))
             };
             first.into_iter().flat_map(Part::lineage).filter(is_enclosing).map(move |enclosing| (enclosing, index))
         });
@@ -192,24 +192,27 @@ impl<'a> Timeline<'a> {
     }
 
     /// Those of a list by time that were sent from `from` on, and before `to`.
-    pub(super) fn among(&self, by_time: &[Index], from: Time, to: Time) -> impl Iterator<Item = &'a Record> {
-        let place = |time| by_time.partition_point(|&index| self.run.record(index).sent < time);
+    pub(super) fn among(&self, by_time: &[Index], from: Time, to: Time) -> impl Iterator<Item = Record> {
+        let place = |time| by_time.partition_point(|&index| self.run.header(index).sent < time);
         by_time[place(from)..place(to.max(from))].iter().map(|&index| self.run.record(index))
     }
 
     /// Judges the events that were under way during `subject`, but that neither it nor any other disturbance excuses.
-    pub(super) fn bystanders(&self, subject: &Disturbance, least_limit: Duration) -> Bystanders<'a> {
+    pub(super) fn bystanders(&self, subject: &Disturbance, least_limit: Duration) -> Bystanders {
         let criteria = Criteria::new(self, subject, least_limit);
         let mut found = Bystanders { waits: BTreeMap::new(), limit: criteria.limit, stalled: Vec::new() };
         let mut excused_until: HashMap<Client, Time> = HashMap::default();
         for record in self.among(&self.by_time, criteria.earliest, subject.to) {
-            if excused_until.get(&record.client).is_some_and(|&until| record.sent <= until) || criteria.excuses(record)
+            if excused_until.get(&record.client).is_some_and(|&until| record.sent <= until) || criteria.excuses(&record)
             {
                 let until = excused_until.entry(record.client).or_default();
                 *until = record.ended.max(*until);
-            } else if record.ended >= subject.from && record.sent >= self.play_began {
-                found.waits.entry(record.sent.since(subject.from).as_secs()).or_default().push(record.wait());
-                found.stalled.extend(criteria.is_too_slow(record).then_some(record));
+            } else if record.ended >= subject.from && record.sent >= self.play_began && self.run.can_time(&record) {
+                let micros = record.wait().as_micros().try_into().unwrap_or(u32::MAX);
+                found.waits.entry(record.sent.since(subject.from).as_secs()).or_default().push(micros);
+                if criteria.is_too_slow(&record) {
+                    found.stalled.push(record);
+                }
             }
         }
         found.waits.values_mut().for_each(|waits| waits.sort_unstable());
@@ -217,12 +220,13 @@ impl<'a> Timeline<'a> {
     }
 
     /// The same as [`Bystanders::stalled`], found one by one among the few events that were late.
-    pub(super) fn stalled(&self, subject: &Disturbance, least_limit: Duration) -> impl Iterator<Item = &'a Record> {
+    pub(super) fn stalled(&self, subject: &Disturbance, least_limit: Duration) -> impl Iterator<Item = Record> {
         let criteria = Criteria::new(self, subject, least_limit);
         let judged = criteria.earliest.max(self.play_began)..subject.to;
         let stalled = self.late.meeting(subject.from, subject.to).filter(move |&&index| {
-            let record = self.run.record(index);
+            let record = &self.run.record(index);
             judged.contains(&record.sent)
+                && self.run.can_time(record)
                 && criteria.is_too_slow(record)
                 && !criteria.excuses(record)
                 && !criteria.excuses_a_predecessor(index)
@@ -253,8 +257,8 @@ impl<'t, 'a> Criteria<'t, 'a> {
             let (from, to) = criteria.span(record);
             !builds(&record.event) && timeline.all.meeting(from, to).next().is_none()
         };
-        let raise = |limit, record: &Record| {
-            if 2 * record.wait() > limit && is_usual(record) { 2 * record.wait() } else { limit }
+        let raise = |limit, record: Record| {
+            if 2 * record.wait() > limit && is_usual(&record) { 2 * record.wait() } else { limit }
         };
         Self { limit: before.fold(limit, raise), ..criteria }
     }
@@ -282,7 +286,7 @@ impl<'t, 'a> Criteria<'t, 'a> {
         let counts = |holder: &Record| {
             (self.earliest..self.latest).contains(&holder.sent) && holder.wait() > self.limit / 4 && is_needy(holder)
         };
-        let is_held = |blow| holding.meeting(blow, record.sent, record.ended).any(|&index| counts(run.record(index)));
+        let is_held = |blow| holding.meeting(blow, record.sent, record.ended).any(|&index| counts(&run.record(index)));
         is_needy(record)
             || self.failed_nodes(record).any(|&node| Some(node) == record.node)
             || record.event.parts().flat_map(Blow::to_part).any(is_held)
@@ -292,19 +296,23 @@ impl<'t, 'a> Criteria<'t, 'a> {
     fn excuses_a_predecessor(&self, index: Index) -> bool {
         let (run, record) = (self.timeline.run, self.timeline.run.record(index));
         let own = &self.timeline.by_client[&record.client];
-        let order = |index: Index| (run.record(index).sent, run.record(index).seq, index);
+        let order = |index: Index| (run.header(index).sent, run.header(index).seq, index);
         let earlier = own[..own.partition_point(|&other| order(other) < order(index))].iter().rev();
         let mut waiting_since = record.sent;
         earlier.map(|&other| run.record(other)).take_while(|other| other.sent >= self.earliest).any(|other| {
             let was_open = other.ended >= waiting_since;
             waiting_since = if was_open { other.sent } else { waiting_since };
-            was_open && self.excuses(other)
+            was_open && self.excuses(&other)
         })
     }
 }
 
 fn select(run: &Run<'_>, among: &[Index], wanted: impl Fn(&Record) -> bool + Sync) -> Vec<Index> {
-    among.par_iter().copied().filter(|&index| wanted(run.record(index))).collect()
+    among.par_iter().copied().filter(|&index| wanted(&run.record(index))).collect()
+}
+
+fn select_by_header(run: &Run<'_>, among: &[Index], wanted: impl Fn(Header) -> bool + Sync) -> Vec<Index> {
+    among.par_iter().copied().filter(|&index| wanted(run.header(index))).collect()
 }
 
 /// Whether the event needs a context that is hit at some time of the span.
@@ -317,14 +325,15 @@ fn builds(event: &Event) -> bool {
     matches!(event, Event::Spawn { .. } | Event::OpenRoom { .. } | Event::OpenRegion { .. })
 }
 
-impl Bystanders<'_> {
+impl Bystanders {
     pub(super) fn count(&self) -> u64 {
         self.waits.values().map(|waits| waits.len() as u64).sum()
     }
 
     /// The wait that this many in a hundred stayed within, in the worst second.
     pub(super) fn percentile(&self, percent: usize) -> Duration {
-        self.waits.values().map(|waits| waits[(waits.len() * percent).div_ceil(100) - 1]).max().unwrap_or_default()
+        let each = self.waits.values().map(|waits| waits[(waits.len() * percent).div_ceil(100) - 1]);
+        Duration::from_micros(each.max().unwrap_or(0).into())
     }
 }
 

@@ -4,8 +4,10 @@
 //! steps of real time, one of them can be made to skip the other, so it is enough to look for an event that was
 //! answered before one of its ancestors was sent. That is one pass over the graph for each clock.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::fmt::Write;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use loom_units::HashMap;
@@ -14,20 +16,23 @@ use rayon::prelude::*;
 use super::conflicts::{Edges, JUNCTION, NONE, Node};
 use super::{Index, Run};
 use crate::Check;
+use crate::history::Header;
 
 /// A longer cycle is shown by its two ends.
 const SHOWN_OF_A_CYCLE: usize = 12;
+/// The times of so many nodes are unpacked at once.
+const NODES_PER_BATCH: usize = 1 << 16;
 
 struct Graph<'a> {
     run: &'a Run<'a>,
     conflicts: Edges,
-    /// For each event, its client's one before.
+    /// For each event, its client's one before, unless real time orders the two anyway.
     previous: Vec<Node>,
 }
 
 pub(super) fn check(run: &Run<'_>, conflicts: Edges) -> Check {
     let mut check = Check::new("order", "conflicts, client order and real time form no cycle");
-    check.examined = run.decided.len() as u64;
+    check.examined = run.decided.into();
     let graph = Graph::new(run, conflicts);
     let sorted = match graph.sort() {
         Ok(sorted) => sorted,
@@ -52,14 +57,17 @@ pub(super) fn check(run: &Run<'_>, conflicts: Edges) -> Check {
 
 impl<'a> Graph<'a> {
     fn new(run: &'a Run<'a>, conflicts: Edges) -> Self {
-        let mut previous = vec![NONE; run.decided.len()];
-        let mut last = None;
-        for &index in run.by_client.iter().filter(|&&index| (index as usize) < run.decided.len()) {
-            let client = run.record(index).client;
-            if let Some((_, before)) = last.replace((client, index)).filter(|&(before, _)| before == client) {
-                previous[index as usize] = before;
+        let decided = || run.by_client.iter().copied().filter(|&index| index < run.decided);
+        let in_order = if run.undecided().is_empty() { Cow::from(&run.by_client) } else { Cow::from_iter(decided()) };
+        let previous = Vec::from_iter((0..run.decided).map(|_| AtomicU32::new(NONE)));
+        in_order.par_windows(2).for_each(|pair| {
+            let (before, after) = (run.header(pair[0]), run.header(pair[1]));
+            let is_implied = conflicts.horizon.implies_order(before.ended.max(before.sent), after.sent);
+            if before.client == after.client && !is_implied {
+                previous[pair[1] as usize].store(pair[0], Ordering::Relaxed);
             }
-        }
+        });
+        let previous = previous.into_iter().map(AtomicU32::into_inner).collect();
         Self { run, conflicts, previous }
     }
 
@@ -113,25 +121,34 @@ impl<'a> Graph<'a> {
 
     /// Counts the events that were answered before an ancestor was sent, and describes the first.
     fn against_time(&self, sorted: &[Node], machine: Option<u16>, margin: Duration) -> Option<(u64, String)> {
-        // For each node, the ancestor (or itself) that was sent last, and when.
-        let mut latest = vec![(0, NONE); self.size()];
+        let timed = |node: Node| {
+            let is_on_the_clock = |header: &Header| machine.is_none_or(|machine| machine == header.client.machine);
+            (node & JUNCTION == 0).then(|| self.run.header(node)).filter(is_on_the_clock)
+        };
+        // For each node, when it or an ancestor was last sent.
+        let mut latest = vec![0; self.size()];
         let (mut count, mut first) = (0, None);
-        for &node in sorted {
-            let mut found = self.before(node).map(|before| latest[self.slot(before)]).max().unwrap_or((0, NONE));
-            let record = (node & JUNCTION == 0).then(|| self.run.record(node));
-            if let Some(record) = record.filter(|record| machine.is_none_or(|machine| machine == record.client.machine))
-            {
-                if record.ended.plus(margin).0 < found.0 {
-                    count += 1;
-                    first.get_or_insert((found, node));
+        for nodes in sorted.chunks(NODES_PER_BATCH) {
+            let headers = Vec::from_par_iter(nodes.par_iter().map(|&node| timed(node).map(|it| (it.sent, it.ended))));
+            for (&node, times) in nodes.iter().zip(headers) {
+                let mut found = self.before(node).map(|before| latest[self.slot(before)]).max().unwrap_or(0);
+                if let Some((sent, ended)) = times {
+                    if ended.plus(margin).0 < found {
+                        count += 1;
+                        first.get_or_insert((found, node));
+                    }
+                    found = found.max(sent.0);
                 }
-                found = found.max((record.sent.0, node));
+                latest[self.slot(node)] = found;
             }
-            latest[self.slot(node)] = found;
         }
-        let (ancestor, node) = first?;
-        let path = self.shortest_path(ancestor.1, node, |between| latest[self.slot(between)] == ancestor);
-        Some((count, self.describe(&path, true)))
+        let (sent, node) = first?;
+        let is_on_the_way = |between| latest[self.slot(between)] == sent;
+        let step_back = |from: Node| self.before(from).find(|&before| is_on_the_way(before));
+        let ancestor = std::iter::successors(step_back(node), |&from| step_back(from))
+            .find(|&ancestor| timed(ancestor).is_some_and(|header| header.sent.0 == sent))
+            .expect("the time came from an ancestor");
+        Some((count, self.describe(&self.shortest_path(ancestor, node, is_on_the_way), true)))
     }
 
     /// The events on a shortest path of at least one step, which must exist among the allowed nodes.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use loom_protocol::Stamp;
 use loom_units::{HashMap, HashSet};
+use rayon::prelude::*;
 
 use super::{Index, Run};
 use crate::model::{Cell, FIRST_TAX, Footprint, Mode};
@@ -33,7 +34,7 @@ struct Watched<'a> {
 pub(super) fn check(run: &Run<'_>) -> Check {
     let mut check = Check::new("outputs", "outputs are committed, complete, numbered alike and in order");
     let mut rooms: BTreeMap<Room, Watched<'_>> = BTreeMap::new();
-    for sighting in run.history.sightings.iter().filter(|sighting| run.history.focus.covers(sighting.room.region)) {
+    for sighting in run.history.sightings.iter().filter(|sighting| run.follows(&Event::Look { room: sighting.room })) {
         rooms.entry(sighting.room).or_default().subscribers.entry(sighting.subscriber).or_default().push(sighting);
     }
     collect_due(run, &mut rooms);
@@ -59,7 +60,13 @@ fn collect_due(run: &Run<'_>, rooms: &mut BTreeMap<Room, Watched<'_>>) {
     }
     let mut taxes: HashMap<Name, u8> = HashMap::default();
     let mut opened: HashMap<Name, Vec<Room>> = HashMap::default();
-    for (event, record) in (0..).zip(run.decided) {
+    let may_emit_there = |&index: &Index| match run.record(index).event {
+        Event::Trade { room, .. } | Event::Say { room, .. } | Event::OpenRoom { room } => rooms.contains_key(&room),
+        Event::Travel { from, to, .. } => rooms.contains_key(&from) || rooms.contains_key(&to),
+        event => matches!(event, Event::SetTax { .. }),
+    };
+    for event in Vec::from_par_iter((0..run.decided).into_par_iter().filter(may_emit_there)) {
+        let record = run.record(event);
         let mut owe = |room, data, changes_tax| {
             if let Some(watched) = rooms.get_mut(&room) {
                 watched.due.push(Due { event, data, changes_tax });
@@ -140,11 +147,11 @@ impl Judge<'_> {
         // An event whose outcome is unknown may have emitted one output here.
         let reaches_room =
             |record: &&Record| record.event.parts().any(|part| room.lineage().any(|outer| outer == part));
-        let open: Vec<_> = run.open().filter(reaches_room).collect();
+        let open: Vec<_> = run.open.iter().filter(reaches_room).collect();
         let mut numbers: HashMap<Index, u64> = HashMap::default();
         let mut matched = Vec::new();
         for (&n, &(stamp, data)) in numbered {
-            let found = self.due.binary_search_by_key(&Some(stamp), |due| run.record(due.event).stamp());
+            let found = self.due.binary_search_by_key(&Some(stamp), |due| run.header(due.event).stamp);
             match found.map(|at| self.due[at]) {
                 Ok(due) if due.data != data => {
                     self.violate(|| format!("output {n} is {data:?}, but its event is\n  {}", run.record(due.event)));
@@ -180,7 +187,7 @@ impl Judge<'_> {
             let record = run.record(due.event);
             let mut overtaken_by = by_client
                 .insert(record.client, (n, due.event))
-                .filter(|&(_, other)| run.record(other).seq > record.seq);
+                .filter(|&(_, other)| run.header(other).seq > record.seq);
             for (cell, mode) in self.footprint(due).0 {
                 let [read, written] = by_cell.entry(cell).or_default();
                 let (rival, own) =

@@ -12,8 +12,8 @@ pub(super) fn check(run: &Run<'_>) -> Check {
     let mut expired = 0;
     for repeat in &run.history.repeats {
         let found = run.by_client.binary_search_by_key(&(repeat.client, repeat.seq), |&index| {
-            let record = run.record(index);
-            (record.client, record.seq)
+            let header = run.header(index);
+            (header.client, header.seq)
         });
         let Ok(original) = found.map(|at| run.record(run.by_client[at])) else { continue };
         match repeat.ending {

@@ -39,21 +39,23 @@ fn outages(faults: &[Fault], tolerates: usize) -> Vec<(Time, Time)> {
 
 fn bound(run: &Run<'_>, outages: &[(Time, Time)]) -> Check {
     let mut check = Check::new("waits", "no event waits longer than 10 s");
-    check.examined = run.records.len() as u64;
-    let mut longest = Duration::ZERO;
-    for record in run.records {
-        let outage = outages.iter().rfind(|&&(from, to)| from <= record.ended && record.sent <= to);
-        let wait = outage.map_or(record.wait(), |&(_, to)| record.ended.since(to.plus(run.margin)));
-        longest = longest.max(wait);
-        if wait > LONGEST_WAIT {
-            check.violate(|| format!("an event waited {wait:.1?}\n  {record}"));
+    check.examined = run.all().len() as u64;
+    let wait_of = |index| {
+        let header = run.header(index);
+        let outage = outages.iter().rfind(|&&(from, to)| from <= header.ended && header.sent <= to);
+        outage.map_or(header.wait(), |&(_, to)| header.ended.since(to.plus(run.margin)))
+    };
+    let longest = run.all().into_par_iter().map(wait_of).max().unwrap_or_default();
+    if longest > LONGEST_WAIT {
+        for index in Vec::from_par_iter(run.all().into_par_iter().filter(|&index| wait_of(index) > LONGEST_WAIT)) {
+            check.violate(|| format!("an event waited {:.1?}\n  {}", wait_of(index), run.record(index)));
         }
     }
     check.notes.push(format!("the longest wait was {longest:.1?}"));
     if !outages.is_empty() {
         check.notes.push("where more nodes were out than are tolerated, waits count from their return".to_owned());
     }
-    if let open @ 1.. = run.open().count() {
+    if let open @ 1.. = run.open.len() {
         check.notes.push(format!("{open} events ended without a known outcome"));
     }
     check
@@ -88,7 +90,11 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
     let (faults, rest) = timeline.disturbances.split_at(faults);
     let undisturbed =
         |(_, subject): &(&Move, &Disturbance)| !faults.iter().any(|fault| fault.meets(subject.from, subject.to));
-    let confined = timeline.confined_to(&moves.iter().map(|moved| Part::at(&moved.context)).collect());
+    let around = |moved: &Move| {
+        let (from, to) = surroundings(moved);
+        (Part::at(&moved.context), from, to, ())
+    };
+    let confined = timeline.confined_to(&moves.iter().map(around).collect());
     let stalled = |subject| timeline.stalled(subject, patience.beside_a_move);
     let mut judged: Vec<_> = (moves.par_iter().zip(rest).filter(undisturbed))
         .map(|(moved, subject)| {
@@ -113,7 +119,7 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
             });
         }
     }
-    let stalls = judged.iter().filter_map(|&(moved, _, stall)| Some((moved, stall?)));
+    let stalls = judged.iter().filter_map(|(moved, _, stall)| Some((moved, stall.clone()?)));
     for (Move { context, began, .. }, (subject, first)) in stalls.skip(spared) {
         check.violate(|| {
             let count = stalled(subject).count();
@@ -121,6 +127,11 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
         });
     }
     check
+}
+
+/// When the events were sent that can show a move's pause.
+fn surroundings(moved: &Move) -> (Time, Time) {
+    (moved.began.minus(LONGEST_PAUSE), moved.ended.plus(LONGEST_WAIT))
 }
 
 /// The longest time during a move that its context had events waiting and answered none. `events` are its own.
@@ -132,7 +143,8 @@ fn longest_silence(timeline: &Timeline<'_>, moved: &Move, events: &[Index]) -> D
     let mut changes: Vec<(Time, bool)> = Vec::new();
     // Nothing that is sent after the first reply that follows the move can lengthen a silence.
     let mut first_reply_after = Time::NEVER;
-    for record in timeline.among(events, moved.began.minus(LONGEST_PAUSE), moved.ended.plus(LONGEST_WAIT)) {
+    let (from, to) = surroundings(moved);
+    for record in timeline.among(events, from, to) {
         if record.sent > first_reply_after {
             break;
         }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use loom_protocol::{BadPath, Encoding, Path, Payload};
-use serde::ser::{SerializeMap, Serializer};
 use serde::{Deserialize, Serialize};
 
+use super::name::push_decimal;
 use super::{Name, Room};
 
 /// An event with its target. `docs/emberfall.md` says what each does.
@@ -75,17 +75,21 @@ impl Event {
 
     /// The call's `to`. It fails only if a name in it is malformed.
     pub fn target(&self) -> Result<Path, BadPath> {
-        let mut text = String::with_capacity(48);
-        self.push_target(&mut text);
-        text.as_str().parse()
+        self.target_by_way_of(&mut Vec::new())
     }
 
-    /// Appends the call's `to`, for senders that reuse a buffer.
-    pub fn push_target(&self, text: &mut String) {
+    /// The same, for senders that reuse a buffer.
+    pub fn target_by_way_of(&self, buffer: &mut Vec<u8>) -> Result<Path, BadPath> {
+        buffer.clear();
+        self.push_target(buffer);
+        str::from_utf8(buffer).map_err(|_| BadPath)?.parse()
+    }
+
+    fn push_target(&self, text: &mut Vec<u8>) {
         match *self {
             Self::Walk { room, player, .. } | Self::Inspect { room, player } => {
                 room.push_to(text);
-                text.push_str("/player:");
+                text.extend_from_slice(b"/player:");
                 player.push_to(text);
             }
             Self::Spawn { room, .. }
@@ -100,41 +104,27 @@ impl Event {
             | Self::Collect { region }
             | Self::Travel { on: Scope::Region(region), .. }
             | Self::Audit { on: Scope::Region(region) } => {
-                text.push_str("/region:");
+                text.extend_from_slice(b"/region:");
                 region.push_to(text);
             }
             Self::Travel { on: Scope::World, .. }
             | Self::Audit { on: Scope::World }
             | Self::OpenRegion { .. }
-            | Self::Fund { .. } => text.push('/'),
+            | Self::Fund { .. } => text.push(b'/'),
         }
     }
 
     /// The call's `args`.
     pub fn args(&self, encoding: Encoding) -> Payload {
-        let mut bytes = Vec::with_capacity(96);
-        match encoding {
-            Encoding::Json => serde_json::to_writer(&mut bytes, &Args(self)).expect("keys are strings"),
-            Encoding::Binary => rmp_serde::encode::write(&mut bytes, &Args(self)).expect("lengths are known"),
-        }
-        Payload { encoding, bytes }
+        let mut args = Payload { encoding, bytes: Vec::new() };
+        self.write_args(&mut args);
+        args
     }
-}
 
-struct Args<'a>(&'a Event);
-
-enum Value<'a> {
-    Number(i64),
-    Name(Name),
-    Room(Room),
-    Text(&'a str),
-    Items(&'a Items),
-}
-
-impl Serialize for Args<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+    /// Replaces what `args` holds, in its encoding.
+    pub fn write_args(&self, args: &mut Payload) {
         use Value::{Name, Number};
-        let fields: &[(&str, Value<'_>)] = match *self.0 {
+        let fields: &[(&str, Value<'_>)] = match *self {
             Event::Walk { x, y, .. } => &[("x", Number(x.into())), ("y", Number(y.into()))],
             Event::Spawn { player, gold, ref items, .. } => {
                 &[("player", Name(player)), ("gold", Number(gold.into())), ("items", Value::Items(items))]
@@ -166,24 +156,88 @@ impl Serialize for Args<'_> {
             | Event::Collect { .. }
             | Event::Audit { .. } => &[],
         };
-        let mut map = serializer.serialize_map(Some(fields.len()))?;
-        for (key, value) in fields {
-            map.serialize_entry(key, value)?;
-        }
-        map.end()
+        args.bytes.clear();
+        Writer(args).map(fields.iter().map(|(key, value)| (Value::Key(key), *value)));
     }
 }
 
-impl Serialize for Value<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self {
-            Self::Number(number) => serializer.serialize_i64(*number),
-            Self::Name(name) => serializer.collect_str(name),
-            Self::Room(room) => serializer.collect_str(room),
-            Self::Text(text) => serializer.serialize_str(text),
-            Self::Items(items) => {
-                serializer.collect_map(items.0.iter().map(|&(item, count)| (Self::Name(item), count)))
+#[derive(Clone, Copy)]
+enum Value<'a> {
+    Number(i64),
+    /// A short text that needs no escapes.
+    Key(&'a str),
+    Name(Name),
+    Room(Room),
+    Text(&'a str),
+    Items(&'a Items),
+}
+
+/// Writes JSON or MessagePack. The runner does this millions of times a second, so numbered names skip `serde`.
+struct Writer<'a>(&'a mut Payload);
+
+impl Writer<'_> {
+    fn map<'v>(&mut self, entries: impl ExactSizeIterator<Item = (Value<'v>, Value<'v>)>) {
+        match self.0.encoding {
+            Encoding::Json => self.0.bytes.push(b'{'),
+            Encoding::Binary => _ = rmp::encode::write_map_len(&mut self.0.bytes, entries.len() as u32),
+        }
+        for (at, (key, value)) in entries.enumerate() {
+            if at > 0 {
+                self.punctuate(b',');
             }
+            self.value(key);
+            self.punctuate(b':');
+            self.value(value);
+        }
+        self.punctuate(b'}');
+    }
+
+    fn value(&mut self, value: Value<'_>) {
+        match value {
+            Value::Number(number) if self.0.encoding == Encoding::Binary => {
+                _ = rmp::encode::write_sint(&mut self.0.bytes, number);
+            }
+            Value::Number(number) => {
+                if number < 0 {
+                    self.0.bytes.push(b'-');
+                }
+                push_decimal(&mut self.0.bytes, number.unsigned_abs().try_into().expect("amounts have 32 bits"));
+            }
+            Value::Key(key) => self.short_text(|bytes| bytes.extend_from_slice(key.as_bytes())),
+            Value::Name(name) if name.is_numbered() => self.short_text(|bytes| name.push_to(bytes)),
+            Value::Name(name) => self.text(&name.to_string()),
+            Value::Room(room) => self.text(&room.to_string()),
+            Value::Text(text) => self.text(text),
+            Value::Items(items) => self.items(items),
+        }
+    }
+
+    fn items(&mut self, items: &Items) {
+        self.map(items.0.iter().map(|&(item, count)| (Value::Name(item), Value::Number(count.into()))));
+    }
+
+    /// `write` adds under 32 bytes, which need no escapes.
+    fn short_text(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let Payload { encoding, bytes } = self.0;
+        let first = bytes.len();
+        bytes.push(b'"');
+        write(bytes);
+        match encoding {
+            Encoding::Json => bytes.push(b'"'),
+            Encoding::Binary => bytes[first] = rmp::Marker::FixStr((bytes.len() - first - 1) as u8).to_u8(),
+        }
+    }
+
+    fn text(&mut self, text: &str) {
+        match self.0.encoding {
+            Encoding::Json => _ = serde_json::to_writer(&mut self.0.bytes, text),
+            Encoding::Binary => _ = rmp::encode::write_str(&mut self.0.bytes, text),
+        }
+    }
+
+    fn punctuate(&mut self, mark: u8) {
+        if self.0.encoding == Encoding::Json {
+            self.0.bytes.push(mark);
         }
     }
 }

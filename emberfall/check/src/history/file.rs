@@ -10,9 +10,9 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Fault, Focus, History, Items, Move, Record, Repeat, Sighting};
+use super::{Fault, Focus, History, Move, Repeat, Sighting, records};
 
-const MAGIC: &[u8; 20] = b"emberfall history 1\n";
+const MAGIC: &[u8; 20] = b"emberfall history 2\n";
 const ENTRIES_PER_BLOCK: usize = 16_384;
 
 /// Why a history could not be read.
@@ -31,7 +31,7 @@ pub enum FileError {
 
 #[derive(Serialize, Deserialize)]
 enum Block<'a> {
-    Records(Cow<'a, [Record]>),
+    Records(Cow<'a, records::Block>),
     Repeats(Cow<'a, [Repeat]>),
     Sightings(Cow<'a, [Sighting]>),
     Last(Cow<'a, Focus>, Cow<'a, [Fault]>, Cow<'a, [Move]>),
@@ -40,9 +40,14 @@ enum Block<'a> {
 impl History {
     /// Writes the history to a new file.
     pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
-        let mut file = BufWriter::new(File::create(path)?);
+        self.write_to(&mut BufWriter::new(File::create(path)?))
+    }
+
+    /// Writes the history as a file holds it.
+    pub fn write_to(&self, file: &mut impl Write) -> io::Result<()> {
         file.write_all(MAGIC)?;
-        let blocks = (self.records.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Records(chunk.into())))
+        let (packed, latest) = self.records.blocks();
+        let blocks = (packed.iter().chain(&latest).map(|block| Block::Records(Cow::Borrowed(block))))
             .chain(self.repeats.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Repeats(chunk.into())))
             .chain(self.sightings.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Sightings(chunk.into())))
             .chain([Block::Last(Cow::Borrowed(&self.focus), (&self.faults).into(), (&self.moves).into())]);
@@ -57,7 +62,11 @@ impl History {
 
     /// Reads what [`save`](Self::save) wrote.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
-        let mut file = BufReader::new(File::open(path)?);
+        Self::read_from(BufReader::new(File::open(path)?))
+    }
+
+    /// Reads what [`write_to`](Self::write_to) wrote, and no further.
+    pub fn read_from(mut file: impl Read) -> Result<Self, FileError> {
         if read_array(&mut file)? != *MAGIC {
             return Err(FileError::Foreign);
         }
@@ -71,7 +80,11 @@ impl History {
                 return Err(FileError::Damaged);
             }
             match postcard::from_bytes(&bytes).map_err(|_| FileError::Damaged)? {
-                Block::Records(records) => history.records.extend(sharing_items(records.into_owned())),
+                Block::Records(block) => {
+                    if !history.records.add_block(block.into_owned()) {
+                        return Err(FileError::Damaged);
+                    }
+                }
                 Block::Repeats(repeats) => history.repeats.extend(repeats.into_owned()),
                 Block::Sightings(sightings) => history.sightings.extend(sightings.into_owned()),
                 Block::Last(focus, faults, moves) => {
@@ -90,15 +103,4 @@ impl History {
 fn read_array<const N: usize>(file: &mut impl Read) -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     file.read_exact(&mut bytes).map(|()| bytes)
-}
-
-/// Millions of players are spawned with the same items, and should hold one list again once they are read.
-fn sharing_items(mut records: Vec<Record>) -> Vec<Record> {
-    let mut last = Items::default();
-    for record in &mut records {
-        if let Event::Spawn { items, .. } = &mut record.event {
-            if *items == last { items.clone_from(&last) } else { last.clone_from(items) }
-        }
-    }
-    records
 }

@@ -4,6 +4,7 @@ mod answer;
 mod event;
 mod file;
 mod name;
+mod records;
 
 use std::fmt;
 use std::time::Duration;
@@ -13,6 +14,7 @@ pub use event::{Event, Items, Scope};
 pub use file::FileError;
 use loom_protocol::{Output, Path, Stamp};
 pub use name::{Name, Room};
+pub(crate) use records::{Header, Location, Records};
 use serde::{Deserialize, Serialize};
 
 /// Everything that one thread, one load machine or a whole run saw.
@@ -23,7 +25,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct History {
     pub(crate) focus: Focus,
-    pub(crate) records: Vec<Record>,
+    pub(crate) records: Records,
     pub(crate) repeats: Vec<Repeat>,
     pub(crate) sightings: Vec<Sighting>,
     pub(crate) faults: Vec<Fault>,
@@ -223,19 +225,22 @@ impl History {
         if let Focus::Regions(regions) = other.focus {
             self.focus = Focus::Regions(regions.into_iter().filter(|&region| self.focus.covers(region)).collect());
         }
-        if self.records.len() < other.records.len() {
-            std::mem::swap(&mut self.records, &mut other.records);
-        }
-        self.records.append(&mut other.records);
+        self.records.append(other.records);
         self.repeats.append(&mut other.repeats);
         self.sightings.append(&mut other.sightings);
         self.faults.append(&mut other.faults);
         self.moves.append(&mut other.moves);
     }
 
-    /// The events that were kept.
-    pub fn records(&self) -> &[Record] {
-        &self.records
+    /// How many events were kept.
+    pub fn event_count(&self) -> usize {
+        self.records.len()
+    }
+}
+
+impl Record {
+    pub(crate) fn stamp(&self) -> Option<Stamp> {
+        if let Ending::Decided(stamp, _) = self.ending { Some(stamp) } else { None }
     }
 }
 

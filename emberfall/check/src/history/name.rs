@@ -1,4 +1,4 @@
-//! Names in four bytes, so that twenty million events fit in memory.
+//! Names in four bytes, so that events are small.
 
 use std::fmt;
 use std::num::NonZeroU32;
@@ -89,14 +89,14 @@ impl Name {
     }
 
     /// Appends the text, faster than `write!` does.
-    pub(crate) fn push_to(self, text: &mut String) {
+    pub(crate) fn push_to(self, text: &mut Vec<u8>) {
         match self.unpack() {
             (NUMBER, number) => push_decimal(text, number),
             (ITEM, number) => {
-                text.push_str("item");
+                text.extend_from_slice(b"item");
                 push_decimal(text, number);
             }
-            (_, place) => text.push_str(text_at(place)),
+            (_, place) => text.extend_from_slice(text_at(place).as_bytes()),
         }
     }
 
@@ -119,14 +119,19 @@ fn canonical(text: &str) -> Option<u32> {
     text.parse().ok().filter(|number: &u32| usual && number >> PAYLOAD_BITS == 0)
 }
 
-fn push_decimal(text: &mut String, number: u32) {
-    if number >= 10 {
-        push_decimal(text, number / 10);
+pub(super) fn push_decimal(text: &mut Vec<u8>, mut number: u32) {
+    let first = text.len();
+    loop {
+        text.push(b'0' + (number % 10) as u8);
+        number /= 10;
+        if number == 0 {
+            return text[first..].reverse();
+        }
     }
-    text.push(char::from(b'0' + (number % 10) as u8));
 }
 
 impl From<Spelling> for Name {
+    #[inline]
     fn from(spelling: Spelling) -> Self {
         match spelling {
             Spelling::Number(number) => Self::number(number),
@@ -137,6 +142,7 @@ impl From<Spelling> for Name {
 }
 
 impl From<Name> for Spelling {
+    #[inline]
     fn from(name: Name) -> Self {
         match name.unpack() {
             (NUMBER, number) => Self::Number(number),
@@ -160,9 +166,11 @@ impl From<&str> for Name {
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut text = String::new();
-        self.push_to(&mut text);
-        f.pad(&text)
+        match self.unpack() {
+            (NUMBER, number) => f.pad(&number.to_string()),
+            (ITEM, number) => f.pad(&format!("item{number}")),
+            (_, place) => f.pad(text_at(place)),
+        }
     }
 }
 
@@ -196,10 +204,10 @@ impl Room {
         }
     }
 
-    pub(crate) fn push_to(self, text: &mut String) {
-        text.push_str("/region:");
+    pub(crate) fn push_to(self, text: &mut Vec<u8>) {
+        text.extend_from_slice(b"/region:");
         self.region.push_to(text);
-        text.push_str("/room:");
+        text.extend_from_slice(b"/room:");
         self.name.push_to(text);
     }
 }

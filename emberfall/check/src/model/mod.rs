@@ -15,7 +15,7 @@ use loom_protocol::is_name;
 use loom_units::HashMap;
 use player::Player;
 
-use crate::{Answer, Code, Entry, Event, Focus, Name, Room, Scope};
+use crate::{Answer, Code, Entry, Event, Focus, Name, Room, Scope, Share};
 
 pub(crate) const FIRST_TAX: u8 = 5;
 const LEDGER_LENGTH: usize = 64;
@@ -24,6 +24,8 @@ const MAX_TEXT_BYTES: usize = 1024;
 /// The world, as it should be after the events so far.
 pub(crate) struct Model {
     focus: Focus,
+    /// For a check of one load machine's rooms. The others are treated as outside the focus.
+    share: Option<Share>,
     minted: u64,
     totals: Totals,
     regions: HashMap<Name, RegionState>,
@@ -61,7 +63,27 @@ type Ruling = Result<Answer, Code>;
 impl Model {
     pub(crate) fn new(focus: Focus) -> Self {
         let (regions, rooms) = Default::default();
-        Self { focus, minted: 0, totals: Totals::default(), regions, rooms, footprint: Footprint::default() }
+        Self {
+            focus,
+            share: None,
+            minted: 0,
+            totals: Totals::default(),
+            regions,
+            rooms,
+            footprint: Footprint::default(),
+        }
+    }
+
+    pub(crate) fn limited_to(self, share: Option<&Share>) -> Self {
+        Self { share: share.cloned(), ..self }
+    }
+
+    fn knows_room(&self, room: Room) -> bool {
+        self.focus.covers(room.region) && self.share.as_ref().is_none_or(|share| share.has_room(room))
+    }
+
+    fn knows_treasury(&self, region: Name) -> bool {
+        self.focus.covers(region) && self.share.as_ref().is_none_or(|share| share.has_whole(region))
     }
 
     /// Runs an event, and says what its reply should be. `observed` only fills in what lies outside the focus.
@@ -85,9 +107,9 @@ impl Model {
             Event::Look { room } => self.look(room),
             Event::Ledger { room } => self.ledger(room),
             Event::OpenRoom { room } => self.open_room(room),
-            Event::Grant { room, player, gold } => self.grant(room, player, gold.into()),
+            Event::Grant { room, player, gold } => self.grant(room, player, gold.into(), observed),
             Event::SetTax { region, percent } => self.set_tax(region, percent),
-            Event::Collect { region } => self.collect(region),
+            Event::Collect { region } => self.collect(region, observed),
             Event::Travel { on, player, from, to } => self.travel(on, player, from, to, observed),
             Event::Audit { on } => self.audit(on),
             Event::OpenRegion { region, treasury } => self.open_region(region, treasury.into()),
@@ -99,9 +121,13 @@ impl Model {
     pub(crate) fn closing_reads(&self) -> Vec<Event> {
         let mut reads = vec![Event::Audit { on: Scope::World }];
         for (&region, state) in self.regions.iter().filter(|(region, _)| self.focus.covers(**region)) {
+            let rooms = state.rooms.iter().map(|&name| Room { region, name }).filter(|&room| self.knows_room(room));
+            if self.share.is_some() && rooms.clone().next().is_none() {
+                continue;
+            }
             // Nothing only reads a treasury or `minted`, but funding with nothing shows both.
             reads.extend([Event::Audit { on: Scope::Region(region) }, Event::Fund { region, gold: 0 }]);
-            for room in state.rooms.iter().map(|&name| Room { region, name }) {
+            for room in rooms {
                 reads.extend([Event::Look { room }, Event::Ledger { room }]);
                 reads.extend(self.rooms[&room].players.keys().map(|&player| Event::Inspect { room, player }));
             }

@@ -16,8 +16,14 @@ impl Model {
         Ok(Answer::Done)
     }
 
-    pub(super) fn grant(&mut self, room: Room, name: Name, amount: u64) -> Ruling {
-        let before = self.region(room.region, Code::NoSuchContext)?.treasury;
+    pub(super) fn grant(&mut self, room: Room, name: Name, amount: u64, observed: Answer) -> Ruling {
+        let known = self.region(room.region, Code::NoSuchContext)?.treasury;
+        let before = match observed {
+            _ if self.knows_treasury(room.region) => known,
+            Answer::Granted { treasury, .. } => treasury.wrapping_add(amount),
+            Answer::Rejected(Code::NotEnoughGold) => 0,
+            _ => amount,
+        };
         self.room(room, Code::NoSuchRoom)?;
         self.player(room, name, Code::NoSuchPlayer)?;
         self.footprint.read(Cell::Treasury(room.region));
@@ -43,7 +49,7 @@ impl Model {
         Ok(Answer::Taxed { rooms })
     }
 
-    pub(super) fn collect(&mut self, region: Name) -> Ruling {
+    pub(super) fn collect(&mut self, region: Name, observed: Answer) -> Ruling {
         self.footprint.read(Cell::RegionExists(region));
         let state = self.regions.get_mut(&region).ok_or(Code::NoSuchContext)?;
         let mut collected = 0;
@@ -52,10 +58,16 @@ impl Model {
             self.footprint.add(Cell::Till(room), till);
             collected += till;
         }
-        state.treasury += collected;
+        let treasury = state.treasury.wrapping_add(collected);
+        state.treasury = treasury;
         self.footprint.read(Cell::Tills(region));
         self.footprint.update(Cell::Treasury(region), collected > 0);
-        Ok(Answer::Collected { collected, treasury: state.treasury })
+        match observed {
+            Answer::Collected { collected: all, .. } if all >= collected && !self.knows_treasury(region) => {
+                Ok(observed)
+            }
+            _ => Ok(Answer::Collected { collected, treasury }),
+        }
     }
 
     pub(super) fn travel(&mut self, on: Scope, name: Name, from: Room, to: Room, observed: Answer) -> Ruling {
@@ -110,7 +122,7 @@ impl Model {
         let state = self.region(region, Code::NoSuchRegion)?;
         state.treasury += gold;
         let treasury = match (state.treasury, observed) {
-            (_, Answer::Funded { treasury, .. }) if !self.focus.covers(region) => treasury,
+            (_, Answer::Funded { treasury, .. }) if !self.knows_treasury(region) => treasury,
             (treasury, _) => treasury,
         };
         self.minted += gold;
@@ -118,7 +130,10 @@ impl Model {
         self.footprint.update(Cell::Treasury(region), gold > 0);
         self.count_in_world(0, gold);
         self.count_in_region(region, 0, gold);
-        Ok(Answer::Funded { minted: self.minted, treasury })
+        match observed {
+            Answer::Funded { minted, .. } if self.share.is_some() => Ok(Answer::Funded { minted, treasury }),
+            _ => Ok(Answer::Funded { minted: self.minted, treasury }),
+        }
     }
 
     /// Gold that leaves is given negated.

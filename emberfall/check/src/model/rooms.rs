@@ -120,11 +120,13 @@ impl Model {
     }
 
     fn presence(&mut self, room: Room, name: Name) -> Option<bool> {
-        self.focus.covers(room.region).then(|| self.player(room, name, Code::NoSuchPlayer).is_ok())
+        self.knows_room(room).then(|| self.player(room, name, Code::NoSuchPlayer).is_ok())
     }
 
     pub(super) fn put(&mut self, room: Room, name: Name, player: Player) {
-        if let Some(state) = self.rooms.get_mut(&room).filter(|_| self.focus.covers(room.region)) {
+        if self.knows_room(room)
+            && let Some(state) = self.rooms.get_mut(&room)
+        {
             self.footprint.write(Cell::Presence(room, name));
             self.footprint.add(Cell::Crowd(room), 1);
             state.pockets = state.pockets.wrapping_add(player.gold);

@@ -77,3 +77,21 @@ fn a_faithful_run_passes_with_any_focus_and_with_lost_replies() {
         assert!(report.passed(), "seed {seed}\n{report}");
     }
 }
+
+/// A run that keeps every promise, with an event every 10 ms and clocks that agree. Most events overlap their neighbours,
+/// and some overlap dozens.
+pub(crate) fn faithful_history(random: &mut Random, length: usize, machines: u64) -> Vec<Record> {
+    let regions = [0, 1].map(|region| Event::OpenRegion { region: Name::number(region), treasury: 100 });
+    let rooms = [(0, 0), (0, 1), (1, 0)].map(|(region, name)| Event::OpenRoom { room: Room::new(region, name) });
+    let drawn = std::iter::repeat_with(|| draw(random));
+    let events: Vec<_> = regions.into_iter().chain(rooms).chain(drawn).take(length).collect();
+    let mut records = Vec::new();
+    for (clock, ((answer, _), event)) in (1..).zip(run(&events).into_iter().zip(events)) {
+        let client = Client { machine: random.below(machines) as u16, number: random.below(20) as u32 };
+        let (time, reach) = (2_000 + 10 * clock, if random.below(8) == 0 { 400 } else { 20 });
+        let (sent, ended) = (ms(time - random.below(reach)), ms(time + random.below(reach)));
+        let ending = Ending::Decided(stamp(clock), answer);
+        records.push(Record { client, seq: 1_000 + clock, event, node: None, sent, ended, ending });
+    }
+    records
+}

@@ -1,8 +1,10 @@
 //! For each check, histories that break it and no other, and look-alikes that break nothing.
 
 pub(crate) mod generated;
+mod large;
 mod payloads;
 mod safety;
+mod seams;
 mod timing;
 
 use loom_protocol::Stamp;

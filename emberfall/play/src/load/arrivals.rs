@@ -98,8 +98,8 @@ impl Source {
     }
 }
 
-/// Travel leaves evenly from the rooms `within`. A player never changes load machine, so with `towards`, a machine
-/// plays as much of the travel as it has of the rooms where it ends.
+/// Travel leaves evenly from the rooms `within`. Unless the load machines meet, a player never changes machine, so with
+/// `towards`, a machine plays as much of the travel as it has of the rooms where it ends.
 fn travel_shares(plan: &Plan, stream: &Stream, kind: Kind) -> Vec<(RoomId, f64)> {
     let within = match (*stream.within.get_ref(), stream.towards().and_then(Place::region)) {
         // Near travel can reach a region only from inside it.
@@ -107,7 +107,8 @@ fn travel_shares(plan: &Plan, stream: &Stream, kind: Kind) -> Vec<(RoomId, f64)>
         (within, _) => within,
     };
     let own_share = |place: Place| plan.own_rooms(place).count() as f64 / plan.rooms_in(place).len() as f64;
-    let each = own_share(stream.towards().unwrap_or(within)) / plan.own_rooms(within).count() as f64;
+    let decisive = stream.towards().filter(|_| !plan.part.meets).unwrap_or(within);
+    let each = own_share(decisive) / plan.own_rooms(within).count() as f64;
     plan.own_rooms(within).map(|room| (room, each)).collect()
 }
 
@@ -117,7 +118,7 @@ fn the_threads_of_all_machines_add_up_to_the_rate() {
     let scenario = crate::scenario::Scenario::parse(include_str!("../../../../scenarios/convoy.toml")).unwrap();
     let mut due = vec![Vec::new(); scenario.streams.len()];
     for (index, thread) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-        let plan = Arc::new(Plan::new(scenario.clone(), Part { index, count: 2 }, Some(2)));
+        let plan = Arc::new(Plan::new(scenario.clone(), Part { index, count: 2, meets: false }, Some(2)));
         let mut random = plan.random([index as u8, thread as u8]);
         for mut source in Source::all(&plan, thread, &mut random) {
             source.advance(30.0, 60.0, &mut random, &mut due[source.stream]);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use compact_str::CompactString;
 use emberfall_check::{Event, Time};
 use loom_protocol::timing::Cause;
-use loom_protocol::{Call, CallError, ErrorCode, Outcome, Reply};
+use loom_protocol::{Call, CallError, ErrorCode, Outcome, Payload, Reply};
 use loom_units::HashMap;
 use slab::Slab;
 
@@ -127,6 +127,7 @@ struct Client {
 pub(super) struct Calls {
     /// Makes the clients' names unlike those of other runs and machines.
     prefix: CompactString,
+    buffers: Buffers,
     shares: Shares,
     /// For how long a player holds an event back. Clients from `players` on are servers, which have no deadline.
     deadline: Option<Duration>,
@@ -148,6 +149,7 @@ impl Calls {
     pub(super) fn new(prefix: &str, clients: &Clients, players: u32) -> Self {
         Self {
             prefix: prefix.into(),
+            buffers: Buffers::default(),
             shares: Shares::of(clients),
             deadline: clients.deadline(),
             players,
@@ -272,7 +274,7 @@ impl Calls {
             if client.habits.sends_acks {
                 client.acked = self.open[client.first as usize].seq - 1;
             }
-            transmit(&self.prefix, &self.open[key as usize], client.acked, link, network);
+            transmit(&self.prefix, &mut self.buffers, &self.open[key as usize], client.acked, link, network);
         }
     }
 
@@ -316,7 +318,7 @@ impl Calls {
     pub(super) fn duplicate(&mut self, call: &Open, now: Time, network: &mut Network) {
         let link = network.any_node(call.node).and_then(|node| network.link_to(node));
         if let Some(link) = link.filter(|&link| !network.is_window_full(link)) {
-            transmit(&self.prefix, call, 0, link, network);
+            transmit(&self.prefix, &mut self.buffers, call, 0, link, network);
             self.duplicates.insert(
                 (link, call.client, call.seq),
                 Open { event: call.event.clone(), sent: now, clock: CallClock::new(now, Cause::Client), ..*call },
@@ -503,19 +505,29 @@ fn chain(open: &Slab<Open>, first: u32) -> impl Iterator<Item = &Open> {
     std::iter::successors(open.get(first as usize), |call| open.get(call.next as usize))
 }
 
-fn transmit(prefix: &CompactString, open: &Open, ack: u64, link: LinkId, network: &mut Network) {
+/// What a call is written in, kept so that sending allocates nothing.
+#[derive(Default)]
+struct Buffers {
+    target: Vec<u8>,
+    args: Vec<u8>,
+}
+
+fn transmit(prefix: &CompactString, buffers: &mut Buffers, open: &Open, ack: u64, link: LinkId, network: &mut Network) {
     let mut client = prefix.clone();
     for digit in (0..=(open.client | 1).ilog2() / 4).rev() {
         client.push(char::from(b"0123456789abcdef"[(open.client >> (4 * digit)) as usize & 15]));
     }
+    let mut args = Payload { encoding: network.encoding(), bytes: std::mem::take(&mut buffers.args) };
+    open.event.write_args(&mut args);
     let call = Call {
         client,
         seq: open.seq,
         at: open.at,
         ack,
-        to: open.event.target().expect("the runner's names are numbers"),
+        to: open.event.target_by_way_of(&mut buffers.target).expect("the runner's names are numbers"),
         event: CompactString::const_new(open.event.name()),
-        args: open.event.args(network.encoding()),
+        args,
     };
     network.send_call(link, &call);
+    buffers.args = call.args.bytes;
 }

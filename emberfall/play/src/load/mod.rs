@@ -23,11 +23,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use emberfall_check::{Event, Focus, History, Time};
+use loom_units::HashMap;
 pub(crate) use recorder::Outage;
 pub(crate) use socket::Dialer;
 
-use crate::clock;
 use crate::measure::{Absorb, Histogram, Tally};
+use crate::meeting::{Meeting, Traveller};
 use crate::plan::Plan;
 use crate::scenario::Place;
 
@@ -42,6 +43,8 @@ pub(crate) struct Settings {
     pub socket_per_player: bool,
     /// What is recorded for the checker, if anything.
     pub focus: Option<Focus>,
+    /// The way to the other load machines, if they meet.
+    pub meeting: Option<Meeting>,
 }
 
 /// Something that all threads do at once.
@@ -81,6 +84,8 @@ pub(crate) struct Shared {
     client_prefix: String,
     notices: Vec<Sender<Notice>>,
     recent: Mutex<Histogram>,
+    /// A player has a client on each load machine. These are the ones whose players have gone to another.
+    left_behind: Mutex<HashMap<u32, calls::Progress>>,
 }
 
 impl Shared {
@@ -96,6 +101,28 @@ impl Shared {
     /// Sets a stream's own clock to this second of its `rate`.
     pub(crate) fn restart_stream(&self, stream: usize, from_second: f64) {
         self.tell_all(&Notice::Restart { stream, from_second });
+    }
+
+    pub(crate) fn meeting(&self) -> Option<&Meeting> {
+        self.settings.meeting.as_ref()
+    }
+
+    /// Takes in a player from another load machine.
+    pub(crate) fn welcome(&self, traveller: Traveller) {
+        let known = self.left_behind.lock().unwrap_or_else(PoisonError::into_inner).remove(&traveller.player);
+        self.pass_on(traveller, known.unwrap_or(calls::Progress::NEW));
+    }
+
+    /// Gives a player to the thread or the machine that plays its new room.
+    fn pass_on(&self, traveller: Traveller, progress: calls::Progress) {
+        let Traveller { player, room } = traveller;
+        if let Some(thread) = self.plan.thread_of(room) {
+            // A thread stops listening only when the run is over.
+            let _ = self.notices[thread].send(Notice::Traveller { player, progress, room });
+        } else if let Some(meeting) = self.meeting() {
+            self.left_behind.lock().unwrap_or_else(PoisonError::into_inner).insert(player, progress);
+            meeting.send_traveller(self.plan.part_of(room), traveller);
+        }
     }
 
     fn tell_all(&self, notice: &Notice) {
@@ -114,8 +141,14 @@ impl Crew {
     pub(crate) fn set_up(plan: Arc<Plan>, settings: Settings) -> Result<Self> {
         let (notices, inboxes): (Vec<_>, Vec<_>) = (0..plan.threads).map(|_| channel()).unzip();
         let client_prefix = format!("{:06x}.", RandomState::new().hash_one(plan.part.index) >> 40);
-        let shared =
-            Arc::new(Shared { plan: plan.clone(), settings, client_prefix, notices, recent: Mutex::default() });
+        let shared = Arc::new(Shared {
+            plan: plan.clone(),
+            settings,
+            client_prefix,
+            notices,
+            recent: Mutex::default(),
+            left_behind: Mutex::default(),
+        });
         let mut crew = Self { shared, threads: Vec::new() };
         for (thread, inbox) in inboxes.into_iter().enumerate() {
             let worker = worker::Worker::new(crew.shared.clone(), thread, inbox)?;
@@ -140,17 +173,24 @@ impl Crew {
         self.all(|| Task::Play { start }).map(drop)
     }
 
-    /// Reads the final state, waits for the last outputs, and hands over all that was seen.
-    pub(crate) fn finish(self) -> Result<(Tally, Option<History>)> {
-        let complete_to = clock::now();
-        let mut history = self.shared.settings.focus.clone().map(History::new);
-        if let Some(history) = &mut history {
-            self.all(|| Task::HandInHistory)?
-                .into_iter()
-                .flat_map(|handed| handed.history)
-                .for_each(|piece| history.merge(piece));
-            self.do_chores(emberfall_check::closing_reads(history))?;
+    /// What has been recorded so far, if anything is.
+    pub(crate) fn take_history(&self) -> Result<Option<History>> {
+        let Some(mut history) = self.shared.settings.focus.clone().map(History::new) else { return Ok(None) };
+        for piece in self.all(|| Task::HandInHistory)?.into_iter().flat_map(|handed| handed.history) {
+            history.merge(piece);
         }
+        Ok(Some(history))
+    }
+
+    /// Reads the final state, waits for the outputs of the events answered by `complete_to`, and hands over the rest of
+    /// what was seen.
+    pub(crate) fn finish(
+        self,
+        closing_reads: Vec<Event>,
+        complete_to: Time,
+        mut history: Option<&mut History>,
+    ) -> Result<Tally> {
+        self.do_chores(closing_reads)?;
         let mut tally = Tally::default();
         for finished in self.all(|| Task::Finish { complete_to })? {
             tally.absorb(&finished.tally);
@@ -158,7 +198,7 @@ impl Crew {
                 finished.history.into_iter().for_each(|piece| history.merge(piece));
             }
         }
-        Ok((tally, history))
+        Ok(tally)
     }
 
     fn do_chores(&self, events: Vec<Event>) -> Result<()> {

@@ -43,7 +43,8 @@ impl Players {
     pub(super) fn new(plan: Arc<Plan>) -> Self {
         let streams = plan.scenario.streams.iter().map(|stream| {
             let mix = Lottery::new(stream.mix.0.iter().copied()).expect("a mix has weight");
-            (mix, plan.own_rooms(stream.towards().unwrap_or(Place::World)).collect())
+            let towards = plan.rooms_in(stream.towards().unwrap_or(Place::World));
+            (mix, towards.filter(|&room| plan.is_reachable(room)).collect())
         });
         Self {
             present: vec![Vec::new(); plan.rooms_in(Place::World).len()],
@@ -179,7 +180,7 @@ impl Players {
         let towards = self.plan.rooms_in(stream.towards().unwrap_or(Place::World));
         let both = region.start.max(towards.start)..region.end.min(towards.end);
         let to = (!both.is_empty()).then(|| random.random_range(both))?;
-        (to != from && self.plan.thread_of(to).is_some()).then_some(to)
+        (to != from && self.plan.is_reachable(to)).then_some(to)
     }
 }
 

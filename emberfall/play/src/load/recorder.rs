@@ -10,7 +10,8 @@ use loom_units::{HashMap, HashSet};
 use super::calls::{Calls, Open, Purpose};
 use super::network::Network;
 use super::routes::{home_of, place_of};
-use super::timing::SLOW;
+use super::timing::Sampler;
+use crate::clock::SECOND;
 use crate::measure::{Histogram, Outcomes, SLICES_PER_SECOND, Tally, WINDOW_SECONDS, slot};
 use crate::plan::{Plan, number_of};
 use crate::scenario::{Action, Kind, Place};
@@ -44,7 +45,8 @@ impl Outage {
 pub(super) struct Recorder {
     pub(super) tally: Tally,
     /// The latencies since the last time that they were shown.
-    pub(super) recent: Histogram,
+    recent: Histogram,
+    sampler: Sampler,
     pub(super) start: Time,
     machine: u16,
     by_node: Vec<Vec<Histogram>>,
@@ -66,6 +68,7 @@ impl Recorder {
         Self {
             tally: Tally::default(),
             recent: Histogram::default(),
+            sampler: Sampler::default(),
             start: Time(0),
             machine: plan.part.index as u16,
             by_node: Vec::new(),
@@ -80,6 +83,11 @@ impl Recorder {
 
     pub(super) fn client(&self, number: u32) -> Client {
         Client { machine: self.machine, number }
+    }
+
+    pub(super) fn take_recent(&mut self) -> Histogram {
+        self.sampler.adapt(&self.recent);
+        std::mem::take(&mut self.recent)
     }
 
     pub(super) fn set_outage(&mut self, outage: Option<Arc<Outage>>) {
@@ -125,7 +133,7 @@ impl Recorder {
             Some(Outcome::Rejected(_, rejection)) if rejection.code == "handler_failed" => {
                 self.tally.note(&format!("`{}` failed: {}", call.event.name(), rejection.message), 1);
             }
-            Some(Outcome::Rejected(_, rejection)) => self.tally.note(&format!("rejected: {}", rejection.code), 1),
+            Some(Outcome::Rejected(_, rejection)) => self.tally.note(&["rejected: ", &rejection.code].concat(), 1),
             Some(Outcome::Error(error)) => self.tally.note(&format!("failed: {error}"), 1),
             None => self.tally.note("never answered", 1),
         }
@@ -135,8 +143,8 @@ impl Recorder {
             let window = self.second(due) / WINDOW_SECONDS;
             let profile = slot(&mut self.tally.profiles, window);
             profile.count(1);
-            if now.since(due) >= SLOW {
-                profile.record(call.clock.explain(due, call.made, now, reply, network).spans());
+            if let calls @ 1.. = self.sampler.weigh(now.since(due)) {
+                profile.record_sample(call.clock.explain(due, call.made, now, reply, network).spans(), calls);
             }
         }
         let (client, Open { seq, event, sent, .. }) = (self.client(call.client), call);
@@ -224,7 +232,7 @@ impl Recorder {
     }
 
     fn second(&self, time: Time) -> usize {
-        time.since(self.start).as_secs() as usize
+        (time.0.saturating_sub(self.start.0) / SECOND) as usize
     }
 
     fn outcomes(&mut self, stream: u16, kind: Kind, due: Time) -> &mut Outcomes {

@@ -12,9 +12,10 @@ use loom_protocol::timing::{Cause, Span, Stage, Stages};
 use loom_protocol::{ErrorCode, Outcome, Reply};
 
 use super::network::{Network, NodeIndex};
+use crate::measure::{Effort, Histogram};
 
 /// No node explains a quicker call, so the runner does not try to.
-pub(super) const SLOW: Duration = Duration::from_millis(5);
+const SLOW: Duration = Duration::from_millis(5);
 /// Stands where a node's name would, for the runner's own time.
 const RUNNER: CompactString = CompactString::const_new("runner");
 const MAX_FLUSHES: usize = 4096;
@@ -29,6 +30,8 @@ pub(super) struct OwnDelays {
     last_look: Time,
     /// What is being read came no earlier than this.
     unread_since: Time,
+    /// How long the thread has waited for input, in all.
+    idle: Duration,
 }
 
 impl OwnDelays {
@@ -44,6 +47,7 @@ impl OwnDelays {
         let woke = now.min(deadline);
         self.unread_since = if woke.since(from) >= REAL_SLEEP { woke } else { self.last_look };
         self.last_look = now;
+        self.idle += woke.since(from);
     }
 
     /// When a message left that was made at `time`. If that is forgotten, it counts as at once.
@@ -52,6 +56,59 @@ impl OwnDelays {
             0 if self.flushes.len() == MAX_FLUSHES => time,
             at => self.flushes.get(at).copied().unwrap_or(time),
         }
+    }
+}
+
+/// Picks the slow events that are explained. That costs as much as sending one, and on a busy cluster nearly all are slow.
+/// So a busy thread explains those that are slower than most, and of the others a sample.
+#[derive(Default)]
+pub(super) struct Sampler {
+    usual: Duration,
+    passed_over: u64,
+}
+
+impl Sampler {
+    const ONE_IN: u64 = 32;
+    /// A thread is busy if so many events ended since it last adapted.
+    const BUSY: u64 = 2_000;
+
+    pub(super) fn adapt(&mut self, recent: &Histogram) {
+        let usual_ms = if recent.count() >= Self::BUSY { recent.quantile_ms(0.97) } else { 0.0 };
+        self.usual = Duration::from_secs_f64(usual_ms / 1000.0);
+    }
+
+    /// How many events one with this latency stands for. Zero if it is not to be explained.
+    pub(super) fn weigh(&mut self, latency: Duration) -> u64 {
+        if latency < SLOW {
+            return 0;
+        }
+        if latency > self.usual {
+            return 1;
+        }
+        self.passed_over = (self.passed_over + 1) % Self::ONE_IN;
+        if self.passed_over == 0 { Self::ONE_IN } else { 0 }
+    }
+}
+
+/// Tells how a thread spends its time.
+pub(super) struct EffortMeter {
+    at: Time,
+    cpu: Duration,
+    idle: Duration,
+}
+
+impl EffortMeter {
+    /// Must be called on the thread that is measured.
+    pub(super) fn read(now: Time, delays: &OwnDelays) -> Self {
+        let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        Self { at: now, cpu, idle: delays.idle }
+    }
+
+    pub(super) fn since(&self, earlier: &Self) -> Effort {
+        let all = self.at.since(earlier.at).max(Duration::from_micros(1));
+        let working = self.cpu.saturating_sub(earlier.cpu);
+        let kept_waiting = all.saturating_sub(working + (self.idle - earlier.idle));
+        Effort { working: working.div_duration_f64(all), kept_waiting: kept_waiting.div_duration_f64(all) }
     }
 }
 

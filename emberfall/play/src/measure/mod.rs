@@ -39,6 +39,31 @@ pub(crate) struct Tally {
     /// By window: the slow events' time, by cause and node.
     #[serde(default)]
     pub profiles: Vec<Profile>,
+    /// By second: of the load thread that was worst off.
+    #[serde(default)]
+    pub efforts: Vec<Effort>,
+    /// By second: of the load machine that was worst off.
+    #[serde(default)]
+    pub traffic: Vec<Traffic>,
+}
+
+/// How a load thread spent a second, in shares of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Effort {
+    pub working: f64,
+    /// It had work, and no processor.
+    pub kept_waiting: f64,
+}
+
+/// All that a load machine sent and received in a second.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Traffic {
+    /// Of the busiest interface, in its busier direction.
+    pub mbit_per_s: f64,
+    /// Zero if the link's speed is unknown.
+    pub share_of_link: f64,
+    pub segments: u64,
+    pub segments_repeated: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,6 +98,24 @@ pub(crate) trait Absorb {
 impl Absorb for u64 {
     fn absorb(&mut self, other: &Self) {
         *self += other;
+    }
+}
+
+impl Absorb for Effort {
+    fn absorb(&mut self, other: &Self) {
+        self.working = self.working.max(other.working);
+        self.kept_waiting = self.kept_waiting.max(other.kept_waiting);
+    }
+}
+
+impl Absorb for Traffic {
+    fn absorb(&mut self, other: &Self) {
+        self.mbit_per_s = self.mbit_per_s.max(other.mbit_per_s);
+        self.share_of_link = self.share_of_link.max(other.share_of_link);
+        if (other.segments_repeated, other.segments) > (self.segments_repeated, self.segments) {
+            self.segments = other.segments;
+            self.segments_repeated = other.segments_repeated;
+        }
     }
 }
 
@@ -129,6 +172,8 @@ impl Absorb for Tally {
         self.output_lag.absorb(&other.output_lag);
         self.incidents.absorb(&other.incidents);
         self.profiles.absorb(&other.profiles);
+        self.efforts.absorb(&other.efforts);
+        self.traffic.absorb(&other.traffic);
         for (place, waits) in &other.longest_waits_us {
             let own = self.longest_waits_us.entry(place.clone()).or_default();
             own.resize(own.len().max(waits.len()), 0);

@@ -4,6 +4,7 @@
 //! the page show the same `tables` of it.
 
 mod html;
+mod limits;
 mod plot;
 mod summary;
 mod tables;
@@ -44,6 +45,37 @@ pub(crate) struct About {
     pub parts: Vec<u32>,
     pub part_count: u32,
     pub runner_cpu_s: f64,
+    /// Whether the verdict is only what load machines could say of their own rooms.
+    #[serde(default)]
+    pub is_checked_by_parts: bool,
+}
+
+/// A run in a few figures, for comparing it with others.
+#[derive(Clone, Serialize)]
+pub(crate) struct Outline {
+    pub passed: bool,
+    pub events_per_s: f64,
+    pub worst_window_p99_ms: f64,
+    /// Of the events that were due.
+    pub share_answered: f64,
+    /// Whether no event failed.
+    pub is_complete: bool,
+    pub runner_was_the_limit: bool,
+    pub headline: String,
+}
+
+pub(crate) fn outline(raw: &Measurements) -> Outline {
+    let summary = Summary::of(raw);
+    let answered: u64 = raw.tally.answered.iter().take(raw.about.seconds as usize).sum();
+    Outline {
+        passed: summary.passed,
+        events_per_s: summary.events_per_s,
+        worst_window_p99_ms: summary.worst_window_p99_ms,
+        share_answered: answered as f64 / summary.total.latency.count.max(1) as f64,
+        is_complete: summary.total.failed == 0,
+        runner_was_the_limit: !summary.runner.limits.is_empty(),
+        headline: tables::headline(&summary),
+    }
 }
 
 /// Prints and writes the report. Returns whether the run passed.

@@ -8,7 +8,8 @@ use loom_protocol::timing::{Profile, Slowest};
 use serde::Serialize;
 
 use super::Measurements;
-use crate::measure::{Absorb, Histogram, Outcomes, SLICES_PER_SECOND, WINDOW_SECONDS};
+use super::limits::{self, Limit};
+use crate::measure::{Absorb, Histogram, Outcomes, SLICES_PER_SECOND, Tally, WINDOW_SECONDS};
 use crate::scenario::Kind;
 use crate::stage::{Mark, MoveSeen};
 
@@ -126,6 +127,10 @@ pub(super) struct Runner {
     /// The seconds in which the runner itself was late, so that their latencies are partly its own.
     pub lagged_seconds: Vec<usize>,
     pub cpu_us_per_event: f64,
+    /// The largest share of a second that any load thread worked.
+    pub busiest_thread: f64,
+    /// When the runner's own CPU, machine or network was the limit. Empty if it never was.
+    pub limits: Vec<Limit>,
 }
 
 impl From<&Histogram> for Latency {
@@ -234,9 +239,13 @@ impl Summary {
 impl Runner {
     fn of(raw: &Measurements, events: u64) -> Self {
         let (lag, allowed) = (&raw.tally.own_lag, raw.about.tick_us as f64 / 1000.0 + LAG_ALLOWED_MS);
+        let lagged_seconds = Vec::from_iter((0..lag.len()).filter(|&second| lag[second].quantile_ms(0.99) > allowed));
+        let Tally { efforts, traffic, .. } = &raw.tally;
         Self {
             lag: (&lag.iter().collect::<Histogram>()).into(),
-            lagged_seconds: (0..lag.len()).filter(|&second| lag[second].quantile_ms(0.99) > allowed).collect(),
+            busiest_thread: efforts.iter().map(|effort| effort.working).fold(0.0, f64::max),
+            limits: limits::find(raw.about.seconds as usize, efforts, traffic, &lagged_seconds),
+            lagged_seconds,
             cpu_us_per_event: ratio(raw.about.runner_cpu_s * 1e6, events as f64),
         }
     }
@@ -277,6 +286,9 @@ fn judge(raw: &Measurements) -> (bool, String) {
     let broken: Vec<&str> = raw.verdict.iter().flat_map(|verdict| verdict.broken()).collect();
     let check = match &raw.verdict {
         None => "not checked".to_owned(),
+        Some(_) if broken.is_empty() && raw.about.is_checked_by_parts => {
+            "check passed, as far as a part's goes".to_owned()
+        }
         Some(_) if broken.is_empty() => "check passed".to_owned(),
         Some(_) => format!("CHECK FAILED: {}", broken.join(", ")),
     };

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use comfy_table::CellAlignment;
 use loom_protocol::timing::Share;
 
+use super::limits::Limit;
 use super::summary::{Figures, MoveFigures, Summary};
 use super::{Measurements, grouped};
 use crate::measure::NEVER_MS;
@@ -50,6 +51,9 @@ pub(super) fn headline(summary: &Summary) -> String {
         if count > 0 {
             line += &format!(", {count} {what}");
         }
+    }
+    for Limit { cause, seconds, .. } in &summary.runner.limits {
+        line += &format!(", {} s limited by the runner's {}", seconds.len(), cause.name());
     }
     line
 }
@@ -100,9 +104,15 @@ pub(super) fn remarks(summary: &Summary, raw: &Measurements) -> Vec<String> {
         "Runner: {:.1} µs CPU/event; sent p99 {p99}, max {max} ms after the due time",
         runner.cpu_us_per_event
     ));
-    if let [first, ..] = runner.lagged_seconds[..] {
-        let count = runner.lagged_seconds.len();
-        remarks.push(format!("The runner lagged in {count} seconds, first at {first} s, and that counts in the latencies: give it more threads or free cores"));
+    for Limit { cause, seconds, explanation } in &runner.limits {
+        let (cause, count, first) = (cause.name(), seconds.len(), seconds[0]);
+        remarks.push(format!(
+            "The runner's own {cause} was the limit in {count} seconds, first at {first} s: {explanation}"
+        ));
+    }
+    if runner.limits.is_empty() {
+        let busiest = percent(runner.busiest_thread);
+        remarks.push(format!("The runner was not the limit: its busiest thread worked at most {busiest} of a second"));
     }
     remarks.extend(observations.notices.iter().take(MAX_NOTICES).map(|notice| format!("Notice: {notice}")));
     if observations.notices.len() > MAX_NOTICES {

@@ -166,6 +166,12 @@ fn require<T>(value: &Spanned<T>, holds: impl FnOnce(&T) -> bool, complaint: &'s
 }
 
 impl Scenario {
+    /// The most events/s that all streams offer together.
+    pub(crate) fn peak_rate(&self) -> f64 {
+        let rate_at = |second: u32| self.streams.iter().map(|stream| stream.rate.at(second.into())).sum();
+        (0..=self.seconds).map(rate_at).fold(0.0, f64::max)
+    }
+
     pub(crate) fn parse(text: &str) -> Result<Self> {
         let scenario: Self = toml::from_str(text)?;
         scenario.validate().map_err(|(span, complaint)| {

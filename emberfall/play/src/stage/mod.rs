@@ -3,9 +3,11 @@
 mod director;
 mod machines;
 mod monitor;
+mod outside;
 mod placement;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::Scope;
 use std::time::Duration;
@@ -79,6 +81,8 @@ pub(crate) struct Stage {
     operator: Operator,
     own: Option<Mutex<OwnMachines>>,
     fault_command: Option<String>,
+    /// Where faults that are made from outside are reported.
+    faults_file: Option<PathBuf>,
     state: Mutex<State>,
 }
 
@@ -89,6 +93,7 @@ struct State {
     /// The nodes that are down, paused or cut off.
     out: BTreeSet<String>,
     faults: Vec<Fault>,
+    host_log: outside::HostLog,
     observations: Observations,
     questions: usize,
 }
@@ -117,6 +122,7 @@ impl Stage {
             operator,
             own,
             fault_command: running.fault_command.clone(),
+            faults_file: running.faults.clone().filter(|_| running.part.is_none_or(|part| part.index == 0)),
             state: Mutex::default(),
         };
         stage.enrol(&status);
@@ -138,21 +144,42 @@ impl Stage {
         self.state().observations.crashes.iter().fold(error, |error, crash| anyhow!("{error:#}\n{crash}"))
     }
 
-    /// Ends the cluster if it is the runner's own, and adds the faults and moves to the history.
-    pub(crate) fn close(self, start: Time, history: Option<&mut History>) -> Observations {
-        self.note_crashes();
-        let State { faults, observations, .. } = std::mem::take(&mut *self.state());
-        if let Some(history) = history {
-            faults.into_iter().for_each(|fault| history.fault(fault));
-            let time = |second: f64| Time(start.0.saturating_add_signed((second * 1e9) as i64));
-            for seen in &observations.moves {
-                let pause = Duration::try_from_secs_f64(seen.pause_ms / 1000.0).unwrap_or_default();
-                if let Ok(context) = seen.context.parse() {
-                    history.moved(Move { context, began: time(seen.began), ended: time(seen.ended), pause });
+    /// Once play has ended: adds the faults and moves to the history, those that were made from outside too.
+    pub(crate) fn record_disturbances(&self, start: Time, history: Option<&mut History>) {
+        let State { roster, faults, host_log, observations, .. } = &mut *self.state();
+        if let Some(file) = &self.faults_file {
+            let second = |time: Time| (time.0 as i64 - start.0 as i64) as f64 / 1e9;
+            match outside::read_faults(file, &Vec::from_iter(roster.keys().cloned()), host_log) {
+                Ok(reported) => {
+                    for fault in reported {
+                        let (what, nodes) = (fault.what.clone(), vec![fault.node.to_string()]);
+                        observations.marks.push(Mark {
+                            what,
+                            nodes,
+                            from: second(fault.from),
+                            until: fault.until.map(second),
+                        });
+                        faults.push(fault);
+                    }
                 }
+                Err(error) => observations.notices.push(format!("{} excuses nothing: {error:#}", file.display())),
             }
         }
-        observations
+        let Some(history) = history else { return };
+        faults.drain(..).for_each(|fault| history.fault(fault));
+        let time = |second: f64| Time(start.0.saturating_add_signed((second * 1e9) as i64));
+        for seen in &observations.moves {
+            let pause = Duration::try_from_secs_f64(seen.pause_ms / 1000.0).unwrap_or_default();
+            if let Ok(context) = seen.context.parse() {
+                history.moved(Move { context, began: time(seen.began), ended: time(seen.ended), pause });
+            }
+        }
+    }
+
+    /// Ends the cluster if it is the runner's own.
+    pub(crate) fn close(self) -> Observations {
+        self.note_crashes();
+        std::mem::take(&mut self.state().observations)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -228,6 +255,9 @@ pub(crate) fn perform<'scope>(
     scope.spawn(move || monitor::watch_processes(run));
     scope.spawn(move || monitor::watch_status(run));
     scope.spawn(move || monitor::watch_placement(run));
+    if stage.faults_file.is_some() {
+        scope.spawn(move || monitor::watch_hosts(run));
+    }
 }
 
 /// A run in progress.

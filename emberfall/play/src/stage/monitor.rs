@@ -115,6 +115,19 @@ pub(super) fn watch_placement(run: Run<'_>) {
     }
 }
 
+/// Where every region and room is, for the faults that the runner hears of only afterwards.
+pub(super) fn watch_hosts(run: Run<'_>) {
+    let interval = (1 + run.stage.addresses().len() / NODES_PER_SECOND_ASKED) as f64;
+    let mut next = 0.0;
+    while next < f64::from(run.plan.scenario.seconds) + interval {
+        run.sleep_until(next);
+        if let Ok(hosts) = placement::hosts(run.stage, run.plan, Place::World) {
+            run.stage.state().host_log.add(crate::clock::now(), hosts);
+        }
+        next = (next + interval).max(run.second());
+    }
+}
+
 fn update(run: Run<'_>, node: String, second: usize, change: impl FnOnce(&mut NodeSecond)) {
     change(slot(run.stage.state().observations.nodes.entry(node).or_default(), second));
 }

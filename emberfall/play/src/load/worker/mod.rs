@@ -17,6 +17,7 @@ use super::network::{LinkId, Network};
 use super::players::{Deed, Players};
 use super::recorder::Recorder;
 use super::servers::Servers;
+use super::timing::EffortMeter;
 use super::watch::Watchers;
 use super::{Notice, Shared, Task, Yield};
 use crate::clock;
@@ -131,8 +132,15 @@ impl Worker {
         self.played = clock::now().since(start).as_secs_f64();
         let end = f64::from(self.plan.scenario.seconds);
         let (mut due, mut deeds) = (Vec::new(), Vec::new());
+        let mut meter = EffortMeter::read(clock::now(), &self.network.own_delays);
         while self.played < end {
-            let elapsed = self.tick()?.since(start).as_secs_f64();
+            let now = self.tick()?;
+            let elapsed = now.since(start).as_secs_f64();
+            let efforts = &mut self.recorder.tally.efforts;
+            if now < start || elapsed as usize > efforts.len() {
+                let earlier = std::mem::replace(&mut meter, EffortMeter::read(now, &self.network.own_delays));
+                efforts.resize(elapsed as usize, meter.since(&earlier));
+            }
             if elapsed > end + MAX_OVERTIME.as_secs_f64() {
                 self.recorder.tally.note(
                     "seconds that a load thread fell behind and left unplayed",
@@ -247,7 +255,7 @@ impl Worker {
         if now >= self.next_publish {
             self.next_publish = clock::after(now, PUBLISH_EVERY);
             self.calls.forget_old_duplicates(now);
-            let recent = std::mem::take(&mut self.recorder.recent);
+            let recent = self.recorder.take_recent();
             self.shared.recent.lock().unwrap_or_else(PoisonError::into_inner).absorb(&recent);
         }
         Ok(now)

@@ -5,9 +5,9 @@ use loom_protocol::{NodeMessage, Outcome, Reply};
 use rand::RngExt;
 
 use super::Worker;
-use crate::load::Notice;
 use crate::load::calls::{Answer, Open, Purpose};
 use crate::load::network::LinkId;
+use crate::meeting::Traveller;
 use crate::plan::{RoomId, number_of};
 
 impl Worker {
@@ -97,14 +97,11 @@ impl Worker {
 
     /// Passes a player who has nothing open to the thread that plays its new room.
     fn hand_over(&mut self, player: u32, left: RoomId, room: RoomId) {
-        let (Some((progress, own_link)), Some(thread)) = (self.calls.release(player), self.plan.thread_of(room)) else {
-            return;
-        };
+        let Some((progress, own_link)) = self.calls.release(player) else { return };
         if let Some(link) = own_link {
             self.watchers.remove(link, self.plan.name_of(left));
             self.network.close_own(link);
         }
-        // A thread stops listening only when the run is over.
-        let _ = self.shared.notices[thread].send(Notice::Traveller { player, progress, room });
+        self.shared.pass_on(Traveller { player, room }, progress);
     }
 }
