@@ -16,6 +16,14 @@ use tungstenite::handshake::server::{Request, Response};
 
 const SUBPROTOCOL: &str = "sec-websocket-protocol";
 
+#[derive(serde::Serialize)]
+struct Traded {
+    entry: u64,
+    fee: u64,
+    seller_gold: u64,
+    buyer_gold: u64,
+}
+
 fn main() -> Result<()> {
     let address = std::env::args().nth(1).context("usage: echo HOST:PORT")?;
     for stream in TcpListener::bind(&address)?.incoming() {
@@ -49,8 +57,7 @@ fn echo(stream: TcpStream) -> Result<()> {
     });
     let mut socket = accepted.ok().context("the handshake failed")?;
     let encoding = encoding.context("no known subprotocol")?;
-    let result =
-        Payload::from_value(encoding, &json!({ "entry": 9, "fee": 2, "seller_gold": 999, "buyer_gold": 999 }))?;
+    let result = Payload::from_value(encoding, &Traded { entry: 9, fee: 2, seller_gold: 999, buyer_gold: 999 })?;
     let mut answers = vec![NodeMessage::Hello { node: "echo".into(), time: 0 }];
     loop {
         let mut frame = Vec::new();

@@ -9,7 +9,7 @@ use loom_units::{Random, stable_hash};
 use serde::de::{DeserializeOwned, Deserializer, MapAccess, Visitor};
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Name};
+use super::{Event, Name, numbers};
 
 /// How a call ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -207,6 +207,16 @@ impl Emitted {
 
 impl Answer {
     fn read(event: &Event, result: &Payload) -> Option<Self> {
+        let quickly = match event {
+            Event::Walk { .. } => numbers::read(result, ["steps"]).map(|[steps]| Self::Walked { steps }),
+            Event::Trade { .. } => numbers::read(result, ["entry", "fee", "seller_gold", "buyer_gold"])
+                .map(|[entry, fee, seller_gold, buyer_gold]| Self::Traded { entry, fee, seller_gold, buyer_gold }),
+            _ => None,
+        };
+        quickly.or_else(|| Self::read_any(event, result))
+    }
+
+    fn read_any(event: &Event, result: &Payload) -> Option<Self> {
         let got: ResultFields = decode(result)?;
         Some(match event {
             Event::Spawn { .. } | Event::Say { .. } | Event::OpenRoom { .. } | Event::OpenRegion { .. } => Self::Done,

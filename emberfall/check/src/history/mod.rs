@@ -4,6 +4,7 @@ mod answer;
 mod event;
 mod file;
 mod name;
+mod numbers;
 mod records;
 
 use std::fmt;
