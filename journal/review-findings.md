@@ -106,12 +106,8 @@ answered. A client that then sends its later calls again for 5 s, and never that
 
 Not fixed, and found by reading alone:
 - Packets changed without a new version, [against our own rule](../docs/architecture.md#changing-a-format). Keeping it takes two releases.
-- Follow-ups pass every door. Enough of them to keep one home's queue full would keep its clients out. This stays: a follow-up is
+- Follow-ups have no window, and are never declined. Enough of them to keep one room's queue full would keep its clients out. This stays: a follow-up is
   committed work that may not be refused for good, and those clients get only retryable errors, so it changes no answer.
-- A gateway with a stale route turns a moved home's calls away at the old shard's door, until some call is redirected. This stays: the error
-  is retryable, and a door opens by itself once its shard has room, when the next call is redirected.
-- A held refusal is sent even if its call has come again and got in. The client then repeats a call for nothing, or pauses. This
-  stays: each sending of a call is owed a reply, a repeat gets the first outcome, and a held refusal counts among its connection's calls in flight.
 - Our clients stay at a node for any `overloaded`, even one that means that just this node has too many open calls.
 - A lost node may come back, serve and fail again within 30 s, all out of reach of the node that was told. It then counts as lost again.
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{FutureExt, TryFutureExt};
-use loom_protocol::Encoding;
+use loom_protocol::{Encoding, Timeouts};
 
 use crate::token::TokenSource;
 
@@ -46,7 +46,7 @@ impl Settings {
             encoding: Encoding::Binary,
             trust: None,
             token_source: None,
-            silence: Duration::from_secs(1),
+            silence: Timeouts::STANDARD.silence(),
             max_connections: 64,
         }
     }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use loom_protocol::{Caller, Path};
+use loom_protocol::{Caller, Path, Timeouts};
 use loom_units::{Moment, Now, Random, ShardId, Term};
 
 use crate::commit_latency::CommitLatency;
@@ -22,6 +22,7 @@ pub(crate) struct Core {
     pub(crate) shard: ShardId,
     pub(crate) term: Term,
     pub(crate) retry_window: Duration,
+    pub(crate) timeouts: Timeouts,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) routes: Rc<RefCell<Routes>>,
 

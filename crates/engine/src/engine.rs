@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::Path;
+use loom_protocol::{Path, Timeouts};
 use loom_units::{Moment, Now, Random, ShardId, Term};
 
 use crate::background::{DeadLetterId, DeadLetterListing, TaskListing};
@@ -44,7 +44,7 @@ pub struct Engine {
     /// A standalone world reaches into these, to put all its shards' events in one order.
     pub(crate) parts: Parts,
     pub(crate) executor: Executor,
-    intake: Intake,
+    pub(crate) intake: Intake,
     max_resident_bytes: usize,
     next_tick: Moment,
 }
@@ -61,6 +61,10 @@ pub struct Settings {
     pub probe: Arc<HandlerProbe>,
     /// Keeps turns short when handlers are slow.
     pub stopwatch: Stopwatch,
+    /// Without a stopwatch, how long each call counts as taking.
+    pub assumed_cost: Duration,
+    /// How long calls may wait.
+    pub timeouts: Timeouts,
     /// The lane's routes. If they name this shard as the root and it has no map yet, it starts out owning `/`.
     pub routes: Rc<RefCell<Routes>>,
     /// How long an event's id is remembered.
@@ -87,6 +91,7 @@ impl Engine {
             shard: settings.shard,
             term: settings.term,
             retry_window: settings.retry_window,
+            timeouts: settings.timeouts,
             stopwatch: settings.stopwatch,
             routes: settings.routes,
             now,
@@ -104,8 +109,8 @@ impl Engine {
         };
         Ok(Self {
             executor: Executor::new(&mut core, settings.application.clone(), settings.probe),
+            intake: Intake::new(settings.application.clone(), settings.stopwatch, settings.assumed_cost),
             parts: Parts::load(core, settings.application)?,
-            intake: Intake::default(),
             max_resident_bytes: settings.resident_bytes,
             next_tick: now.moment,
         })
@@ -124,9 +129,6 @@ impl Engine {
             }
             Incoming::Gateway(from, FromGateway::Watch(watch)) => {
                 parts.background.outputs.handle_watch(&mut parts.core, from, *watch);
-            }
-            Incoming::Gateway(from, FromGateway::TurnedAway(home, calls)) => {
-                self.intake.handle_turned_away(&mut parts.core, from, home, calls);
             }
             Incoming::Shard(from, message) => self.handle_from_shard(from, message),
         }
@@ -216,13 +218,13 @@ impl Engine {
         if now.moment >= self.next_tick {
             self.tick(log_has_room);
         }
-        self.intake.begin_turn(self.parts.core.now.moment, log_has_room);
         // Ending a move's pause needs no room in the log.
         self.parts.outgoing_moves.hand_over_decided(&mut self.parts.core, &mut self.parts.background.outputs);
         self.redirect_queued_calls();
         let has_more = log_has_room && self.run_events();
 
         let parts = &mut self.parts;
+        let intake_deadline = self.intake.end_turn(&mut parts.core, log_has_room);
         parts.snapshot_reads.raise_barriers(&mut parts.core, &mut parts.participant);
         parts.heat.note_creations(parts.background.take_created());
         self.end_step();
@@ -230,11 +232,11 @@ impl Engine {
             self.next_tick = self.next_tick.min(now.moment + TICK);
         }
         if !log_has_room {
-            self.next_tick
+            self.next_tick.min(intake_deadline)
         } else if has_more || self.executor.has_ready_jobs() {
             now.moment
         } else {
-            self.next_tick.min(self.parts.background.deadline(&self.parts.core))
+            self.next_tick.min(intake_deadline).min(self.parts.background.deadline(&self.parts.core))
         }
     }
 
@@ -244,7 +246,7 @@ impl Engine {
         let mut has_more = parts.background.resume_postponed(&parts.core);
         has_more |= executor.fire_timers(parts);
         executor.run_ready_jobs(parts);
-        has_more |= self.intake.drain(parts, executor);
+        self.intake.drain(parts, executor);
         has_more |=
             parts.outgoing_moves.advance(&mut parts.core, &parts.participant, &parts.snapshot_reads, executor.jobs());
         has_more |= parts.incoming_moves.advance(&mut parts.core);

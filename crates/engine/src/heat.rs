@@ -8,6 +8,19 @@ use loom_units::{HashMap, Moment};
 use crate::run::{Application, Placement};
 use crate::state::Map;
 
+/// The *unit* of a home: the smallest context that moves with it, such as a player's room.
+#[inline]
+pub fn unit_of(home: &Path, placement: impl Fn(&str) -> Placement) -> &str {
+    let mut unit = home.as_str();
+    while let Some(start) = unit.bytes().rposition(|byte| byte == b'/')
+        && let Some(end) = unit[start..].bytes().position(|byte| byte == b':')
+        && placement(&unit[start + 1..start + end]) == Placement::WithOwner
+    {
+        unit = &unit[..start.max(1)];
+    }
+    unit
+}
+
 /// One call in so many is counted, at random.
 const SAMPLING: u64 = 8;
 /// Bounds what is kept between two samples.
@@ -62,9 +75,7 @@ impl Heat {
         let application = &self.application;
         let mut rates: HashMap<Path, f32> = HashMap::default();
         for (path, calls) in self.calls.drain() {
-            let kinds = path.segments().rev().map(|(kind, _)| kind);
-            let attached = kinds.take_while(|kind| application.placement(kind) == Placement::WithOwner).count();
-            let unit = path.lineage().nth(attached).unwrap_or("/");
+            let unit = unit_of(&path, |kind| application.placement(kind));
             let rate = calls as f32 * SAMPLING as f32 / seconds;
             match rates.get_mut(unit) {
                 Some(sum) => *sum += rate,

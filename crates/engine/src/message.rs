@@ -52,8 +52,6 @@ pub enum FromGateway {
     Request(Box<Request>),
     /// Starts or renews a gateway's interest in a context's outputs.
     Watch(Box<Watch>),
-    /// The gateway has turned this many calls away for a [`Backlog`], the home's or else the shard's.
-    TurnedAway(Option<Path>, u32),
 }
 
 /// What an engine says to a gateway.
@@ -65,8 +63,8 @@ pub enum ToGateway {
     Feed(Box<Feed>),
     /// This shard does not own the path that a [`Watch`] named.
     Redirect(Path, Option<Route>),
-    /// Asks the gateway to send no more calls for a while.
-    Backlog(Box<Backlog>),
+    /// How many calls each client should have in flight here. It replaces the last such message.
+    Allowances(Box<Allowances>),
 }
 
 /// What one engine says to another.
@@ -191,6 +189,18 @@ pub struct Request {
     pub after: Option<Predecessor>,
     /// When it reached its gateway, in Unix ms by the cluster's clock.
     pub arrived_ms: u64,
+    /// Present if this sending may be declined for good.
+    pub number: Option<SendingNumber>,
+}
+
+/// Makes sure that a sending is taken in at most once, however often and however late it arrives. So a response that
+/// turns it away proves that it will never be applied.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SendingNumber {
+    /// Only the engine of this term takes it in.
+    pub term: Term,
+    /// It does so only if this is above all that it has had from the same gateway.
+    pub serial: u64,
 }
 
 impl Request {
@@ -200,21 +210,42 @@ impl Request {
     }
 }
 
-/// A queue has more calls than it should.
+/// See [`ToGateway::Allowances`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Backlog {
-    /// Whose queue it is. None stands for all of the shard's together.
-    pub home: Option<Path>,
-    /// For how long it has room only for calls that have been turned away before.
-    pub long_for: Duration,
-    /// For how long it has room for none.
-    pub full_for: Duration,
-    /// How long it will take over the calls that have been turned away so far.
-    pub line: Duration,
-    /// How long it takes over each.
-    pub per_call: Duration,
-    /// No client is to wait for longer, however many are turned away before the shard hears of them.
-    pub longest_pause: Duration,
+pub struct Allowances {
+    /// For all of the shard.
+    pub shard: Allowance,
+    /// For the few [units](crate::unit_of) that are flooded.
+    pub units: Vec<(Path, Allowance)>,
+}
+
+/// How many calls each client should have in flight. It may be a fraction, which a connection's window can express.
+///
+/// It is kept as a logarithm, in steps of which [`Allowance::DOUBLING`] double it. Zero stands for one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Allowance(pub i8);
+
+impl Allowance {
+    /// The steps that double it.
+    pub const DOUBLING: i8 = 8;
+    /// One call for every 128 clients.
+    pub const NARROWEST: Self = Self(-7 * Self::DOUBLING);
+    /// One call for each client.
+    pub const ONE: Self = Self(0);
+    /// That of a shard without a queue: 8,192 calls.
+    pub const WIDEST: Self = Self(13 * Self::DOUBLING);
+
+    /// So many steps wider, or narrower if they are negative.
+    #[must_use]
+    pub fn stepped(self, steps: i32) -> Self {
+        Self(i32::from(self.0).saturating_add(steps).clamp(Self::NARROWEST.0.into(), Self::WIDEST.0.into()) as i8)
+    }
+
+    /// The calls for each client.
+    #[inline]
+    pub fn calls(self) -> f32 {
+        (f32::from(self.0) / f32::from(Self::DOUBLING)).exp2()
+    }
 }
 
 /// The call that a pipelined one follows.
@@ -282,6 +313,11 @@ pub enum Response {
     OutOfOrder,
     /// The follow-up can't be run here for now, for this reason. Nothing was applied or remembered.
     Postponed(Box<str>),
+    /// There is no room for this numbered sending. Its client should pause for so long.
+    Declined(Duration),
+    /// The sending's number was not good, so it was not taken in, unless it has arrived before. With the highest serial
+    /// that the engine has had from this gateway.
+    Misnumbered(u64),
 }
 
 /// See [`BetweenShards::Release`].

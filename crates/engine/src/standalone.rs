@@ -118,8 +118,16 @@ impl Standalone {
         self.seq += 1;
         let (seq, at) = (self.seq, self.now.unix_ms);
         let call = Call { client: "test".into(), seq, at, ack: seq - 1, to: to.clone(), event: event.into(), args };
-        let request =
-            Request { id: RequestId(seq), purpose, caller: caller.clone(), call, home, after: None, arrived_ms: at };
+        let request = Request {
+            id: RequestId(seq),
+            purpose,
+            caller: caller.clone(),
+            call,
+            home,
+            after: None,
+            arrived_ms: at,
+            number: None,
+        };
         let owner = self.owner(request.home());
         self.deliver(owner, Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request))));
         let outcome = self.settle().into_iter().find_map(|message| match message {
@@ -389,6 +397,8 @@ impl Standalone {
                 application: self.application.clone(),
                 probe: Arc::default(),
                 stopwatch: None,
+                assumed_cost: Duration::ZERO,
+                timeouts: loom_protocol::Timeouts::STANDARD,
                 routes: self.routes.clone(),
                 retry_window: RETRY_WINDOW,
                 records: Default::default(),

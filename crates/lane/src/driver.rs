@@ -4,7 +4,7 @@ use std::time::Duration;
 
 pub use loom_cluster::Identity;
 use loom_engine::TaskTry;
-use loom_protocol::NodeMessage;
+use loom_protocol::{NodeMessage, Timeouts};
 use loom_units::{LaneKey, NodeId, ShardId};
 
 /// Carries out what a lane decides. No method may block.
@@ -16,6 +16,8 @@ pub trait Driver {
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage);
     /// Tells that a connection has subscribed from this many outputs in the past, for a driver that limits clients' rates.
     fn note_replay(&mut self, _connection: ConnectionId, _outputs: u64) {}
+    /// Has a connection read again, for a driver that asks [`crate::Lane::may_read_on`].
+    fn resume_client(&mut self, _connection: ConnectionId) {}
     /// Closes a client's connection, which should then try another node. [`crate::Lane::handle_close`] follows.
     fn close_client(&mut self, connection: ConnectionId);
     /// Answers an operator's request.
@@ -110,10 +112,16 @@ pub struct Tuning {
     pub longest_window: Duration,
     /// Lets engines end their turns in time, however slow the handlers.
     pub stopwatch: loom_engine::Stopwatch,
+    /// Without a stopwatch, how long each call counts as taking. It lets a simulated shard be overloaded.
+    pub assumed_cost: Duration,
+    /// How long calls may wait.
+    pub timeouts: Timeouts,
     /// Lets the ledger tell the lane's own work from the time that was taken from it.
     pub thread_meter: crate::ThreadMeter,
     /// No call that is quicker than this is explained.
     pub slow_call: Duration,
+    /// Whether the shards that this node leads move no contexts for load, neither away nor back.
+    pub is_balancing_off: bool,
     /// Those of replication and checkpoints.
     pub replicas: loom_replica::Settings,
 }
@@ -126,8 +134,11 @@ impl Default for Tuning {
             resident_bytes: 1 << 30,
             longest_window: Duration::from_millis(5),
             stopwatch: None,
+            assumed_cost: Duration::ZERO,
+            timeouts: Timeouts::STANDARD,
             thread_meter: None,
             slow_call: Duration::from_millis(5),
+            is_balancing_off: false,
             replicas: Default::default(),
         }
     }

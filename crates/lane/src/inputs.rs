@@ -33,13 +33,21 @@ impl Lane {
     /// later calls behind it if the error is retryable.
     pub fn handle_refused_call(
         &mut self,
+        now: Now,
         connection: ConnectionId,
-        _: &Caller,
         client: &str,
         seq: u64,
         error: CallError,
     ) {
-        self.gateway.handle_refused_call(&self.timing, connection, client, seq, error);
+        let (gateway, uplink) = self.gateway_and_uplink(now.moment);
+        gateway.handle_refused_call(&uplink, connection, client, seq, error);
+    }
+
+    /// Whether to read on after a call. If not, the connection has passed its window or floods the lane, and should be left
+    /// unread until [`Driver::resume_client`](crate::Driver::resume_client).
+    #[inline]
+    pub fn may_read_on(&mut self, now: Now, connection: ConnectionId) -> bool {
+        self.gateway.may_read_on(now.moment, connection)
     }
 
     /// A client's subscription.

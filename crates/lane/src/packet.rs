@@ -138,7 +138,9 @@ impl std::fmt::Debug for PeerMessage {
 mod tests {
     use std::time::Duration;
 
-    use loom_engine::{AttemptId, Backlog, Predecessor, Purpose, Request, RequestId, Response};
+    use loom_engine::{
+        Allowance, Allowances, AttemptId, Predecessor, Purpose, Request, RequestId, Response, SendingNumber,
+    };
     use loom_protocol::timing::{Cause, Span, Stage};
     use loom_protocol::{Call, Caller, Encoding, Path, Payload, Role};
 
@@ -158,6 +160,7 @@ mod tests {
             home: None,
             after: Some(Predecessor { seq: 8, home: None }),
             arrived_ms: 11,
+            number: Some(SendingNumber { term: Term(12), serial: 13 }),
         }))
     }
 
@@ -170,18 +173,19 @@ mod tests {
         let between = |message| Envelope::Between { from: shard, to, message };
         let attempt = AttemptId { shard, term: Term(7), number: 8 };
         let leader_info = LeaderInfo { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
-        let [long_for, full_for, line, per_call, longest_pause] = [6, 7, 8, 9, 10].map(Duration::from_secs);
-        let backlog = Box::new(Backlog { home: None, long_for, full_for, line, per_call, longest_pause });
+        let allowances = Box::new(Allowances { shard: Allowance(-1), units: vec![(Path::root(), Allowance(6))] });
+        let response = |response| Envelope::ToGateway(shard, ToGateway::Response(RequestId(6), response));
         let mut stages = Stages::default();
         stages.push(Span::new(Stage::Replicating, Cause::Flush, NodeId(7), 8));
         let cases: [(Envelope, &[u8]); _] = [
             (
                 Envelope::FromGateway(shard, request()),
-                b"\x01\x05\0\x06\0\x01s\x01\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0\x0b",
+                b"\x01\x05\0\x06\0\x01s\x01\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0\x0b\x01\x0c\x0d",
             ),
-            (Envelope::ToGateway(shard, ToGateway::Response(RequestId(6), Response::OutOfOrder)), &[2, 5, 0, 6, 2]),
-            (Envelope::ToGateway(shard, ToGateway::Backlog(backlog)), &[2, 5, 3, 0, 6, 0, 7, 0, 8, 0, 9, 0, 10, 0]),
-            (Envelope::FromGateway(shard, FromGateway::TurnedAway(None, 6)), &[1, 5, 2, 0, 6]),
+            (response(Response::OutOfOrder), &[2, 5, 0, 6, 2]),
+            (response(Response::Declined(Duration::from_secs(7))), &[2, 5, 0, 6, 4, 7, 0]),
+            (response(Response::Misnumbered(7)), &[2, 5, 0, 6, 5, 7]),
+            (Envelope::ToGateway(shard, ToGateway::Allowances(allowances)), &[2, 5, 3, 255, 1, 1, b'/', 6]),
             (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 6, 7, 5, 7, 8, 1]),
             (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9]),
             (Envelope::Lookup { shard, with_map: true }, &[4, 5, 1]),

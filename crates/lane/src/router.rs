@@ -166,6 +166,17 @@ impl Router {
         silence.map_or(Duration::ZERO, |silence| now - silence.since)
     }
 
+    pub(crate) fn longest_silence(&self, now: Moment) -> Duration {
+        let silences = self.shards.values().filter_map(|contact| contact.silence.as_ref());
+        silences.map(|silence| now - silence.since).max().unwrap_or_default()
+    }
+
+    /// The term in which the shard's leader is thought to lead.
+    #[inline]
+    pub(crate) fn term(&self, shard: ShardId) -> Term {
+        self.shards.get(&shard).map_or(Term::NONE, |contact| contact.term)
+    }
+
     /// The silent shards of which this node can reach too few replicas for there to be a leader among them.
     pub(crate) fn out_of_reach(&self) -> Vec<ShardId> {
         let is_out = |silence: &Silence| silence.rounds >= ROUNDS_TO_ANSWER && !silence.most_replicas_answer();

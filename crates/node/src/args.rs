@@ -102,6 +102,9 @@ pub struct NodeArgs {
     /// Sends every batch to all replicas at once, and not first to just enough of them to commit.
     #[arg(long, env = "LOOM_EAGER_REPLICATION", value_parser = BoolishValueParser::new())]
     pub eager_replication: bool,
+    /// Moves no contexts for load from the shards that this node leads. Give it to every node.
+    #[arg(long, env = "LOOM_NO_BALANCING", value_parser = BoolishValueParser::new())]
+    pub no_balancing: bool,
     /// How much memory resident contexts may take, in MiB [default: 1024 for each core]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
@@ -167,6 +170,7 @@ impl NodeArgs {
             gather_us: self.gather_us.or(file.gather_us),
             batch_us: self.batch_us.or(file.batch_us),
             eager_replication: self.eager_replication || file.eager_replication,
+            no_balancing: self.no_balancing || file.no_balancing,
             resident_mib: self.resident_mib.or(file.resident_mib),
             pending_mib: self.pending_mib.or(file.pending_mib),
             retry_window: self.retry_window.or(file.retry_window),

@@ -142,6 +142,7 @@ fn keys(args: &NodeArgs) -> anyhow::Result<Option<Keys>> {
 fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
     let mut tuning = Tuning {
         stopwatch: Some(crate::clock::moment),
+        is_balancing_off: args.no_balancing,
         thread_meter: Some(crate::kernel::thread_times),
         ..Tuning::default()
     };

@@ -18,6 +18,7 @@ mod refusal;
 pub mod schema;
 mod stamp;
 mod subject;
+mod timeouts;
 pub mod timing;
 mod transcode;
 
@@ -32,3 +33,4 @@ pub use reading::{BadFrame, FrameStep};
 pub use refusal::{MAX_CLIENT_BYTES, Refusal};
 pub use stamp::BadStamp;
 pub use subject::name_of_subject;
+pub use timeouts::Timeouts;

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use loom_lane::Tuning;
+use loom_protocol::Timeouts;
 use loom_units::Random;
 
 use crate::dice::{Dice, micros, ms};
@@ -129,6 +130,8 @@ pub(crate) struct Plan {
     pub(crate) has_one_bad_clock: bool,
     /// A node that has been down for so long, when the faults begin, that the others have forgotten its clock.
     pub(crate) absent: Option<usize>,
+    /// Whether most clients give up the events that are declined.
+    pub(crate) gives_up: bool,
 }
 
 impl Plan {
@@ -155,7 +158,25 @@ impl Plan {
             is_gentle,
             has_one_bad_clock: false,
             absent: None,
+            gives_up: false,
         }
+    }
+
+    /// A run whose calls take so long that many are declined, while packets are repeated and late. Its timeouts are short, so
+    /// that few calls make a long queue.
+    pub(crate) fn draw_for_overload(random: &mut Random) -> Self {
+        let mut plan = Self::draw(random);
+        plan.shape.tuning.timeouts = Timeouts::new(ms(random.pick(&[1500, 2500])), ms(500));
+        plan.shape.tuning.assumed_cost = ms(random.pick(&[20, 50, 120]));
+        plan.shape.tuning.retry_window = Tuning::default().retry_window;
+        plan.duration = ms(4000);
+        plan.clients = 8 + random.index(12);
+        plan.event_interval = ms(50);
+        plan.faults.extend([Fault::Weather].repeat(1 + plan.faults.len() / 3));
+        // A client that keeps trying waits for as long as it is declined.
+        plan.is_gentle = false;
+        plan.gives_up = true;
+        plan
     }
 
     /// A run in which one machine's clock keeps jumping while others are down, handlers hang and builds are old.

@@ -28,6 +28,8 @@ pub struct Summary {
     pub commits: u64,
     /// Events that expired with their outcome unknown. Each weakens the checks of its run.
     pub expired: u64,
+    /// Events that were declined and given up.
+    pub given_up: u64,
     /// Moves that the operator asked for and got.
     pub moves: u64,
     /// Backups that were restored and judged.
@@ -77,6 +79,10 @@ pub const TIMER_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 /// These seeds play the arcade (tasks). The odd ones have the faults of [`TIMER_SEEDS`].
 pub const TASK_SEEDS: Range<u64> = 6_500_000_000..6_600_000_000;
 
+/// These seeds overload their shards, and most clients give up what is declined. Even ones play Emberfall, and odd ones
+/// the grove.
+pub const OVERLOAD_SEEDS: Range<u64> = 4_500_000_000..5_000_000_000;
+
 /// One run. Below [`FIRST_AUTHORING_SEED`], even seeds play Emberfall, and odd ones the grove.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, false)
@@ -89,6 +95,8 @@ pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
 
 fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
+        (_, true) if OVERLOAD_SEEDS.contains(&seed) => run::<Emberfall>(seed, backups),
+        (_, false) if OVERLOAD_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
         _ if REALM_SEEDS.contains(&seed) => run::<Realm>(seed, backups),
         _ if TASK_SEEDS.contains(&seed) => run::<Arcade>(seed, backups),
@@ -136,7 +144,13 @@ pub fn for_each_seed<T>(
 fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
     let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
     let has_bad_handlers = TIMER_SEEDS.contains(&seed) || (TASK_SEEDS.contains(&seed) && seed % 2 == 1);
-    let mut plan = if has_bad_handlers { Plan::draw_for_timers(&mut random) } else { Plan::draw(&mut random) };
+    let mut plan = if has_bad_handlers {
+        Plan::draw_for_timers(&mut random)
+    } else if OVERLOAD_SEEDS.contains(&seed) {
+        Plan::draw_for_overload(&mut random)
+    } else {
+        Plan::draw(&mut random)
+    };
     plan.shape.draw_record_limits(&mut Random(seed));
     trace!("{plan:?}");
     let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;
@@ -150,6 +164,7 @@ fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
         simulated: simulation.cluster.time() - Moment(0),
         commits: outcomes().filter(|outcome| matches!(outcome, Outcome::Ok(..))).count() as u64,
         expired: simulation.exchanges.iter().filter(|exchange| exchange.is_in_doubt()).count() as u64,
+        given_up: simulation.exchanges.iter().filter(|exchange| exchange.is_given_up()).count() as u64,
         lanes: simulation.cluster.lanes(),
         moves: simulation.operator.moves,
         backups: simulation.check_backups()?,

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use loom_sim::{
-    FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, REALM_SEEDS, TASK_SEEDS, TIMER_SEEDS, for_each_seed, run_seed,
-    run_seed_with_backups,
+    FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, OVERLOAD_SEEDS, REALM_SEEDS, TASK_SEEDS, TIMER_SEEDS, for_each_seed,
+    run_seed, run_seed_with_backups,
 };
 
 #[global_allocator]
@@ -111,4 +111,18 @@ fn each_task_is_credited_once_or_parked_through_any_faults() {
         ControlFlow::Continue(())
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn an_event_that_was_declined_and_given_up_is_never_applied() {
+    let (mut failures, mut given_up) = (Vec::new(), 0);
+    for_each_seed(OVERLOAD_SEEDS.start..OVERLOAD_SEEDS.start + 100, cores(), run_seed, |result| {
+        match result {
+            Ok(run) => given_up += run.given_up,
+            Err(failure) => failures.push(failure.to_string()),
+        }
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(given_up > 2000, "with {given_up} events given up, the runs prove little");
 }

@@ -21,9 +21,9 @@ use crate::link::NodeIndex;
 use crate::{Error, Outbox};
 
 /// After retryable errors and nothing else for this long, a session tries another node.
-const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = loom_protocol::Timeouts::STANDARD.client_patience();
 /// A node answers every call within 5 s. After this long the call is taken as lost.
-const OVERDUE: Duration = Duration::from_secs(6);
+const OVERDUE: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) type SessionId = u64;

@@ -14,7 +14,7 @@ use crate::Error;
 use crate::link::NodeIndex;
 
 /// A request that has had no answer for this long is made again.
-const OVERDUE: Duration = Duration::from_secs(6);
+const OVERDUE: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 
 /// What a [`Subscription`](crate::Subscription) yields.
 ///

@@ -46,6 +46,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// What a shard's leader measured since the last sample.
 #[derive(Clone, Debug, Default)]
 pub struct Sample {
+    /// An operator has switched balancing off. Contexts are then only placed as their authors ask.
+    pub is_balancing_off: bool,
     /// The time that it covers.
     pub elapsed: Duration,
     /// The share of a core that the whole lane used.
@@ -249,13 +251,15 @@ impl Balancer {
         if !self.running.is_empty() && !self.pressure.is_urgent() {
             self.next_shedding = self.next_shedding.max(now + AFTERMATH);
         }
-        if now >= self.next_shedding && self.is_idle() {
+        if now >= self.next_shedding && self.is_idle() && !sample.is_balancing_off {
             self.shed(&scene);
         }
         if now >= self.next_review && self.is_idle() {
             self.next_review = now + REVIEW_INTERVAL;
             self.review_rules(&scene);
-            self.fold(&scene);
+            if !sample.is_balancing_off {
+                self.fold(&scene);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ const TICK: Duration = Duration::from_millis(250);
 const ROOMS: usize = 100;
 
 struct World {
+    is_balancing_off: bool,
     now: Moment,
     random: Random,
     directory: Directory,
@@ -55,10 +56,19 @@ impl Holdings for Part<'_> {
 
 impl World {
     fn new(shards: usize, regions: usize) -> Self {
-        let (directory, balancers, rates, moves, has_checkpoints) = Default::default();
+        let (directory, balancers, rates, moves, has_checkpoints, is_balancing_off) = Default::default();
         let map = [(Path::root(), 0)].into();
-        let mut world =
-            Self { now: Moment(1), random: Random(1), directory, balancers, map, rates, moves, has_checkpoints };
+        let mut world = Self {
+            now: Moment(1),
+            random: Random(1),
+            directory,
+            balancers,
+            map,
+            rates,
+            moves,
+            has_checkpoints,
+            is_balancing_off,
+        };
         (0..shards).for_each(|_| world.join());
         for region in 0..regions {
             let region = path(&format!("/region:{region}"));
@@ -140,7 +150,15 @@ impl World {
             calls.extend((draws > 0.0).then(|| (home.clone(), draws * events / DRAWS)));
         }
         let cpu = (self.cpu(shard) * (0.9 + random.below(200) as f32 / 1000.0) + extra_cpu).min(1.0);
-        Sample { elapsed: TICK, cpu, contexts: homes.len() as u64, events: events as u64, calls, ..Sample::default() }
+        Sample {
+            is_balancing_off: self.is_balancing_off,
+            elapsed: TICK,
+            cpu,
+            contexts: homes.len() as u64,
+            events: events as u64,
+            calls,
+            ..Sample::default()
+        }
     }
 
     fn relocate(&mut self, context: &Path, to: usize, offer: &Offer) -> bool {
@@ -215,6 +233,15 @@ fn a_festival_spreads_before_it_hurts_and_folds_back() {
         world.run(40);
         assert_eq!(world.shards_of_region(0).len(), 1);
     }
+}
+
+#[test]
+fn with_balancing_off_a_festival_stays_where_it_is() {
+    let mut world = World::new(16, 3);
+    world.is_balancing_off = true;
+    world.load_region(0, 200_000.0);
+    world.run(20);
+    assert_eq!(world.shards_of_region(0).len(), 1);
 }
 
 #[test]

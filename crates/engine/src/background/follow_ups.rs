@@ -373,6 +373,7 @@ impl FollowUps {
                 home: None,
                 after: queue.sent.back().map(|sent| Predecessor { seq: sent.seq, home: None }),
                 arrived_ms: core.now.unix_ms,
+                number: None,
             };
             self.in_flight.insert(request.id, id.clone());
             queue.sent.push_back(Sent { request: request.id, seq, at: pending.at, outcome: None, has_expired: false });
@@ -419,7 +420,10 @@ impl FollowUps {
                     self.active.push(id);
                 }
             }
-            Response::Done(Outcome::Error(_)) | Response::OutOfOrder => {
+            Response::Done(Outcome::Error(_))
+            | Response::OutOfOrder
+            | Response::Declined(_)
+            | Response::Misnumbered(_) => {
                 queue.deadline = queue.deadline.min(now + RETRY_AFTER);
             }
         }

@@ -42,8 +42,6 @@ const TASK_STEPS_PER_TURN: usize = 512;
 const MAX_WAITING_FOR_TIMERS: usize = 65_536;
 /// Of the duplicates of a call that is still open, only this many of the latest are answered.
 const MAX_REPLY_ADDRESSES: usize = 4;
-/// A gateway has answered `unavailable` well before this.
-const CALL_LIFETIME: std::time::Duration = std::time::Duration::from_secs(6);
 
 pub(crate) struct Executor {
     application: Arc<dyn Application>,
@@ -51,6 +49,8 @@ pub(crate) struct Executor {
     runner: Runner,
     prefetcher: Prefetcher,
     jobs: Jobs,
+    /// When all jobs are next looked through for those that have expired.
+    next_expiry: Moment,
     /// By the calls' fingerprint, each with its end.
     quarantines: HashMap<u64, (Quarantine, Moment)>,
     failure_log: FailureLog,
@@ -120,7 +120,7 @@ impl Executor {
     pub(crate) fn start(&mut self, parts: &mut Parts, from: Address, request: Request) -> bool {
         let Request { id, purpose, caller, call, home, after, .. } = request;
         let reply_to = ReplyTo { address: from, request: id };
-        let expires = parts.core.now.moment + CALL_LIFETIME;
+        let expires = parts.core.now.moment + parts.core.timeouts.overdue();
         let is_follow_up = purpose == Purpose::FollowUp;
         let client = if is_follow_up {
             // Its `seq` is its sender's clock, and it must be stamped after the event that sent it. The bound is a restore's.

@@ -80,9 +80,14 @@ impl Executor {
             }
             _ => false,
         };
-        let due = self.jobs.iter().filter(|job| now >= job.expires || is_late(job) || may_wound(job));
+        let due = self.jobs.iter_timed().filter(|job| now >= job.expires || is_late(job) || may_wound(job));
         let mut due: Vec<_> = due.map(|job| (job.priority, job.id)).collect();
+        if now >= self.next_expiry {
+            self.next_expiry = now + parts.core.timeouts.silence();
+            due.extend(self.jobs.iter().filter(|job| now >= job.expires).map(|job| (job.priority, job.id)));
+        }
         due.sort_unstable();
+        due.dedup();
         for (_, id) in due {
             let mut job = self.jobs.take(id);
             if now >= job.expires {

@@ -106,6 +106,15 @@ impl Jobs {
         self.parked.values().map(|job| &**job)
     }
 
+    /// The jobs that may have to wound or give up soon: those in attempts, and those behind intents or barriers. One may
+    /// come twice. The others, which in a backlog are most, only wait for their clients' earlier calls or for room.
+    pub(crate) fn iter_timed(&self) -> impl Iterator<Item = &Job> {
+        let blocked =
+            self.by_blocker.iter().filter(|(blocker, _)| matches!(blocker, Blocker::Intent(_) | Blocker::Barrier(_)));
+        let ids = self.by_attempt.values().chain(blocked.map(|(_, ids)| ids)).flatten();
+        ids.filter_map(|id| self.parked.get(id)).map(|job| &**job)
+    }
+
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Job> {
         self.parked.values_mut().map(|job| &mut **job)
     }

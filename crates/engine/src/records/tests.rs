@@ -141,7 +141,16 @@ impl Shard {
         let purpose = admit_backup_event(&caller, event).map_or(Purpose::Event, Result::unwrap);
         let at = at.unwrap_or(self.now.unix_ms);
         let call = Call { client: client.into(), seq, at, ack, to, event: event.into(), args };
-        let request = Request { id: RequestId(seq), purpose, caller, call, home: None, after: None, arrived_ms: at };
+        let request = Request {
+            id: RequestId(seq),
+            purpose,
+            caller,
+            call,
+            home: None,
+            after: None,
+            arrived_ms: at,
+            number: None,
+        };
         self.engine.handle(
             self.now,
             Incoming::Gateway(GatewayId(NodeId(1), LaneKey::FIRST), FromGateway::Request(Box::new(request))),
@@ -277,6 +286,8 @@ fn open(now: Now, term: Term, records: RecordLimits, retry_window: Duration, sto
         application: Arc::new(Obliging),
         probe: Arc::default(),
         stopwatch: None,
+        assumed_cost: Duration::ZERO,
+        timeouts: loom_protocol::Timeouts::STANDARD,
         routes: Rc::new(RefCell::new(routes)),
         retry_window,
         records,

@@ -4,6 +4,8 @@ use loom_pages::{Cells, Write};
 use loom_protocol::{CallError, Role, Stamp};
 
 use super::*;
+use crate::intake::Intake;
+use crate::message::{Allowance, Allowances, SendingNumber};
 use crate::state::layout::{self, EXISTS};
 use crate::{
     AttemptId, BetweenShards, CallRef, Committed, Engine, EventFacts, Failure, FieldId, IntentId, JobId, Mode,
@@ -122,6 +124,7 @@ fn a_burst_of_large_results_is_spread_over_entries_in_order() {
             home: None,
             after,
             arrived_ms: at,
+            number: None,
         };
         world.shards[0].engine.handle(world.now, Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request))));
     }
@@ -285,6 +288,8 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
                 application: Arc::new(Obliging),
                 probe: Arc::default(),
                 stopwatch: None,
+                assumed_cost: Duration::ZERO,
+                timeouts: loom_protocol::Timeouts::STANDARD,
                 routes: old.routes.clone(),
                 retry_window: window,
                 records: crate::RecordLimits::default(),
@@ -308,40 +313,118 @@ fn pages_left(world: &Standalone) -> u64 {
         as u64
 }
 
-/// Offers a call of a new client at each of these homes, and runs a turn of 20 ms. Returns whose backlogs were reported.
-fn turn_with_calls(world: &mut Standalone, homes: impl Iterator<Item = u64>) -> Vec<Option<Path>> {
-    for home in homes {
-        world.seq += 1;
-        let (client, to) = (world.seq.to_string().into(), format!("/kind:{home}").parse().unwrap());
-        let call = Call { client, seq: 1, at: world.now.unix_ms, ack: 0, to, event: "reply".into(), args: args(&0) };
-        let (id, purpose, caller) = (RequestId(world.seq), Purpose::Event, player());
-        let request = Request { id, purpose, caller, call, home: None, after: None, arrived_ms: world.now.unix_ms };
-        world.shards[0].engine.handle(world.now, Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request))));
-    }
-    world.shards[0].engine.work(world.now, true);
-    world.now.moment = world.now.moment + Duration::from_millis(20);
-    let backlogs = world.shards[0].engine.outbox().drain(..).filter_map(|message| match message {
-        Outgoing::Gateway(_, ToGateway::Backlog(backlog)) => Some(backlog.home),
-        _ => None,
-    });
-    backlogs.collect()
+/// A shard whose calls each count as taking a millisecond, and a gateway that numbers its sendings.
+struct Swamp {
+    world: Standalone,
+    sendings: u64,
+    responses: Vec<(RequestId, Response)>,
+    allowances: Option<Allowances>,
 }
 
-/// Offers more calls than a turn runs, for a second of turns.
-fn backlogs_when_swamped(home_of: impl Fn(u64) -> u64) -> Vec<Option<Path>> {
-    let (mut world, mut serials) = (world(), 1..);
-    settle(&mut world);
-    let mut told: Vec<_> =
-        (0..50).flat_map(|_| turn_with_calls(&mut world, serials.by_ref().take(1200).map(&home_of))).collect();
-    told.dedup();
-    told
+impl Swamp {
+    fn new() -> Self {
+        let mut world = world();
+        settle(&mut world);
+        let application = world.application.clone();
+        world.shards[0].engine.intake = Intake::new(application, None, Duration::from_millis(1));
+        let mut swamp = Self { world, sendings: 0, responses: Vec::new(), allowances: None };
+        swamp.run_for(1);
+        swamp.offer(0, 0);
+        swamp.run_for(5);
+        swamp.responses.clear();
+        swamp
+    }
+
+    /// Sends the first call of this client.
+    fn offer(&mut self, client: u64, home: u64) -> Request {
+        self.sendings += 1;
+        let (to, at) = (format!("/kind:{home}").parse().unwrap(), self.world.now.unix_ms);
+        let request = Request {
+            id: RequestId(self.sendings),
+            purpose: Purpose::Event,
+            caller: player(),
+            call: Call {
+                client: client.to_string().into(),
+                seq: 1,
+                at,
+                ack: 0,
+                to,
+                event: "reply".into(),
+                args: args(&0),
+            },
+            home: None,
+            after: None,
+            arrived_ms: at,
+            number: Some(SendingNumber { term: Term(1), serial: self.sendings }),
+        };
+        self.deliver(request.clone());
+        request
+    }
+
+    fn deliver(&mut self, request: Request) {
+        let message = Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request)));
+        self.world.shards[0].engine.handle(self.world.now, message);
+    }
+
+    fn run_for(&mut self, ms: u32) {
+        for _ in 0..ms {
+            self.world.shards[0].turn(self.world.now);
+            self.world.now.moment = self.world.now.moment + Duration::from_millis(1);
+            for message in self.world.shards[0].engine.outbox().drain(..) {
+                match message {
+                    Outgoing::Gateway(_, ToGateway::Response(id, response)) => self.responses.push((id, response)),
+                    Outgoing::Gateway(_, ToGateway::Allowances(allowances)) => self.allowances = Some(*allowances),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn responses_to(&self, request: &Request) -> Vec<&Response> {
+        self.responses.iter().filter(|(id, _)| *id == request.id).map(|(_, response)| response).collect()
+    }
 }
 
 #[test]
 fn gateways_are_told_whether_one_home_is_flooded_or_the_whole_shard() {
-    let mostly_one = |serial| if serial % 20 == 0 { serial } else { 0 };
-    assert_eq!(backlogs_when_swamped(mostly_one), [Some("/kind:0".parse().unwrap())]);
-    assert_eq!(backlogs_when_swamped(|serial| serial % 100), [None]);
+    for is_one_home in [true, false] {
+        let mut swamp = Swamp::new();
+        for client in 1..800 {
+            swamp.offer(client, if is_one_home && client % 20 > 0 { 0 } else { client % 100 });
+        }
+        swamp.run_for(50);
+        let Allowances { shard, units } = swamp.allowances.clone().unwrap();
+        let flooded = vec![("/kind:0".parse().unwrap(), Allowance::ONE)];
+        assert_eq!((shard, units), if is_one_home { (Allowance::WIDEST, flooded) } else { (Allowance::ONE, vec![]) });
+        swamp.run_for(2000);
+        assert_eq!(swamp.allowances, Some(Allowances { shard: Allowance::WIDEST, units: vec![] }));
+    }
+}
+
+#[test]
+fn a_flood_is_declined_beyond_a_second_of_work_and_neither_delays_its_neighbours_nor_grows_by_repeats() {
+    let mut swamp = Swamp::new();
+    let flood: Vec<_> = (1..2000).map(|client| swamp.offer(client, 0)).collect();
+    let (neighbour, repeat) = (swamp.offer(5000, 1), swamp.offer(500, 0));
+    swamp.run_for(10);
+    assert!(matches!(swamp.responses_to(&neighbour)[..], [Response::Done(_)]));
+    let declined = swamp.responses.iter().filter(|(_, response)| matches!(response, Response::Declined(_))).count();
+    assert!((950..1050).contains(&declined), "{declined}");
+    swamp.run_for(520);
+    let [Response::Done(first)] = swamp.responses_to(&flood[499])[..] else { panic!("it has not kept its place") };
+    assert!(matches!(swamp.responses_to(&repeat)[..], [Response::Done(again)] if again == first));
+}
+
+#[test]
+fn a_declined_sending_is_not_applied_when_it_arrives_again_or_in_another_term() {
+    let mut swamp = Swamp::new();
+    let last = (1..2000).map(|client| swamp.offer(client, 0)).collect::<Vec<_>>().pop().unwrap();
+    swamp.run_for(1500);
+    swamp.deliver(last.clone());
+    swamp.deliver(Request { number: Some(SendingNumber { term: Term(0), serial: u64::MAX }), ..last.clone() });
+    swamp.run_for(10);
+    let responses = swamp.responses_to(&last);
+    assert!(matches!(responses[..], [Response::Declined(_), Response::Misnumbered(_), Response::Misnumbered(_)]));
 }
 
 /// Emits a hundred outputs a second at the root, which a gateway watches or not.
@@ -373,33 +456,35 @@ fn old_outputs_are_forgotten_even_with_subscribers_and_sooner_without() {
 }
 
 #[test]
-fn homes_that_wait_for_another_shard_do_not_shut_the_door_on_a_burst_of_others() {
-    let mut world = world();
-    settle(&mut world);
-    for home in 0..4 {
-        world.shards[0]
-            .engine
-            .executor
-            .jobs_mut()
-            .change_load(&format!("/kind:{home}").parse().unwrap(), |load| load.attempts = u32::MAX);
+fn homes_that_wait_for_another_shard_narrow_no_window_of_others() {
+    let mut swamp = Swamp::new();
+    for home in 0..40 {
+        let jobs = swamp.world.shards[0].engine.executor.jobs_mut();
+        jobs.change_load(&format!("/kind:{home}").parse().unwrap(), |load| load.attempts = u32::MAX);
     }
-    let mut told = Vec::new();
-    for bystanders in [[50; 25].as_slice(), &[600, 50, 50]].concat() {
-        told.extend(turn_with_calls(&mut world, (0..400).map(|call| call % 4).chain(100..100 + bystanders)));
+    let stuck: Vec<_> = (1..800).map(|client| swamp.offer(client, client % 40)).collect();
+    for round in 1..30 {
+        let bystanders: Vec<_> = (0..20).map(|call| swamp.offer(1000 * round + call, 100 + call)).collect();
+        swamp.run_for(110);
+        assert!(bystanders.iter().all(|call| matches!(swamp.responses_to(call)[..], [Response::Done(_)])));
+        assert!(swamp.allowances.as_ref().is_none_or(|allowances| allowances.shard == Allowance::WIDEST));
     }
-    assert!(!told.contains(&None));
+    assert!(stuck.iter().all(|call| matches!(swamp.responses_to(call)[..], [Response::Declined(_)])));
 }
 
 #[test]
 fn a_turn_of_slow_handlers_ends_in_time() {
     thread_local!(static READINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
-    let mut world = world();
-    settle(&mut world);
+    let mut swamp = Swamp::new();
     // It is read about once for each call, which so seems to take a millisecond.
-    world.shards[0].engine.parts.core.stopwatch =
-        Some(|| loom_units::Moment(READINGS.replace(READINGS.get() + 1) * 1_000_000));
-    world.shards[0].engine.take_counts();
-    turn_with_calls(&mut world, std::iter::repeat_n(0, 2000));
-    let events = world.shards[0].engine.take_counts().events;
-    assert!((20..60).contains(&events), "{events}");
+    let stopwatch = || loom_units::Moment(READINGS.replace(READINGS.get() + 1) * 1_000_000);
+    swamp.world.shards[0].engine.intake = Intake::new(swamp.world.application.clone(), Some(stopwatch), Duration::ZERO);
+    swamp.run_for(1);
+    swamp.world.shards[0].engine.take_counts();
+    for client in 1..2000 {
+        swamp.offer(client, 0);
+    }
+    swamp.run_for(1);
+    let events = swamp.world.shards[0].engine.take_counts().events;
+    assert!((1..10).contains(&events), "{events}");
 }

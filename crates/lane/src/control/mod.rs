@@ -236,6 +236,7 @@ impl Lane {
             home: None,
             after: None,
             arrived_ms: now.unix_ms,
+            number: None,
         };
         let (gateway, mut uplink) = self.gateway_and_uplink(now.moment);
         gateway.handle_admin_request(&mut uplink, request);

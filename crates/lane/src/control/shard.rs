@@ -146,7 +146,12 @@ impl Lane {
             assert_eq!(leading.term, shard_control.term, "the control of a shard ends with its term");
             if now >= shard_control.next_review || *stopping {
                 if now - shard_control.sampled >= SAMPLE_INTERVAL || shard_control.sampled == shard_control.since {
-                    let lane = Sample { cpu: self.cpu_use, memory, ..Sample::default() };
+                    let lane = Sample {
+                        cpu: self.cpu_use,
+                        memory,
+                        is_balancing_off: self.node.tuning.is_balancing_off,
+                        ..Sample::default()
+                    };
                     shard_control.sample(now, shard, leading, lane, membership.directory(), &*self.application);
                     shard_control.start_moves(now, &mut leading.engine);
                 }

@@ -4,10 +4,10 @@
 //! sooner, naming that one, if both go to the same shard. The shard then keeps the order, or answers *out of order*.
 //!
 //! A call that has had a retryable error leaves a *gap* in its pipeline until it comes again or an `ack` covers it, and the
-//! client's later calls get retryable errors meanwhile. The gap opens when the call is refused, even if the client is
-//! [told later](super::refusals).
+//! client's later calls get retryable errors meanwhile.
 //!
-//! Sending a call again is always safe, since its retry record makes it idempotent.
+//! Sending a call again is always safe, since its retry record makes it idempotent. A call is *declined* (`"taken":false`)
+//! only if each of its sendings was numbered and has been turned away, which includes one that was never sent.
 
 mod answered;
 mod gaps;
@@ -20,10 +20,10 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use hashbrown::hash_map::EntryRef;
-use loom_engine::{Backlog, Request, RequestId, Response, limits};
+use loom_engine::{Request, RequestId, Response, limits};
 use loom_protocol::timing::Cause;
-use loom_protocol::{CallError, ErrorCode, Outcome, Reply};
-use loom_units::{HashMap, Moment, ShardId};
+use loom_protocol::{CallError, ErrorCode, Outcome, Reply, Timeouts};
+use loom_units::{HashMap, Moment, Random, ShardId};
 
 use self::answered::Answered;
 use self::gaps::BlockedClients;
@@ -31,12 +31,11 @@ use self::open::OpenCalls;
 use self::pipeline::{ClientPipeline, PipelineKey};
 use self::scan::Scan;
 use super::client_outbox::{ADMIN, ClientOutbox};
-use super::doors::Doors;
-use super::refusals::Refusals;
 use super::uplink::Uplink;
+use super::windows::Windows;
 use crate::ConnectionId;
 use crate::router::Change;
-use crate::timing::{CallTimes, Timing};
+use crate::timing::CallTimes;
 
 /// Each open call is in the pipeline of its client, and each pipeline has an open call or a gap.
 pub(super) struct Calls {
@@ -45,22 +44,27 @@ pub(super) struct Calls {
     /// The connections that are open, each with those of its clients whose pipelines have gaps.
     connections: HashMap<ConnectionId, BlockedClients>,
     answered: Answered,
-    doors: Doors,
-    refusals: Refusals,
+    windows: Windows,
+    /// The calls that have been redirected so often that they wait for the next look.
+    redirected: Vec<RequestId>,
+    turned_away: u64,
+    timeouts: Timeouts,
     scan: Scan,
     times: CallTimes,
 }
 
 impl Calls {
-    pub(super) fn new(seed: u64, slow_call: Duration) -> Self {
+    pub(super) fn new(seed: u64, slow_call: Duration, timeouts: Timeouts, windows: Windows) -> Self {
         Self {
             open: OpenCalls::new(seed),
             pipelines: HashMap::default(),
             connections: HashMap::default(),
             answered: Answered::default(),
-            doors: Doors::default(),
-            refusals: Refusals::default(),
-            scan: Scan::new(),
+            windows,
+            redirected: Vec::new(),
+            turned_away: 0,
+            timeouts,
+            scan: Scan::new(timeouts),
             times: CallTimes::new(slow_call),
         }
     }
@@ -74,7 +78,12 @@ impl Calls {
     }
 
     pub(super) fn turned_away(&self) -> u64 {
-        self.refusals.total
+        self.turned_away
+    }
+
+    #[inline]
+    pub(super) fn windows(&mut self) -> &mut Windows {
+        &mut self.windows
     }
 
     pub(super) fn times(&mut self) -> &mut CallTimes {
@@ -94,90 +103,77 @@ impl Calls {
         // Routing such a path takes time that grows with the square of its length, and no map could hold it.
         if request.home().as_str().len() > limits::PATH_BYTES {
             let why = format!("a path has at most {} bytes", limits::PATH_BYTES);
-            return self.refuse(timing, clients, key, seq, CallError::new(ErrorCode::BadRequest, why));
+            return self.refuse(uplink, clients, key, seq, CallError::new(ErrorCode::BadRequest, why));
         }
 
-        let mut is_first = false;
-        let blocked = self.connections.entry(connection).or_insert_with(|| {
-            is_first = true;
-            BlockedClients::default()
-        });
-        let is_fresh = self.doors.is_fresh(now, connection, is_first);
+        let blocked = self.connections.entry(connection).or_default();
         let pipeline = self.pipelines.entry(key.clone()).or_default();
         let is_retry = pipeline.close_gaps(&request.call, blocked);
 
         // The client's order comes before all else.
         if pipeline.has_gap_before(seq) {
-            return self.refuse_behind_gap(uplink, clients, key, &request, is_retry);
-        }
-        pipeline.note_in_order();
-        if !uplink.is_founded() {
-            let error = CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet");
-            return self.refuse(timing, clients, key, seq, error);
+            if is_retry && pipeline.has_skipped_too_long(now, self.timeouts.answer()) {
+                clients.close(connection);
+            }
+            let error = match pipeline.paused_until() {
+                Some(until) => CallError::declined(BEHIND_GAP, (until - now).max(self.timeouts.queue_target())),
+                None => behind_gap(),
+            };
+            return self.refuse(uplink, clients, key, seq, error);
         }
         // A duplicate adds no work, so no limit applies to it.
         if let Some(slot) = pipeline.slot_of(seq) {
             return self.open[slot].note_duplicate();
         }
-        // The shard's backpressure comes before this node's own bounds, since it can say when to come back.
-        if self.doors.turns_away(uplink, &request, is_retry || is_fresh, &mut pipeline.appointment().time) {
-            self.refusals.hold(now, clients, key.clone(), seq, pipeline.appointment());
-            return self.open_gap(timing, clients, key, seq);
+        if let Some(until) = pipeline.paused_until().filter(|&until| now < until) {
+            let error = CallError::declined("this client was asked to pause", until - now);
+            return self.refuse(uplink, clients, key, seq, error);
+        }
+        pipeline.note_in_order();
+        if !uplink.is_founded() {
+            let error = CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet");
+            return self.refuse(uplink, clients, key, seq, error);
         }
         if pipeline.is_full() || self.open.is_full() {
-            let error = loom_engine::overloaded("this node has too many open calls", self.open.serial() ^ seq);
-            return self.refuse(timing, clients, key, seq, error);
+            // The spread keeps clients that were refused together from coming back together.
+            let spread = Random(self.open.serial() ^ self.turned_away).below(1000) as u32;
+            let pause = self.timeouts.queue_limit() * (1000 + 2 * spread) / 1000;
+            return self.refuse(
+                uplink,
+                clients,
+                key,
+                seq,
+                CallError::declined("this node has too many open calls", pause),
+            );
         }
 
+        self.windows.note_call(now, connection, &key.1);
         let clock = self.times.start(timing, &request);
         let slot = self.open.insert(now, connection, request, clock);
+        self.scan.watch(now, &self.open[slot]);
         pipeline.insert(seq, slot);
-        pipeline.send_from(seq, &mut self.open, uplink);
-        self.scan.ensure_soon(now);
-    }
-
-    /// Refuses a call that would pass a gap. If the client has a time at which to come back, it hears of this call then.
-    fn refuse_behind_gap(
-        &mut self,
-        uplink: &Uplink<'_>,
-        clients: &mut ClientOutbox,
-        key: PipelineKey,
-        request: &Request,
-        is_retry: bool,
-    ) {
-        let (now, seq) = (uplink.now(), request.call.seq);
-        let pipeline = self.pipelines.get_mut(&key).expect("the gap is in a pipeline");
-        if is_retry && pipeline.has_skipped_too_long(now) {
-            clients.close(key.0);
-        }
-        if now >= pipeline.appointment().time {
-            return self.refuse(uplink.timing(), clients, key, seq, behind_gap());
-        }
-        if !is_retry {
-            self.doors.put_behind(uplink, request);
-        }
-        self.refusals.hold(now, clients, key.clone(), seq, pipeline.appointment());
-        self.open_gap(uplink.timing(), clients, key, seq);
+        pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
     }
 
     /// Answers a call that was never opened.
     pub(super) fn refuse(
         &mut self,
-        timing: &Timing,
+        uplink: &Uplink<'_>,
         clients: &mut ClientOutbox,
         key: PipelineKey,
         seq: u64,
         error: CallError,
     ) {
-        let is_retryable = error.code.is_retryable();
-        clients.reply(
-            key.0,
-            Reply { client: key.1.clone(), seq, outcome: error.into(), via: None, stages: None, window: None },
-            0,
-        );
+        let (is_retryable, pause) = (error.code.is_retryable(), pause_of(&error));
+        if error.is_declined {
+            self.turned_away += 1;
+            self.windows.note_refusal(uplink.now(), key.0);
+        }
+        let outcome = error.into();
+        clients.reply(key.0, Reply { client: key.1.clone(), seq, outcome, via: None, stages: None, window: None }, 0);
         let blocked = self.connections.entry(key.0).or_default();
         if is_retryable {
-            self.open_gap(timing, clients, key, seq);
+            self.open_gap(uplink, clients, key, seq, pause);
         } else if let Some(pipeline) = self.pipelines.get_mut(&key) {
             pipeline.close_gap(seq, &key.1, blocked);
             if pipeline.is_idle() {
@@ -187,13 +183,32 @@ impl Calls {
     }
 
     /// The call `seq` has had a retryable error, so the client's later ones get one too, unless it has also had its outcome.
-    fn open_gap(&mut self, timing: &Timing, clients: &mut ClientOutbox, key: PipelineKey, seq: u64) {
+    /// If it was declined, with this `pause`, so are they as far as that is true.
+    fn open_gap(
+        &mut self,
+        uplink: &Uplink<'_>,
+        clients: &mut ClientOutbox,
+        key: PipelineKey,
+        seq: u64,
+        pause: Option<Duration>,
+    ) {
+        let (now, timing) = (uplink.now(), uplink.timing());
         let pipeline = self.pipelines.entry(key.clone()).or_default();
         if !self.answered.covers(&key, seq) {
+            // A call that is refused for an earlier one does not lengthen that one's pause.
+            if let Some(pause) = pause.filter(|_| !pipeline.has_gap_before(seq) && pipeline.paused_until() <= Some(now))
+            {
+                pipeline.pause_until(now + pause);
+            }
             for slot in pipeline.open_gap(seq) {
                 let mut later = self.open.remove(slot);
+                let error = match pause {
+                    Some(pause) if later.is_untaken() => CallError::declined(BEHIND_GAP, pause),
+                    _ => behind_gap(),
+                };
+                self.windows.note_reply(now, clients, key.0, None);
                 later.clock().note_behind(timing);
-                later.answer(timing, &mut self.times, clients, behind_gap().into(), None);
+                later.answer(timing, &mut self.times, clients, error.into(), None, None);
             }
             match self.connections.get_mut(&key.0).filter(|_| key.0 != ADMIN) {
                 Some(blocked) => {
@@ -214,6 +229,7 @@ impl Calls {
     /// The connection's open calls run their course, unheard.
     pub(super) fn handle_close(&mut self, connection: ConnectionId) {
         self.answered.forget(connection);
+        self.windows.handle_close(connection);
         for client in self.connections.remove(&connection).unwrap_or_default().into_clients() {
             let key = (connection, client);
             let pipeline = self.pipelines.get_mut(&key).expect("a blocked client has a pipeline");
@@ -222,11 +238,6 @@ impl Calls {
                 self.pipelines.remove(&key);
             }
         }
-    }
-
-    pub(super) fn handle_backlog(&mut self, now: Moment, from: ShardId, backlog: Backlog) {
-        self.doors.handle_backlog(now, from, backlog);
-        self.scan.ensure_soon(now);
     }
 
     pub(super) fn handle_response(
@@ -246,41 +257,62 @@ impl Calls {
                 if let Some(sent_at) = call.sent_at() {
                     self.scan.note_answer(uplink.now() - sent_at);
                 }
-                self.finish(uplink, clients, slot, outcome, uplink.via_leader(from));
+                self.finish(uplink, clients, slot, outcome, Some(from), uplink.via_leader(from));
             }
             _ if !call.awaits(id) => {}
-            Response::Done(error) => self.finish(uplink, clients, slot, error, uplink.via_leader(from)),
+            Response::Done(error) => self.finish(uplink, clients, slot, error, Some(from), uplink.via_leader(from)),
             Response::NotOwner(hint) => {
                 self.times.note_turned_back(uplink.timing(), call.clock());
                 uplink.correct_route(from, call.request().home(), hint.map(|hint| *hint));
                 uplink.fetch_map(from);
                 call.note_redirect();
-                if !call.waits_for_scan() {
-                    self.send(uplink, slot);
+                if call.waits_for_scan() {
+                    self.redirected.push(id);
+                } else {
+                    self.send(uplink, clients, slot);
                 }
             }
             Response::OutOfOrder | Response::Postponed(_) => {
                 self.times.note_turned_back(uplink.timing(), call.clock());
                 call.note_out_of_order();
-                self.send(uplink, slot);
+                self.send(uplink, clients, slot);
+            }
+            Response::Misnumbered(highest) => {
+                self.times.note_turned_back(uplink.timing(), call.clock());
+                call.note_turned_away(true);
+                self.open.number_sendings_above(highest);
+                // The leader's answer tells its term.
+                uplink.fetch_map(from);
+                self.send(uplink, clients, slot);
+            }
+            Response::Declined(pause) => {
+                self.times.note_turned_back(uplink.timing(), call.clock());
+                call.note_turned_away(false);
+                let pipeline = self.pipelines.get_mut(&pipeline::key_of(call)).expect("an open call is in a pipeline");
+                pipeline.note_declined(call.seq(), uplink.now() + pause.min(self.timeouts.longest_pause()));
+                self.send(uplink, clients, slot);
             }
         }
     }
 
-    /// Answers an open call, and lets the next ones of its pipeline go or fail.
+    /// Answers an open call with what has come `from` a shard, if anything has, and lets the next ones of its pipeline go or fail.
     fn finish(
         &mut self,
         uplink: &mut Uplink<'_>,
         clients: &mut ClientOutbox,
         slot: usize,
         outcome: Outcome,
+        from: Option<ShardId>,
         via: Option<CompactString>,
     ) {
         let call = self.open.remove(slot);
         let (key, seq, ack) = (pipeline::key_of(&call), call.seq(), call.request().call.ack);
         let has_stamp = !matches!(outcome, Outcome::Error(_));
         let is_retryable = matches!(&outcome, Outcome::Error(error) if error.code.is_retryable());
-        call.answer(uplink.timing(), &mut self.times, clients, outcome, via);
+        let pause = if let Outcome::Error(error) = &outcome { pause_of(error) } else { None };
+        let window =
+            self.windows.note_reply(uplink.now(), clients, key.0, from.map(|from| (from, call.request().home())));
+        call.answer(uplink.timing(), &mut self.times, clients, outcome, via, window);
 
         let EntryRef::Occupied(mut entry) = self.pipelines.entry_ref(&key) else {
             unreachable!("an open call is in a pipeline")
@@ -296,7 +328,9 @@ impl Calls {
             pipeline.note_outcome(seq);
         }
         if is_retryable && !self.answered.covers(&key, seq) {
-            return self.open_gap(uplink.timing(), clients, key, seq);
+            self.open_gap(uplink, clients, key.clone(), seq, pause);
+            // An earlier call may have been waiting for these to come back.
+            return self.answer_declined(uplink, clients, &key);
         }
         // A client that acknowledges at once closes a needless gap itself, which saves remembering most clients.
         let acks_at_once = ack > 0 && ack == seq.saturating_sub(1);
@@ -306,74 +340,102 @@ impl Calls {
         if pipeline.is_idle() {
             entry.remove();
         } else {
-            pipeline.send_from(seq, &mut self.open, uplink);
+            pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
+            if pipeline.declined_call(&self.open).is_some() {
+                self.answer_declined(uplink, clients, &key);
+            }
         }
     }
 
+    /// Answers the pipeline's declined call, if it has one and no later one is still at a shard.
+    fn answer_declined(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, key: &PipelineKey) {
+        let declined = self.pipelines.get(key).and_then(|pipeline| pipeline.declined_call(&self.open));
+        let Some((slot, pause_ends)) = declined else { return };
+        let call = &self.open[slot];
+        let error = CallError::declined("too many calls are waiting", pause_ends - uplink.now());
+        let error = CallError { is_declined: call.is_untaken(), ..error };
+        let from = uplink.owner(call.request().home());
+        self.finish(uplink, clients, slot, error.into(), from, from.and_then(|from| uplink.via_leader(from)));
+    }
+
     /// Sends again the calls that went to a shard which has a new leader, or is now known not to own their homes.
-    pub(super) fn handle_change(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, change: Change) {
+    pub(super) fn handle_change(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        shard: ShardId,
+        change: Change,
+    ) {
+        if change == Change::Leader {
+            self.windows.forget_shard(shard);
+        }
         let misdirected = self.open.iter().filter(|(_, call)| {
             call.sent_to() == Some(shard)
                 && (change == Change::Leader || uplink.owner(call.request().home()) != Some(shard))
         });
         let slots = misdirected.map(|(slot, _)| slot).collect();
-        self.send_all_again(uplink, slots, Some(Cause::Election));
+        self.send_all_again(uplink, clients, slots);
     }
 
     /// Sends an unsent call and those behind it, as far as their pipeline allows.
-    fn send(&mut self, uplink: &mut Uplink<'_>, slot: usize) {
-        let call = &self.open[slot];
-        let pipeline = self.pipelines.get(&pipeline::key_of(call)).expect("an open call is in a pipeline");
-        pipeline.send_from(call.seq(), &mut self.open, uplink);
+    fn send(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, slot: usize) {
+        let (key, seq) = (pipeline::key_of(&self.open[slot]), self.open[slot].seq());
+        let pipeline = self.pipelines.get_mut(&key).expect("an open call is in a pipeline");
+        pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
+        self.answer_declined(uplink, clients, &key);
     }
 
-    /// Sends the calls in these slots again, each pipeline's in order. `cause` is why they had no response, if that is known.
-    fn send_all_again(&mut self, uplink: &mut Uplink<'_>, mut slots: Vec<usize>, cause: Option<Cause>) {
+    /// Sends the calls in these slots again, each pipeline's in order.
+    fn send_all_again(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, mut slots: Vec<usize>) {
         slots.sort_by_cached_key(|&slot| (self.open[slot].arrived(), self.open[slot].seq(), slot));
         for &slot in &slots {
-            self.open[slot].give_up_sending(uplink, cause);
+            self.open[slot].give_up_sending(uplink, Cause::Election);
         }
         for slot in slots {
-            // It may just have left behind its predecessor.
-            if self.open[slot].sent_to().is_none() {
-                self.send(uplink, slot);
+            // It may just have left behind its predecessor, or have been refused with that.
+            if self.open.get(slot).is_some_and(|call| call.sent_to().is_none()) {
+                self.send(uplink, clients, slot);
             }
         }
     }
 
-    /// Sends the refusals that are due and times calls out. Returns when to call again.
+    /// Reviews windows and times calls out. Returns when to call again.
     pub(super) fn poll(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) -> Moment {
-        let next_refusal = self.refusals.poll(uplink.now(), clients);
         if uplink.now() >= self.scan.due() {
             self.scan_part(uplink, clients);
         }
-        next_refusal.min(self.scan.due())
+        self.windows.poll(uplink.now(), clients).min(self.scan.due())
     }
 
     fn scan_part(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) {
-        self.doors.review(uplink);
-        let part = self.scan.next_part(&self.open);
         let out_of_reach = uplink.out_of_reach();
-        let mut lost = Vec::new();
+        let part = self.scan.next_part(uplink, &self.open, &out_of_reach);
         for slot in part.clone() {
             let Some(call) = self.open.get(slot) else { continue };
-            if let Some((error, via)) = self.scan.reason_to_give_up(call, uplink, &out_of_reach) {
-                let cause = if error.code == ErrorCode::Overloaded { Cause::Overloaded } else { Cause::Unknown };
-                self.open[slot].give_up_sending(uplink, Some(cause));
-                self.finish(uplink, clients, slot, error.into(), via);
-            } else if self.scan.seems_lost(call, uplink.now()) {
-                lost.push(slot);
-            }
+            let Some((error, via)) = self.scan.reason_to_give_up(call, uplink, &self.windows, &out_of_reach) else {
+                self.scan.watch(uplink.now(), call);
+                continue;
+            };
+            let cause = if error.code == ErrorCode::Overloaded { Cause::Overloaded } else { Cause::Unknown };
+            self.open[slot].give_up_sending(uplink, cause);
+            self.finish(uplink, clients, slot, error.into(), None, via);
         }
-        // A call that timed out has taken the later ones of its pipeline with it.
-        lost.retain(|&slot| self.open.get(slot).is_some());
-        self.send_all_again(uplink, lost, None);
-        self.scan.end_part(uplink.now(), part, &mut self.open, !self.doors.is_empty());
+        let redirected = self.redirected.drain(..).filter_map(|id| self.open.slot_of(id));
+        let unsent = redirected.filter(|&slot| self.open[slot].sent_to().is_none()).collect();
+        self.send_all_again(uplink, clients, unsent);
+        self.scan.end_part(uplink.now(), part, &mut self.open);
     }
 }
 
+const BEHIND_GAP: &str = "an earlier call of this client must be sent again first";
+
 fn behind_gap() -> CallError {
-    CallError::new(ErrorCode::Unavailable, "an earlier call of this client must be sent again first")
+    CallError::new(ErrorCode::Unavailable, BEHIND_GAP)
+}
+
+/// The pause that comes with the error, if it declines its call.
+fn pause_of(error: &CallError) -> Option<Duration> {
+    error.after_ms.filter(|_| error.is_declined).map(|ms| Duration::from_millis(ms.into()))
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ pub(super) struct ClientOutbox {
     repeated: Vec<(ConnectionId, NodeMessage, u32)>,
     /// How many old outputs new subscribers have asked for.
     replays: Vec<(ConnectionId, u64)>,
+    to_resume: Vec<ConnectionId>,
     to_close: HashSet<ConnectionId>,
 }
 
@@ -36,6 +37,11 @@ impl ClientOutbox {
 
     pub(super) fn note_replay(&mut self, connection: ConnectionId, outputs: u64) {
         self.replays.push((connection, outputs));
+    }
+
+    /// Has a connection read again, whose reading the gateway had stopped.
+    pub(super) fn resume(&mut self, connection: ConnectionId) {
+        self.to_resume.push(connection);
     }
 
     /// Has the connection closed, after the turn's messages. Its clients then try another node.
@@ -70,6 +76,9 @@ impl ClientOutbox {
                 driver.send_client(connection, &reply);
             }
         }
+        for connection in self.to_resume.drain(..) {
+            driver.resume_client(connection);
+        }
         for connection in self.to_close.drain() {
             driver.close_client(connection);
         }
@@ -85,6 +94,10 @@ impl ClientOutbox {
     /// How many messages a flush would send.
     pub(super) fn owed_messages(&self) -> usize {
         self.messages.len() + self.repeated.iter().map(|&(.., times)| times as usize).sum::<usize>()
+    }
+
+    pub(super) fn will_resume(&self, connection: ConnectionId) -> bool {
+        self.to_resume.contains(&connection)
     }
 
     pub(super) fn will_close(&self, connection: ConnectionId) -> bool {

@@ -1,19 +1,18 @@
-//! Serves this lane's client connections: keeps each client's calls in order, finds their shards or passes on their
-//! backpressure, and hands out outputs. It remembers nothing that a promise rests on, so any node can take over any client.
+//! Serves this lane's client connections: keeps each client's calls in order, finds their shards, tells clients their
+//! windows, and hands out outputs. It remembers nothing that a promise rests on, so any node can take over any client.
 //!
 //! The [`Gateway`] has two halves, `calls` and `subscriptions`, which know nothing of each other. Both reach shards through
 //! an [`Uplink`], and clients through a [`ClientOutbox`].
 
 mod calls;
 mod client_outbox;
-mod doors;
-mod refusals;
+mod crowd;
 mod subscriptions;
 mod uplink;
+mod windows;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use loom_cluster::Directory;
 use loom_engine::{Application, Purpose, Request, RequestId, ToGateway, limits};
@@ -25,9 +24,10 @@ use self::client_outbox::{ADMIN, ClientOutbox};
 pub use self::subscriptions::Start;
 use self::subscriptions::Subscriptions;
 pub(crate) use self::uplink::Uplink;
+use self::windows::Windows;
 use crate::router::Change;
 use crate::timing::{Activity, CallTimes, SlowCalls, Timing};
-use crate::{ConnectionId, Driver};
+use crate::{ConnectionId, Driver, Tuning};
 
 /// The part of a lane that serves client connections.
 ///
@@ -40,10 +40,12 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn new(application: Arc<dyn Application>, slow_call: Duration, random: &mut Random) -> Self {
+    pub(crate) fn new(application: Arc<dyn Application>, tuning: &Tuning, random: &mut Random) -> Self {
+        let placer = application.clone();
+        let windows = Windows::new(tuning.timeouts, Box::new(move |kind| placer.placement(kind)));
         Self {
             application,
-            calls: Calls::new(random.next_u64(), slow_call),
+            calls: Calls::new(random.next_u64(), tuning.slow_call, tuning.timeouts, windows),
             subscriptions: Subscriptions::new(random.next_u64()),
             clients: ClientOutbox::default(),
         }
@@ -63,11 +65,12 @@ impl Gateway {
         match self.authorize(caller, &call) {
             Ok((purpose, home)) => {
                 let id = RequestId::default();
-                let request = Request { id, purpose, caller: caller.clone(), call, home, after: None, arrived_ms };
+                let request =
+                    Request { id, purpose, caller: caller.clone(), call, home, after: None, arrived_ms, number: None };
                 self.calls.handle_request(uplink, &mut self.clients, connection, request);
             }
             Err(error) => {
-                self.calls.refuse(uplink.timing(), &mut self.clients, (connection, call.client), call.seq, error);
+                self.calls.refuse(uplink, &mut self.clients, (connection, call.client), call.seq, error);
             }
         }
     }
@@ -91,13 +94,19 @@ impl Gateway {
     /// A call that the driver has refused with `error`.
     pub(crate) fn handle_refused_call(
         &mut self,
-        timing: &Timing,
+        uplink: &Uplink<'_>,
         connection: ConnectionId,
         client: &str,
         seq: u64,
         error: CallError,
     ) {
-        self.calls.refuse(timing, &mut self.clients, (connection, client.into()), seq, error);
+        self.calls.refuse(uplink, &mut self.clients, (connection, client.into()), seq, error);
+    }
+
+    /// Whether the driver should read more of the connection now.
+    #[inline]
+    pub(crate) fn may_read_on(&mut self, now: Moment, connection: ConnectionId) -> bool {
+        self.calls.windows().may_read_on(now, connection)
     }
 
     /// An admin operation of this node's own. [`Gateway::flush`] hands its reply back.
@@ -149,7 +158,9 @@ impl Gateway {
         let clients = &mut self.clients;
         match message {
             ToGateway::Response(id, response) => self.calls.handle_response(uplink, clients, from, id, response),
-            ToGateway::Backlog(backlog) => self.calls.handle_backlog(uplink.now(), from, *backlog),
+            ToGateway::Allowances(allowances) => {
+                self.calls.windows().handle_allowances(uplink.now(), from, *allowances)
+            }
             ToGateway::Feed(feed) => self.subscriptions.handle_feed(uplink.now(), clients, *feed),
             ToGateway::Redirect(context, hint) => self.subscriptions.handle_redirect(uplink, from, &context, hint),
         }
@@ -157,7 +168,7 @@ impl Gateway {
 
     /// What was sent to `shard` may have gone to the wrong node or the wrong shard.
     pub(crate) fn handle_change(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, change: Change) {
-        self.calls.handle_change(uplink, shard, change);
+        self.calls.handle_change(uplink, &mut self.clients, shard, change);
         self.subscriptions.handle_change(uplink.now(), shard);
     }
 
@@ -195,7 +206,7 @@ impl Gateway {
         self.calls.len()
     }
 
-    /// How many calls it has refused for backpressure since the start.
+    /// How many calls it has itself refused as overloaded since the start.
     pub(crate) fn turned_away(&self) -> u64 {
         self.calls.turned_away()
     }

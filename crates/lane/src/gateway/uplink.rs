@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_cluster::Directory;
-use loom_engine::{FromGateway, Request, Route};
+use loom_engine::{FromGateway, Request, Route, SendingNumber};
 use loom_protocol::Path;
 use loom_units::{Moment, NodeId, ShardId};
 
@@ -69,16 +69,23 @@ impl<'a> Uplink<'a> {
 
     /// Sends a message to a shard's leader. While none is known it is dropped, and a change follows once there is one.
     pub(super) fn send(&mut self, shard: ShardId, message: FromGateway) {
-        let expects_answer = !matches!(message, FromGateway::TurnedAway(..));
-        if let Some(peer) = self.router.address(self.now, shard, expects_answer, self.directory) {
+        if let Some(peer) = self.router.address(self.now, shard, true, self.directory) {
             self.outbox.send(peer, Envelope::FromGateway(shard, message));
         }
     }
 
     /// The same for a request that the gateway keeps. It comes back, having been cloned only if it stays on this lane.
+    /// It is numbered with `serial`, if it has one.
     #[inline]
-    pub(super) fn send_request(&mut self, shard: ShardId, request: Box<Request>) -> Box<Request> {
+    pub(super) fn send_request(
+        &mut self,
+        shard: ShardId,
+        mut request: Box<Request>,
+        serial: Option<u64>,
+    ) -> Box<Request> {
+        request.number = None;
         let Some(peer) = self.router.address(self.now, shard, true, self.directory) else { return request };
+        request.number = serial.map(|serial| SendingNumber { term: self.router.term(shard), serial });
         if self.outbox.is_me(peer) {
             self.outbox.send(peer, Envelope::FromGateway(shard, FromGateway::Request(request.clone())));
             return request;
@@ -98,6 +105,11 @@ impl<'a> Uplink<'a> {
     /// For how long the shard has owed an answer without a sign of its engine.
     pub(super) fn silent_for(&self, shard: ShardId) -> Duration {
         self.router.silent_for(self.now, shard)
+    }
+
+    /// The longest of any shard.
+    pub(super) fn longest_silence(&self) -> Duration {
+        self.router.longest_silence(self.now)
     }
 
     /// The silent shards of which this node can reach too few replicas for there to be a leader among them.

@@ -120,7 +120,7 @@ impl Batch {
         let overtaken = self.sent.iter().find(|&&(node, at)| at < sent && rank(node) > rank(follower));
         let late = overtaken.map_or(follower, |&(node, _)| node);
         stages.push(Span::new(Stage::Replicating, Cause::LateFollower, late, micros_between(offered, sent)));
-        stages.append(&timing.explain_round_trip(sent, answer, true));
+        stages.append(&timing.explain_round_trip(sent, answer));
         timing.explain(stages, Stage::Replicating, answer.receipt.at, until);
     }
 }

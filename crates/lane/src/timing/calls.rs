@@ -34,8 +34,6 @@ pub(crate) struct CallClock {
     /// When it was last sent, or that sending came to nothing.
     since: Moment,
     is_sent: bool,
-    /// Whether it has been sent again since then, in case it was lost. Either sending may be the one that is answered.
-    is_repeated: bool,
     /// For how many microseconds at most it lay unread.
     unread: u32,
     /// For how many it has waited for its client's earlier calls.
@@ -73,11 +71,8 @@ impl CallClock {
     /// The call is on its way to a shard.
     #[inline]
     pub(crate) fn note_sent(&mut self, timing: &Timing) {
-        self.is_repeated = self.is_sent;
-        if !self.is_sent {
-            self.note_behind(timing);
-            self.is_sent = true;
-        }
+        self.note_behind(timing);
+        self.is_sent = true;
     }
 
     /// The call has been waiting for its client's earlier one, or shares that one's failure.
@@ -108,15 +103,13 @@ impl CallClock {
     fn explain_sending(&self, timing: &Timing, explanation: Option<&Explanation>) -> Stages {
         let mut stages = match explanation {
             Some(Explanation::FromAfar(answer)) => {
-                let mut stages = timing.explain_round_trip(self.since, answer, !self.is_repeated);
+                let mut stages = timing.explain_round_trip(self.since, answer);
                 timing.explain(&mut stages, Stage::Writing, answer.receipt.at.max(self.since), timing.now());
                 stages
             }
             Some(Explanation::FromThisLane(at_shard, during)) => {
                 let mut stages = Stages::with_room();
-                if !self.is_repeated {
-                    timing.explain(&mut stages, Stage::Queued, self.since, during.start);
-                }
+                timing.explain(&mut stages, Stage::Queued, self.since, during.start);
                 stages.append(at_shard);
                 timing.explain(&mut stages, Stage::Writing, during.end, timing.now());
                 stages
@@ -148,15 +141,7 @@ impl CallTimes {
     pub(crate) fn start(&self, timing: &Timing, request: &Request) -> CallClock {
         let age = request.arrived_ms.saturating_add(1).saturating_sub(request.call.at).saturating_mul(1000);
         let unread = micros_between(self.unread_since, timing.now()).min(age) as u32;
-        CallClock {
-            read: timing.now(),
-            since: timing.now(),
-            is_sent: false,
-            is_repeated: false,
-            unread,
-            behind: 0,
-            detours: None,
-        }
+        CallClock { read: timing.now(), since: timing.now(), is_sent: false, unread, behind: 0, detours: None }
     }
 
     /// Takes the stages of the responses that follow. `their_turn` is from the packet's header, if they came in one.

@@ -117,9 +117,8 @@ impl Timing {
         self.explain_unread(stages, receipt.unread, receipt.at);
     }
 
-    /// Explains the time from making an envelope for another lane until its answer was read. Unless it `was_sent_once`, the
-    /// answer may be to a later sending, and then nothing is known of the time that it leaves over.
-    fn explain_round_trip(&self, sent: Moment, answer: &Answer, was_sent_once: bool) -> Stages {
+    /// Explains the time from making an envelope for another lane until its answer was read.
+    fn explain_round_trip(&self, sent: Moment, answer: &Answer) -> Stages {
         let Answer { stages: theirs, their_turn, receipt } = answer;
         let mut stages = Stages::with_room();
         self.explain(&mut stages, Stage::Transit, sent, self.ledger.end_of_turn_at(sent).min(receipt.at));
@@ -127,11 +126,7 @@ impl Timing {
         add_usage(&mut stages, Stage::Writing, receipt.from, their_turn);
         self.explain_receipt(&mut stages, receipt);
         let between_lanes = stages.fit(micros_between(sent, receipt.at));
-        let cause = match (was_sent_once, receipt.from == self.me) {
-            (false, _) => Cause::Unknown,
-            (true, true) => Cause::Relay,
-            (true, false) => Cause::Network,
-        };
+        let cause = if receipt.from == self.me { Cause::Relay } else { Cause::Network };
         stages.push(Span::new(Stage::Transit, cause, receipt.from, between_lanes));
         stages
     }

@@ -16,7 +16,7 @@ use super::batches::{Batches, CommittedBatch};
 use super::{Answer, Receipt, Served, Stages, Timing, micros_between};
 
 /// Some requests are never answered. Their gateways have given up well before this.
-const FORGET_AFTER: Duration = Duration::from_secs(10);
+const FORGET_AFTER: Duration = loom_protocol::Timeouts::STANDARD.forgotten();
 
 /// A gateway, and its number for one sending of a call.
 type RequestKey = (GatewayId, RequestId);

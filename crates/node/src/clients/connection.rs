@@ -112,6 +112,7 @@ impl Connection {
     pub(super) fn wants_read(&self) -> bool {
         (self.socket.is_readable() || self.has_unserved_input())
             && !self.is_throttled
+            && !self.session.is_stopped
             && self.socket.backlog() < DEAF_BYTES
     }
 
@@ -237,7 +238,7 @@ impl Connection {
 
     #[inline]
     fn may_go_on(&self, visit: &Visit) -> bool {
-        visit.bytes_left > 0 && !self.session.is_over_rate(visit.cx.now.moment)
+        visit.bytes_left > 0 && !self.session.is_stopped && !self.session.is_over_rate(visit.cx.now.moment)
     }
 
     /// Counts work against both the turn and the caller.

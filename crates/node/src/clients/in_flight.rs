@@ -7,7 +7,7 @@ use loom_protocol::{Call, Reply};
 use loom_units::{HashMap, Moment};
 
 /// Lanes answer within five seconds. This only guards against a count that drifts.
-const LONGEST_CALL: Duration = Duration::from_secs(10);
+const LONGEST_CALL: Duration = loom_protocol::Timeouts::STANDARD.forgotten();
 
 #[derive(Default)]
 pub(super) struct InFlight {

@@ -3,6 +3,7 @@
 //! Connections are read in rotation and within a budget. What is over the budget stays in the kernel, so overload
 //! reaches clients as TCP backpressure, and neither other nodes nor quiet clients wait behind a loud one. A frame
 //! that is larger than the budget is served over several turns, and a caller that is over its rate is not read at all.
+//! Nor is a connection that has passed its window, until the gateway says so.
 
 mod connection;
 mod in_flight;
@@ -10,6 +11,7 @@ mod session;
 pub(crate) mod websocket;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use loom_lane::{ConnectionId, Lane};
@@ -23,14 +25,18 @@ use tokio::sync::oneshot;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use self::connection::Connection;
-use crate::clock::TICKS_PER_SECOND;
+use crate::clock::{self, TICKS_PER_SECOND};
 use crate::inbox::NewWebSocket;
 use crate::metrics::ClientMetrics;
-use crate::socket::{Scratch, Source};
+use crate::socket::{READ_BYTES, Scratch, Source};
 
 /// How much one connection, and all together, may have read in one turn: a thousand calls or so, to keep turns short.
 const CONNECTION_BYTES_PER_TURN: usize = 64 << 10;
 const BYTES_PER_TURN: usize = 96 << 10;
+/// While input is left over, those budgets are for each so much time that the rest of the turn took, up to so many times.
+/// Else a lane with long turns would keep its queue in the sockets, where no shard sees it and no window narrows.
+const TIME_FOR_A_BUDGET: Duration = Duration::from_millis(3);
+const MOST_BUDGETS: usize = READ_BYTES / CONNECTION_BYTES_PER_TURN;
 /// What a read counts for at least, for its system call. It also keeps a turn's reads well below its writes.
 const BYTES_PER_READ: usize = 384;
 /// How many connections are written to in one turn. An output to a crowd must not hold up Raft's heartbeats.
@@ -56,6 +62,8 @@ pub(crate) struct Clients {
     http_calls: HashMap<ConnectionId, (Moment, oneshot::Sender<Reply>)>,
     answered_http_calls: Vec<ConnectionId>,
     serial: u64,
+    /// When the last turn stopped reading, if it left input over.
+    behind_since: Option<Moment>,
     rounds: Rounds,
     is_draining: bool,
     pub(crate) metrics: ClientMetrics,
@@ -131,14 +139,16 @@ impl Clients {
     }
 
     pub(crate) fn read(&mut self, cx: &mut SessionCx, scratch: &mut Scratch) {
-        let mut budget = BYTES_PER_TURN;
+        let waited = self.behind_since.take().map_or(Duration::ZERO, |since| cx.now.moment - since);
+        let budgets = (waited.div_duration_f32(TIME_FOR_A_BUDGET) as usize).clamp(1, MOST_BUDGETS);
+        let mut budget = budgets * BYTES_PER_TURN;
         for _ in 0..self.to_read.len() {
-            let Some(slot) = self.to_read.pop_front_if(|_| budget > 0 && !self.is_draining) else { return };
+            let Some(slot) = self.to_read.pop_front_if(|_| budget > 0 && !self.is_draining) else { break };
             let Some(connection) = self.connections.get_mut(slot) else { continue };
             connection.awaits_read = false;
-            match connection.read(cx, scratch, CONNECTION_BYTES_PER_TURN, &mut self.metrics) {
+            match connection.read(cx, scratch, budgets * CONNECTION_BYTES_PER_TURN, &mut self.metrics) {
                 Ok(length) => {
-                    budget = budget.saturating_sub(length.max(BYTES_PER_READ));
+                    budget = budget.saturating_sub(length.max(budgets * BYTES_PER_READ));
                     if connection.is_throttled {
                         self.throttled.push(slot);
                     }
@@ -150,6 +160,9 @@ impl Clients {
                 }
                 Err(_) => self.remove(slot, cx.lane),
             }
+        }
+        if self.has_unread() {
+            self.behind_since = Some(clock::moment());
         }
     }
 
@@ -173,6 +186,14 @@ impl Clients {
         let slot = id.0 as usize & OVER_HTTP;
         if let Some(connection) = self.connections.get_mut(slot).filter(|connection| connection.session.id == id) {
             connection.replayed_outputs = connection.replayed_outputs.saturating_add(outputs);
+        }
+    }
+
+    pub(crate) fn resume(&mut self, id: ConnectionId) {
+        let slot = id.0 as usize & OVER_HTTP;
+        if let Some(connection) = self.connections.get_mut(slot).filter(|connection| connection.session.id == id) {
+            connection.session.is_stopped = false;
+            self.schedule(slot);
         }
     }
 

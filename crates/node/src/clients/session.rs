@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loom_keys::Grant;
 use loom_lane::{ConnectionId, Lane, Start};
-use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, NodeMessage, Path, Refusal, Reply, Role};
+use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, NodeMessage, Path, Refusal, Reply, Role, Timeouts};
 use loom_units::{Moment, Now};
 
 use super::in_flight::InFlight;
@@ -43,6 +43,8 @@ pub(super) struct Session {
     /// Whether it has sent a call or a subscription.
     has_asked: bool,
     calls: InFlight,
+    /// The gateway wants nothing more read for now.
+    pub(super) is_stopped: bool,
 }
 
 /// What the connection must do about a message, beyond what the lane will say.
@@ -56,7 +58,16 @@ pub(super) enum Reaction {
 impl Session {
     pub(super) fn new(id: ConnectionId, grant: Option<Grant>, permit: Permit, now: Moment) -> Self {
         let prepaid = if grant.is_none() { cost::FIRST_MESSAGES } else { 0 };
-        Self { id, grant, permit, prepaid, trusted_at: now, has_asked: false, calls: InFlight::default() }
+        Self {
+            id,
+            grant,
+            permit,
+            prepaid,
+            trusted_at: now,
+            has_asked: false,
+            calls: InFlight::default(),
+            is_stopped: false,
+        }
     }
 
     #[inline]
@@ -123,9 +134,10 @@ impl Session {
             cx.lane.handle_call(cx.now, self.id, caller, call);
         } else {
             let why = format!("this connection may have {limit} calls in flight, and as many duplicates of them");
-            let error = CallError::new(ErrorCode::Overloaded, why);
-            cx.lane.handle_refused_call(self.id, caller, &call.client, call.seq, error);
+            let error = CallError::declined(why, Timeouts::STANDARD.queue_target());
+            cx.lane.handle_refused_call(cx.now, self.id, &call.client, call.seq, error);
         }
+        self.is_stopped = !cx.lane.may_read_on(cx.now, self.id);
         Reaction::Nothing
     }
 

@@ -16,7 +16,7 @@ use crate::node::Node;
 /// Well over the limit for a call, so that one that is too large can be told so by its id.
 const MAX_BODY_BYTES: usize = 4 * MAX_CALL_BYTES;
 /// Keeps the promise of an answer within five seconds even if the lane is stuck in a handler.
-const ANSWER_LIMIT: Duration = Duration::from_millis(4800);
+const ANSWER_LIMIT: Duration = loom_protocol::Timeouts::STANDARD.http_wait();
 /// How many idle names are kept. The one that has been idle for longest makes room for another.
 const MAX_IDLE_NAMES: usize = 1024;
 

@@ -83,6 +83,10 @@ impl Driver for NodeDriver {
         self.clients.note_replay(connection, outputs);
     }
 
+    fn resume_client(&mut self, connection: ConnectionId) {
+        self.clients.resume(connection);
+    }
+
     fn close_client(&mut self, connection: ConnectionId) {
         self.clients.close(connection);
     }

@@ -31,7 +31,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 /// way round, at the price of sending its open calls again.
 const MAX_DETOURS: u8 = 32;
 /// A duplicate that gets no reply in this time is forgotten.
-const DUPLICATE_PATIENCE: Duration = Duration::from_secs(6);
+const DUPLICATE_PATIENCE: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 /// A client's window until a node tells it another, as the Rust client's is.
 const FIRST_WINDOW: u32 = 256;
 const NONE: u32 = u32::MAX;

@@ -50,7 +50,7 @@ impl<'a, W: Workload> Nemesis<'a, W> {
             self.lost.push((node, Moment::NEVER));
             self.simulation.run_for(ABSENCE)?;
         }
-        let mut clients: Vec<_> = (0..self.plan.clients).map(|_| self.simulation.add_client(None)).collect();
+        let mut clients: Vec<_> = (0..self.plan.clients).map(|_| self.add_client()).collect();
         let end = self.now() + self.plan.duration;
         while self.now() < end {
             self.replace_well_travelled(&mut clients);
@@ -95,13 +95,21 @@ impl<'a, W: Workload> Nemesis<'a, W> {
         Ok(())
     }
 
+    fn add_client(&mut self) -> usize {
+        let client = self.simulation.add_client(None);
+        if self.plan.gives_up && !self.random.one_in(4) {
+            self.simulation.give_up_when_declined(client);
+        }
+        client
+    }
+
     /// A client's floor at each address counts against its bound, and no `ack` frees that. So a client gives way to a
     /// new one before its floors alone could fill the bound, which would rightly keep it out for a whole window.
     fn replace_well_travelled(&mut self, clients: &mut [usize]) {
         let floors_that_fit = self.plan.shape.tuning.records.server_bytes / FLOOR_BYTES;
         for client in clients {
             if self.simulation.clients[*client].addresses_called() as u64 >= floors_that_fit / 2 {
-                *client = self.simulation.add_client(None);
+                *client = self.add_client();
             }
         }
     }

@@ -1,9 +1,10 @@
 //! The calls that await their replies, and the table in which a shard's response finds them.
 
+use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
 use compact_str::CompactString;
-use loom_engine::{Predecessor, Request, RequestId};
+use loom_engine::{Predecessor, Purpose, Request, RequestId};
 use loom_protocol::timing::Cause;
 use loom_protocol::{Outcome, Reply};
 use loom_units::{Moment, ShardId};
@@ -17,7 +18,7 @@ use crate::timing::{CallClock, CallTimes, Timing};
 
 pub(super) const MAX_OPEN: usize = request_id::SLOTS;
 const MAX_OPEN_BYTES: usize = 256 << 20;
-/// Redirects that are followed at once; later ones wait for the next scan.
+/// Redirects that are followed at once; later ones wait for the next look at the open calls.
 const MAX_HOPS: u8 = 12;
 
 pub(super) struct OpenCalls {
@@ -25,6 +26,8 @@ pub(super) struct OpenCalls {
     /// The size of their arguments.
     bytes: usize,
     serial: u64,
+    /// That of the last numbered sending.
+    last_sending: u64,
 }
 
 pub(super) struct OpenCall {
@@ -36,6 +39,9 @@ pub(super) struct OpenCall {
     sent: Option<(ShardId, Moment)>,
     /// Its shard did not have its predecessor, so it waits until it is the first of its pipeline.
     was_out_of_order: bool,
+    /// Some sending of it may have been applied, or yet be. Until then each sending is numbered, and a shard's word that
+    /// it was turned away is final.
+    is_in_doubt: bool,
     hops: u8,
     /// How often the client has sent it again while it was open.
     duplicates: u32,
@@ -44,7 +50,7 @@ pub(super) struct OpenCall {
 
 impl OpenCalls {
     pub(super) fn new(seed: u64) -> Self {
-        Self { slots: Slab::new(), bytes: 0, serial: seed }
+        Self { slots: Slab::new(), bytes: 0, serial: seed, last_sending: 0 }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -83,6 +89,7 @@ impl OpenCalls {
             arrived: now,
             sent: None,
             was_out_of_order: false,
+            is_in_doubt: false,
             hops: 0,
             duplicates: 0,
             clock,
@@ -110,6 +117,18 @@ impl OpenCalls {
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (usize, &OpenCall)> {
         self.slots.iter()
+    }
+
+    /// Sends an unsent call.
+    #[inline]
+    pub(super) fn send(&mut self, uplink: &mut Uplink<'_>, slot: usize, shard: ShardId, after: Option<Predecessor>) {
+        self.last_sending = self.last_sending.saturating_add(1);
+        self.slots[slot].send(uplink, shard, after, self.last_sending);
+    }
+
+    /// A shard has had this number from an earlier process of this node, or from this one.
+    pub(super) fn number_sendings_above(&mut self, serial: u64) {
+        self.last_sending = self.last_sending.max(serial);
     }
 
     pub(super) fn shrink(&mut self) {
@@ -179,6 +198,17 @@ impl OpenCall {
         self.hops > MAX_HOPS
     }
 
+    /// Whether it is certain that no shard has applied it, or will unless it is sent again.
+    pub(super) fn is_untaken(&self) -> bool {
+        self.sent.is_none() && !self.is_in_doubt
+    }
+
+    /// The shard has declined the last sending, or has not taken it in since it `may_be_repeated`.
+    pub(super) fn note_turned_away(&mut self, may_be_repeated: bool) {
+        self.sent = None;
+        self.is_in_doubt |= may_be_repeated;
+    }
+
     pub(super) fn note_duplicate(&mut self) {
         self.duplicates = self.duplicates.saturating_add(1);
     }
@@ -194,25 +224,26 @@ impl OpenCall {
     }
 
     #[inline]
-    pub(super) fn send(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, after: Option<Predecessor>) {
+    fn send(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, after: Option<Predecessor>, serial: u64) {
         assert!(self.sent.is_none(), "a call has one sending at a time");
         let mut request = self.request.take().expect("an open call has its request");
         assert!(after.as_ref().is_none_or(|before| before.seq < request.call.seq), "a call follows an earlier one");
+        // An admin operation has nobody to give it up. And once ids repeat, an old response may pass for a new one.
+        self.is_in_doubt |= request.purpose != Purpose::Event || request_id::is_last_sending(request.id);
         request.id = request_id::next_sending(request.id);
         request.after = after;
         self.clock.note_sent(uplink.timing());
-        self.request = Some(uplink.send_request(shard, request));
+        self.request = Some(uplink.send_request(shard, request, Some(serial).filter(|_| !self.is_in_doubt)));
         self.sent = Some((shard, uplink.now()));
     }
 
     /// Whatever `cause` the caller sees, a shard that has been silent for most of the wait has no leader in reach.
-    /// Without any cause, the time is left for a late response to explain.
-    pub(super) fn give_up_sending(&mut self, uplink: &Uplink<'_>, cause: Option<Cause>) {
+    pub(super) fn give_up_sending(&mut self, uplink: &Uplink<'_>, cause: Cause) {
         if let Some((shard, sent)) = self.sent.take() {
+            self.is_in_doubt = true;
             let is_silent = uplink.silent_for(shard) >= (uplink.now() - sent) / 2;
-            if let Some(cause) = if is_silent { Some(Cause::Election) } else { cause } {
-                self.clock.note_unanswered(uplink.timing(), cause, shard, uplink.leader(shard));
-            }
+            let cause = if is_silent { Cause::Election } else { cause };
+            self.clock.note_unanswered(uplink.timing(), cause, shard, uplink.leader(shard));
         }
     }
 
@@ -225,16 +256,11 @@ impl OpenCall {
         clients: &mut ClientOutbox,
         outcome: Outcome,
         via: Option<CompactString>,
+        window: Option<NonZeroU32>,
     ) {
         let request = self.request.expect("an open call has its request");
-        let reply = Reply {
-            client: request.call.client.clone(),
-            seq: request.call.seq,
-            outcome,
-            via,
-            stages: None,
-            window: None,
-        };
+        let reply =
+            Reply { client: request.call.client.clone(), seq: request.call.seq, outcome, via, stages: None, window };
         times.note_reply(timing, clients.len(), request, self.clock);
         clients.reply(self.connection, reply, self.duplicates);
     }

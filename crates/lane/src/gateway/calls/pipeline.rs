@@ -12,13 +12,11 @@ use smallvec::SmallVec;
 use super::gaps::BlockedClients;
 use super::open::{OpenCall, OpenCalls};
 use crate::ConnectionId;
-use crate::gateway::refusals::Appointment;
 use crate::gateway::uplink::Uplink;
+use crate::gateway::windows::Windows;
 
 /// Bounds a pipeline's open calls, and also its gaps.
 const MAX_CALLS: usize = 16_384;
-/// Long enough that calls which were merely sent twice are seldom taken for skipping.
-const LONGEST_SKIPPING: Duration = Duration::from_secs(5);
 
 /// A connection's subject and role never change, so the client's name is enough.
 pub(super) type PipelineKey = (ConnectionId, CompactString);
@@ -37,7 +35,13 @@ pub(super) struct ClientPipeline {
     gaps: BTreeSet<u64>,
     /// The highest call that has been answered `ok` or `rejected`.
     latest_outcome: u64,
-    appointment: Appointment,
+    /// The first call that was held back for the client's window.
+    held: Option<u64>,
+    /// The first open call that its shard has declined, and the end of the pause that came with that. It is answered once
+    /// the later ones are back from the shard too, since only then can they be declined with it.
+    declined: Option<(u64, Moment)>,
+    /// The end of the pause, if the first gap is that of a declined call.
+    paused_until: Option<Moment>,
     /// Since when the client has sent later calls again, but not that of the first gap.
     skipping_since: Option<Moment>,
 }
@@ -55,8 +59,31 @@ impl ClientPipeline {
     }
 
     #[inline]
-    pub(super) fn appointment(&mut self) -> &mut Appointment {
-        &mut self.appointment
+    pub(super) fn paused_until(&self) -> Option<Moment> {
+        self.paused_until
+    }
+
+    pub(super) fn pause_until(&mut self, until: Moment) {
+        self.paused_until = self.paused_until.max(Some(until));
+    }
+
+    /// Nothing more is sent from the call `seq` on.
+    pub(super) fn note_declined(&mut self, seq: u64, pause_ends: Moment) {
+        if self.declined.is_none_or(|(first, _)| seq < first) {
+            self.declined = Some((seq, pause_ends));
+        }
+    }
+
+    /// The slot of the declined call and the end of its pause, if it can be answered now.
+    #[inline]
+    pub(super) fn declined_call(&self, open: &OpenCalls) -> Option<(usize, Moment)> {
+        let (seq, pause_ends) = self.declined?;
+        let calls = &self.calls[self.position(seq)..];
+        // Responses mostly come in order, so the last that was sent is found soonest from the back.
+        if calls.iter().rev().any(|&(_, slot)| open[slot].sent_to().is_some()) {
+            return None;
+        }
+        Some((calls[0].1, pause_ends))
     }
 
     /// Where the call `seq` is, or would be.
@@ -82,14 +109,24 @@ impl ClientPipeline {
     #[inline]
     pub(super) fn remove(&mut self, seq: u64, slot: usize) {
         assert_eq!(self.calls.remove(self.position(seq)), (seq, slot), "the pipeline and the table disagree");
+        self.declined.take_if(|&mut (declined, _)| declined == seq);
     }
 
-    /// Sends the calls from `seq` on, as far as they are unsent and may leave.
-    pub(super) fn send_from(&self, seq: u64, open: &mut OpenCalls, uplink: &mut Uplink<'_>) {
+    /// Sends the calls from `seq` on, and those that were held back, as far as they are unsent and may leave.
+    #[inline]
+    pub(super) fn send_from(&mut self, seq: u64, open: &mut OpenCalls, windows: &Windows, uplink: &mut Uplink<'_>) {
+        let held = self.held.take();
+        self.send_run(seq, open, windows, uplink);
+        if let Some(held) = held {
+            self.send_run(held, open, windows, uplink);
+        }
+    }
+
+    fn send_run(&mut self, seq: u64, open: &mut OpenCalls, windows: &Windows, uplink: &mut Uplink<'_>) {
         for at in self.position(seq)..self.calls.len() {
             let slot = self.calls[at].1;
             let call = &open[slot];
-            if call.sent_to().is_some() {
+            if call.sent_to().is_some() || self.declined.is_some_and(|(declined, _)| declined <= call.seq()) {
                 return;
             }
             let home = call.request().home();
@@ -101,10 +138,15 @@ impl ClientPipeline {
                 if !call.may_follow(before, shard) {
                     return;
                 }
+                // So a client that ignores its window gets no more of the shard than one that keeps it.
+                if at >= windows.of_client(shard, home).get() as usize {
+                    self.held = Some(call.seq());
+                    return;
+                }
                 let its_home = before.request().home();
                 after = Some(Predecessor { seq: before.seq(), home: (its_home != home).then(|| its_home.clone()) });
             }
-            open[slot].send(uplink, shard, after);
+            open.send(uplink, slot, shard, after);
         }
     }
 
@@ -132,6 +174,7 @@ impl ClientPipeline {
     /// Opens a gap at `seq`. The later open calls become gaps too, and their slots are returned, for them to be refused.
     pub(super) fn open_gap(&mut self, seq: u64) -> Vec<usize> {
         self.gaps.insert(seq);
+        self.declined.take_if(|&mut (declined, _)| declined > seq);
         let first_later = self.calls.partition_point(|&(other, _)| other <= seq);
         let mut slots = Vec::new();
         for (later, slot) in self.calls.drain(first_later..) {
@@ -172,13 +215,14 @@ impl ClientPipeline {
     #[inline]
     pub(super) fn note_in_order(&mut self) {
         self.skipping_since = None;
+        self.paused_until = None;
     }
 
     /// Notes that a retry has come before that of the first gap. A client that keeps doing so has the first one's outcome
     /// from another connection, and will never send it. The gateway can't be sure enough of that to close the gap, but it is
     /// always safe to close the connection.
-    pub(super) fn has_skipped_too_long(&mut self, now: Moment) -> bool {
+    pub(super) fn has_skipped_too_long(&mut self, now: Moment, longest: Duration) -> bool {
         let since = *self.skipping_since.get_or_insert(now);
-        now - since.max(self.appointment.time) > LONGEST_SKIPPING
+        now - since.max(self.paused_until.unwrap_or(since)) > longest
     }
 }

@@ -27,6 +27,11 @@ pub(super) fn is_same_call(RequestId(one): RequestId, RequestId(other): RequestI
     one >> SERIAL_SHIFT == other >> SERIAL_SHIFT
 }
 
+/// Whether the next sending will have an id that an earlier one has had.
+pub(super) fn is_last_sending(RequestId(id): RequestId) -> bool {
+    id & SENDINGS == SENDINGS
+}
+
 /// The count wraps around.
 pub(super) fn next_sending(RequestId(id): RequestId) -> RequestId {
     RequestId(id & !SENDINGS | id.wrapping_add(1 << SLOT_BITS) & SENDINGS)

@@ -1,6 +1,6 @@
 //! Clients that the simulator's well-behaved ones don't resemble.
 
-use loom_engine::Purpose;
+use loom_engine::{Allowance, Allowances, Placement, Purpose};
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Payload, Role, Stamp};
 use loom_units::Random;
 
@@ -24,7 +24,7 @@ impl Bench {
     }
 
     fn refuse(&mut self, key: PipelineKey, seq: u64, error: CallError) {
-        self.calls.refuse(self.lane.uplink(self.now).timing(), &mut self.clients, key, seq, error);
+        self.calls.refuse(&self.lane.uplink(self.now), &mut self.clients, key, seq, error);
     }
 
     fn respond(&mut self, id: RequestId, response: Response) {
@@ -37,7 +37,9 @@ impl Bench {
 }
 
 fn with_gateway(test: impl FnOnce(&mut Bench)) {
-    let calls = Calls::new(0, Duration::ZERO);
+    let placement = |kind: &str| if kind == "player" { Placement::WithOwner } else { Placement::Free };
+    let windows = Windows::new(Timeouts::STANDARD, Box::new(placement));
+    let calls = Calls::new(0, Duration::ZERO, Timeouts::STANDARD, windows);
     test(&mut Bench { now: Moment(0), calls, clients: ClientOutbox::default(), lane: FakeLane::new() });
 }
 
@@ -46,7 +48,20 @@ fn request(seq: u64, to: &str) -> Request {
     let (to, args) = (to.parse().unwrap(), Payload::empty_object(Encoding::Binary));
     let call = Call { client: "client".into(), seq, at: 0, ack: 0, to, event: "event".into(), args };
     let caller = Caller { subject: "someone".into(), role: Role::Player };
-    Request { id: RequestId::default(), purpose: Purpose::Event, caller, call, home: None, after: None, arrived_ms: 0 }
+    Request {
+        id: RequestId::default(),
+        purpose: Purpose::Event,
+        caller,
+        call,
+        home: None,
+        after: None,
+        arrived_ms: 0,
+        number: None,
+    }
+}
+
+fn full() -> CallError {
+    CallError::new(ErrorCode::Overloaded, "full")
 }
 
 fn answer_first(bench: &mut Bench, outcome: Outcome) {
@@ -65,7 +80,7 @@ fn a_call_to_a_path_that_no_context_can_have_goes_nowhere() {
 fn a_refused_duplicate_leaves_no_gap_once_the_original_is_answered() {
     with_gateway(|bench| {
         bench.take(request(1, "/"));
-        bench.refuse((CONNECTION, "client".into()), 1, loom_engine::overloaded("full", 0));
+        bench.refuse((CONNECTION, "client".into()), 1, full());
         answer_first(bench, Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary)));
         bench.take(request(2, "/"));
         assert_eq!(bench.calls.len(), 1);
@@ -77,15 +92,9 @@ fn calls_that_fail_after_their_connection_has_closed_leave_nothing() {
     with_gateway(|bench| {
         (1..=3).for_each(|seq| bench.take(request(seq, "/")));
         bench.calls.handle_close(CONNECTION);
-        answer_first(bench, loom_engine::overloaded("full", 0).into());
+        answer_first(bench, full().into());
         assert!(bench.calls.len() == 0 && bench.calls.pipelines.is_empty());
     });
-}
-
-fn backlog(home: Option<&str>, long_ms: u64, full_ms: u64, line_ms: u64) -> Backlog {
-    let [long_for, full_for, line, per_call, longest_pause] =
-        [long_ms, full_ms, line_ms, 10, 60_000].map(Duration::from_millis);
-    Backlog { home: home.map(|home| home.parse().unwrap()), long_for, full_for, line, per_call, longest_pause }
 }
 
 fn at_ms(ms: u64) -> Moment {
@@ -101,100 +110,136 @@ fn gets_in(bench: &mut Bench, (client, seq): (&str, u64), to: &str) -> bool {
     bench.calls.len() > open
 }
 
-/// Lets time pass until no refusal is held. Returns when each left and its `after_ms`.
-fn await_refusals(bench: &mut Bench) -> Vec<(u64, u32)> {
-    let mut refusals = Vec::new();
-    loop {
-        let (next, now) =
-            (bench.calls.refusals.poll(bench.now, &mut bench.clients), (bench.now - at_ms(0)).as_millis() as u64);
-        refusals.extend(bench.clients.take_messages().into_iter().map(|(_, message)| match message {
-            NodeMessage::Reply(Reply { outcome: Outcome::Error(error), .. }) => (now, error.after_ms.unwrap()),
-            other => panic!("{other:?}"),
-        }));
-        if next == Moment::NEVER {
-            return refusals;
+/// The replies since the last look: each one's `seq`, and whether it was declined.
+fn replies(bench: &mut Bench) -> Vec<(u64, bool)> {
+    let replies = bench.clients.take_messages().into_iter().filter_map(|(_, message)| match message {
+        NodeMessage::Reply(Reply { seq, outcome: Outcome::Error(error), .. }) => Some((seq, error.is_declined)),
+        NodeMessage::Reply(Reply { seq, .. }) => Some((seq, false)),
+        _ => None,
+    });
+    replies.collect()
+}
+
+fn respond_to(bench: &mut Bench, seq: u64, response: Response) {
+    let id = bench.calls.open.iter().find(|(_, open)| open.seq() == seq).unwrap().1.request().id;
+    bench.respond(id, response);
+}
+
+const DECLINED: Response = Response::Declined(Duration::from_secs(1));
+
+fn narrow(bench: &mut Bench, shard: Allowance, flooded: Option<&str>) {
+    let units = flooded.into_iter().map(|unit| (unit.parse().unwrap(), Allowance::ONE)).collect();
+    bench.calls.windows.handle_allowances(bench.now, SHARD, Allowances { shard, units });
+}
+
+fn sent(bench: &Bench) -> usize {
+    bench.calls.open.iter().filter(|(_, call)| call.sent_to().is_some()).count()
+}
+
+#[test]
+fn later_calls_are_declined_with_the_first_once_the_shard_has_turned_them_away() {
+    with_gateway(|bench| {
+        for seq in 1..=2 {
+            bench.take(request(seq, "/"));
         }
-        bench.now = next;
+        respond_to(bench, 1, DECLINED);
+        bench.take(request(3, "/"));
+        assert_eq!((replies(bench), sent(bench)), (vec![], 1), "the second may yet be applied");
+        respond_to(bench, 2, Response::OutOfOrder);
+        bench.take(request(4, "/"));
+        assert_eq!(replies(bench), [1, 2, 3, 4].map(|seq| (seq, true)));
+    });
+}
+
+#[test]
+fn a_call_with_a_sending_that_is_unaccounted_for_is_never_declined() {
+    for is_misnumbered in [false, true] {
+        with_gateway(|bench| {
+            for seq in 1..=2 {
+                bench.take(request(seq, "/"));
+            }
+            respond_to(bench, 1, DECLINED);
+            if is_misnumbered {
+                respond_to(bench, 2, Response::Misnumbered(9));
+            } else {
+                bench.calls.handle_change(&mut bench.lane.uplink(bench.now), &mut bench.clients, SHARD, Change::Leader);
+            }
+            assert_eq!(replies(bench), [(1, true), (2, false)]);
+        });
     }
 }
 
 #[test]
-fn refused_clients_hear_of_it_as_far_apart_as_their_calls_take() {
+fn a_client_that_skips_its_pause_reaches_no_shard_and_is_soon_left_unread() {
     with_gateway(|bench| {
-        bench.calls.handle_backlog(bench.now, SHARD, backlog(None, 500, 0, 2000));
-        for id in [("a", 1), ("a", 2), ("a", 3), ("b", 1), ("c", 1)] {
-            assert!(!gets_in(bench, id, "/"));
-        }
-        assert_eq!(await_refusals(bench), [2000, 2000, 2000, 2030, 2040].map(|at| (at, 0)));
-    });
-}
-
-#[test]
-fn a_client_that_has_waited_passes_newcomers_but_not_by_coming_early() {
-    with_gateway(|bench| {
-        let mut refusals_at = |ms, full_ms, id| {
-            bench.now = at_ms(ms);
-            bench.calls.handle_backlog(bench.now, SHARD, backlog(None, 500, full_ms, 8000));
-            gets_in(bench, id, "/");
-            await_refusals(bench)
+        bench.take(request(1, "/"));
+        respond_to(bench, 1, DECLINED);
+        let mut seq = 1;
+        let next = |bench: &mut Bench, seq| {
+            let mut request = request(seq, "/");
+            request.call.ack = seq - 1;
+            bench.take(request);
         };
-        assert_eq!(refusals_at(0, 0, ("a", 1)), [(3000, 5000)]);
-        assert_eq!(refusals_at(3000, 0, ("a", 1)), [(6000, 2000)]);
-        assert_eq!(refusals_at(8000, 200, ("a", 1)), [(11_000, 1205)], "the queue is full");
-        assert_eq!(refusals_at(12_205, 0, ("a", 1)), []);
-        assert_eq!(refusals_at(12_205, 0, ("a", 2)).len(), 1);
-    });
-}
-
-#[test]
-fn a_flooded_home_turns_away_only_its_own_calls_and_only_for_a_while() {
-    with_gateway(|bench| {
-        bench.calls.handle_backlog(bench.now, SHARD, backlog(Some("/room:1"), 500, 500, 2000));
-        assert!(!gets_in(bench, ("a", 1), "/room:1"));
-        assert!(gets_in(bench, ("b", 1), "/room:2"));
-        bench.now = at_ms(500);
-        assert!(gets_in(bench, ("c", 1), "/room:1"));
-        bench.now = at_ms(2500);
-        bench.poll();
-        assert!(bench.calls.doors.is_empty());
-    });
-}
-
-#[test]
-fn the_first_calls_of_a_new_connection_need_only_room() {
-    with_gateway(|bench| {
-        bench.calls.handle_backlog(bench.now, SHARD, backlog(None, 500, 0, 2000));
-        (1..=2).for_each(|seq| bench.take(request(seq, "/")));
-        bench.now = at_ms(200);
-        bench.take(request(3, "/"));
-        assert_eq!(bench.calls.len(), 2);
-    });
-}
-
-#[test]
-fn a_crowd_that_meets_a_short_stall_is_not_sent_away_for_long() {
-    with_gateway(|bench| {
-        let longest_pause = Duration::from_millis(1500);
-        bench.calls.handle_backlog(bench.now, SHARD, Backlog { longest_pause, ..backlog(None, 1000, 1000, 0) });
-        (0..2500).for_each(|client| assert!(!gets_in(bench, (&client.to_string(), 1), "/")));
-        bench.now = at_ms(100);
-        assert!(!gets_in(bench, ("0", 1), "/"), "it has waited, and is put off");
-        let last = await_refusals(bench).into_iter().map(|(at, after_ms)| at + u64::from(after_ms)).max();
-        assert_eq!(last, Some(1600));
-    });
-}
-
-#[test]
-fn a_backlog_with_absurd_times_stops_no_node() {
-    with_gateway(|bench| {
-        for (client, longest_pause) in [("a", Duration::MAX), ("b", Duration::MAX), ("c", Duration::ZERO)] {
-            let [long_for, full_for, line, per_call] = [Duration::MAX; 4];
-            let backlog = Backlog { home: None, long_for, full_for, line, per_call, longest_pause };
-            bench.calls.handle_backlog(bench.now, SHARD, backlog);
-            assert!(!gets_in(bench, (client, 1), "/"));
+        while bench.calls.windows.may_read_on(bench.now, CONNECTION) {
+            seq += 1;
+            next(bench, seq);
+            assert!(bench.calls.len() == 0 && seq < 10_000);
         }
-        assert_eq!(await_refusals(bench).len(), 3);
+        bench.now = at_ms(1000);
+        bench.poll();
+        assert!(bench.clients.will_resume(CONNECTION));
+        next(bench, seq + 1);
+        assert_eq!(sent(bench), 1);
     });
+}
+
+#[test]
+fn calls_beyond_a_window_wait_at_the_gateway_and_only_a_flooded_unit_has_its_own() {
+    for (home, window) in [("/room:1/player:1", 1), ("/room:1/stall:1", 3), ("/room:2", 3)] {
+        with_gateway(|bench| {
+            narrow(bench, Allowance::WIDEST, Some("/room:1"));
+            for seq in 1..=3 {
+                bench.take(request(seq, home));
+            }
+            assert_eq!(sent(bench), window);
+            answer_seq(bench, 1, ok());
+            assert_eq!(sent(bench), window.min(2));
+        });
+    }
+}
+
+#[test]
+fn a_crowd_gets_a_window_for_its_connection_unless_it_floods_only_one_unit() {
+    for is_one_unit in [false, true] {
+        with_gateway(|bench| {
+            for client in 0..4000 {
+                assert!(gets_in(bench, (&client.to_string(), 1), "/room:1"));
+            }
+            let quarter = Allowance::ONE.stepped((-2 * Allowance::DOUBLING).into());
+            let (shard, flooded) = if is_one_unit { (Allowance::WIDEST, Some("/room:1")) } else { (quarter, None) };
+            narrow(bench, shard, flooded);
+            answer_first(bench, ok());
+            let windows_at = |bench: &mut Bench, ms| {
+                bench.now = at_ms(ms);
+                bench.poll();
+                let windows = bench.clients.take_messages().into_iter().filter_map(|(_, message)| match message {
+                    NodeMessage::Window(calls) => Some(calls.get()),
+                    _ => None,
+                });
+                windows.last()
+            };
+            let window = windows_at(bench, 25);
+            assert_eq!(bench.calls.windows.may_read_on(bench.now, CONNECTION), is_one_unit);
+            if is_one_unit {
+                return assert!(window.is_none_or(|window| window > 4000), "{window:?}");
+            }
+            assert!((600..1500).contains(&window.unwrap()), "{window:?}");
+            // The shard has failed, and answers no more.
+            let last = (2..40).filter_map(|period| windows_at(bench, 25 * period)).last();
+            assert_eq!(last, Some(MAX_OPEN as u32));
+            assert!(bench.clients.will_resume(CONNECTION));
+        });
+    }
 }
 
 fn ok() -> Outcome {
@@ -202,8 +247,7 @@ fn ok() -> Outcome {
 }
 
 fn answer_seq(bench: &mut Bench, seq: u64, outcome: Outcome) {
-    let id = bench.calls.open.iter().find(|(_, open)| open.seq() == seq).unwrap().1.request().id;
-    bench.respond(id, Response::Done(outcome));
+    respond_to(bench, seq, Response::Done(outcome));
 }
 
 #[test]
@@ -211,8 +255,10 @@ fn a_duplicate_that_crossed_its_answer_and_is_turned_away_leaves_no_gap() {
     with_gateway(|bench| {
         (1..=2).for_each(|seq| assert!(gets_in(bench, ("a", seq), "/")));
         [2, 1].into_iter().for_each(|seq| answer_seq(bench, seq, ok()));
-        bench.calls.handle_backlog(bench.now, SHARD, backlog(None, 500, 0, 2000));
-        (1..=3).for_each(|seq| assert!(!gets_in(bench, ("a", seq), "/")));
+        for seq in 1..=3 {
+            assert!(gets_in(bench, ("a", seq), "/"));
+            respond_to(bench, seq, DECLINED);
+        }
         bench.now = at_ms(3000);
         assert!(!gets_in(bench, ("a", 4), "/"), "the third has no answer, and must come first");
         assert!(gets_in(bench, ("a", 3), "/"));
@@ -225,10 +271,10 @@ fn a_duplicate_of_an_answered_call_that_fails_holds_up_no_later_one() {
         assert!(gets_in(bench, ("a", 1), "/"));
         answer_seq(bench, 1, ok());
         (1..=2).for_each(|seq| assert!(gets_in(bench, ("a", seq), "/")));
-        answer_seq(bench, 1, loom_engine::overloaded("full", 0).into());
+        answer_seq(bench, 1, full().into());
         assert_eq!(bench.calls.len(), 1);
         answer_seq(bench, 2, ok());
-        bench.refuse((CONNECTION, "a".into()), 1, loom_engine::overloaded("full", 0));
+        bench.refuse((CONNECTION, "a".into()), 1, full());
         assert!(bench.calls.pipelines.is_empty());
     });
 }
@@ -238,7 +284,7 @@ fn a_call_without_an_answer_leaves_a_gap_though_a_later_one_has_had_one() {
     with_gateway(|bench| {
         (1..=2).for_each(|seq| assert!(gets_in(bench, ("a", seq), "/")));
         answer_seq(bench, 2, ok());
-        answer_seq(bench, 1, loom_engine::overloaded("full", 0).into());
+        answer_seq(bench, 1, full().into());
         assert!(!gets_in(bench, ("a", 3), "/"));
     });
 }
@@ -248,7 +294,7 @@ fn blocked_clients_are_counted_and_too_many_close_their_connection() {
     with_gateway(|bench| {
         for client in 0..=MAX_OPEN {
             assert!(!bench.clients.will_close(CONNECTION));
-            bench.refuse((CONNECTION, client.to_string().into()), 1, loom_engine::overloaded("full", 0));
+            bench.refuse((CONNECTION, client.to_string().into()), 1, full());
             bench.clients.take_messages();
         }
         assert!(bench.clients.will_close(CONNECTION));
@@ -264,7 +310,7 @@ fn a_client_is_not_stuck_for_good_behind_a_refused_duplicate_of_a_call_that_was_
         with_gateway(|bench| {
             let refuse_first = |bench: &mut Bench| {
                 assert!(gets_in(bench, ("a", 1), "/"));
-                answer_seq(bench, 1, loom_engine::overloaded("full", 0).into());
+                answer_seq(bench, 1, full().into());
             };
             refuse_first(bench);
             for second in 0..10 {
@@ -304,20 +350,25 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
                     }
                     8 => {
                         let key = (connection, client.into());
-                        calls.refuse(uplink.timing(), clients, key, seq, CallError::new(code, ""));
+                        calls.refuse(uplink, clients, key, seq, CallError::new(code, ""));
                         calls_made += 1;
                     }
                     9..16 => {
-                        let response = match below(4) {
+                        let response = match below(6) {
                             0 => Response::Done(ok()),
                             1 => Response::Done(CallError::new(code, "").into()),
                             2 => Response::NotOwner(None),
+                            3 => DECLINED,
+                            4 => Response::Misnumbered([0, u64::MAX][below(2) as usize]),
                             _ => Response::OutOfOrder,
                         };
                         calls.handle_response(uplink, clients, SHARD, ids[below(ids.len() as u64) as usize], response);
                     }
-                    16 => calls.handle_change(uplink, SHARD, Change::Leader),
-                    17 => calls.handle_backlog(bench.now, SHARD, backlog(None, 300, below(300), 1000)),
+                    16 => calls.handle_change(uplink, clients, SHARD, Change::Leader),
+                    17 => {
+                        let allowances = Allowances { shard: Allowance(below(256) as i8), units: Vec::new() };
+                        calls.windows.handle_allowances(bench.now, SHARD, allowances);
+                    }
                     18 => {
                         calls.poll(uplink, clients);
                         bench.now = bench.now + Duration::from_millis(below(2000));
