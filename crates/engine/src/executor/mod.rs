@@ -64,6 +64,7 @@ impl Executor {
             probe,
             runner: Runner::new(),
             jobs,
+            next_expiry: Moment(0),
             quarantines: HashMap::default(),
             failure_log: FailureLog::default(),
             prefetcher: Prefetcher::default(),

@@ -10,6 +10,7 @@ mod interface;
 mod mishaps;
 #[cfg(feature = "prometheus")]
 mod monitoring;
+mod overload;
 mod records;
 mod security;
 mod starting;
