@@ -187,7 +187,8 @@ pub struct Request {
     pub home: Option<Path>,
     /// The same client's call that must take effect first.
     pub after: Option<Predecessor>,
-    /// When it reached its gateway, in Unix ms by the cluster's clock.
+    /// When it reached its gateway, in Unix ms by the cluster's clock. It is earlier for a call that has been declined and
+    /// has sat out its pause.
     pub arrived_ms: u64,
     /// Present if this sending may be declined for good.
     pub number: Option<SendingNumber>,

@@ -131,14 +131,16 @@ impl Intake {
         let cost = self.meter.expected_cost(&arrival.request.call.event);
         let max_bytes =
             if self.queue.calls_ahead(&place) > GROUP { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES };
+        // One that has waited elsewhere passes much of the queue.
+        let age = Duration::from_millis(core.now.unix_ms.saturating_sub(arrival.request.arrived_ms));
         let is_too_slow = arrival.request.number.is_some()
             && !place.is_repeat()
+            && age < core.timeouts.queue_limit() / 2
             && self.meter.time_for(self.queue.work_ahead(&place, cost)) > core.timeouts.queue_limit();
         if is_too_slow || self.queue.bytes() > max_bytes {
             return self.turn_away(core, &arrival);
         }
         // A gateway's clock may be wrong, so each call has some time here.
-        let age = Duration::from_millis(core.now.unix_ms.saturating_sub(arrival.request.arrived_ms));
         let time_left = core.timeouts.longest_queued().saturating_sub(age).max(core.timeouts.queue_limit());
         self.queue.push(core.now.moment + time_left, place, cost, arrival);
         if self.next_review == Moment::NEVER {

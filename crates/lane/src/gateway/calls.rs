@@ -96,7 +96,7 @@ impl Calls {
         uplink: &mut Uplink<'_>,
         clients: &mut ClientOutbox,
         connection: ConnectionId,
-        request: Request,
+        mut request: Request,
     ) {
         let (now, timing, seq) = (uplink.now(), uplink.timing(), request.call.seq);
         let key = (connection, request.call.client.clone());
@@ -129,6 +129,7 @@ impl Calls {
             let error = CallError::declined("this client was asked to pause", until - now);
             return self.refuse(uplink, clients, key, seq, error);
         }
+        let has_paused = is_retry && pipeline.paused_until().is_some();
         pipeline.note_in_order();
         if !uplink.is_founded() {
             let error = CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet");
@@ -149,6 +150,10 @@ impl Calls {
 
         self.windows.note_call(now, connection, &key.1);
         let clock = self.times.start(timing, &request);
+        // Else a call that can't be given up might be declined again and again, while new ones get in.
+        if has_paused {
+            request.arrived_ms = request.arrived_ms.saturating_sub(self.timeouts.queue_limit().as_millis() as u64);
+        }
         let slot = self.open.insert(now, connection, request, clock);
         self.scan.watch(now, &self.open[slot]);
         pipeline.insert(seq, slot);

@@ -170,6 +170,21 @@ fn a_call_with_a_sending_that_is_unaccounted_for_is_never_declined() {
 }
 
 #[test]
+fn a_declined_call_that_comes_back_after_its_pause_counts_as_older_and_a_new_one_does_not() {
+    for (seq, counted_from) in [(1, 4000), (2, 5000)] {
+        with_gateway(|bench| {
+            bench.take(request(1, "/"));
+            respond_to(bench, 1, DECLINED);
+            bench.now = at_ms(1000);
+            let mut request = Request { arrived_ms: 5000, ..request(seq, "/") };
+            request.call.ack = seq - 1;
+            bench.take(request);
+            assert_eq!(bench.calls.open[0].request().arrived_ms, counted_from);
+        });
+    }
+}
+
+#[test]
 fn a_client_that_skips_its_pause_reaches_no_shard_and_is_soon_left_unread() {
     with_gateway(|bench| {
         bench.take(request(1, "/"));
