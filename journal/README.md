@@ -74,6 +74,8 @@ Entries tell what was known when they were written, so their figures are of that
 - [Filters that must match](filters-that-must-match.md): scripts that can't go empty, and two rules that nothing tested.
 - [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.
 - [What four readings found](review-findings.md): input that the simulator never makes.
+- [Windows, and one queue](windows.md): why refusing calls could not end an overload, and a queue that hid in the sockets.
+- [Declining a call for good](declining-for-good.md): saying that a call will never be applied, when packets may come twice.
 - [An account of all time](account-of-time.md): explaining every slow call without reading the clock for any, and what an overload hid.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and what a cluster does when it is full.

@@ -115,6 +115,8 @@ impl Bench {
             application: application.clone(),
             probe: Arc::default(),
             stopwatch: None,
+            assumed_cost: Duration::ZERO,
+            timeouts: loom_protocol::Timeouts::STANDARD,
             routes: std::rc::Rc::new(routes.into()),
             retry_window: Duration::from_secs(600),
             records: RecordLimits::default(),
@@ -151,7 +153,7 @@ impl Bench {
             let call =
                 Call { client: name.into(), seq, at, ack, to: to.clone(), event: event.into(), args: args.clone() };
             let (id, purpose, caller) = (RequestId(seq), Purpose::Event, caller.clone());
-            let request = Request { id, purpose, caller, call, home, after: None, arrived_ms: at };
+            let request = Request { id, purpose, caller, call, home, after: None, arrived_ms: at, number: None };
             let from = GatewayId(NodeId(1), LaneKey::FIRST);
             self.engine.handle(self.now, Incoming::Gateway(from, FromGateway::Request(Box::new(request))));
         }

@@ -1,0 +1,64 @@
+# Windows, and one queue
+
+[`docs/overload.md`](../docs/overload.md) describes the result. This is how it came about.
+
+## The problem
+
+At the whole peak on 112 cores, losing one machine while a festival rose took p99 from 70 ms to over 80 s, and it never came back. Six
+nodes on one machine did the same when they lost two at 70% of their capacity. Overload was then controlled by [refusing calls](a-line-outside.md)
+once a queue held 1.8 s of work, and no event was ever given up.
+
+A throw-away prototype tried the remedies one at a time, on that loss of two nodes. These are its figures, for the worst 10 s:
+
+| | p99 | recovers |
+| --- | --- | --- |
+| as it was | 39 to 75 s | no |
+| without the refusals | 84 s | no |
+| one fair queue | 51 s | no |
+| the queue and windows | 30 s | no |
+| the queue, windows, and giving up after 1 s | 2.1 s | yes |
+
+So windows alone only move the backlog to the clients. With a million players, a window of one call each still left a p99 of 4.9 s, and a fixed window for
+each shared connection gave 95 ms.
+
+## One number from the shard
+
+| option | why not, or why |
+| --- | --- |
+| Each connection finds its window from its own delays, as TCP does | Connections keep the shares that they happen to have, or tend to equal ones. A tenth of the clients on connections of their own would get half. |
+| A connection's window is its recent rate times 100 ms | It feeds on itself: whoever passes its window by a little gets a larger one. |
+| The shard works it out from the number of clients that wait | It can't see the clients that a connection holds back, which in a crowd are nearly all. |
+| **The shard regulates one allowance for each client, and a gateway multiplies it by a connection's clients** | Chosen. One signal gives both windows, and it is the same at every gateway. |
+
+None but the last was built, so these are arguments and not measurements. The count of clients is a HyperLogLog of 128 bytes, since a set of a million
+names is what the gateway must not keep.
+
+The prototype gave an idle client its calls in flight plus two. A gateway can't see the calls that are on the network, so a client 100 ms away would be held
+back on an idle cluster. An idle window is therefore wide, and the first burst is met by declining.
+
+## What went wrong
+
+These runs were on a machine whose other cores had a load average of 15 to over 100. An event cost 41 to 74 µs, and the runner lagged
+throughout. Each is one run, so only large differences mean anything.
+
+- **The first `lose-two` had a p99 of 7 to 9 s, and 88% of the slowest events' time was unattributed.** We guessed that a connection's window was flapping. It was the mean over
+  one period's replies, which can all come from one batch of one shard. Weighing the shards over half a second brought p99 to between 2.5 and 6 s, and 65% stayed unattributed.
+- **The rest was in the sockets.** A trace of the gateway showed a wide window and only 3,000 open calls. The lane read 96 KB in each turn, and with several shards
+  its turns were so long that it read no faster than it served. So no shard saw the queue. Now the budget grows with the length of the turn, up to fourfold. The next run had a p99
+  of 1.7 to 3.5 s, and no unattributed time among its largest causes.
+- **Five events in that run still waited for over 10 s.** They had been in flight at the kill, so we think that they could not be given up, and were declined again and again. A call that has
+  sat out its pause now counts as a second old.
+- **The first queue ordered calls by their arrival at the shard.** A script caught that a call which had waited elsewhere then waits twice. Such latecomers now go into a small heap beside
+  their unit's list.
+
+## What it does
+
+MEASURED
+
+## Not done
+
+- **A lane's own shard does not come before one that it has taken over.** They share the core, so events that need no dead node wait too, and `bystanders` fails in `lose-two`.
+- **Jobs that have started are neither counted nor declined.** Events across shards that all want one cell can still wait for over 10 s.
+- **A lane that is full only of reading or forwarding has no allowance of its own.** Its wait is in the sockets, where TCP bounds it.
+- **The balancer does not see what clients hold back.**
+- **Every call that takes over 250 ms is still explained,** at some microseconds each, so a lane whose calls all wait that long is somewhat slower. Connections' windows keep most floods below that.
