@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_protocol::{Call, CallError, Caller, Outcome, Path, Payload, Rejection, Stamp};
+use loom_protocol::{Call, CallError, Caller, ErrorCode, Outcome, Path, Payload, Rejection, Stamp};
 use loom_units::{LaneKey, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -319,6 +319,18 @@ pub enum Response {
     /// The sending's number was not good, so it was not taken in, unless it has arrived before. With the highest serial
     /// that the engine has had from this gateway.
     Misnumbered(u64),
+}
+
+/// A call that waits keeps at most this many of its sendings, to give each its outcome.
+pub(crate) const MAX_SENDINGS: usize = 8;
+
+impl Response {
+    /// For a sending that has had to make way for later ones. No gateway repeats a sending that is left unanswered.
+    pub(crate) fn superseded() -> Self {
+        Self::Done(
+            CallError::new(ErrorCode::Unavailable, "the call is still waiting, and has been sent many times").into(),
+        )
+    }
 }
 
 /// See [`BetweenShards::Release`].

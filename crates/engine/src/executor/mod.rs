@@ -24,7 +24,7 @@ use crate::background::{Due, Journey, Report};
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::lent::Lent;
-use crate::message::{Address, AdminOp, EventFacts, Failure, Mode, Purpose, ReplyTo, Request};
+use crate::message::{Address, AdminOp, EventFacts, Failure, MAX_SENDINGS, Mode, Purpose, ReplyTo, Request, Response};
 use crate::parts::Parts;
 use crate::probe::{HandlerProbe, Quarantine};
 use crate::records::{self, CallId};
@@ -40,8 +40,6 @@ const TIMERS_PER_TURN: usize = 512;
 const TASK_STEPS_PER_TURN: usize = 512;
 /// No more timers fire, and no more steps of tasks start, while so many jobs are waiting.
 const MAX_WAITING_FOR_TIMERS: usize = 65_536;
-/// Of the duplicates of a call that is still open, only this many of the latest are answered.
-const MAX_REPLY_ADDRESSES: usize = 4;
 
 pub(crate) struct Executor {
     application: Arc<dyn Application>,
@@ -141,7 +139,11 @@ impl Executor {
             }
             origin.reply_to.retain(|earlier| *earlier != reply_to);
             origin.reply_to.insert(0, reply_to);
-            origin.reply_to.truncate(MAX_REPLY_ADDRESSES);
+            if origin.reply_to.len() > MAX_SENDINGS
+                && let Some(oldest) = origin.reply_to.pop()
+            {
+                parts.core.outbox.respond(oldest, Response::superseded());
+            }
             job.expires = expires;
             return false;
         } else {

@@ -142,7 +142,9 @@ impl Intake {
         }
         // A gateway's clock may be wrong, so each call has some time here.
         let time_left = core.timeouts.longest_queued().saturating_sub(age).max(core.timeouts.queue_limit());
-        self.queue.push(core.now.moment + time_left, place, cost, arrival);
+        if let Some(Arrival { from, request }) = self.queue.push(core.now.moment + time_left, place, cost, arrival) {
+            core.outbox.respond(ReplyTo { address: from, request: request.id }, Response::superseded());
+        }
         if self.next_review == Moment::NEVER {
             self.next_review = core.now.moment + core.timeouts.review_period();
         }

@@ -21,10 +21,8 @@ use loom_protocol::Path;
 use loom_units::{HashMap, Moment, TableHashing};
 use slab::Slab;
 
-use crate::message::{Address, Purpose, Request};
+use crate::message::{Address, MAX_SENDINGS, Purpose, Request};
 
-/// Of a queued call's repeats, only this many of the latest are answered.
-const MAX_REPEATS: usize = 3;
 /// A call goes behind one that is younger by less than this.
 const SAME_AGE: Duration = Duration::from_millis(10);
 /// Tables of up to this many calls are kept while the queue is empty.
@@ -230,15 +228,19 @@ impl Queue {
     }
 
     /// The call should have started by `due`. Nothing may have been done to the queue since `place` was found.
-    pub(super) fn push(&mut self, due: Moment, place: Place, cost: Duration, arrival: Arrival) {
+    /// Returns the sending that has made way for this one, if any.
+    #[must_use]
+    pub(super) fn push(&mut self, due: Moment, place: Place, cost: Duration, arrival: Arrival) -> Option<Arrival> {
         self.bytes += arrival.bytes();
         if let Some(same) = place.same {
             let repeats = &mut self.entries[same].call.repeats;
             repeats.push(arrival);
-            if repeats.len() > MAX_REPEATS {
-                self.bytes -= repeats.remove(0).bytes();
+            if repeats.len() < MAX_SENDINGS {
+                return None;
             }
-            return;
+            let oldest = repeats.remove(0);
+            self.bytes -= oldest.bytes();
+            return Some(oldest);
         }
         let is_counted = place.before.is_some_and(|before| std::mem::take(&mut self.entries[before].is_last_of_client));
         let unit = &mut self.units[place.unit.0];
@@ -276,6 +278,7 @@ impl Queue {
             unit.service = unit.service.max(self.virtual_time);
             self.by_service.push(Reverse((unit.service, place.unit)));
         }
+        None
     }
 
     /// The next call whose home `has_room`, with the unit to [charge](Self::charge) for it if that is fair service.

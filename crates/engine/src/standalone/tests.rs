@@ -416,6 +416,17 @@ fn a_flood_is_declined_beyond_a_second_of_work_and_neither_delays_its_neighbours
 }
 
 #[test]
+fn every_sending_of_a_call_that_waits_is_answered() {
+    let mut swamp = Swamp::new();
+    for client in 1..100 {
+        swamp.offer(client, 0);
+    }
+    let sendings: Vec<_> = (0..20).map(|_| swamp.offer(500, 0)).collect();
+    swamp.run_for(200);
+    assert!(sendings.iter().all(|sending| swamp.responses_to(sending).len() == 1));
+}
+
+#[test]
 fn a_declined_sending_is_not_applied_when_it_arrives_again_or_in_another_term() {
     let mut swamp = Swamp::new();
     let last = (1..2000).map(|client| swamp.offer(client, 0)).collect::<Vec<_>>().pop().unwrap();
