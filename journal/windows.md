@@ -50,10 +50,8 @@ throughout. Each is one run, so only large differences mean anything.
   sat out its pause now counts as a second old.
 - **The first queue ordered calls by their arrival at the shard.** A script caught that a call which had waited elsewhere then waits twice. Such latecomers now go into a small heap beside
   their unit's list.
-
-## What it does
-
-MEASURED
+- **The timed resends had hidden a fault.** A waiting call kept only four of its sendings, and dropped the others without a word. Once nothing was sent again after a second, the test that races
+  a call at five nodes waited 4 s in each round. Every sending now gets a response.
 
 ## Not done
 
