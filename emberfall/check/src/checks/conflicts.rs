@@ -25,7 +25,7 @@ pub(super) const NONE: Node = Node::MAX;
 
 const STRIPES: usize = 16;
 /// A batch's cells are dealt to the stripes in runs of so many events.
-const EVENTS_PER_RUN: usize = if cfg!(test) { 7 } else { 2_048 };
+const EVENTS_PER_RUN: usize = if cfg!(all(test, debug_assertions)) { 7 } else { 2_048 };
 
 /// How long before one event was sent another must have ended, for an edge between them to add nothing.
 ///

@@ -14,8 +14,9 @@ use crate::{Answer, Check, Code, Ending, Event, Focus, Items, Name, Record, Scop
 
 /// How many earlier events a counter-example shows.
 const SHOWN_BEFORE: usize = 4;
-/// Tests cross many seams between batches.
-const EVENTS_PER_BATCH: Index = if cfg!(test) { 61 } else { 1 << 15 };
+/// Tests cross many seams between batches, except in a release build, where they measure.
+const EVENTS_PER_BATCH: Index = if cfg!(all(test, debug_assertions)) { 61 } else { 1 << 15 };
+const EVENTS_PREFETCHED: usize = 64;
 
 pub(super) struct Replayed {
     pub(super) replies: Check,
@@ -90,7 +91,11 @@ impl<'a> Replay<'a> {
 
     fn run_batch(&mut self, first: Index, mut records: Vec<Record>) -> Footprints {
         let mut footprints = Footprints::with_capacity(records.len());
-        for (index, record) in (first..).zip(&mut records) {
+        for at in 0..records.len() {
+            if at.is_multiple_of(EVENTS_PREFETCHED) {
+                self.model.prefetch(records[at..].iter().take(EVENTS_PREFETCHED).map(|record| &record.event));
+            }
+            let (index, record) = (first + at as Index, &mut records[at]);
             if let Event::Spawn { items, .. } = &mut record.event {
                 if *items == self.items { items.clone_from(&self.items) } else { self.items.clone_from(items) }
             }

@@ -92,6 +92,29 @@ impl Model {
         self.rule(event, observed).unwrap_or_else(Answer::Rejected)
     }
 
+    /// Brings the players of events that are about to run into the cache. Running them misses it several times each, one
+    /// miss after the other, while the misses of these short loops overlap.
+    pub(crate) fn prefetch<'e>(&self, events: impl Iterator<Item = &'e Event>) {
+        let mut wanted = Vec::new();
+        for event in events {
+            match *event {
+                Event::Trade { room, seller, buyer, .. } => {
+                    wanted.extend(self.rooms.get(&room).into_iter().flat_map(|room| [(room, seller), (room, buyer)]));
+                }
+                Event::Walk { room, player, .. }
+                | Event::Inspect { room, player }
+                | Event::Say { room, player, .. } => {
+                    wanted.extend(self.rooms.get(&room).map(|room| (room, player)));
+                }
+                _ => {}
+            }
+        }
+        let players = Vec::from_iter(wanted.iter().filter_map(|(room, name)| room.players.get(name)));
+        for player in players {
+            player.prefetch();
+        }
+    }
+
     fn rule(&mut self, event: &Event, observed: Answer) -> Ruling {
         match *event {
             Event::Walk { room, player, x, y } => self.walk(room, player, (x, y), observed),

@@ -39,6 +39,10 @@ impl Player {
         }
     }
 
+    pub(super) fn prefetch(&self) {
+        std::hint::black_box((self.gold, self.steps, self.traded.first().copied(), self.traded.last().copied()));
+    }
+
     pub(super) fn walk(&mut self, x: i32, y: i32, observed: Answer) -> Answer {
         let steps = match (self.steps, observed) {
             (Some(steps), _) => steps.wrapping_add(1),
