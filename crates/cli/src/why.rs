@@ -157,7 +157,7 @@ fn render_lanes(lanes: &[Value]) -> String {
         for (column, activities) in [
             ("events", &["events"][..]),
             ("other_work", &["clients", "peers", "replication", "control"]),
-            ("asleep", &["idle", "pacing"]),
+            ("asleep", &["idle"]),
             ("core", &["core"]),
             ("stalled", &["blocked", "paused"]),
         ] {

@@ -24,13 +24,15 @@
 //! # Ok(()) }
 //! ```
 //!
-//! [`Operator`] makes the operator's calls. [`Outbox`] is the ordering rule alone, for programs with their own I/O.
+//! [`Operator`] makes the operator's calls. [`Outbox`] is the ordering rule alone, for programs with their own I/O,
+//! and [`LaneTraffic`] the rule on when to dial a lane.
 
 mod client;
 mod clock;
 mod error;
 mod find;
 mod hub;
+mod lane_traffic;
 mod link;
 mod operator;
 mod outbox;
@@ -44,6 +46,7 @@ mod transport;
 pub use client::Client;
 pub use error::Error;
 pub use hub::Update;
+pub use lane_traffic::LaneTraffic;
 pub use loom_protocol::operator::{NodeStatus, Placement, Status};
 pub use loom_protocol::{
     CallError, Encoding, ErrorCode, Outcome, Output, Path, Payload, Rejection, Stamp, name_of_subject,

@@ -62,6 +62,8 @@ pub(crate) enum News {
 pub(crate) struct Link {
     node: NodeIndex,
     address: String,
+    /// The lane of the node to ask for.
+    lane: Option<u8>,
     transport: Arc<Transport>,
     hub: mpsc::Sender<(NodeIndex, News)>,
     vigil: Mutex<Vigil>,
@@ -71,10 +73,11 @@ impl Link {
     pub(crate) fn new(
         node: NodeIndex,
         address: String,
+        lane: Option<u8>,
         transport: Arc<Transport>,
         hub: mpsc::Sender<(NodeIndex, News)>,
     ) -> Self {
-        Self { node, address, transport, hub, vigil: Mutex::default() }
+        Self { node, address, lane, transport, hub, vigil: Mutex::default() }
     }
 
     pub(crate) async fn run(self) {
@@ -102,7 +105,8 @@ impl Link {
     }
 
     async fn open(&self, token: Option<&str>) -> Result<Socket, Fault> {
-        let mut request = ClientRequestBuilder::new(format!("ws://{}/v1/ws", self.address).parse()?)
+        let query = self.lane.map(|lane| format!("?lane={lane}")).unwrap_or_default();
+        let mut request = ClientRequestBuilder::new(format!("ws://{}/v1/ws{query}", self.address).parse()?)
             .with_sub_protocol(self.encoding().subprotocol());
         if let Some(token) = token {
             request = request.with_header("authorization", format!("Bearer {token}"));

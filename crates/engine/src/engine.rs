@@ -307,6 +307,16 @@ impl Engine {
         (is_waiting && !state.damaged).then(|| state.log.bytes())
     }
 
+    /// How many messages wait for the open batch to commit, and whether a shard waits for one of them.
+    pub fn held_for_open_batch(&self) -> (usize, bool) {
+        self.parts.core.outbox.held_for_open_batch()
+    }
+
+    /// Whether calls have come that have not started.
+    pub fn has_queued_calls(&self) -> bool {
+        self.intake.has_queued_calls()
+    }
+
     /// The next log entry: a `loom_pages::Batch`. Batches count from 1. With `ends_numbering`, the next one begins a new
     /// numbering of pages, so that a checkpoint can cover exactly the batches up to this one.
     pub fn seal(&mut self, ends_numbering: bool) -> Vec<u8> {

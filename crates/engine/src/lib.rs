@@ -73,6 +73,6 @@ pub use self::state::{
     Committed, Damaged, FieldId, Image, Layout, RecordLimits, SomeKeys, find_wrong_account, read_map,
 };
 pub use self::task::*;
-pub use self::time_slice::Stopwatch;
+pub use self::time_slice::{SLICE, Stopwatch};
 pub use self::wait::Wait;
 pub use self::wait_log::{WaitLog, WaitReport, WaitedFor};

@@ -16,6 +16,8 @@ const MAX_SPARE_LISTS: usize = 4;
 pub(crate) struct Outbox {
     ready: Vec<Outgoing>,
     for_open_batch: Vec<Outgoing>,
+    /// Whether one of those is for a shard, where a lock or a frozen subtree may be waiting for it.
+    holds_up_shard: bool,
     /// For each batch that is sealed and not yet committed.
     for_sealed_batches: VecDeque<Vec<Outgoing>>,
     spare: Vec<Vec<Outgoing>>,
@@ -29,6 +31,7 @@ impl Outbox {
     }
 
     pub(crate) fn to_shard_after_commit(&mut self, shard: ShardId, message: BetweenShards) {
+        self.holds_up_shard = true;
         self.for_open_batch.push(Outgoing::Shard(shard, message));
     }
 
@@ -74,8 +77,13 @@ impl Outbox {
         !self.for_open_batch.is_empty()
     }
 
+    pub(crate) fn held_for_open_batch(&self) -> (usize, bool) {
+        (self.for_open_batch.len(), self.holds_up_shard)
+    }
+
     /// The open batch has been sealed.
     pub(crate) fn seal(&mut self) {
+        self.holds_up_shard = false;
         let fresh = self.spare.pop().unwrap_or_default();
         self.for_sealed_batches.push_back(std::mem::replace(&mut self.for_open_batch, fresh));
     }

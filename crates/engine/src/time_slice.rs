@@ -10,6 +10,9 @@ use loom_units::Moment;
 /// The lane's own monotonic clock. A simulated lane has none, since its handlers take no time.
 pub type Stopwatch = Option<fn() -> Moment>;
 
+/// How long one sort of new work may keep a lane from its acknowledgements and replies.
+pub const SLICE: Duration = Duration::from_micros(500);
+
 /// A stretch of one sort of work.
 #[derive(Clone, Copy)]
 pub(crate) struct TimeSlice {
@@ -18,9 +21,6 @@ pub(crate) struct TimeSlice {
 }
 
 impl TimeSlice {
-    pub(crate) const LONG: Duration = Duration::from_millis(16);
-    pub(crate) const SHORT: Duration = Duration::from_millis(8);
-
     pub(crate) fn begin(stopwatch: Stopwatch, length: Duration) -> Self {
         Self { stopwatch, ends: stopwatch.map_or(Moment::NEVER, |now| now() + length) }
     }

@@ -41,7 +41,9 @@ pub trait Driver {
 /// Which packets go first, and which are dropped first, on a busy link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PacketClass {
-    /// Raft and membership.
+    /// Raft. It is vital too, and passes only between the few nodes that share shards.
+    Replication,
+    /// Membership, and who leads.
     Vital,
     /// Calls, replies and everything else.
     Ordinary,
@@ -107,9 +109,6 @@ pub struct Tuning {
     pub records: loom_engine::RecordLimits,
     /// How much memory the node's resident contexts may take.
     pub resident_bytes: usize,
-    /// How long a batch stays open when the lane's core is fully used. It shrinks with the load: a batch costs messages
-    /// and flushes on five machines whatever its size, so a busy lane gains more from waiting than an idle one.
-    pub longest_window: Duration,
     /// Lets engines end their turns in time, however slow the handlers.
     pub stopwatch: loom_engine::Stopwatch,
     /// Without a stopwatch, how long each call counts as taking. It lets a simulated shard be overloaded.
@@ -132,7 +131,6 @@ impl Default for Tuning {
             retry_window: Duration::from_secs(600),
             records: Default::default(),
             resident_bytes: 1 << 30,
-            longest_window: Duration::from_millis(5),
             stopwatch: None,
             assumed_cost: Duration::ZERO,
             timeouts: Timeouts::STANDARD,

@@ -7,11 +7,12 @@ use loom_engine::{Committed, Damaged, Engine, Image, Incoming, SomeKeys, Uncerta
 use loom_replica::{KeptPages, PUBLIC_PAGE, Pages, Replica};
 use loom_units::{HashMap, LogIndex, Moment, NodeId, Now, Term};
 
+use crate::cadence::OpenBatches;
 use crate::outbox::Outbox;
 use crate::packet::{Envelope, LeaderInfo, Peer};
 use crate::timing::{Activity, LogTimes, ShardTimes, Timing};
 
-/// A batch of this size is proposed without waiting for the window to end.
+/// A batch of this size is proposed without waiting for the period to end.
 const BATCH_BYTES: usize = 256 << 10;
 /// How long a lane that wrote or asked is remembered, to be told when the engine here starts or stops.
 const INTEREST_LASTS: Duration = Duration::from_secs(3);
@@ -36,7 +37,6 @@ pub(crate) struct Leading {
     pub(crate) events: u64,
     /// The log indexes of the batches that have not committed yet.
     proposed: VecDeque<LogIndex>,
-    last_proposal: Moment,
     /// How many batches have.
     committed: u64,
     /// The last batch that the running checkpoint covers.
@@ -106,7 +106,6 @@ impl Leading {
         let index = replica.propose(&batch).expect("a serving leader takes every proposal");
         assert!(index > previous, "a batch comes after all that was proposed or applied before it");
         self.proposed.push_back(index);
-        self.last_proposal = now;
         if begins_checkpoint {
             replica.begin_checkpoint(now);
             self.checkpoint_covers = Some(self.committed + self.proposed.len() as u64);
@@ -217,44 +216,51 @@ impl HostedShard {
         for message in std::mem::take(&mut self.early) {
             engine.handle(now, message);
         }
-        self.leading = Some(Leading {
-            engine,
-            term,
-            events: 0,
-            committed: 0,
-            checkpoint_covers: None,
-            proposed: VecDeque::new(),
-            last_proposal: Moment::default(),
-        });
+        self.leading =
+            Some(Leading { engine, term, events: 0, committed: 0, checkpoint_covers: None, proposed: VecDeque::new() });
         self.note_interest(now.moment, outbox.me());
         self.announce(now.moment, outbox);
         true
     }
 
-    /// Lets the engine work, proposes its batch if the window has passed, and then the images that this has paid for.
-    /// Returns when to call again.
-    pub(crate) fn work(&mut self, now: Now, window: Duration, timing: &mut Timing) -> Moment {
+    /// Lets the engine work, and adds its batch to those that are `open`. Returns when to call again.
+    pub(crate) fn work(&mut self, now: Now, open: &mut OpenBatches, timing: &mut Timing) -> Moment {
         let Some(leading) = &mut self.leading else { return Moment::NEVER };
         let may_propose = !self.replica.is_transferring();
         timing.ledger.switch_to(Activity::Events);
-        let mut deadline = leading.engine.work(now, may_propose && self.replica.has_room());
-        if !may_propose || leading.engine.is_damaged() {
-            return deadline;
+        let deadline = leading.engine.work(now, may_propose && self.replica.has_room());
+        open.has_calls_to_run |= deadline <= now.moment && leading.engine.has_queued_calls();
+        if let Some(bytes) = leading.engine.unsealed().filter(|_| may_propose) {
+            let (messages, holds_up_shard) = leading.engine.held_for_open_batch();
+            open.any = true;
+            open.is_full |= bytes >= BATCH_BYTES;
+            open.messages += messages;
+            open.holds_up_shard |= holds_up_shard;
+            open.follow_uncommitted |= !leading.proposed.is_empty();
+        }
+        deadline
+    }
+
+    /// Proposes the engine's batch if that `is_due`, and then the images that this has paid for. Returns when to call again,
+    /// unless that is when the batch is due.
+    pub(crate) fn propose(&mut self, now: Now, is_due: bool, timing: &mut Timing) -> Moment {
+        let Some(leading) = &mut self.leading else { return Moment::NEVER };
+        if self.replica.is_transferring() || leading.engine.is_damaged() {
+            return Moment::NEVER;
         }
         let checkpoint_due = self.replica.checkpoint_due(now.moment, leading.engine.is_short_of_memory());
         let begins_checkpoint = checkpoint_due <= now.moment;
-        let (unsealed, due) = (leading.engine.unsealed(), leading.last_proposal + window);
-        let is_full = unsealed >= Some(BATCH_BYTES);
-        if begins_checkpoint || is_full || unsealed.is_some() && now.moment >= due {
+        let (unsealed, mut deadline) = (leading.engine.unsealed(), Moment::NEVER);
+        if begins_checkpoint || (is_due && unsealed.is_some()) {
             timing.ledger.switch_to(Activity::Replication);
             let index = leading.propose(now.moment, &mut self.replica, begins_checkpoint);
             self.shard_times.note_seal(timing, index);
-            if is_full {
+            if unsealed >= Some(BATCH_BYTES) {
                 // Events may have been waiting for a fresh batch.
                 deadline = now.moment;
             }
         } else if unsealed.is_some() {
-            return deadline.min(due);
+            return deadline;
         }
         if !self.replica.is_checkpointing() {
             return deadline.min(checkpoint_due);

@@ -10,7 +10,7 @@ use loom_units::{Moment, NodeId, Now, ShardId, Term};
 use crate::hosted_shard::HostedShard;
 use crate::packet::{self, Envelope, LeaderInfo, Peer};
 use crate::timing::{Activity, Answer, Flush, MachineTimes, PacketDelay, Receipt, Usage};
-use crate::{ConnectionId, Lane, LinkNews, OperatorRequest, OperatorRequestId, Start};
+use crate::{ConnectionId, ConnectionState, Lane, LinkNews, OperatorRequest, OperatorRequestId, Start};
 
 /// How long a suspicion holds, unless it is renewed. It need only outlast a failover.
 const SUSPICION_KEPT: Duration = Duration::from_secs(3);
@@ -27,6 +27,11 @@ impl Lane {
     /// The calls that the driver reads from now on came no earlier than this.
     pub fn handle_unread_since(&mut self, since: Moment) {
         self.gateway.call_times().set_unread_since(since);
+    }
+
+    /// The driver has read from its clients, and perhaps `has_left_some` for the next turn.
+    pub fn handle_clients_read(&mut self, now: Moment, has_left_some: bool) {
+        self.cadence.note_read(now, has_left_some);
     }
 
     /// A call that the driver could tie to an event but refuses itself. The lane answers it, and keeps the client's
@@ -85,6 +90,22 @@ impl Lane {
     /// A connection is gone. Its id is not used again.
     pub fn handle_close(&mut self, connection: ConnectionId) {
         self.gateway.handle_close(connection);
+    }
+
+    /// A connection is to be handed to another lane. Returns until when the driver may leave it unread, for its open calls
+    /// to end. That has passed already if one of them is slow, since its other clients must not wait for that one.
+    pub fn handover_deadline(&self, now: Moment, connection: ConnectionId) -> Moment {
+        self.gateway.oldest_open_call(connection).unwrap_or(now) + 2 * self.node.tuning.timeouts.queue_target()
+    }
+
+    /// Lets go of a connection as if it had closed, unless it is still owed a message. Another lane must adopt it.
+    pub fn release_connection(&mut self, connection: ConnectionId) -> Option<ConnectionState> {
+        self.gateway.release(connection)
+    }
+
+    /// Goes on serving a connection that another lane of this node has released. It may have a new id.
+    pub fn adopt_connection(&mut self, now: Now, connection: ConnectionId, state: ConnectionState) {
+        self.gateway.adopt(now.moment, connection, state);
     }
 
     /// A packet from a lane of another node, or of this one. `now` must have been read after it came.

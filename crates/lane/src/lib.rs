@@ -1,6 +1,8 @@
 //! One core's share of a node, free of I/O: its replicas of shards, the engines of those that it leads, and the gateway
 //! for its client connections.
 
+mod affinity;
+mod cadence;
 mod clocks;
 mod control;
 mod control_message;
@@ -23,10 +25,12 @@ use loom_protocol::timing::Cause;
 use loom_replica::{Append, Disk, DiskError, Host, Replica};
 use loom_units::{HashSet, LaneKey, Moment, NodeId, Now, Random, ShardId};
 
+pub use crate::affinity::Affinity;
+use crate::cadence::{Cadence, OpenBatches};
 use crate::clocks::Clocks;
 use crate::control::Control;
 pub use crate::driver::*;
-pub use crate::gateway::Start;
+pub use crate::gateway::{ConnectionState, Start};
 use crate::gateway::{Gateway, Uplink};
 use crate::hosted_shard::{HostedShard, Leading};
 use crate::outbox::Outbox;
@@ -39,7 +43,7 @@ use crate::timing::{SlowCalls, Timing};
 /// One core's share of a node. Not `Send`: it is made on the thread that runs it.
 ///
 /// A driver calls any number of `handle_*` methods, then [`Lane::turn`], and sleeps until the returned deadline or the
-/// next input. Nothing leaves the lane but in a turn.
+/// next input. Nothing leaves the lane but in a turn. Clients' input can wait until [`Lane::clients_due`].
 pub struct Lane {
     node: Arc<NodeSettings>,
     application: Arc<dyn Application>,
@@ -58,6 +62,9 @@ pub struct Lane {
     linked: HashSet<NodeId>,
     /// For engines that start later.
     quarantines: Vec<(u64, Quarantine, Moment)>,
+    cadence: Cadence,
+    /// Whether the last turn left the engines something to do at once.
+    has_work: bool,
     cpu_use: f32,
     counted: Gauges,
     raft_outbox: Vec<(NodeId, loom_replica::Message)>,
@@ -96,6 +103,8 @@ impl Lane {
             control: Control::new(now, &node, index, &*host.disk)?,
             linked: HashSet::default(),
             quarantines: Vec::new(),
+            cadence: Cadence::new(now.moment),
+            has_work: false,
             cpu_use: 0.0,
             counted: Gauges::default(),
             raft_outbox: Vec::new(),
@@ -110,19 +119,20 @@ impl Lane {
         })
     }
 
-    /// Does a bounded amount of work, and returns when to call again at the latest, which may be now.
+    /// A turn that starts nothing: it only sends the acknowledgements and replies that the latest input allows. A driver
+    /// calls it when a [`Self::turn`] is to follow that has new work, so that these need not wait for that.
+    pub fn finish(&mut self, own_time: Now, driver: &mut impl Driver) {
+        let now = self.begin_turn(own_time);
+        self.end_turn(own_time, now, driver);
+    }
+
+    /// Does a slice of new work, and returns when to call again at the latest, which may be now.
     ///
     /// Any order of its steps would be correct, since what one leaves undone makes the next turn due at once. This order
     /// lets one turn carry a commit all the way to the proposal of the calls that were waiting behind it.
     pub fn turn(&mut self, own_time: Now, driver: &mut impl Driver) -> Moment {
-        self.timing.begin_turn(own_time.moment);
-        self.revise_clocks(own_time);
-        let now = self.clocks.agreed(own_time);
-        self.router.set_root(self.control.directory().root_shard());
-
         // 1. Commits release the engines' responses. Those for this lane's gateway free the next calls of their pipelines.
-        self.poll_shards(now);
-        self.deliver_local(now);
+        let now = self.begin_turn(own_time);
 
         // 2. The gateway adds the calls that must be sent again, and all that are for this lane's engines reach them.
         //    That can bring news of leaders and move the gateway's deadline, so it is polled once more.
@@ -130,11 +140,8 @@ impl Lane {
         self.deliver_local(now);
         let mut deadline = self.poll_gateway(now);
 
-        // 3. The engines now have all of this turn's calls. They run them, and propose their batches.
-        let window = self.node.tuning.longest_window.mul_f32(self.cpu_use);
-        for hosted in self.hosted.values_mut() {
-            deadline = deadline.min(hosted.work(now, window, &mut self.timing));
-        }
+        // 3. The engines now have all of this turn's calls. They run them, and all propose their batches if the period is over.
+        deadline = deadline.min(self.work(now));
 
         // 4. Control sees the engines as they are after their work, and may give orders to them and to the replicas.
         self.timing.ledger.switch_to(Activity::Control);
@@ -148,17 +155,69 @@ impl Lane {
         deadline = deadline.min(self.router.poll(now.moment, self.control.directory(), &mut self.outbox));
 
         // 6. Everything leaves together, so that each peer gets as few packets as can be.
+        deadline.min(self.end_turn(own_time, now, driver))
+    }
+
+    /// Returns the time that the cluster agrees on.
+    fn begin_turn(&mut self, own_time: Now) -> Now {
+        self.timing.begin_turn(own_time.moment);
+        self.revise_clocks(own_time);
+        let now = self.clocks.agreed(own_time);
+        self.router.set_root(self.control.directory().root_shard());
+        self.poll_shards(now);
+        self.deliver_local(now);
+        now
+    }
+
+    /// Returns when to call again.
+    fn work(&mut self, now: Now) -> Moment {
+        let (mut deadline, mut open) = (Moment::NEVER, OpenBatches::default());
+        for hosted in self.hosted.values_mut() {
+            deadline = deadline.min(hosted.work(now, &mut open, &mut self.timing));
+        }
+        self.has_work = deadline <= now.moment;
+        let seal_at = self.cadence.seal_at(now.moment, &open);
+        let is_due = seal_at <= now.moment;
+        for hosted in self.hosted.values_mut() {
+            deadline = deadline.min(hosted.propose(now, is_due, &mut self.timing));
+        }
+        if !is_due {
+            return deadline.min(seal_at);
+        }
+        self.cadence.note_seal(now.moment, &open, self.commit_time());
+        deadline
+    }
+
+    /// Hands all that has been made to the driver. Returns now if that has left something to do.
+    fn end_turn(&mut self, own_time: Now, now: Now, driver: &mut impl Driver) -> Moment {
+        let mut has_more = self.outbox.has_local() || self.router.has_changes();
         let cluster = self.cluster_id();
         self.outbox.flush(cluster, own_time.unix_ms, self.timing.end_turn(), driver);
         self.gateway.explain_replies(&mut self.timing, &mut self.slow_calls, now.unix_ms, self.control.directory());
         self.gateway.flush(driver, |reply| {
             self.control.wake().handle_admin_op(now.moment, reply);
-            deadline = now.moment;
+            has_more = true;
         });
         for (shard, task) in self.tries.drain(..) {
             driver.try_task(shard, task);
         }
-        if self.outbox.has_local() || self.router.has_changes() { now.moment } else { deadline }
+        if has_more { now.moment } else { Moment::NEVER }
+    }
+
+    /// Whether the next turn has new work even without input.
+    pub fn has_work(&self) -> bool {
+        self.has_work
+    }
+
+    /// Until then, what clients send would only wait here. A driver saves wakeups if it leaves that in their sockets.
+    pub fn clients_due(&self) -> Moment {
+        self.cadence.clients_due()
+    }
+
+    /// Whether calls come faster than a slice's worth for each turn. The driver should then read more of them, so that they
+    /// wait in the shards' queues, where they are seen and shared out, and not in their sockets.
+    pub fn is_flooded(&self, now: Moment) -> bool {
+        self.cadence.is_flooded(now)
     }
 
     /// The time that this node and its peers agree on, for `hello`, `Date` and tokens.
@@ -172,7 +231,7 @@ impl Lane {
     }
 
     /// How long a commit has lately taken, in the slowest of the shards that this lane leads.
-    pub fn commit_time(&self) -> Duration {
+    fn commit_time(&self) -> Duration {
         self.replicas().filter_map(Replica::commit_time).max().unwrap_or_default()
     }
 

@@ -45,6 +45,12 @@ impl Outbox {
         node == self.me.0 && lane.index(self.lanes) == usize::from(self.me.1.0)
     }
 
+    /// The lane of this node that `key` selects, unless it is this one.
+    #[inline]
+    pub(crate) fn other_lane(&self, key: LaneKey) -> Option<u8> {
+        Some(key.index(self.lanes) as u8).filter(|&lane| lane != self.me.1.0)
+    }
+
     #[inline]
     pub(crate) fn send(&mut self, to: Peer, envelope: Envelope) {
         if self.is_me(to) { self.local.push_back(envelope) } else { self.send_away(to, &envelope) }
@@ -57,6 +63,7 @@ impl Outbox {
                 PacketClass::Ordinary
             }
             Envelope::Control(message) if message.may_be_large() => PacketClass::Ordinary,
+            Envelope::Raft(..) | Envelope::Flushed { .. } => PacketClass::Replication,
             _ => PacketClass::Vital,
         };
         let bytes = self.packet_with_room(to, class);

@@ -167,7 +167,7 @@ mod tests {
     /// `postcard` has no names, so a reordered field or variant would misread older nodes without any error.
     #[test]
     fn the_format_is_pinned() {
-        assert_eq!(postcard::to_stdvec(&header()).unwrap(), [1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(postcard::to_stdvec(&header()).unwrap(), [1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
 
         let (shard, to) = (ShardId(5), ShardId(6));
         let between = |message| Envelope::Between { from: shard, to, message };

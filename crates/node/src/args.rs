@@ -93,12 +93,6 @@ pub struct NodeArgs {
     /// After how long a handler is taken never to return, in ms [default: 2000]
     #[arg(long, env = "LOOM_HANDLER_LIMIT_MS", value_name = "MS")]
     pub handler_limit_ms: Option<u64>,
-    /// The longest that a busy core gathers work before it runs it, in microseconds [default: 1000]
-    #[arg(long, env = "LOOM_GATHER_US", value_name = "US")]
-    pub gather_us: Option<u64>,
-    /// How long a fully used core keeps a batch of writes open, in microseconds [default: 5000]
-    #[arg(long, env = "LOOM_BATCH_US", value_name = "US")]
-    pub batch_us: Option<u64>,
     /// Sends every batch to all replicas at once, and not first to just enough of them to commit.
     #[arg(long, env = "LOOM_EAGER_REPLICATION", value_parser = BoolishValueParser::new())]
     pub eager_replication: bool,
@@ -167,8 +161,6 @@ impl NodeArgs {
             player_mib: self.player_mib.or(file.player_mib),
             server_mib: self.server_mib.or(file.server_mib),
             handler_limit_ms: self.handler_limit_ms.or(file.handler_limit_ms),
-            gather_us: self.gather_us.or(file.gather_us),
-            batch_us: self.batch_us.or(file.batch_us),
             eager_replication: self.eager_replication || file.eager_replication,
             no_balancing: self.no_balancing || file.no_balancing,
             resident_mib: self.resident_mib.or(file.resident_mib),

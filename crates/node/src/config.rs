@@ -37,7 +37,6 @@ pub(crate) struct Config {
     pub(crate) drain_on_stop: Duration,
     pub(crate) limits: Limits,
     pub(crate) handler_limit: Duration,
-    pub(crate) longest_gathering: Duration,
     pub(crate) allow_faults: bool,
 }
 
@@ -103,7 +102,6 @@ impl Config {
             drain_on_stop: Duration::from_secs(args.drain_on_stop.unwrap_or(0).into()),
             limits,
             handler_limit: Duration::from_millis(args.handler_limit_ms.unwrap_or(2000)),
-            longest_gathering: Duration::from_micros(args.gather_us.unwrap_or(1000)),
             allow_faults: args.allow_faults,
         };
         Ok((config, Ports { clients, peers }))
@@ -157,7 +155,6 @@ fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
     if let Some(mib) = args.pending_mib {
         tuning.replicas.checkpoint_log_bytes = mib.get().saturating_mul(1 << 20);
     }
-    tuning.longest_window = args.batch_us.map_or(tuning.longest_window, Duration::from_micros);
     if args.eager_replication {
         tuning.replicas.replication = Replication::Eager;
     }

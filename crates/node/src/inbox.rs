@@ -1,5 +1,6 @@
 //! How other threads reach a lane. Pushing an input costs a system call only if the lane is asleep.
 
+use std::any::Any;
 use std::time::Duration;
 
 use loom_engine::{Quarantine, TryEnding, TryId};
@@ -22,16 +23,18 @@ const MAX_PACKET_BYTES: usize = 128 << 20;
 pub(crate) enum Input {
     /// A packet for this lane.
     Inbound(Packet),
-    /// A packet for a peer that this lane looks after.
+    /// A packet for a common link that this lane looks after.
     Outbound(Packet),
     Linked(Box<Established>),
-    DialFailed(NodeId, DialFailure),
+    DialFailed(Channel, DialFailure),
     News(LinkNews),
     FaultsChanged,
     /// The flush of the log that the next completions come from.
     Flush(Flush),
     Disk(Completion),
     WebSocket(Box<NewWebSocket>),
+    /// A connection from another lane. Only the lanes' clients know its type.
+    HandedOver(Box<dyn Any + Send>),
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),
     Operator(Box<OperatorRequest>, oneshot::Sender<ResponseWriter>),
     Quarantine(u64, Quarantine),
@@ -62,9 +65,17 @@ impl Packet {
     }
 }
 
+/// What a link is for. Two nodes have one common link, and one for each lane that replicates from one to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Channel {
+    pub(crate) peer: NodeId,
+    /// The lane's number at the node that sends. None for the common link.
+    pub(crate) lane: Option<u8>,
+}
+
 /// A connection to another node, ready for packets.
 pub(crate) struct Established {
-    pub(crate) peer: NodeId,
+    pub(crate) channel: Channel,
     pub(crate) generation: GenerationId,
     /// Whether this node dialled it.
     pub(crate) dialled: bool,
@@ -89,6 +100,8 @@ pub(crate) struct NewWebSocket {
     /// The grant's permit, or else the address's.
     pub(crate) callers_permit: Permit,
     pub(crate) permit: Permit,
+    /// Whether the client has asked for this lane.
+    pub(crate) is_pinned: bool,
 }
 
 pub(crate) struct Inbox {

@@ -38,6 +38,7 @@ pub(crate) struct ClientMetrics {
     pub(crate) outputs: u64,
     /// Connections that the node ended for misbehaving or not reading.
     pub(crate) evicted: u64,
+    pub(crate) handed_over: u64,
     pub(crate) throttled: u64,
     pub(crate) latency: Latencies,
 }

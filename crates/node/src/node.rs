@@ -15,11 +15,14 @@ use tokio::sync::oneshot;
 use crate::clock;
 use crate::config::Config;
 use crate::faults::Faults;
-use crate::inbox::{Inbox, Input};
+use crate::inbox::{Channel, Inbox, Input};
 use crate::kernel::{MachineMeter, ThreadProbe};
 use crate::limits::ConnectionLimits;
 use crate::metrics::{History, LaneMetrics};
 use crate::tasks::TaskExecutor;
+
+/// A lane that uses more of its core than this takes no further sockets that carry few calls.
+const BUSY_SHARE: f64 = 0.5;
 
 pub(crate) struct Node {
     pub(crate) id: NodeId,
@@ -32,8 +35,8 @@ pub(crate) struct Node {
     /// Only for its counters. The main thread owns it, and closes it.
     pub(crate) storage: Weak<Storage>,
     pub(crate) connection_limits: ConnectionLimits,
-    /// The nodes to which there is a link now.
-    pub(crate) linked: Mutex<HashSet<NodeId>>,
+    /// The channels that have a link now.
+    pub(crate) linked: Mutex<HashSet<Channel>>,
     pub(crate) faults: RwLock<Faults>,
     pub(crate) history: Mutex<History>,
     pub(crate) machine: Mutex<MachineMeter>,
@@ -52,6 +55,7 @@ pub(crate) struct LaneHandle {
     /// Set by the lane's own thread, where the system tells how its threads fare.
     pub(crate) thread: OnceLock<ThreadProbe>,
     pub(crate) metrics: Mutex<LaneMetrics>,
+    is_busy: AtomicBool,
     milestone: AtomicUsize,
 }
 
@@ -69,8 +73,18 @@ impl LaneHandle {
             probe: Arc::default(),
             thread: OnceLock::new(),
             metrics: Mutex::default(),
+            is_busy: AtomicBool::new(false),
             milestone: AtomicUsize::new(0),
         }
+    }
+
+    /// Whether the lane has no time to spare for other lanes' sockets.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.is_busy.load(Relaxed)
+    }
+
+    pub(crate) fn note_cpu_use(&self, share: f64) {
+        self.is_busy.store(share > BUSY_SHARE, Relaxed);
     }
 
     pub(crate) fn reach(&self, milestone: Milestone) {
@@ -121,13 +135,13 @@ impl Node {
         self.config.keys.as_ref().map(|keys| &keys.tls)
     }
 
-    /// The lane that looks after the link to a peer.
-    pub(crate) fn lane_for(&self, peer: NodeId) -> usize {
-        (peer.0 % self.lanes.len() as u64) as usize
+    /// The lane that looks after a channel's link.
+    pub(crate) fn lane_for(&self, channel: Channel) -> usize {
+        (channel.lane.map_or(channel.peer.0, u64::from) % self.lanes.len() as u64) as usize
     }
 
-    pub(crate) fn inbox_for(&self, peer: NodeId) -> &Inbox {
-        &self.lanes[self.lane_for(peer)].inbox
+    pub(crate) fn inbox_for(&self, channel: Channel) -> &Inbox {
+        &self.lanes[self.lane_for(channel)].inbox
     }
 
     /// The lane whose turn it is to take a client.

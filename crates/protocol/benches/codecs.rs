@@ -33,8 +33,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let result = json!({"entry": 9120, "fee": 3, "seller_gold": 1070, "buyer_gold": 927});
     let result = Payload::from_value(Encoding::Binary, &result)?;
     let outcome = Outcome::Ok(Stamp { clock: 0xa41f2, shard: 0x9a41_c077_33e1_0100 }, result.clone());
-    let reply =
-        NodeMessage::Reply(Reply { client: "c81f3".into(), seq: 170, outcome, via: None, stages: None, window: None });
+    let reply = NodeMessage::Reply(Reply {
+        client: "c81f3".into(),
+        seq: 170,
+        outcome,
+        via: None,
+        lane: None,
+        stages: None,
+        window: None,
+    });
     let mut out = Vec::new();
     for encoding in [Encoding::Json, Encoding::Binary] {
         let (to, args) = ("/region:7/room:12".parse()?, Payload::from_value(encoding, &args)?);

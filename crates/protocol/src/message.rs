@@ -153,6 +153,8 @@ pub struct Reply {
     pub outcome: Outcome,
     /// The `host:port` of a node that serves this context without a further hop.
     pub via: Option<CompactString>,
+    /// Which lane of that node does, if it has several. Without `via`, it is another lane of the node that replies.
+    pub lane: Option<u8>,
     /// Where the time went, if the call was slow and its caller is no player. Calls that went the same way share it.
     pub stages: Option<Arc<Stages>>,
     /// How many calls this client should have in flight, until it is told otherwise.

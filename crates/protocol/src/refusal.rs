@@ -42,6 +42,7 @@ impl Refusal {
                 seq,
                 outcome: self.error.into(),
                 via: None,
+                lane: None,
                 stages: None,
                 window: None,
             }),

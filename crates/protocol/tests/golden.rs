@@ -14,6 +14,7 @@ fn reply(outcome: Outcome, via: Option<&str>) -> NodeMessage {
         seq: 17,
         outcome,
         via: via.map(Into::into),
+        lane: None,
         stages: None,
         window: None,
     })
@@ -95,6 +96,7 @@ fn a_slow_replys_stages_are_as_documented() {
         seq: 17,
         outcome,
         via: None,
+        lane: None,
         stages: Some(stages.into()),
         window: None,
     });
@@ -108,7 +110,8 @@ fn a_slow_replys_stages_are_as_documented() {
 fn windows_and_a_declined_call_are_as_documented() {
     let outcome = CallError::declined("m", std::time::Duration::from_millis(100)).into();
     let window = 3.try_into().ok();
-    let declined = NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: None, stages: None, window });
+    let declined =
+        NodeMessage::Reply(Reply { client: "c".into(), seq: 17, outcome, via: None, lane: None, stages: None, window });
     let error = r#"{"code":"overloaded","message":"m","retry":true,"after_ms":100,"taken":false}"#;
     let expected = format!(r#"{{"op":"reply","client":"c","seq":17,"error":{error},"window":3}}"#);
     assert_eq!(String::from_utf8(alone(Encoding::Json, &declined)).unwrap(), expected);
@@ -117,6 +120,16 @@ fn windows_and_a_declined_call_are_as_documented() {
     let window = NodeMessage::Window(500.try_into().unwrap());
     assert_eq!(alone(Encoding::Json, &window), br#"{"op":"window","calls":500}"#);
     assert!(alone(Encoding::Binary, &window).starts_with(b"\x01\x18\x02\xf4\x03"));
+}
+
+#[test]
+fn a_replys_lane_is_as_documented() {
+    let outcome = Outcome::Ok(STAMP, Payload::empty_object(Encoding::Binary));
+    let reply = Reply { client: "c".into(), seq: 17, outcome, via: None, lane: Some(3), stages: None, window: None };
+    let reply = NodeMessage::Reply(reply);
+    assert!(alone(Encoding::Json, &reply).ends_with(br#","ok":{},"lane":3}"#));
+    let binary = alone(Encoding::Binary, &reply);
+    assert!(binary[..binary.len() - 4].ends_with(b"\x01\x80\0\0\x03"));
 }
 
 #[test]

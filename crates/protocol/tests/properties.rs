@@ -99,15 +99,18 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         (stamp(), rejection).prop_map(|(stamp, rejection)| Outcome::Rejected(stamp, rejection)),
         (error(), any::<bool>()).prop_map(|(error, is_declined)| CallError { is_declined, ..error }.into()),
     ];
-    let reply = (".*", any::<u64>(), outcome, option::of(".+"), option::of(stages()), any::<Option<NonZeroU32>>())
-        .prop_map(|(client, seq, outcome, via, stages, window)| Reply {
+    let via = (option::of(".+"), any::<Option<u8>>());
+    let reply = (".*", any::<u64>(), outcome, via, option::of(stages()), any::<Option<NonZeroU32>>()).prop_map(
+        |(client, seq, outcome, (via, lane), stages, window)| Reply {
             client: client.into(),
             seq,
             outcome,
             via: via.map(Into::into),
+            lane,
             stages,
             window,
-        });
+        },
+    );
     let output = (path(), any::<u64>(), stamp(), payload(encoding))
         .prop_map(|(context, n, stamp, data)| Arc::new(Output { context, n, stamp, data }));
     prop_oneof![

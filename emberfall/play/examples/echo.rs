@@ -77,6 +77,7 @@ fn echo(stream: TcpStream) -> Result<()> {
                     seq: call.seq,
                     outcome,
                     via: None,
+                    lane: None,
                     stages: None,
                     window: None,
                 }));

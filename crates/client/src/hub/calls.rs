@@ -123,7 +123,7 @@ impl Calls {
         }
     }
 
-    pub(super) fn handle_request(&mut self, now: Moment, id: SessionId, request: Request, nodes: &Nodes) {
+    pub(super) fn handle_request(&mut self, now: Moment, id: SessionId, request: Request, nodes: &mut Nodes) {
         let Request { to, event, args, deadline, waiter, permit } = request;
         let session = self.sessions.entry(id).or_default();
         if session.outbox.is_empty() {
@@ -168,7 +168,7 @@ impl Calls {
                 }
                 session.make_ready(id, &mut self.ready);
                 if let Some(via) = reply.via {
-                    nodes.handle_via(now, None, &via);
+                    nodes.handle_via(now, None, &via, None);
                 }
                 return;
             }
@@ -181,7 +181,9 @@ impl Calls {
             self.sessions.remove(&id);
         }
         if let Some(via) = reply.via {
-            nodes.handle_via(now, Some(call.to), &via);
+            nodes.handle_via(now, Some(call.to), &via, reply.lane);
+        } else if let Some(lane) = reply.lane {
+            nodes.handle_lane(node, call.to, lane);
         }
         drop(permit);
         let _ = waiter.send(Ok(reply.outcome));

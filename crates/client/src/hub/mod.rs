@@ -103,7 +103,7 @@ impl Hub {
 
     fn handle_command(&mut self, now: Moment, command: Command) {
         match command {
-            Command::Call(session, request) => self.calls.handle_request(now, session, request, &self.nodes),
+            Command::Call(session, request) => self.calls.handle_request(now, session, request, &mut self.nodes),
             Command::EndSession(session) => self.calls.handle_end(session),
             Command::Subscribe(context, subscriber) => self.watches.add(now, context, subscriber, &mut self.nodes),
             Command::AwaitConnection(answer) => self.awaiting_connection = Some(answer),

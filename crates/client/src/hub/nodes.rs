@@ -1,6 +1,7 @@
 //! The nodes that a client knows of: which to dial, which to use, and the frame being filled for each.
 //!
-//! One connection, the *primary*, is always kept. Others are opened to follow `via`, and closed when unused.
+//! One connection, the *primary*, is always kept. Others are opened to follow `via`, and closed when unused. A lane
+//! of a node gets a connection of its own while it has enough calls, and an entry in the list of nodes for it.
 //!
 //! Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets,
 //! that is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for
@@ -17,9 +18,9 @@ use loom_units::Moment;
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 
-use crate::Error;
 use crate::link::{Frame, Handle, Link, News, NodeIndex};
 use crate::transport::Transport;
+use crate::{Error, LaneTraffic};
 
 /// Further addresses in `via` are ignored.
 const MAX_KNOWN_NODES: usize = 4096;
@@ -63,6 +64,10 @@ pub(super) struct Nodes {
 #[derive(Default)]
 struct Node {
     address: String,
+    /// Present if this entry stands for one lane of the node.
+    lane: Option<Lane>,
+    /// The entries for its lanes.
+    lanes: Vec<(u8, NodeIndex)>,
     state: State,
     frame: Vec<u8>,
     calls_in_frame: u32,
@@ -76,6 +81,13 @@ struct Node {
     /// Connections in a row that failed or soon ended.
     failures: u32,
     last_fault: Option<String>,
+}
+
+struct Lane {
+    number: u8,
+    /// The entry for the node as a whole, whose connection takes this lane's calls when it has none of its own.
+    node: NodeIndex,
+    traffic: LaneTraffic,
 }
 
 #[derive(Default)]
@@ -127,9 +139,20 @@ impl Nodes {
         self.primary
     }
 
-    /// The open connection that serves `context` without a further hop, if that is known.
-    pub(super) fn route(&self, now: Moment, context: &Path) -> Option<NodeIndex> {
-        self.routes.get(context).copied().filter(|&node| self.is_sound(now, node))
+    /// The open connection that takes a call to `context` with the fewest hops, if that is known.
+    pub(super) fn route(&mut self, now: Moment, context: &Path) -> Option<NodeIndex> {
+        let best = *self.routes.get(context)?;
+        let node = self.whole_node(best);
+        if !self.is_sound(now, node) {
+            return None;
+        }
+        if !self.nodes[best].lane.as_mut().is_some_and(|lane| lane.traffic.note_call(now)) {
+            return Some(node);
+        }
+        if now >= self.strained_until {
+            self.dial_if_allowed(now, best);
+        }
+        Some(if self.is_sound(now, best) { best } else { node })
     }
 
     /// Whether the node's connection is open, not silent and not under suspicion.
@@ -143,30 +166,72 @@ impl Nodes {
             return Some(Ok(()));
         }
         let fault = |node: &Node| Some(format!("{}: {}", node.address, node.last_fault.as_ref()?));
-        let faults: Vec<_> = self.nodes.iter().map(fault).collect::<Option<_>>()?;
+        let faults: Vec<_> = self.whole_nodes().map(|node| fault(&self.nodes[node])).collect::<Option<_>>()?;
         Some(Err(Error::Unreachable(faults.join("; "))))
     }
 
     /// With a retryable error there is no `context`: the address is not its host, only another node to try.
-    pub(super) fn handle_via(&mut self, now: Moment, context: Option<Path>, address: &str) {
-        let limit = self.transport.settings.max_connections;
-        let Some(node) = (limit > 1).then(|| self.learn(address)).flatten() else { return };
+    pub(super) fn handle_via(&mut self, now: Moment, context: Option<Path>, address: &str, lane: Option<u8>) {
+        if self.transport.settings.max_connections == 1 {
+            return;
+        }
+        let Some(node) = self.learn(address) else { return };
+        // Saving a hop is not worth a handshake over a starved network.
+        if context.is_none() || now >= self.strained_until {
+            self.dial_if_allowed(now, node);
+        }
+        if let Some(context) = context {
+            self.learn_route(context, node, lane);
+        }
+    }
+
+    /// A reply on this connection has said that another lane of the same node serves `context`.
+    pub(super) fn handle_lane(&mut self, node: NodeIndex, context: Path, lane: u8) {
+        if self.transport.settings.max_connections > 1 {
+            self.learn_route(context, self.whole_node(node), Some(lane));
+        }
+    }
+
+    fn learn_route(&mut self, context: Path, node: NodeIndex, lane: Option<u8>) {
         if self.routes.len() == MAX_ROUTES {
             self.routes.clear();
         }
-        // Saving a hop is not worth a handshake over a starved network.
-        let is_worthwhile = context.is_none() || now >= self.strained_until;
-        self.routes.extend(context.map(|context| (context, node)));
-        if is_worthwhile
-            && self.may_dial(now, node)
-            && self.nodes.iter().filter(|node| !matches!(node.state, State::Closed)).count() < limit
-        {
+        let best = lane.and_then(|lane| self.learn_lane(node, lane)).unwrap_or(node);
+        self.routes.insert(context, best);
+    }
+
+    fn learn_lane(&mut self, node: NodeIndex, number: u8) -> Option<NodeIndex> {
+        if let Some(&(_, known)) = self.nodes[node].lanes.iter().find(|&&(other, _)| other == number) {
+            return Some(known);
+        }
+        let index = Some(self.nodes.len()).filter(|&index| index < MAX_KNOWN_NODES)?;
+        let lane = Some(Lane { number, node, traffic: LaneTraffic::default() });
+        self.nodes.push(Node { address: self.nodes[node].address.clone(), lane, ..Node::default() });
+        self.nodes[node].lanes.push((number, index));
+        Some(index)
+    }
+
+    /// The entry for the node as a whole, which may be the given one.
+    fn whole_node(&self, index: NodeIndex) -> NodeIndex {
+        self.nodes[index].lane.as_ref().map_or(index, |lane| lane.node)
+    }
+
+    /// Only these can be the primary.
+    fn whole_nodes(&self) -> impl Iterator<Item = NodeIndex> {
+        (0..self.nodes.len()).filter(|&node| self.nodes[node].lane.is_none())
+    }
+
+    fn dial_if_allowed(&mut self, now: Moment, node: NodeIndex) {
+        let connections = || self.nodes.iter().filter(|node| !matches!(node.state, State::Closed)).count();
+        if self.may_dial(now, node) && connections() < self.transport.settings.max_connections {
             self.dial(node, State::Changing);
         }
     }
 
     pub(super) fn suspect(&mut self, now: Moment, node: NodeIndex) {
-        self.nodes[node].suspect_until = now + SUSPICION;
+        for index in [node, self.whole_node(node)] {
+            self.nodes[index].suspect_until = now + SUSPICION;
+        }
         self.choose_primary(now);
     }
 
@@ -189,7 +254,7 @@ impl Nodes {
     }
 
     pub(super) fn handle_silence(&mut self, now: Moment, node: NodeIndex, times: u32) {
-        let is_only_node = self.nodes.len() == 1;
+        let is_only_node = self.by_address.len() == 1;
         let State::Open { silences, since, .. } = &mut self.nodes[node].state else { return };
         *silences = times;
         // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
@@ -237,7 +302,7 @@ impl Nodes {
         self.leave_silent_nodes(now);
         self.choose_primary(now);
         if (!self.has_sound_primary(now) || self.transport.clock.is_in_doubt()) && now >= self.next_hedge {
-            let candidates = (0..self.nodes.len()).filter(|&node| self.may_dial(now, node));
+            let candidates = self.whole_nodes().filter(|&node| self.may_dial(now, node));
             if let Some(node) = candidates.min_by_key(|&node| self.nodes[node].redial_at) {
                 let under_way = self.nodes.iter().filter(|node| matches!(node.state, State::Candidate { .. })).count();
                 let wait = FIRST_HEDGE * self.patience(now) * (1 << under_way.min(8));
@@ -316,14 +381,14 @@ impl Nodes {
     /// Keeps a sound primary. Failing that, takes an open connection: not a silent one, and the one suspected longest ago.
     fn choose_primary(&mut self, now: Moment) {
         if !self.has_sound_primary(now) {
-            let open = (0..self.nodes.len()).filter(|&node| self.nodes[node].is_open());
+            let open = self.whole_nodes().filter(|&node| self.nodes[node].is_open());
             self.primary = open.min_by_key(|&node| (!self.is_responsive(now, node), self.nodes[node].suspect_until));
         }
     }
 
     fn leave_silent_nodes(&mut self, now: Moment) {
         // The only node that there is, such as a load balancer, can't be dialled again before it is left.
-        let has_choice = self.nodes.len() == 1 || (0..self.nodes.len()).any(|node| self.is_responsive(now, node));
+        let has_choice = self.by_address.len() == 1 || self.whole_nodes().any(|node| self.is_responsive(now, node));
         let allowed = if has_choice { self.patience(now) } else { LONGEST_SILENCE };
         for node in &mut self.nodes {
             if matches!(node.state, State::Open { silences, .. } if silences >= allowed) {
@@ -359,7 +424,8 @@ impl Nodes {
     fn dial(&mut self, node: NodeIndex, state: State) {
         self.nodes[node].state = state;
         let address = self.nodes[node].address.clone();
-        tokio::spawn(Link::new(node, address, self.transport.clone(), self.news.clone()).run());
+        let lane = self.nodes[node].lane.as_ref().map(|lane| lane.number);
+        tokio::spawn(Link::new(node, address, lane, self.transport.clone(), self.news.clone()).run());
     }
 }
 

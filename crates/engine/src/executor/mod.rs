@@ -30,7 +30,7 @@ use crate::probe::{HandlerProbe, Quarantine};
 use crate::records::{self, CallId};
 use crate::run::{Application, Conditions, Ending, Runner};
 use crate::state::{Blocker, Slot};
-use crate::time_slice::TimeSlice;
+use crate::time_slice::SLICE;
 
 /// Jobs that have waited for a lock or an answer, run in one turn. Others may be waiting for them, so they go first.
 const READY_PER_TURN: usize = 1024;
@@ -163,7 +163,7 @@ impl Executor {
     /// Returns whether more are due.
     pub(crate) fn fire_timers(&mut self, parts: &mut Parts) -> bool {
         let has_loaded = parts.background.timers.load_next_bucket(&mut parts.core);
-        let slice = parts.core.time_slice(TimeSlice::LONG);
+        let slice = parts.core.time_slice(SLICE);
         for _ in (0..TIMERS_PER_TURN).take_while(|_| !slice.is_over()) {
             if self.jobs.len() >= MAX_WAITING_FOR_TIMERS {
                 return has_loaded;
@@ -191,7 +191,7 @@ impl Executor {
             return false;
         }
         let mut has_more = parts.background.tasks.advance(&mut parts.core, |kind| self.application.task(kind));
-        let slice = parts.core.time_slice(TimeSlice::LONG);
+        let slice = parts.core.time_slice(SLICE);
         for _ in (0..TASK_STEPS_PER_TURN).take_while(|_| !slice.is_over()) {
             if self.jobs.len() >= MAX_WAITING_FOR_TIMERS {
                 return has_more;
@@ -223,12 +223,12 @@ impl Executor {
 
     pub(crate) fn run_ready_jobs(&mut self, parts: &mut Parts) {
         self.end_step(&mut parts.core);
-        let slice = parts.core.time_slice(TimeSlice::LONG);
+        let slice = parts.core.time_slice(SLICE);
         for _ in (0..READY_PER_TURN).take_while(|_| !slice.is_over()) {
             let Some(job) = self.jobs.next_ready() else { break };
             self.advance(parts, job);
         }
-        let slice = parts.core.time_slice(TimeSlice::SHORT);
+        let slice = parts.core.time_slice(SLICE);
         for _ in (0..SUCCESSORS_PER_TURN).take_while(|_| !slice.is_over()) {
             let Some(job) = self.jobs.next_successor() else { break };
             self.advance(parts, job);

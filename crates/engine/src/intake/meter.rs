@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use loom_units::Moment;
 
-use crate::time_slice::Stopwatch;
+use crate::time_slice::{SLICE, Stopwatch};
 
-/// A commit takes several turns, and a lock is held for two commits. So with longer turns, the events of a shard that is
-/// behind would wait for each other's locks on top of waiting for the core.
-const TURN: Duration = Duration::from_millis(3);
+/// A lane reads calls for one slice. This leaves room for those beside what other lanes send, so that none is queued needlessly.
+const TURN: Duration = SLICE.saturating_mul(2);
 /// A turn starts fewer calls than a node reads in one, so that a flood ends up in the queue, where it is seen and shared
 /// out, and not in a socket.
 const CALLS_IN_A_TURN: usize = 512;

@@ -80,6 +80,10 @@ impl Intake {
         }
     }
 
+    pub(crate) fn has_queued_calls(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     #[inline]
     pub(crate) fn gather_request(
         &mut self,

@@ -17,13 +17,10 @@ use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority
 use crate::routes::Route;
 use crate::state::layout::{Key, page_key, parse_page_key};
 use crate::state::{Barrier, Capture, Scan, Share, Stops, Subtree};
+use crate::time_slice::SLICE;
 use crate::txn::{Coordinator, Participant, SnapshotReads, abort_at};
 
 const MAX_MOVES: usize = 48;
-/// The fewest and the most chunks copied in one turn, over all moves. Between them, it is one for each stretch of
-/// this length that a turn takes: a saturated lane has few turns, and moves are its only way out.
-const CHUNKS_PER_TURN: (usize, usize) = (2, 16);
-const CHUNK_EVERY: Duration = Duration::from_millis(3);
 const CHUNK_BYTES: usize = 128 << 10;
 /// Chunks that the target has not committed yet. This paces the copy.
 const CHUNKS_IN_FLIGHT: u64 = 8;
@@ -110,13 +107,13 @@ impl OutgoingMove {
         matches!(self.phase, Phase::HandedOver(_))
     }
 
-    /// Takes the move a step further, and returns whether there is more to do at once. `copies` is how many more
-    /// chunks this turn may copy. `is_in_use` says whether a lock or a snapshot keeps a subtree from being frozen.
+    /// Takes the move a step further, and returns whether there is more to do at once. `may_copy` says whether
+    /// this turn has time for a chunk. `is_in_use` says whether a lock or a snapshot keeps a subtree from being frozen.
     fn advance(
         &mut self,
         core: &mut Core,
         turn_length: Duration,
-        copies: &mut usize,
+        may_copy: bool,
         jobs: &Jobs,
         is_in_use: impl Fn(&Subtree) -> bool,
     ) -> bool {
@@ -125,8 +122,7 @@ impl OutgoingMove {
         let mut more = false;
         match self.phase {
             Phase::Copying(ref scan, _) if has_window && scan.is_ready(&core.state) => {
-                more = *copies == 0 || self.copy_some(core);
-                *copies = copies.saturating_sub(1);
+                more = !may_copy || self.copy_some(core);
             }
             Phase::Copying(..) => {}
             Phase::CatchingUp(chunks, from) if self.stored < chunks || now < from => {}
@@ -364,12 +360,12 @@ impl OutgoingMoves {
             }
         }
 
-        let earned = self.turn_length.div_duration_f32(CHUNK_EVERY) as usize;
-        let (mut more, mut copies) = (false, earned.clamp(CHUNKS_PER_TURN.0, CHUNKS_PER_TURN.1));
+        // Moves are a saturated lane's only way out, so they may have half of its time, however long its turns are.
+        let (mut more, slice) = (false, core.time_slice(SLICE.max(self.turn_length / 2)));
         for outgoing in self.moves.values_mut() {
             let is_in_use =
                 |subtree: &Subtree| participant.has_locks_in(subtree) || snapshot_reads.pin(&subtree.prefix);
-            more |= outgoing.advance(core, self.turn_length, &mut copies, jobs, is_in_use);
+            more |= outgoing.advance(core, self.turn_length, !slice.is_over(), jobs, is_in_use);
         }
         more || !self.litter.is_empty()
     }

@@ -11,6 +11,7 @@
 
 mod answered;
 mod gaps;
+mod handover;
 mod open;
 mod pipeline;
 mod request_id;
@@ -27,6 +28,7 @@ use loom_units::{HashMap, Moment, Random, ShardId};
 
 use self::answered::Answered;
 use self::gaps::BlockedClients;
+pub(super) use self::handover::Released;
 use self::open::OpenCalls;
 use self::pipeline::{ClientPipeline, PipelineKey};
 use self::scan::Scan;
@@ -175,7 +177,11 @@ impl Calls {
             self.windows.note_refusal(uplink.now(), key.0);
         }
         let outcome = error.into();
-        clients.reply(key.0, Reply { client: key.1.clone(), seq, outcome, via: None, stages: None, window: None }, 0);
+        clients.reply(
+            key.0,
+            Reply { client: key.1.clone(), seq, outcome, via: None, lane: None, stages: None, window: None },
+            0,
+        );
         let blocked = self.connections.entry(key.0).or_default();
         if is_retryable {
             self.open_gap(uplink, clients, key, seq, pause);
@@ -213,7 +219,7 @@ impl Calls {
                 };
                 self.windows.note_reply(now, clients, key.0, None);
                 later.clock().note_behind(timing);
-                later.answer(timing, &mut self.times, clients, error.into(), None, None);
+                later.answer(timing, &mut self.times, clients, error.into(), (None, None), None);
             }
             match self.connections.get_mut(&key.0).filter(|_| key.0 != ADMIN) {
                 Some(blocked) => {
@@ -317,7 +323,8 @@ impl Calls {
         let pause = if let Outcome::Error(error) = &outcome { pause_of(error) } else { None };
         let window =
             self.windows.note_reply(uplink.now(), clients, key.0, from.map(|from| (from, call.request().home())));
-        call.answer(uplink.timing(), &mut self.times, clients, outcome, via, window);
+        let lane = from.and_then(|from| uplink.lane_of(from, via.is_some()));
+        call.answer(uplink.timing(), &mut self.times, clients, outcome, (via, lane), window);
 
         let EntryRef::Occupied(mut entry) = self.pipelines.entry_ref(&key) else {
             unreachable!("an open call is in a pipeline")

@@ -50,6 +50,12 @@ impl ClientOutbox {
         self.to_close.insert(connection);
     }
 
+    pub(super) fn has_any_for(&self, connection: ConnectionId) -> bool {
+        self.messages.iter().any(|&(to, _)| to == connection)
+            || self.to_resume.contains(&connection)
+            || self.to_close.contains(&connection)
+    }
+
     /// How many messages wait, and so the index that the next one gets.
     #[inline]
     pub(super) fn len(&self) -> usize {

@@ -39,6 +39,12 @@ pub(crate) struct Gateway {
     clients: ClientOutbox,
 }
 
+/// All that a gateway keeps for a connection that has no open call, on its way to another lane.
+pub struct ConnectionState {
+    calls: calls::Released,
+    subscriptions: subscriptions::Released,
+}
+
 impl Gateway {
     pub(crate) fn new(application: Arc<dyn Application>, tuning: &Tuning, random: &mut Random) -> Self {
         let placer = application.clone();
@@ -150,6 +156,24 @@ impl Gateway {
     pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
         self.calls.handle_close(connection);
         self.subscriptions.handle_close(connection);
+    }
+
+    /// When the oldest of the connection's open calls came.
+    pub(crate) fn oldest_open_call(&self, connection: ConnectionId) -> Option<Moment> {
+        self.calls.oldest_of(connection)
+    }
+
+    pub(crate) fn release(&mut self, connection: ConnectionId) -> Option<ConnectionState> {
+        if self.clients.has_any_for(connection) {
+            return None;
+        }
+        let calls = self.calls.release(connection)?;
+        Some(ConnectionState { calls, subscriptions: self.subscriptions.release(connection) })
+    }
+
+    pub(crate) fn adopt(&mut self, now: Moment, connection: ConnectionId, state: ConnectionState) {
+        self.calls.adopt(now, connection, state.calls);
+        self.subscriptions.adopt(now, connection, state.subscriptions);
     }
 
     /// A message from an engine of the shard `from`. It may be late, repeated, or from a deposed leader.

@@ -78,6 +78,12 @@ enum Cursor {
     },
 }
 
+/// A connection's subscriptions, on their way to another lane.
+pub(super) struct Released {
+    cursors: Vec<(Path, Cursor)>,
+    is_congested: bool,
+}
+
 /// Where a subscription is to begin, as far as its client has info.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Start {
@@ -148,6 +154,36 @@ impl Subscriptions {
         self.congested.remove(&connection);
         for context in self.by_connection.remove(&connection).into_iter().flatten() {
             self.unsubscribe(connection, &context);
+        }
+    }
+
+    pub(super) fn release(&mut self, connection: ConnectionId) -> Released {
+        let mut cursors = Vec::new();
+        for context in self.by_connection.remove(&connection).into_iter().flatten() {
+            let subscriber = self.topics[&context].subscribers.iter().find(|it| it.connection == connection);
+            let cursor = subscriber.expect("a listed subscription is in its topic").cursor;
+            self.unsubscribe(connection, &context);
+            cursors.push((context, cursor));
+        }
+        Released { cursors, is_congested: self.congested.remove(&connection) }
+    }
+
+    /// Whatever the cursors have missed on the way is asked for, as after any other delay.
+    pub(super) fn adopt(&mut self, now: Moment, connection: ConnectionId, released: Released) {
+        for (context, mut cursor) in released.cursors {
+            if let Cursor::Starting { asked, .. } = &mut cursor {
+                *asked = false;
+            }
+            self.by_connection.entry(connection).or_default().insert(context.clone());
+            let topic = self.topics.entry(context).or_default();
+            topic.subscribers.push(Subscriber { connection, cursor });
+            // The answer to a question that is out may be older than what this subscriber has seen, and must not end it.
+            topic.asked = None;
+            topic.ask_at = now;
+            self.deadline = now;
+        }
+        if released.is_congested {
+            self.congested.insert(connection);
         }
     }
 

@@ -123,6 +123,16 @@ impl<'a> Uplink<'a> {
         self.client_address(self.leader(shard).filter(|&leader| leader != self.outbox.me().0)?)
     }
 
+    /// The lane that leads the shard, at this node unless that `is_elsewhere`. None if it is this lane, or its node's only one.
+    #[inline]
+    pub(super) fn lane_of(&self, shard: ShardId, is_elsewhere: bool) -> Option<u8> {
+        if !is_elsewhere {
+            return self.outbox.other_lane(shard.lane());
+        }
+        let lanes = self.directory.node(self.leader(shard)?)?.lanes;
+        if lanes > 1 { shard.lane().index(lanes).try_into().ok() } else { None }
+    }
+
     /// A node that is more likely than this one to reach the shard. The choice varies with time, in case it is wrong.
     pub(super) fn via_another_replica(&self, shard: ShardId) -> Option<CompactString> {
         let record = self.directory.shard(shard)?;

@@ -45,7 +45,7 @@ pub(super) struct Windows {
 
 /// One connection's calls.
 #[derive(Default)]
-struct Flow {
+pub(super) struct Flow {
     open: u32,
     crowd: Option<Box<Crowd>>,
     limit: Option<Box<Limit>>,
@@ -260,6 +260,24 @@ impl Windows {
 
     pub(super) fn handle_close(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
+    }
+
+    pub(super) fn has_open_calls(&self, connection: ConnectionId) -> bool {
+        self.connections.get(&connection).is_some_and(|flow| flow.open > 0)
+    }
+
+    pub(super) fn release(&mut self, connection: ConnectionId) -> Option<Flow> {
+        self.limited.retain(|&other| other != connection);
+        self.connections.remove(&connection)
+    }
+
+    /// The connection may have been told of a window, and must then be told when that ends.
+    pub(super) fn adopt(&mut self, now: Moment, connection: ConnectionId, flow: Flow) {
+        if flow.limit.is_some() {
+            self.limited.push(connection);
+            self.next_review = self.next_review.min(now + self.timeouts.review_period());
+        }
+        self.connections.insert(connection, flow);
     }
 
     /// Does what is due, and returns when to call again.

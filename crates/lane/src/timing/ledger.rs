@@ -39,9 +39,7 @@ pub enum Activity {
     Replication,
     /// Gossip, balancing, operators' requests and metrics.
     Control,
-    /// Asleep, whatever input comes.
-    Pacing,
-    /// Asleep until input comes.
+    /// Asleep until input comes. Clients' input may be left to gather meanwhile.
     Idle,
     /// Ready to run, while another thread has the core. The ledger finds this and the next two by itself.
     Core,
@@ -53,13 +51,12 @@ pub enum Activity {
 
 impl Activity {
     /// All of them, in order.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 9] = [
         Self::Events,
         Self::Clients,
         Self::Peers,
         Self::Replication,
         Self::Control,
-        Self::Pacing,
         Self::Idle,
         Self::Core,
         Self::Blocked,
@@ -79,7 +76,6 @@ impl Activity {
             Self::Peers => Cause::Peers,
             Self::Replication => Cause::Replication,
             Self::Control => Cause::Control,
-            Self::Pacing => Cause::Pacing,
             Self::Idle => return None,
             Self::Core => Cause::Core,
             Self::Blocked => Cause::Blocked,
@@ -88,7 +84,7 @@ impl Activity {
     }
 
     fn is_sleep(self) -> bool {
-        matches!(self, Self::Pacing | Self::Idle)
+        self == Self::Idle
     }
 }
 
@@ -203,7 +199,7 @@ impl Ledger {
         self.latest.totals
     }
 
-    /// When the lane last slept for want of input. Whatever it reads now came after that.
+    /// When the lane last slept for want of input. Whatever would have woken it came after that.
     pub fn idle_until(&self) -> Moment {
         self.idle_until
     }
@@ -221,8 +217,8 @@ impl Ledger {
     }
 
     /// The lane goes to sleep, and means to wake by `deadline`.
-    pub fn sleep(&mut self, activity: Activity, deadline: Moment) {
-        self.switch_to(activity);
+    pub fn sleep(&mut self, deadline: Moment) {
+        self.switch_to(Activity::Idle);
         self.wake_by = deadline;
     }
 
@@ -272,7 +268,7 @@ impl Ledger {
             let asleep = rest.min(micros_between(self.now(), self.wake_by.max(self.now()) + TIMER_SLACK));
             self.charge(self.activity, asleep);
             self.add_to_timeline(1);
-            if self.activity == Activity::Idle && asleep >= LONG_STRETCH {
+            if asleep >= LONG_STRETCH {
                 self.idle_until = self.now();
             }
             self.charge(Activity::Paused, rest - asleep);
@@ -390,7 +386,7 @@ mod tests {
         let mut ledger = ledger();
         ledger.switch_to(Events);
         pass(1000, 3000, 500);
-        ledger.sleep(Idle, Moment(10_000_000));
+        ledger.sleep(Moment(10_000_000));
         pass(0, 200, 50_000);
         ledger.switch_to(Clients);
         assert_eq!(

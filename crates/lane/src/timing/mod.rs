@@ -140,7 +140,7 @@ pub(crate) struct Answer {
     pub(crate) receipt: Receipt,
 }
 
-/// The idle moments within a wait for a lane are those in which it only looked for input.
+/// The idle moments within a wait for a lane are those in which it let calls gather, or only looked for input.
 fn add_usage(stages: &mut Stages, stage: Stage, node: NodeId, usage: &Usage) {
     for (activity, micros) in usage.parts() {
         stages.push(Span::new(stage, activity.cause().unwrap_or(Cause::Pacing), node, micros));

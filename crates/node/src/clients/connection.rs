@@ -2,7 +2,7 @@
 
 use std::io;
 
-use loom_lane::ConnectionId;
+use loom_lane::{Affinity, ConnectionId};
 use loom_protocol::{CallError, ClientMessage, Encoding, ErrorCode, FrameCursor, FrameStep, NodeMessage};
 use loom_units::Moment;
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -12,8 +12,10 @@ use super::websocket::{Incoming, Reader, Violation, Writer};
 use crate::inbox::NewWebSocket;
 use crate::limits::{Permit, cost};
 use crate::metrics::ClientMetrics;
-use crate::socket::{Carry, Scratch, Socket};
+use crate::socket::{Carry, READ_BYTES, Scratch, Socket};
 
+/// One read may always take this much. What the turn has no time for is kept for the next.
+const LEAST_READ_BYTES: usize = 64 << 10;
 /// With this much unsent, a connection gets no outputs until it has caught up.
 const CONGESTED_BYTES: usize = 256 << 10;
 /// With this much unsent, its calls are no longer read.
@@ -60,6 +62,10 @@ pub(super) struct Connection {
     pub(super) replayed_outputs: u64,
     /// What the gateway kept for it at the last review.
     gateway_bytes: usize,
+    /// Absent if the client has asked for its lane.
+    pub(super) affinity: Option<Affinity>,
+    /// It is not read, since it is to be handed to another lane.
+    pub(super) is_leaving: bool,
     pub(super) awaits_read: bool,
     pub(super) awaits_flush: bool,
     _permit: Permit,
@@ -76,11 +82,12 @@ struct Visit<'a, 'b> {
     metrics: &'a mut ClientMetrics,
     /// What is left of its budget, in bytes of small calls.
     bytes_left: usize,
+    until: Moment,
 }
 
 impl Connection {
     pub(super) fn open(id: ConnectionId, websocket: NewWebSocket, cx: &SessionCx) -> Self {
-        let NewWebSocket { mut socket, early_bytes, encoding, grant, callers_permit, permit } = websocket;
+        let NewWebSocket { mut socket, early_bytes, encoding, grant, callers_permit, permit, is_pinned } = websocket;
         let mut writer = Writer::new(encoding);
         let hello = NodeMessage::Hello { node: cx.node.config.settings.identity.name.clone(), time: cx.cluster_time };
         writer.alone(&hello, socket.buffer());
@@ -103,15 +110,27 @@ impl Connection {
             charged_tls_bytes: FREE_TLS_BYTES,
             replayed_outputs: 0,
             gateway_bytes: 0,
+            affinity: if is_pinned { None } else { Some(Affinity::default()) },
+            is_leaving: false,
             awaits_read: false,
             awaits_flush: false,
             _permit: permit,
         }
     }
 
+    /// Another lane has taken it over, in whose queues it is not yet.
+    pub(super) fn arrive(&mut self, id: ConnectionId) {
+        self.session.id = id;
+        self.is_leaving = false;
+        self.is_throttled = false;
+        self.awaits_read = false;
+        self.awaits_flush = false;
+    }
+
     pub(super) fn wants_read(&self) -> bool {
         (self.socket.is_readable() || self.has_unserved_input())
             && !self.is_throttled
+            && !self.is_leaving
             && !self.session.is_stopped
             && self.socket.backlog() < DEAF_BYTES
     }
@@ -120,12 +139,14 @@ impl Connection {
         self.has_unread_frames || self.unfinished.is_some()
     }
 
-    /// Serves about `limit` bytes of input, however large its frames are, and returns what that counts for in the turn.
+    /// Serves about `limit` bytes of input, however large its frames are, unless the lane's time passes `until` first. Returns
+    /// what that counts for in the turn.
     pub(super) fn read(
         &mut self,
         cx: &mut SessionCx,
         scratch: &mut Scratch,
         limit: usize,
+        until: Moment,
         metrics: &mut ClientMetrics,
     ) -> io::Result<usize> {
         let now = cx.now.moment;
@@ -138,7 +159,7 @@ impl Connection {
         let mut fresh: &mut [u8] = &mut [];
         let mut read_bytes = 0;
         if !self.has_unserved_input() {
-            fresh = self.socket.read(scratch, limit)?;
+            fresh = self.socket.read(scratch, limit.clamp(LEAST_READ_BYTES, READ_BYTES))?;
             let tls_bytes = self.socket.tls_overhead().saturating_sub(self.charged_tls_bytes);
             self.charged_tls_bytes += tls_bytes;
             let cost = cost::FRAME + fresh.len() as u64 + tls_bytes * cost::TLS_BYTE;
@@ -146,7 +167,7 @@ impl Connection {
             read_bytes = fresh.len() + tls_bytes as usize;
         }
 
-        let mut visit = Visit { cx, metrics, bytes_left: limit };
+        let mut visit = Visit { cx, metrics, bytes_left: limit, until };
         if let Some(mut unfinished) = self.unfinished.take()
             && !self.serve(&mut visit, &unfinished.frame, &mut unfinished.cursor)
         {
@@ -237,8 +258,11 @@ impl Connection {
     }
 
     #[inline]
-    fn may_go_on(&self, visit: &Visit) -> bool {
-        visit.bytes_left > 0 && !self.session.is_stopped && !self.session.is_over_rate(visit.cx.now.moment)
+    fn may_go_on(&self, visit: &mut Visit) -> bool {
+        visit.bytes_left > 0
+            && visit.cx.lane.ledger().now() < visit.until
+            && !self.session.is_stopped
+            && !self.session.is_over_rate(visit.cx.now.moment)
     }
 
     /// Counts work against both the turn and the caller.

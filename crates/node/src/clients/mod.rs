@@ -6,6 +6,7 @@
 //! Nor is a connection that has passed its window, until the gateway says so.
 
 mod connection;
+mod handover;
 mod in_flight;
 mod session;
 pub(crate) mod websocket;
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use loom_engine::SLICE;
 use loom_lane::{ConnectionId, Lane};
 use loom_protocol::{Call, Caller, NodeMessage, Reply};
 use loom_units::Moment;
@@ -25,25 +27,28 @@ use tokio::sync::oneshot;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use self::connection::Connection;
+use self::handover::Leaving;
 use crate::clock::{self, TICKS_PER_SECOND};
 use crate::inbox::NewWebSocket;
 use crate::metrics::ClientMetrics;
-use crate::socket::{READ_BYTES, Scratch, Source};
+use crate::node::Node;
+use crate::socket::{Scratch, Source};
 
-/// How much one connection, and all together, may have read in one turn: a thousand calls or so, to keep turns short.
-const CONNECTION_BYTES_PER_TURN: usize = 64 << 10;
-const BYTES_PER_TURN: usize = 96 << 10;
-/// While input is left over, those budgets are for each so much time that the rest of the turn took, up to so many times.
+/// How much is served in one turn at most: a few hundred calls.
+const BYTES_PER_TURN: usize = 24 << 10;
+/// While input is left over, that budget is for each so much time that the rest of the turn took, up to so many times.
 /// Else a lane with long turns would keep its queue in the sockets, where no shard sees it and no window narrows.
 const TIME_FOR_A_BUDGET: Duration = Duration::from_millis(3);
-const MOST_BUDGETS: usize = READ_BYTES / CONNECTION_BYTES_PER_TURN;
+const MOST_BUDGETS: usize = 4;
 /// What a read counts for at least, for its system call. It also keeps a turn's reads well below its writes.
 const BYTES_PER_READ: usize = 384;
-/// How many connections are written to in one turn. An output to a crowd must not hold up Raft's heartbeats.
-const WRITES_PER_TURN: usize = 512;
+/// How many connections are written to in one turn. An output to a crowd must not hold up acknowledgements.
+const WRITES_PER_TURN: usize = 128;
+/// A flooded lane reads so many times as much, and writes to so many times as many.
+const FLOOD_FACTOR: usize = 4;
 /// How much is written to one connection, and to all together, in one turn.
-const CONNECTION_WRITTEN_BYTES_PER_TURN: usize = 1 << 20;
-const WRITTEN_BYTES_PER_TURN: usize = 8 << 20;
+const CONNECTION_WRITTEN_BYTES_PER_TURN: usize = 512 << 10;
+const WRITTEN_BYTES_PER_TURN: usize = 1 << 20;
 /// When a lane's connections hold more than this in buffers, those with more than their share are dropped.
 const MAX_HELD_BYTES: usize = 512 << 20;
 /// A connection's id is a serial number, with its slot in the slab in the low bits.
@@ -59,6 +64,7 @@ pub(crate) struct Clients {
     to_flush: VecDeque<usize>,
     /// The connections that wait for their callers' rates, until the next tick.
     throttled: Vec<usize>,
+    leaving: Vec<Leaving>,
     http_calls: HashMap<ConnectionId, (Moment, oneshot::Sender<Reply>)>,
     answered_http_calls: Vec<ConnectionId>,
     serial: u64,
@@ -128,25 +134,33 @@ impl Clients {
         }
     }
 
-    /// Whether the last turn's budgets left something to read or write.
-    pub(crate) fn has_backlog(&self) -> bool {
-        (!self.to_read.is_empty() && !self.is_draining) || !self.to_flush.is_empty()
+    /// Whether some connection has something to write, and room for it.
+    pub(crate) fn has_unwritten(&self) -> bool {
+        !self.to_flush.is_empty()
     }
 
-    /// Whether they left something to read.
+    /// Whether some connection has something to read, and may be read.
     pub(crate) fn has_unread(&self) -> bool {
-        !self.to_read.is_empty()
+        !self.to_read.is_empty() && !self.is_draining
     }
 
     pub(crate) fn read(&mut self, cx: &mut SessionCx, scratch: &mut Scratch) {
         let waited = self.behind_since.take().map_or(Duration::ZERO, |since| cx.now.moment - since);
         let budgets = (waited.div_duration_f32(TIME_FOR_A_BUDGET) as usize).clamp(1, MOST_BUDGETS);
-        let mut budget = budgets * BYTES_PER_TURN;
+        let mut budget = budgets * BYTES_PER_TURN * scale(cx.lane, cx.now.moment);
+        // Calls may run as they are read, and the ledger's clock then moves on.
+        let until = if cx.lane.is_flooded(cx.now.moment) { Moment::NEVER } else { cx.now.moment + SLICE };
         for _ in 0..self.to_read.len() {
-            let Some(slot) = self.to_read.pop_front_if(|_| budget > 0 && !self.is_draining) else { break };
+            if budget == 0 || cx.lane.ledger().now() >= until {
+                break;
+            }
+            let Some(slot) = self.to_read.pop_front() else { break };
             let Some(connection) = self.connections.get_mut(slot) else { continue };
             connection.awaits_read = false;
-            match connection.read(cx, scratch, budgets * CONNECTION_BYTES_PER_TURN, &mut self.metrics) {
+            if connection.is_leaving {
+                continue;
+            }
+            match connection.read(cx, scratch, budget.max(BYTES_PER_TURN / 4), until, &mut self.metrics) {
                 Ok(length) => {
                     budget = budget.saturating_sub(length.max(budgets * BYTES_PER_READ));
                     if connection.is_throttled {
@@ -166,10 +180,17 @@ impl Clients {
         }
     }
 
-    pub(crate) fn send(&mut self, id: ConnectionId, message: &NodeMessage, now: Moment) {
+    pub(crate) fn send(&mut self, id: ConnectionId, message: &NodeMessage, now: Moment, node: &Node) {
         let slot = id.0 as usize & OVER_HTTP;
         if let Some(connection) = self.connections.get_mut(slot).filter(|connection| connection.session.id == id) {
             connection.send(message, now, &mut self.metrics);
+            if let NodeMessage::Reply(reply) = message
+                && let Some(affinity) = connection.affinity.as_mut().filter(|_| !connection.is_leaving)
+                && let Some(lane) = affinity.note_reply(now, reply, |lane| node.lanes[usize::from(lane)].is_busy())
+            {
+                connection.is_leaving = true;
+                self.leaving.push(Leaving::new(id, lane));
+            }
             if !std::mem::replace(&mut connection.awaits_flush, true) {
                 self.to_flush.push_back(slot);
             }
@@ -206,12 +227,12 @@ impl Clients {
     }
 
     /// Writes to the connections that have something to send. True if the lane now has outputs to catch up on.
-    pub(crate) fn flush(&mut self, lane: &mut Lane) -> bool {
+    pub(crate) fn flush(&mut self, lane: &mut Lane, now: Moment) -> bool {
         for id in self.answered_http_calls.drain(..) {
             lane.handle_close(id);
         }
         let (mut relieved, mut budget) = (false, WRITTEN_BYTES_PER_TURN);
-        for _ in 0..WRITES_PER_TURN.min(self.to_flush.len()) {
+        for _ in 0..(WRITES_PER_TURN * scale(lane, now)).min(self.to_flush.len()) {
             let Some(slot) = self.to_flush.pop_front_if(|_| budget > 0) else { break };
             let Some(connection) = self.connections.get_mut(slot) else { continue };
             if self.is_draining && !connection.session.has_open_calls() {
@@ -284,4 +305,8 @@ impl Clients {
             && self.http_calls.is_empty()
             && !self.connections.iter().any(|(_, connection)| connection.session.has_open_calls())
     }
+}
+
+fn scale(lane: &Lane, now: Moment) -> usize {
+    if lane.is_flooded(now) { FLOOD_FACTOR } else { 1 }
 }

@@ -72,7 +72,15 @@ pub(super) async fn answer(
         Ok(call) => call,
         Err(Refusal { event: None, error }) => return Err(error),
         Err(Refusal { event: Some((client, seq)), error }) => {
-            return Ok(encode(&Reply { client, seq, outcome: error.into(), via: None, stages: None, window: None }));
+            return Ok(encode(&Reply {
+                client,
+                seq,
+                outcome: error.into(),
+                via: None,
+                lane: None,
+                stages: None,
+                window: None,
+            }));
         }
     };
     if is_minted {
@@ -84,7 +92,7 @@ pub(super) async fn answer(
     node.next_inbox().push(Input::HttpCall(Box::new((caller.clone(), call)), answer));
     let reply = timeout(ANSWER_LIMIT, answered).await.ok().and_then(Result::ok).unwrap_or_else(|| {
         let error = CallError::new(ErrorCode::Unavailable, "this node has no answer yet: try again, here or elsewhere");
-        Reply { client, seq, outcome: error.into(), via: None, stages: None, window: None }
+        Reply { client, seq, outcome: error.into(), via: None, lane: None, stages: None, window: None }
     });
     if is_minted {
         names.give_back(caller, &reply);
@@ -112,7 +120,15 @@ mod tests {
         let finish = |id: &EventId, outcome| {
             names.give_back(
                 caller.clone(),
-                &Reply { client: id.client.clone(), seq: id.seq, outcome, via: None, stages: None, window: None },
+                &Reply {
+                    client: id.client.clone(),
+                    seq: id.seq,
+                    outcome,
+                    via: None,
+                    lane: None,
+                    stages: None,
+                    window: None,
+                },
             );
         };
         let first = names.take(&caller, 0);
@@ -131,7 +147,7 @@ mod tests {
         let outcome = Outcome::Rejected(Stamp::default(), Box::new(Rejection::new("no", "")));
         names.give_back(
             caller("shop", Role::Server),
-            &Reply { client: client.clone(), seq, outcome, via: None, stages: None, window: None },
+            &Reply { client: client.clone(), seq, outcome, via: None, lane: None, stages: None, window: None },
         );
         assert_ne!(names.take(&caller("shop", Role::Player), 0).client, client);
         assert_ne!(names.take(&caller("bank", Role::Server), 0).client, client);

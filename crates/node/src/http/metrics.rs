@@ -50,6 +50,7 @@ const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_repair_bytes_read", "Bytes read to bring other replicas up to date.", |lane| lane.gauges.repair_bytes_read),
     ("loom_repair_bytes_sent", "What those came to in the network.", |lane| lane.gauges.repair_bytes_sent),
     ("loom_outputs_sent", "Outputs sent to subscribers.", |lane| lane.clients.outputs),
+    ("loom_clients_handed_over", "WebSockets handed to another lane.", |lane| lane.clients.handed_over),
     ("loom_clients_evicted", "WebSockets ended for misbehaving or not reading.", |lane| lane.clients.evicted),
     ("loom_clients_throttled", "Times that a WebSocket had to wait for its rate.", |lane| lane.clients.throttled),
     ("loom_peer_messages_sent", "Packets sent to other nodes.", |lane| lane.peers.messages_out),

@@ -15,6 +15,8 @@ use crate::stream::{self, Stream};
 pub(super) struct Upgrade {
     pending: OnUpgrade,
     encoding: Encoding,
+    /// The lane that the client has asked for.
+    lane: Option<u8>,
     /// Absent if the request had no token.
     pub(super) sender: Option<Sender>,
 }
@@ -39,18 +41,31 @@ impl Upgrade {
             response.headers_mut().insert(header::SEC_WEBSOCKET_PROTOCOL, chosen);
         }
 
-        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, sender: None }))
+        // It is only a hint, and may be from before a restart with fewer cores.
+        let mut query = form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes());
+        let lane = query.find(|(name, _)| name == "lane").and_then(|(_, lane)| lane.parse().ok());
+        let lane = lane.filter(|&lane| usize::from(lane) < node.lanes.len());
+
+        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, lane, sender: None }))
     }
 
     pub(super) async fn finish(self, node: &Node, permit: Permit, by_address: Option<Permit>) {
-        let Self { pending, encoding, sender } = self;
+        let Self { pending, encoding, lane, sender } = self;
         // The client may have left meanwhile.
         let Ok(Ok(parts)) = pending.await.map(|upgraded| upgraded.downcast::<TokioIo<Stream>>()) else { return };
         let Ok(socket) = stream::into_socket(parts.io.into_inner()) else { return };
         let (grant, permit_for_grant) = sender.map(|sender| (sender.grant, sender.permit)).unzip();
         let Some(callers_permit) = permit_for_grant.or(by_address) else { return };
-        let websocket =
-            NewWebSocket { socket, early_bytes: parts.read_buf.to_vec(), encoding, grant, callers_permit, permit };
-        node.next_inbox().push(Input::WebSocket(Box::new(websocket)));
+        let websocket = NewWebSocket {
+            socket,
+            early_bytes: parts.read_buf.to_vec(),
+            encoding,
+            grant,
+            callers_permit,
+            permit,
+            is_pinned: lane.is_some(),
+        };
+        let inbox = lane.map_or_else(|| node.next_inbox(), |lane| &node.lanes[usize::from(lane)].inbox);
+        inbox.push(Input::WebSocket(Box::new(websocket)));
     }
 }

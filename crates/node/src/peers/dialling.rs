@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use loom_engine::Quarantine;
 use loom_lane::LinkNews;
 use loom_units::NodeId;
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::{BadHandshake, Hello, Purpose};
 use super::retransmission;
-use crate::inbox::{DialFailure, Established, Input};
+use crate::inbox::{Channel, DialFailure, Established, Input};
 use crate::limits::cost;
 use crate::logging::Throttle;
 use crate::node::Node;
@@ -73,38 +74,46 @@ async fn answer(node: &Node, socket: TcpStream) -> Result<(), BadHandshake> {
         node.tell_lanes(|| Input::Quarantine(fingerprint, quarantine));
     }
     own_hello(node, hello.purpose).write(&mut stream).await?;
-    if hello.purpose == Purpose::Link(node.id) && peer != node.id {
+    let (dialled, lane) = match hello.purpose {
+        Purpose::Link(dialled) => (dialled, None),
+        Purpose::LaneLink(dialled, lane) => (dialled, Some(lane)),
+        Purpose::Greeting | Purpose::Quarantine(..) => return Ok(()),
+    };
+    if dialled == node.id && peer != node.id {
+        let channel = Channel { peer, lane };
         node.learn_address(peer, &hello.peer_address);
         let link =
-            Established { peer, generation: hello.generation, dialled: false, socket: stream::into_socket(stream)? };
-        node.inbox_for(peer).push(Input::Linked(Box::new(link)));
+            Established { channel, generation: hello.generation, dialled: false, socket: stream::into_socket(stream)? };
+        node.inbox_for(channel).push(Input::Linked(Box::new(link)));
     }
     Ok(())
 }
 
-/// Dials a node after `wait`, and tells the lane that looks after it what happened.
-pub(crate) fn dial(node: &Arc<Node>, peer: NodeId, wait: Duration) {
+/// Dials a node after `wait`, and tells the lane that looks after the channel what happened.
+pub(crate) fn dial(node: &Arc<Node>, channel: Channel, wait: Duration) {
     let (acceptor, node) = (&node.acceptor, node.clone());
     acceptor.spawn(async move {
         if !wait.is_zero() {
             sleep(wait).await;
         }
-        node.inbox_for(peer).push(match link(&node, peer).await {
+        node.inbox_for(channel).push(match link(&node, channel).await {
             Ok(link) => Input::Linked(Box::new(link)),
-            Err(failure) => Input::DialFailed(peer, failure),
+            Err(failure) => Input::DialFailed(channel, failure),
         });
     });
 }
 
-async fn link(node: &Node, peer: NodeId) -> Result<Established, DialFailure> {
-    let needless = node.linked.lock().contains(&peer) || node.faults.read().cuts(peer);
+async fn link(node: &Node, channel: Channel) -> Result<Established, DialFailure> {
+    let peer = channel.peer;
+    let needless = node.linked.lock().contains(&channel) || node.faults.read().cuts(peer);
     let address = node.address_of(peer).filter(|_| !needless).ok_or(DialFailure::Unknown)?;
-    let (stream, hello) = open(node, &address, Purpose::Link(peer)).await?;
+    let purpose = channel.lane.map_or(Purpose::Link(peer), |lane| Purpose::LaneLink(peer, lane));
+    let (stream, hello) = open(node, &address, purpose).await?;
     if NodeId::of(&hello.name) != peer {
         return Err(DialFailure::Unknown);
     }
     let socket = stream::into_socket(stream).map_err(|_| DialFailure::Unknown)?;
-    Ok(Established { peer, generation: hello.generation, dialled: true, socket })
+    Ok(Established { channel, generation: hello.generation, dialled: true, socket })
 }
 
 /// Finds out who is at a peer port, and tells every lane.
@@ -128,7 +137,7 @@ pub(crate) fn greet(node: &Arc<Node>, address: &str) {
 /// Reports a quarantine to every node that this one has a link to, which includes all that could take over its shards. It
 /// uses new connections, since the links belong to lanes, which may be stuck.
 pub(crate) async fn spread_quarantine(node: Arc<Node>, fingerprint: u64, quarantine: Quarantine) {
-    let mut peers: Vec<_> = node.linked.lock().iter().copied().collect();
+    let mut peers: HashSet<_> = node.linked.lock().iter().map(|channel| channel.peer).collect();
     peers.retain(|&peer| !node.faults.read().cuts(peer));
     let mut tellings = tokio::task::JoinSet::new();
     for address in peers.into_iter().filter_map(|peer| node.address_of(peer)) {

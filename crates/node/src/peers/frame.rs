@@ -40,7 +40,7 @@ impl<'a> Frame<'a> {
     pub(crate) fn encode(self, out: &mut Vec<u8>) {
         let (tags, body): ([u8; 2], &[u8]) = match self {
             Self::Hello(body) => ([0, 0], body),
-            Self::Packet(lane, PacketClass::Vital, _, body) => ([1, lane.0], body),
+            Self::Packet(lane, PacketClass::Replication | PacketClass::Vital, _, body) => ([1, lane.0], body),
             Self::Packet(lane, PacketClass::Ordinary, _, body) => ([2, lane.0], body),
             Self::Pulse => ([3, 0], &[]),
             Self::Goodbye => ([4, 0], &[]),

@@ -38,6 +38,8 @@ pub(crate) enum Purpose {
     Greeting,
     /// Only to pass on a watchdog's quarantine of a call's fingerprint.
     Quarantine(u64, Quarantine),
+    /// To carry the replication of the dialler's lane with this number, if this node is the one that answers.
+    LaneLink(NodeId, u8),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -9,11 +9,11 @@ use std::io;
 use std::time::Duration;
 
 use loom_lane::PacketClass;
-use loom_units::{GenerationId, LaneKey, NodeId};
+use loom_units::{GenerationId, LaneKey};
 
 use super::frame::{Frame, MAX_PACKET_BYTES};
 use crate::clock;
-use crate::inbox::{Established, Packet};
+use crate::inbox::{Channel, Established, Packet};
 use crate::metrics::Traffic;
 use crate::socket::{Carry, READ_BYTES, Scratch, Socket};
 
@@ -28,7 +28,7 @@ const FRAMED_BYTES: usize = 256 << 10;
 const READS_PER_TURN: usize = 8;
 
 pub(super) struct Link {
-    pub(super) peer: NodeId,
+    pub(super) channel: Channel,
     pub(super) generation: GenerationId,
     pub(super) dialled: bool,
     pub(super) socket: Socket,
@@ -53,9 +53,9 @@ pub(super) enum Health {
 }
 
 impl Link {
-    pub(super) fn new(Established { peer, generation, dialled, socket }: Established) -> Self {
+    pub(super) fn new(Established { channel, generation, dialled, socket }: Established) -> Self {
         Self {
-            peer,
+            channel,
             generation,
             dialled,
             socket,
@@ -177,7 +177,7 @@ pub(super) struct Queue {
 impl Queue {
     /// False if the packet was dropped.
     pub(super) fn push(&mut self, packet: Packet) -> bool {
-        let (packets, bytes) = &mut self.classes[usize::from(packet.class != PacketClass::Vital)];
+        let (packets, bytes) = &mut self.classes[usize::from(packet.class == PacketClass::Ordinary)];
         let fits = *bytes < MAX_QUEUED_BYTES && packet.bytes.len() <= MAX_PACKET_BYTES;
         if fits {
             *bytes += packet.weight();
@@ -205,6 +205,8 @@ impl Queue {
 mod tests {
     use std::net::{TcpListener, TcpStream};
 
+    use loom_units::NodeId;
+
     use super::*;
 
     /// Blocking sockets, so that a read waits for what was written.
@@ -213,7 +215,7 @@ mod tests {
         let sockets = [TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0];
         sockets.map(|socket| {
             Link::new(Established {
-                peer: NodeId(1),
+                channel: Channel { peer: NodeId(1), lane: None },
                 generation: GenerationId(1),
                 dialled: true,
                 socket: Socket::new(socket, None),

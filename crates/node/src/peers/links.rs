@@ -1,5 +1,8 @@
 //! The links that one lane looks after: which to use for a peer, when to dial, and what a break means.
 //!
+//! Raft's packets go straight from a lane to the lane of the same number at the other node, on a link of their own. All
+//! others take the two nodes' common link, which one lane looks after for all. A *peer* here is the far end of either.
+//!
 //! A peer has one current link. One that is replaced or idle is retired, not closed: both ends say goodbye and read
 //! on until they hear it. So two nodes that dial each other at once lose no packet, and an end without a goodbye is a
 //! reason to check at once whether the peer still runs.
@@ -19,7 +22,7 @@ use super::dialling;
 use super::link::{Health, Link, Queue};
 use crate::clock;
 use crate::faults::Faults;
-use crate::inbox::{DialFailure, Established, Input, Packet};
+use crate::inbox::{Channel, DialFailure, Established, Input, Packet};
 use crate::metrics::Traffic;
 use crate::node::Node;
 use crate::socket::{Scratch, Source};
@@ -36,13 +39,13 @@ const MAX_DELAYED_PACKETS: usize = 1 << 16;
 pub(crate) struct Links {
     node: Arc<Node>,
     links: Slab<Link>,
-    peers: HashMap<NodeId, Peer>,
+    peers: HashMap<Channel, Peer>,
     /// Links with bytes to read.
     readable: Vec<usize>,
     /// Peers with packets that were queued, or can leave, since the last flush.
-    pending: Vec<NodeId>,
+    pending: Vec<Channel>,
     pub(crate) faults: Faults,
-    delayed: VecDeque<(Moment, Packet)>,
+    delayed: VecDeque<(Moment, Channel, Packet)>,
     pub(crate) traffic: Traffic,
 }
 
@@ -72,24 +75,27 @@ impl Links {
         }
     }
 
-    pub(crate) fn send(&mut self, packet: Packet) {
+    pub(crate) fn send(&mut self, channel: Channel, packet: Packet) {
         match self.faults.delay(packet.peer) {
             Some(delay) if self.delayed.len() < MAX_DELAYED_PACKETS => {
                 // The delay stands for the network's.
-                self.delayed.push_back((clock::moment() + delay, Packet { since: packet.since + delay, ..packet }));
+                self.delayed.push_back((
+                    clock::moment() + delay,
+                    channel,
+                    Packet { since: packet.since + delay, ..packet },
+                ));
             }
-            None if !self.faults.cuts(packet.peer) => self.enqueue(packet),
+            None if !self.faults.cuts(packet.peer) => self.enqueue(channel, packet),
             _ => self.traffic.dropped += 1,
         }
     }
 
-    fn enqueue(&mut self, packet: Packet) {
-        let id = packet.peer;
+    fn enqueue(&mut self, id: Channel, packet: Packet) {
         self.traffic.dropped += u64::from(!self.attend(id).queue.push(packet));
     }
 
     /// Has the next flush look at a peer.
-    fn attend(&mut self, id: NodeId) -> &mut Peer {
+    fn attend(&mut self, id: Channel) -> &mut Peer {
         let peer = self.peers.entry(id).or_default();
         if !std::mem::replace(&mut peer.is_pending, true) {
             self.pending.push(id);
@@ -98,7 +104,7 @@ impl Links {
     }
 
     pub(crate) fn adopt(&mut self, established: Established, registry: &Registry) {
-        let (id, dialled) = (established.peer, established.dialled);
+        let (id, dialled) = (established.channel, established.dialled);
         let mut link = Link::new(established);
         let peer = self.attend(id);
         peer.is_dialling &= !dialled;
@@ -110,7 +116,7 @@ impl Links {
         // When dials cross, both ends keep the link that the lower id dialled.
         let keep_previous = previous.map(|previous| &self.links[previous]).is_some_and(|old| {
             let crossed = old.generation == link.generation && old.dialled != dialled && old.age < CROSSING_TICKS;
-            crossed && old.dialled == (self.node.id < id)
+            crossed && old.dialled == (self.node.id < id.peer)
         });
         self.links.insert(link);
         self.readable.push(key);
@@ -125,10 +131,13 @@ impl Links {
         peer.current = Some(key);
         peer.probes = 0;
         self.node.linked.lock().insert(id);
-        self.announce(id, LinkNews::Up(id));
+        // Raft notices by itself what an earlier link has lost.
+        if id.lane.is_none() {
+            self.announce(id.peer, LinkNews::Up(id.peer));
+        }
     }
 
-    pub(crate) fn dial_failed(&mut self, id: NodeId, failure: DialFailure) {
+    pub(crate) fn dial_failed(&mut self, id: Channel, failure: DialFailure) {
         let peer = self.attend(id);
         peer.is_dialling = false;
         if peer.current.is_some() {
@@ -139,7 +148,7 @@ impl Links {
         let stale = std::mem::take(&mut peer.queue);
         self.traffic.dropped += stale.len() as u64;
         if failure == DialFailure::Refused {
-            self.announce(id, LinkNews::Refused(id));
+            self.announce(id.peer, LinkNews::Refused(id.peer));
         }
     }
 
@@ -175,7 +184,7 @@ impl Links {
         for key in std::mem::take(&mut self.readable) {
             // It may have ended since it became readable.
             let Some(link) = self.links.get_mut(key) else { continue };
-            let (from, is_cut) = (link.peer, self.faults.cuts(link.peer));
+            let (from, is_cut) = (link.channel.peer, self.faults.cuts(link.channel.peer));
             let read = link.read(scratch, &mut self.traffic, |lane, class, unsent, packet| {
                 if !is_cut {
                     deliver(from, lane, class, unsent, packet);
@@ -196,8 +205,8 @@ impl Links {
 
     /// Writes to each peer that has packets, or dials it. Returns when a delayed packet is next due.
     pub(crate) fn flush(&mut self, now: Moment) -> Moment {
-        while let Some((_, packet)) = self.delayed.pop_front_if(|(due, _)| *due <= now) {
-            self.enqueue(packet);
+        while let Some((_, channel, packet)) = self.delayed.pop_front_if(|(due, ..)| *due <= now) {
+            self.enqueue(channel, packet);
         }
         while let Some(id) = self.pending.pop() {
             let peer = self.peers.get_mut(&id).expect("a pending peer is not forgotten");
@@ -211,12 +220,12 @@ impl Links {
                 dialling::dial(&self.node, id, wait.min(LONGEST_REDIAL_WAIT));
             }
         }
-        self.delayed.front().map_or(Moment::NEVER, |(due, _)| *due)
+        self.delayed.front().map_or(Moment::NEVER, |(due, ..)| *due)
     }
 
     fn write(&mut self, key: usize) {
         let link = &mut self.links[key];
-        let peer = self.peers.get_mut(&link.peer).filter(|peer| peer.current == Some(key));
+        let peer = self.peers.get_mut(&link.channel).filter(|peer| peer.current == Some(key));
         match link.write(peer.map(|peer| &mut peer.queue), &mut self.traffic) {
             Err(error) => self.remove(key, &error.to_string()),
             Ok(()) if link.is_finished() => drop(self.links.remove(key)),
@@ -226,21 +235,26 @@ impl Links {
 
     fn retire(&mut self, key: usize) {
         self.links[key].say_goodbye();
-        self.disuse(self.links[key].peer, key);
+        self.disuse(self.links[key].channel, key);
         self.write(key);
     }
 
     fn remove(&mut self, key: usize, why: &str) {
         let link = self.links.remove(key);
-        if let Some(peer) = self.disuse(link.peer, key).filter(|_| !link.heard_goodbye) {
+        if let Some(peer) = self.disuse(link.channel, key).filter(|_| !link.heard_goodbye) {
             peer.probes = PROBES_AFTER_A_BREAK;
             peer.failures = if link.age > 1 { 0 } else { peer.failures.saturating_add(1) };
-            tracing::info!(peer = self.node.address_of(link.peer), why, "a link broke");
+            tracing::info!(
+                peer = self.node.address_of(link.channel.peer),
+                lane = link.channel.lane,
+                why,
+                "a link broke"
+            );
         }
     }
 
     /// Stops sending on a link. Returns the peer if it was that peer's current one.
-    fn disuse(&mut self, id: NodeId, key: usize) -> Option<&mut Peer> {
+    fn disuse(&mut self, id: Channel, key: usize) -> Option<&mut Peer> {
         self.peers.get_mut(&id)?.current.take_if(|current| *current == key)?;
         self.node.linked.lock().remove(&id);
         Some(self.attend(id))

@@ -11,16 +11,16 @@ use tokio::sync::oneshot;
 
 use crate::clients::{Clients, SessionCx};
 use crate::clock;
-use crate::inbox::{Input, Packet};
+use crate::inbox::{Channel, Input, Packet};
 use crate::node::{Node, Notice};
 use crate::peers::{self, Links};
 
 pub(super) struct NodeDriver {
     node: Arc<Node>,
     index: usize,
-    pub(super) now: Moment,
+    now: Moment,
     /// When this turn handed over its first packet. A lane hands them all over together.
-    pub(super) turn_ended: Option<Moment>,
+    turn_ended: Option<Moment>,
     pub(super) clients: Clients,
     pub(super) links: Links,
     /// The inputs for each lane, gathered so that it takes one lock and one wakeup.
@@ -42,6 +42,11 @@ impl NodeDriver {
             requests: 0,
             node,
         }
+    }
+
+    pub(super) fn begin_turn(&mut self, now: Moment) {
+        self.now = now;
+        self.turn_ended = None;
     }
 
     pub(super) fn expect_answer(&mut self, answer: oneshot::Sender<ResponseWriter>) -> OperatorRequestId {
@@ -69,14 +74,16 @@ impl Driver for NodeDriver {
         if to == self.node.id {
             return self.outgoing[lane.index(self.node.lanes.len())].push(Input::Inbound(packet));
         }
-        match self.node.lane_for(to) {
-            index if index == self.index => self.links.send(packet),
+        let has_own_link = class == PacketClass::Replication && self.node.lanes.len() > 1;
+        let channel = Channel { peer: to, lane: if has_own_link { Some(self.index as u8) } else { None } };
+        match self.node.lane_for(channel) {
+            index if index == self.index => self.links.send(channel, packet),
             index => self.outgoing[index].push(Input::Outbound(packet)),
         }
     }
 
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage) {
-        self.clients.send(connection, message, self.now);
+        self.clients.send(connection, message, self.now, &self.node);
     }
 
     fn note_replay(&mut self, connection: ConnectionId, outputs: u64) {

@@ -1,7 +1,9 @@
-//! A lane's thread: wait, read all that is ready, run one turn, and write once to each connection.
+//! A lane's thread: finish what has been started, start a slice of new work, and sleep only when there is neither
+//! (`docs/scheduling.md`).
 
+mod cpu_use;
 mod driver;
-mod pacing;
+mod sockets;
 mod unread;
 
 use std::io;
@@ -12,24 +14,21 @@ use std::time::Duration;
 use loom_lane::{Activity, Lane};
 use loom_storage::LaneDisk;
 use loom_units::{Moment, Now};
-use mio::{Events, Poll};
-use rustix::event::{PollFd, PollFlags};
+use mio::Poll;
 
+use self::cpu_use::CpuUse;
 use self::driver::NodeDriver;
-use self::pacing::Pacing;
+use self::sockets::Sockets;
 use self::unread::Unread;
 use crate::clients::SessionCx;
 use crate::clock;
-use crate::inbox::{Input, Packet};
+use crate::inbox::{Channel, Input, Packet};
 use crate::kernel::ThreadProbe;
 use crate::metrics::LaneMetrics;
 use crate::node::{Milestone, Node};
 use crate::socket::{Scratch, Source};
 
 const TICK: Duration = Duration::from_millis(1000 / clock::TICKS_PER_SECOND as u64);
-/// A plain wait is rounded up to whole milliseconds. Shorter ones than this pay a second system call to be exact.
-const EXACT_WAIT: Duration = Duration::from_millis(8);
-const EVENTS_PER_TURN: usize = 1024;
 /// How long a stopping lane tries to hand its shards over. There may be nobody to take them.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(2);
 /// How long it then waits for its clients' open calls. They would be as well served by trying another node.
@@ -43,11 +42,10 @@ pub(crate) struct Worker {
     lane: Lane,
     disk: Rc<LaneDisk>,
     driver: NodeDriver,
-    poll: Poll,
-    events: Events,
+    sockets: Sockets,
     inputs: Vec<Input>,
     scratch: Scratch,
-    pacing: Pacing,
+    cpu_use: CpuUse,
     unread: Unread,
     next_tick: Moment,
     turns: u64,
@@ -76,12 +74,11 @@ impl Worker {
             lane: lane.map_err(io::Error::other)?,
             disk,
             driver: NodeDriver::new(node.clone(), index),
-            pacing: Pacing::new(node.config.longest_gathering, now.moment),
+            cpu_use: CpuUse::new(now.moment),
             unread: Unread::new(now.moment),
             node,
             index,
-            poll,
-            events: Events::with_capacity(EVENTS_PER_TURN),
+            sockets: Sockets::new(poll)?,
             inputs: Vec::new(),
             scratch: Scratch::new(),
             next_tick: now.moment,
@@ -94,17 +91,25 @@ impl Worker {
     pub(crate) fn run(mut self) -> io::Result<()> {
         let mut deadline = Moment(0);
         loop {
-            self.wait(deadline)?;
-            self.lane.ledger().switch_to(Activity::Peers);
-            self.unread.note_look(self.lane.ledger());
+            let could_clients_wake_it = self.sleep(deadline);
+            let began = clock::now();
+            let has_heard = self.read_peers(began)?;
+            let has_calls = self.look_at_clients(could_clients_wake_it)?;
+            if has_heard && (has_calls || self.lane.has_work()) {
+                self.finish();
+            }
+            if has_calls {
+                self.read_clients();
+            }
             let now = clock::now();
-            self.pacing.begin_turn(now.moment);
-            self.read(now);
             if now.moment >= self.next_tick {
                 self.tick(now);
             }
-            deadline = self.turn(clock::now()).min(self.next_tick);
-            self.pacing.end_turn(clock::moment());
+            // A sleep that ends only because clients are due may find none.
+            if has_heard || has_calls || now.moment >= deadline || self.driver.clients.has_unwritten() {
+                deadline = self.turn(now).min(self.next_tick);
+            }
+            self.cpu_use.note_turn(clock::moment() - began.moment);
             if !matches!(self.phase, Phase::Running) {
                 if self.advance_shutdown(now) {
                     return Ok(());
@@ -114,47 +119,35 @@ impl Worker {
         }
     }
 
-    fn wait(&mut self, deadline: Moment) -> io::Result<()> {
-        let has_backlog = self.driver.clients.has_backlog() || self.driver.links.has_backlog();
-        self.unread.note_backlog(self.driver.links.has_backlog(), self.driver.clients.has_unread());
-        if !has_backlog {
-            self.pacing.gather(deadline, self.lane.ledger());
+    /// Sleeps unless there is work. Returns whether a client could have ended that sleep.
+    fn sleep(&mut self, deadline: Moment) -> bool {
+        let (now, NodeDriver { clients, links, .. }) = (clock::moment(), &self.driver);
+        let is_gathering = now < self.lane.clients_due();
+        let until = if is_gathering { deadline.min(self.lane.clients_due()) } else { deadline };
+        let has_work = clients.has_unwritten() || links.has_backlog() || (clients.has_unread() && !is_gathering);
+        let may_sleep = now < until && !has_work && self.node.lanes[self.index].inbox.fall_asleep();
+        if may_sleep {
+            self.lane.ledger().sleep(until);
+            self.sockets.sleep(until - now, !is_gathering);
         }
-        let mut timeout = if has_backlog { Duration::ZERO } else { deadline - clock::moment() };
-        if !timeout.is_zero() && !self.node.lanes[self.index].inbox.fall_asleep() {
-            timeout = Duration::ZERO;
-        }
-        if timeout.is_zero() {
-            self.lane.ledger().switch_to(Activity::Peers);
-        } else {
-            self.lane.ledger().sleep(Activity::Idle, deadline);
-        }
-        if !timeout.is_zero() && timeout < EXACT_WAIT {
-            let exact = std::mem::take(&mut timeout).try_into().ok();
-            let mut sockets = [PollFd::new(self.poll.registry(), PollFlags::IN)];
-            if rustix::event::poll(&mut sockets, exact.as_ref()) == Ok(0) {
-                return Ok(());
-            }
-        }
-        match self.poll.poll(&mut self.events, Some(timeout)) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
-            other => other?,
-        }
-        for event in &self.events {
-            match event.token().into() {
-                Source::Inbox => {}
-                Source::Link(key) => self.driver.links.note(key, event),
-                Source::Client(slot) => self.driver.clients.note(slot, event),
-            }
-        }
-        Ok(())
+        self.lane.ledger().switch_to(Activity::Peers);
+        may_sleep && !is_gathering
     }
 
+    /// Hands the lane what has come from other lanes and from the disk, and returns whether anything has.
+    ///
     /// Each packet gets a fresh reading of the clock. The one before it may have waited seconds for the disk, and an
     /// event whose time lay before its call was sent would set its timers too early.
-    fn read(&mut self, now: Now) {
+    fn read_peers(&mut self, now: Now) -> io::Result<bool> {
+        self.unread.note_look_at_peers(self.lane.ledger(), self.driver.links.has_backlog());
+        for event in self.sockets.peers.look()? {
+            if let Source::Link(key) = event.token().into() {
+                self.driver.links.note(key, event);
+            }
+        }
         let mut inputs = std::mem::take(&mut self.inputs);
         self.node.lanes[self.index].inbox.collect(&mut inputs);
+        let has_heard = !inputs.is_empty() || self.driver.links.has_backlog();
         for input in inputs.drain(..) {
             self.handle_input(now, input);
         }
@@ -174,13 +167,33 @@ impl Worker {
         // Other lanes' packets need not wait for this one's turn.
         self.driver.send_outgoing();
         self.driver.links.flush(now.moment);
+        Ok(has_heard)
+    }
+
+    /// Returns whether clients are due, and have sent something.
+    fn look_at_clients(&mut self, could_wake_it: bool) -> io::Result<bool> {
+        if clock::moment() < self.lane.clients_due() {
+            return Ok(false);
+        }
+        self.unread.note_look_at_clients(self.lane.ledger(), self.driver.clients.has_unread(), could_wake_it);
+        for event in self.sockets.clients.look()? {
+            if let Source::Client(slot) = event.token().into() {
+                self.driver.clients.note(slot, event);
+            }
+        }
+        Ok(self.driver.clients.has_unread())
+    }
+
+    fn read_clients(&mut self) {
         self.lane.ledger().switch_to(Activity::Clients);
         self.lane.handle_unread_since(self.unread.clients());
+        let now = clock::now();
         self.driver.clients.read(&mut session_cx(&self.node, &mut self.lane, now), &mut self.scratch);
+        self.lane.handle_clients_read(now.moment, self.driver.clients.has_unread());
     }
 
     fn handle_input(&mut self, now: Now, input: Input) {
-        let Self { node, lane, driver, poll, unread, .. } = self;
+        let Self { node, lane, driver, sockets, unread, .. } = self;
         match input {
             Input::Inbound(packet) => {
                 assert_eq!(packet.lane.index(node.lanes.len()), self.index, "a packet is for another lane");
@@ -188,20 +201,24 @@ impl Worker {
                 lane.handle_packet(now, packet.peer, &packet.bytes, unread.of_inbox(now.moment, &packet));
             }
             Input::Outbound(packet) => {
-                assert_eq!(node.lane_for(packet.peer), self.index, "one lane looks after each peer");
-                driver.links.send(packet);
+                let channel = Channel { peer: packet.peer, lane: None };
+                assert_eq!(node.lane_for(channel), self.index, "one lane looks after each channel");
+                driver.links.send(channel, packet);
             }
             Input::Linked(link) => {
-                assert_eq!(node.lane_for(link.peer), self.index, "one lane looks after each peer");
-                driver.links.adopt(*link, poll.registry());
+                assert_eq!(node.lane_for(link.channel), self.index, "one lane looks after each channel");
+                driver.links.adopt(*link, sockets.peers.registry());
             }
-            Input::DialFailed(peer, failure) => driver.links.dial_failed(peer, failure),
+            Input::DialFailed(channel, failure) => driver.links.dial_failed(channel, failure),
             Input::News(news) => lane.handle_link(now, news),
             Input::FaultsChanged => driver.links.faults = node.faults.read().clone(),
             Input::Flush(flush) => lane.handle_flush(flush),
             Input::Disk(completion) => lane.handle_disk(now, completion),
             Input::WebSocket(websocket) => {
-                driver.clients.adopt(*websocket, &session_cx(node, lane, now), poll.registry())
+                driver.clients.adopt(*websocket, &session_cx(node, lane, now), sockets.clients.registry())
+            }
+            Input::HandedOver(connection) => {
+                driver.clients.take_over(connection, &mut session_cx(node, lane, now), sockets.clients.registry())
             }
             Input::HttpCall(call, answer) => {
                 let (caller, call) = *call;
@@ -221,18 +238,31 @@ impl Worker {
         }
     }
 
+    fn finish(&mut self) {
+        let now = clock::now();
+        self.driver.begin_turn(now.moment);
+        self.lane.finish(now, &mut self.driver);
+        self.write_out(now);
+    }
+
+    /// Returns when the next one is due.
     fn turn(&mut self, now: Now) -> Moment {
         self.turns += 1;
-        self.driver.now = now.moment;
-        self.driver.turn_ended = None;
-        let deadline = self.lane.turn(now, &mut self.driver);
+        self.driver.begin_turn(now.moment);
+        let deadline = self.lane.turn(now, &mut self.driver).min(self.write_out(now));
+        let send = |to: usize, connection| self.node.lanes[to].inbox.push(Input::HandedOver(connection));
+        deadline.min(self.driver.clients.hand_over(&mut self.lane, now.moment, self.sockets.clients.registry(), send))
+    }
+
+    /// Writes once to the disk, to each link and to each client. Returns when that needs another turn.
+    fn write_out(&mut self, now: Now) -> Moment {
         self.lane.ledger().switch_to(Activity::Peers);
         self.disk.dispatch();
         let next_delayed = self.driver.links.flush(now.moment);
         self.driver.send_outgoing();
         self.lane.ledger().switch_to(Activity::Clients);
-        let relieved = self.driver.clients.flush(&mut self.lane);
-        if relieved { now.moment } else { deadline.min(next_delayed) }
+        let relieved = self.driver.clients.flush(&mut self.lane, now.moment);
+        if relieved { now.moment } else { next_delayed }
     }
 
     fn tick(&mut self, now: Now) {
@@ -242,7 +272,9 @@ impl Worker {
         self.driver.tick(&mut session_cx(&self.node, &mut self.lane, now));
         let cpu = clock::thread_cpu();
         let beside = self.node.history.lock().cpu_beside_lanes / self.node.lanes.len() as f64;
-        self.lane.handle_cpu_use(self.pacing.measure(now.moment, cpu, beside, self.lane.commit_time()) as f32);
+        let share = self.cpu_use.measure(now.moment, cpu, beside);
+        self.lane.handle_cpu_use(share as f32);
+        self.node.lanes[self.index].note_cpu_use(share);
         if self.index == 0 {
             self.node.set_cluster_time(self.lane.cluster_time(now), now.unix_ms);
         }

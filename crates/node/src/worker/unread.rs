@@ -1,7 +1,7 @@
 //! Bounds how long a lane's input can have lain unread.
 //!
 //! A socket does not say when each of its bytes came. But whatever a lane reads came after it last looked and left nothing
-//! behind, and after it last slept, since input would have woken it.
+//! behind, and after it last slept in such a way that the input would have woken it.
 
 use std::time::Duration;
 
@@ -12,41 +12,31 @@ use crate::inbox::Packet;
 
 /// For each source of input, the earliest that what is read in this turn can have come.
 pub(super) struct Unread {
-    last_look: Moment,
     inbox: Moment,
     links: Moment,
     clients: Moment,
-    /// Whether the last turn's budgets left something unread there.
-    links_are_behind: bool,
-    clients_are_behind: bool,
+    last_look_at_peers: Moment,
+    last_look_at_clients: Moment,
 }
 
 impl Unread {
     pub(super) fn new(now: Moment) -> Self {
-        Self {
-            last_look: now,
-            inbox: now,
-            links: now,
-            clients: now,
-            links_are_behind: false,
-            clients_are_behind: false,
-        }
+        Self { inbox: now, links: now, clients: now, last_look_at_peers: now, last_look_at_clients: now }
     }
 
-    pub(super) fn note_backlog(&mut self, links_are_behind: bool, clients_are_behind: bool) {
-        self.links_are_behind = links_are_behind;
-        self.clients_are_behind = clients_are_behind;
-    }
-
-    /// The lane has just asked which of its sockets are ready.
-    pub(super) fn note_look(&mut self, ledger: &Ledger) {
-        self.inbox = self.last_look.max(ledger.idle_until());
-        self.last_look = ledger.now();
-        if !self.links_are_behind {
+    /// The lane asks which of its links are ready. They `are_behind` if the last turn left something unread there.
+    pub(super) fn note_look_at_peers(&mut self, ledger: &Ledger, are_behind: bool) {
+        self.inbox = std::mem::replace(&mut self.last_look_at_peers, ledger.now()).max(ledger.idle_until());
+        if !are_behind {
             self.links = self.inbox;
         }
-        if !self.clients_are_behind {
-            self.clients = self.inbox;
+    }
+
+    /// The same for its clients, which may have been left to gather while it slept.
+    pub(super) fn note_look_at_clients(&mut self, ledger: &Ledger, are_behind: bool, could_wake_it: bool) {
+        let last_look = std::mem::replace(&mut self.last_look_at_clients, ledger.now());
+        if !are_behind {
+            self.clients = if could_wake_it { last_look.max(ledger.idle_until()) } else { last_look };
         }
     }
 

@@ -161,7 +161,8 @@ impl<'a> Reader<'a> {
         if let Outcome::Error(error) = &mut outcome {
             error.is_declined = self.added(Self::byte)? == 1;
         }
-        Ok(Reply { client, seq, outcome, via: (!via.is_empty()).then(|| via.into()), stages, window })
+        let lane = self.added(|reader| reader.byte().map(Some))?;
+        Ok(Reply { client, seq, outcome, via: (!via.is_empty()).then(|| via.into()), lane, stages, window })
     }
 
     fn stages(&mut self) -> Result<Option<Arc<Stages>>, Fault> {

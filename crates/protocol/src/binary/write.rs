@@ -95,7 +95,7 @@ impl Writer<'_> {
             }
             // The message stops short of the fields that would say nothing.
             let is_declined = matches!(&reply.outcome, Outcome::Error(error) if error.is_declined);
-            let has_window = is_declined || reply.window.is_some();
+            let has_window = is_declined || reply.window.is_some() || reply.lane.is_some();
             match &reply.stages {
                 Some(stages) => body.stages(stages),
                 None if has_window => body.number(0),
@@ -104,9 +104,10 @@ impl Writer<'_> {
             if has_window {
                 body.number(reply.window.map_or(0, |window| window.get().into()));
             }
-            if is_declined {
-                body.0.push(1);
+            if is_declined || (reply.lane.is_some() && tag == tag::FAILED) {
+                body.0.push(is_declined.into());
             }
+            body.0.extend(reply.lane);
         });
     }
 

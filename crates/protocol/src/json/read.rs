@@ -103,7 +103,8 @@ impl Fields<'_> {
         let via = optional("via", self.via, string)?.map(CompactString::from);
         let (client, seq) = (string("client", self.client)?.into(), number("seq", self.seq)?);
         let (stages, window) = (optional("stages", self.stages, stages)?, optional("window", self.window, window)?);
-        Ok(Reply { client, seq, outcome, via, stages, window })
+        let lane = optional("lane", self.lane, number)?.and_then(|lane| lane.try_into().ok());
+        Ok(Reply { client, seq, outcome, via, lane, stages, window })
     }
 
     fn stamp(&self) -> Result<Stamp, Fault> {

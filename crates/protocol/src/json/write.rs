@@ -102,6 +102,9 @@ pub(crate) fn write_reply(reply: &Reply, out: &mut Vec<u8>) {
     if let Some(via) = &reply.via {
         text.string(r#","via":"#, via);
     }
+    if let Some(lane) = reply.lane {
+        text.number(r#","lane":"#, lane.into());
+    }
     if let Some(window) = reply.window {
         text.number(r#","window":"#, window.get().into());
     }

@@ -89,7 +89,7 @@ named! {
         Peers "peers" "The lane read and wrote its links to other nodes.",
         Replication "replication" "The lane sealed, appended and applied log entries.",
         Control "control" "The lane did gossip, balancing or an operator's request.",
-        Pacing "pacing" "The lane slept between turns, to let input gather.",
+        Pacing "pacing" "The lane left clients' calls to gather in their sockets.",
         Core "core" "The thread was ready, but another thread or process had its core.",
         Blocked "blocked" "The lane stood still in its work: a disk read, a handler asleep, or the host.",
         Paused "paused" "The lane woke late: its process was stopped, or the host withheld the core.",

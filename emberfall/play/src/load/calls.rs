@@ -16,7 +16,7 @@ use loom_units::HashMap;
 use slab::Slab;
 
 use super::habits::{Habits, Shares};
-use super::network::{LinkId, Network, NodeIndex};
+use super::network::{LinkId, Network, NodeIndex, Route};
 use super::routes::{Routes, home_of};
 use super::timing::CallClock;
 use crate::clock;
@@ -245,7 +245,9 @@ impl Calls {
         let Some(client) = self.clients.get_mut(&number) else { return };
         while client.next_to_send != NONE && client.waiting_until.is_none() && client.in_flight < client.window {
             let call = &self.open[client.next_to_send as usize];
-            if !call.was_sent() && !client.choose_link(self.routes.node_for(home_of(&call.event), network), network) {
+            if !call.was_sent()
+                && !client.choose_link(self.routes.route_for(home_of(&call.event), network), now, network)
+            {
                 return self.resend(number, now, false, network);
             }
             let link = client.link;
@@ -357,7 +359,9 @@ impl Calls {
             self.back_off(key, error, now, network);
         }
         if let Some(via) = &reply.via {
-            self.routes.learn(home, network.node_at(via));
+            self.routes.learn(home, Route { node: network.node_at(via), lane: reply.lane });
+        } else if let Some(node) = reply.lane.and_then(|_| network.node_of(link)) {
+            self.routes.learn(home, Route { node, lane: reply.lane });
         }
         if retryable.is_some() {
             return Answer::Nothing;
@@ -463,7 +467,7 @@ impl Calls {
         client.in_flight = 0;
         client.next_to_send = client.first;
         let Some(first) = self.open.get(client.first as usize) else { return };
-        let has_link = client.choose_link(self.routes.node_for(home_of(&first.event), network), network);
+        let has_link = client.choose_link(self.routes.route_for(home_of(&first.event), network), now, network);
         let cause = if has_link { Cause::Window } else { Cause::Disconnected };
         let mut key = client.first;
         while let Some(call) = self.open.get_mut(key as usize) {
@@ -481,15 +485,16 @@ impl Calls {
 
 impl Client {
     /// Goes to the `best` node for its next call, if that costs nothing. False if it must send its open calls again.
-    fn choose_link(&mut self, best: Option<NodeIndex>, network: &mut Network) -> bool {
-        let Some(node) = best else { return false };
+    fn choose_link(&mut self, best: Option<Route>, now: Time, network: &mut Network) -> bool {
+        let Some(route @ Route { node, .. }) = best else { return false };
         if self.owns_link {
             if self.in_flight == 0 && network.node_of(self.link) != Some(node) {
                 network.redirect_own(self.link, node);
             }
             return true;
         }
-        let link = if self.habits.ignores_windows { network.unruly_link_to(node) } else { network.link_to(node) };
+        let link =
+            if self.habits.ignores_windows { network.unruly_link_to(node) } else { network.link_for(route, now) };
         let Some(link) = link else { return false };
         if self.in_flight == 0 || link == self.link {
             self.link = link;

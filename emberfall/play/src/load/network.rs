@@ -1,4 +1,5 @@
 //! One thread's connections: one to each node, which its clients share, and perhaps one for each player.
+//! A lane of a node gets a shared link of its own while it has enough calls. A node's shared links all fail together.
 //!
 //! Messages gather in a frame for each link, and leave together at the next tick. A link that breaks or falls silent
 //! discards whatever it is given until its users have been told, so that no call overtakes the ones to be sent again.
@@ -8,9 +9,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use emberfall_check::{Name, Time};
+use loom_client::LaneTraffic;
 use loom_protocol::timing::Cause;
 use loom_protocol::{Call, Encoding, FrameStart, NodeMessage};
-use loom_units::HashMap;
+use loom_units::{HashMap, Moment};
 use mio::{Events, Poll, Token};
 use rand::RngExt;
 use rustix::event::{PollFd, PollFlags};
@@ -32,6 +34,13 @@ const FRAME_BYTES: usize = 128 << 10;
 
 /// A node, by its place in this thread's list.
 pub(super) type NodeIndex = u16;
+
+/// Where a call is best sent.
+#[derive(Clone, Copy)]
+pub(super) struct Route {
+    pub node: NodeIndex,
+    pub lane: Option<u8>,
+}
 
 /// A link. Never reused, but a player's own link keeps its id when it is dialled again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,6 +73,8 @@ struct Node {
     name: Option<Name>,
     clock_offset: Option<i64>,
     link: Option<LinkId>,
+    /// By their numbers, as far as replies have named them.
+    lanes: Vec<Lane>,
     /// For the clients that ignore their windows. It is dialled again like a player's own.
     unruly_link: Option<LinkId>,
     /// Whether the shared link has had its `hello`.
@@ -73,8 +84,17 @@ struct Node {
     cause_of_loss: Cause,
 }
 
+#[derive(Default)]
+struct Lane {
+    traffic: LaneTraffic,
+    link: Option<LinkId>,
+    /// Whether the link has had its `hello`.
+    ready: bool,
+}
+
 struct Link {
     node: NodeIndex,
+    lane: Option<u8>,
     is_shared: bool,
     socket: Socket,
     greeted: bool,
@@ -133,6 +153,7 @@ impl Network {
                 name: None,
                 clock_offset: None,
                 link: None,
+                lanes: Vec::new(),
                 unruly_link: None,
                 ready: false,
                 redial_at: Time(0),
@@ -165,6 +186,25 @@ impl Network {
         node.link.filter(|_| node.ready)
     }
 
+    /// The shared link for a call, if its node can be reached.
+    pub(super) fn link_for(&mut self, Route { node, lane }: Route, now: Time) -> Option<LinkId> {
+        let nodes_link = self.link_to(node)?;
+        let Some(number) = lane.map(usize::from) else { return Some(nodes_link) };
+        let lanes = &mut self.nodes[usize::from(node)].lanes;
+        if lanes.len() <= number {
+            lanes.resize_with(number + 1, Lane::default);
+        }
+        if lanes[number].traffic.note_call(moment_of(now)) {
+            if lanes[number].ready {
+                return lanes[number].link;
+            }
+            if lanes[number].link.is_none() {
+                self.nodes[usize::from(node)].lanes[number].link = Some(self.open(node, lane, true));
+            }
+        }
+        Some(nodes_link)
+    }
+
     /// The link to a node that the clients share which ignore their windows, if the node can be reached.
     pub(super) fn unruly_link_to(&mut self, node: NodeIndex) -> Option<LinkId> {
         self.link_to(node)?;
@@ -193,7 +233,7 @@ impl Network {
 
     /// Opens a link for one player.
     pub(super) fn open_own(&mut self, node: NodeIndex) -> LinkId {
-        self.open(node, false)
+        self.open(node, None, false)
     }
 
     pub(super) fn close_own(&mut self, link: LinkId) {
@@ -285,7 +325,7 @@ impl Network {
         for &id in &broken {
             if let Some(Link { is_shared: false, node, .. }) = self.links.remove(&id) {
                 let node = self.link_to(node).map(|_| node).or_else(|| self.any_node(None));
-                self.dial(id, node, false);
+                self.dial(id, node, None, false);
             }
         }
         broken
@@ -314,7 +354,9 @@ impl Network {
         let Some((name, offset)) = hello else { return Ok(()) };
         link.greeted = true;
         self.unflushed.push(id);
-        if link.is_shared {
+        if let Some(lane) = link.lane {
+            self.nodes[usize::from(link.node)].lanes[usize::from(lane)].ready = true;
+        } else if link.is_shared {
             let node = &mut self.nodes[usize::from(link.node)];
             (node.name, node.clock_offset, node.ready) = (Some(name), Some(offset), true);
             let mut offsets: Vec<i64> = self.nodes.iter().filter_map(|node| node.clock_offset).collect();
@@ -342,29 +384,40 @@ impl Network {
         }
         for index in 0..self.nodes.len() {
             if self.nodes[index].link.is_none() && now >= self.nodes[index].redial_at {
-                self.nodes[index].link = Some(self.open(index as NodeIndex, true));
+                self.nodes[index].link = Some(self.open(index as NodeIndex, None, true));
+            }
+            for number in 0..self.nodes[index].lanes.len() {
+                let lane = &mut self.nodes[index].lanes[number];
+                let is_idle = |id: LinkId| self.links.get(&id).is_none_or(|link| link.owed == 0);
+                if !lane.traffic.is_worthwhile(moment_of(now))
+                    && let Some(id) = lane.link.take_if(|id| is_idle(*id))
+                {
+                    lane.ready = false;
+                    self.abandon(id);
+                }
             }
         }
     }
 
-    fn open(&mut self, node: NodeIndex, is_shared: bool) -> LinkId {
+    fn open(&mut self, node: NodeIndex, lane: Option<u8>, is_shared: bool) -> LinkId {
         self.last_id += 1;
-        self.dial(LinkId(self.last_id), Some(node), is_shared);
+        self.dial(LinkId(self.last_id), Some(node), lane, is_shared);
         LinkId(self.last_id)
     }
 
     /// A link that can't be dialled, or has no node to dial, stays closed until it is found silent.
-    fn dial(&mut self, id: LinkId, node: Option<NodeIndex>, is_shared: bool) {
+    fn dial(&mut self, id: LinkId, node: Option<NodeIndex>, lane: Option<u8>, is_shared: bool) {
         let socket = node.and_then(|node| {
             let Node { address, resolved, .. } = &self.nodes[usize::from(node)];
             let buffer_bytes = if is_shared { 64 << 10 } else { 2 << 10 };
             let dialled = resolved.context("no such host").and_then(|resolved| {
-                self.dialer.dial(address, resolved, buffer_bytes, self.poll.registry(), Token(id.0 as usize))
+                self.dialer.dial(address, resolved, lane, buffer_bytes, self.poll.registry(), Token(id.0 as usize))
             });
             dialled.inspect_err(|error| self.last_failure = Some(format!("{address}: {error:#}"))).ok()
         });
         let link = Link {
             node: node.unwrap_or(0),
+            lane,
             is_shared,
             socket: socket.unwrap_or(Socket::Closed),
             greeted: false,
@@ -380,13 +433,18 @@ impl Network {
     }
 
     fn fail(&mut self, id: LinkId, why: &anyhow::Error) {
-        let Some(link) = self.links.get(&id) else { return };
+        let Some(link) = self.links.get(&id).filter(|link| !link.is_broken) else { return };
         let node = &mut self.nodes[usize::from(link.node)];
         node.cause_of_loss = Cause::Disconnected;
         self.connections_lost += u64::from(link.greeted);
         self.last_failure = Some(format!("{}: {why:#}", node.address));
         if link.is_shared {
-            (node.link, node.ready, node.redial_at) = (None, false, clock::after(clock::now(), REDIAL_AFTER));
+            node.ready = false;
+            node.redial_at = clock::after(clock::now(), REDIAL_AFTER);
+            let lanes = std::mem::take(&mut node.lanes).into_iter().filter_map(|lane| lane.link);
+            for shared in lanes.chain(node.link.take()) {
+                self.abandon(shared);
+            }
         } else if let Some(other) = self.any_node(Some(link.node)) {
             // Its node may be well, and only have no room for another socket.
             return self.redirect_own(id, other);
@@ -400,4 +458,8 @@ impl Network {
             self.broken.push(id);
         }
     }
+}
+
+fn moment_of(time: Time) -> Moment {
+    Moment(time.0)
 }

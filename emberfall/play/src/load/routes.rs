@@ -1,28 +1,32 @@
-//! What `via` has taught one thread about where to send calls.
+//! What `via` and `lane` have taught one thread about where to send calls.
 
 use emberfall_check::{Event, Room, Scope};
 use loom_units::HashMap;
 
-use super::network::{Network, NodeIndex};
+use super::network::{Network, NodeIndex, Route};
 use crate::plan::number_of;
 use crate::scenario::Place;
 
 #[derive(Default)]
-pub(super) struct Routes(HashMap<Place, NodeIndex>);
+pub(super) struct Routes(HashMap<Place, Route>);
 
 impl Routes {
-    /// The reachable node that most likely serves `place`. A guess is kept, so that a place's calls share frames.
     pub(super) fn node_for(&mut self, place: Place, network: &mut Network) -> Option<NodeIndex> {
-        let known = |place| self.0.get(&place).copied().filter(|&node| network.link_to(node).is_some());
+        Some(self.route_for(place, network)?.node)
+    }
+
+    /// The reachable node that most likely serves `place`. A guess is kept, so that a place's calls share frames.
+    pub(super) fn route_for(&mut self, place: Place, network: &mut Network) -> Option<Route> {
+        let known = |place| self.0.get(&place).copied().filter(|route| network.link_to(route.node).is_some());
         known(place).or_else(|| place.region().map(Place::Region).and_then(known)).or_else(|| {
-            let guess = network.any_node(None)?;
+            let guess = Route { node: network.any_node(None)?, lane: None };
             self.0.insert(place, guess);
             Some(guess)
         })
     }
 
-    pub(super) fn learn(&mut self, place: Place, node: NodeIndex) {
-        self.0.insert(place, node);
+    pub(super) fn learn(&mut self, place: Place, route: Route) {
+        self.0.insert(place, route);
     }
 
     /// Moves on from a node that could not serve `place`, unless that has been done already.
@@ -30,7 +34,7 @@ impl Routes {
         if self.node_for(place, network) == Some(node)
             && let Some(other) = network.any_node(Some(node))
         {
-            self.learn(place, other);
+            self.learn(place, Route { node: other, lane: None });
         }
     }
 }

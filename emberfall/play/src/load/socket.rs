@@ -42,11 +42,12 @@ impl Dialer {
         Ok(Self { encoding, tls, token: access.map(|access| access.token.clone()) })
     }
 
-    /// `address` is the `host:port` that was resolved to `resolved`.
+    /// `address` is the `host:port` that was resolved to `resolved`. The node is asked for its `lane`, if one is given.
     pub(super) fn dial(
         &self,
         address: &str,
         resolved: SocketAddr,
+        lane: Option<u8>,
         buffer_bytes: usize,
         registry: &Registry,
         token: Token,
@@ -54,7 +55,8 @@ impl Dialer {
         let mut tcp = TcpStream::connect(resolved)?;
         tcp.set_nodelay(true)?;
         registry.register(&mut tcp, token, Interest::READABLE | Interest::WRITABLE)?;
-        let mut request = ClientRequestBuilder::new(format!("ws://{address}/v1/ws").parse()?)
+        let query = lane.map(|lane| format!("?lane={lane}")).unwrap_or_default();
+        let mut request = ClientRequestBuilder::new(format!("ws://{address}/v1/ws{query}").parse()?)
             .with_sub_protocol(self.encoding.subprotocol());
         if let Some(token) = &self.token {
             request = request.with_header("Authorization", format!("Bearer {token}"));

@@ -5,8 +5,12 @@ use loom_protocol::{ClientMessage, NodeMessage};
 use loom_units::Moment;
 
 use super::machine::Input;
+use super::sockets::{FromClient, HandedOver};
 use super::{Cluster, Happening};
 use crate::dice::{Dice, micros, ms};
+
+/// One message in so many has its connection handed to some other lane, so that this meets every state of a gateway.
+const MESSAGES_PER_HANDOVER: u64 = 40;
 
 /// Something that reaches the outside world.
 pub(crate) enum Notice {
@@ -47,17 +51,17 @@ impl Cluster {
     }
 
     pub(crate) fn send(&mut self, id: ConnectionId, message: ClientMessage) {
-        self.send_input(id, Input::Client(id, Box::new(message)));
+        self.send_input(id, FromClient::Message(Box::new(message)));
     }
 
     /// Tells the node that a client has stopped reading, or reads again.
     pub fn congest(&mut self, id: ConnectionId, congested: bool) {
-        self.send_input(id, Input::Congestion(id, congested));
+        self.send_input(id, FromClient::Congestion(congested));
     }
 
     /// What was sent before still arrives, as it would in a socket's buffer.
     pub(crate) fn disconnect(&mut self, id: ConnectionId) {
-        self.send_input(id, Input::Close(id));
+        self.send_input(id, FromClient::Close);
         self.connections.remove(&id);
     }
 
@@ -86,11 +90,44 @@ impl Cluster {
         }
     }
 
-    fn send_input(&mut self, id: ConnectionId, input: Input) {
+    /// `lane` is the one that the connection had at first.
+    pub(super) fn receive_from_client(&mut self, node: usize, lane: usize, id: ConnectionId, input: FromClient) {
+        let process = self.machines[node].process.as_mut().expect("only a live process has connections");
+        let lane = process.handed_to.get(&id).copied().unwrap_or(lane);
+        process.lanes[lane].sockets.receive(id, input);
+        self.wake_soon(node, lane);
+    }
+
+    /// The connection has been sent a message by this lane.
+    pub(super) fn perhaps_begin_handover(&mut self, node: usize, lane: usize, id: ConnectionId) {
+        let now = self.machines[node].now(self.time()).moment;
+        let Some(process) = self.machines[node].process.as_mut().filter(|process| process.lanes.len() > 1) else {
+            return;
+        };
+        let Some(connection) = self.connections.get(&id) else { return };
+        if *process.handed_to.get(&id).unwrap_or(&connection.lane) == lane && self.random.one_in(MESSAGES_PER_HANDOVER)
+        {
+            let to = (lane + 1 + self.random.index(process.lanes.len() - 1)) % process.lanes.len();
+            let core = &mut process.lanes[lane];
+            core.sockets.begin_handover(&core.lane, now, id, to);
+            self.wake_soon(node, lane);
+        }
+    }
+
+    pub(super) fn hand_over(&mut self, node: usize, connection: HandedOver) {
+        let (id, to) = (connection.id, connection.to);
+        let Some(process) = &mut self.machines[node].process else { return };
+        process.handed_to.insert(id, to);
+        let state = process.lanes[to].sockets.take_over(connection);
+        self.handovers += 1;
+        self.post(node, to, Input::Adopt(id, Box::new(state)));
+    }
+
+    fn send_input(&mut self, id: ConnectionId, input: FromClient) {
         let arrival = self.time() + self.random.between(micros(50), ms(1));
         if let Some(Connection { node, generation, lane, last_sent, .. }) = self.connections.get_mut(&id) {
             *last_sent = arrival.max(*last_sent);
-            self.schedule.add(*last_sent, Happening::Input(*node, *generation, *lane, input));
+            self.schedule.add(*last_sent, Happening::FromClient(*node, *generation, *lane, id, input));
         }
     }
 }

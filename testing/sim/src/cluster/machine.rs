@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use loom_engine::{Application, HandlerProbe, Quarantine, TaskTry, TryEnding, TryId};
 use loom_lane::{
-    ConnectionId, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorRequestId, OperatorResponse,
-    PacketClass, PacketDelay, Start,
+    ConnectionId, ConnectionState, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorRequestId,
+    OperatorResponse, PacketClass, PacketDelay, Start,
 };
 use loom_protocol::{Caller, ClientMessage, NodeMessage, Role};
 use loom_replica::Completion;
-use loom_units::{GenerationId, HashSet, LaneKey, Moment, NodeId, Now, ShardId};
+use loom_units::{GenerationId, HashMap, HashSet, LaneKey, Moment, NodeId, Now, ShardId};
 
 use super::disk::{LaneDisk, Platter};
 use super::handlers::SharedConduct;
+use super::sockets::{FromClient, HandedOver, Sockets};
 use super::stages::StageCheck;
 
 /// The wall clock at the start of every run.
@@ -48,6 +49,8 @@ pub(crate) struct Process {
     pub(crate) can_dial: HashSet<NodeId>,
     pub(crate) is_writing_pages: bool,
     pub(crate) is_running_side_jobs: bool,
+    /// The lanes of the connections that have been handed over.
+    pub(crate) handed_to: HashMap<ConnectionId, usize>,
     /// Where its monotonic clock began.
     clock_origin: u64,
 }
@@ -56,6 +59,7 @@ pub(crate) struct Process {
 pub(crate) struct Core {
     pub(crate) lane: Lane,
     pub(crate) inbox: Vec<Input>,
+    pub(crate) sockets: Sockets,
     /// When its next turn is scheduled.
     pub(crate) wake_at: Moment,
     /// Turns in a row that had no input and asked for another at once.
@@ -67,9 +71,7 @@ pub(crate) enum Input {
     Packet(NodeId, Vec<u8>),
     Link(LinkNews),
     Disk(Completion),
-    Client(ConnectionId, Box<ClientMessage>),
-    Congestion(ConnectionId, bool),
-    Close(ConnectionId),
+    Adopt(ConnectionId, Box<ConnectionState>),
     Operator(OperatorRequestId, Box<OperatorRequest>),
     CpuUse(f32),
     Quarantine(u64, Quarantine),
@@ -82,6 +84,7 @@ pub(crate) enum Effect {
     Packet(NodeId, LaneKey, Vec<u8>),
     Client(ConnectionId, NodeMessage),
     Close(ConnectionId),
+    HandOver(Box<HandedOver>),
     Operator(OperatorRequestId, OperatorResponse),
     TryTask(ShardId, Box<TaskTry>),
     LearnAddress(NodeId),
@@ -109,7 +112,14 @@ impl Machine {
             let application = self.conduct.govern(application.clone(), probe.clone());
             let lane = Lane::new(now, settings.clone(), lane, application, probe, disk);
             let lane = lane.expect("a simulated disk can always be listed");
-            Core { lane, inbox: Vec::new(), wake_at: Moment::NEVER, spins: 0, stages: StageCheck::default() }
+            Core {
+                lane,
+                inbox: Vec::new(),
+                sockets: Sockets::default(),
+                wake_at: Moment::NEVER,
+                spins: 0,
+                stages: StageCheck::default(),
+            }
         });
         let (lanes, can_dial) = (lanes.collect(), HashSet::default());
         self.process = Some(Process {
@@ -119,6 +129,7 @@ impl Machine {
             can_dial,
             is_writing_pages: false,
             is_running_side_jobs: false,
+            handed_to: HashMap::default(),
             clock_origin,
         });
     }
@@ -143,13 +154,56 @@ impl Core {
     pub(crate) fn turn(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
         let was_idle = self.inbox.is_empty();
         self.lane.ledger().advance(now.moment);
-        let (lane, caller) = (&mut self.lane, Caller { subject: "".into(), role: Role::Operator });
+        let lane = &mut self.lane;
         for input in self.inbox.drain(..) {
             match input {
                 Input::Packet(from, packet) => lane.handle_packet(now, from, &packet, PacketDelay::default()),
                 Input::Link(news) => lane.handle_link(now, news),
                 Input::Disk(completion) => lane.handle_disk(now, completion),
-                Input::Client(connection, message) => match *message {
+                Input::Adopt(connection, state) => lane.adopt_connection(now, connection, *state),
+                Input::Operator(id, request) => lane.handle_operator(now, id, *request),
+                Input::CpuUse(share) => lane.handle_cpu_use(share),
+                Input::Quarantine(fingerprint, quarantine) => lane.handle_quarantine(now, fingerprint, quarantine),
+                Input::TryEnded(shard, ended) => lane.handle_try_ending(now, shard, &ended.0, ended.1),
+                Input::Shutdown => lane.handle_shutdown(now),
+            }
+        }
+        // As in a node, clients' input gathers until it is due, and what has been started is finished before it is read.
+        let has_calls = now.moment >= lane.clients_due() && self.sockets.has_unread();
+        if !was_idle && (has_calls || lane.has_work()) {
+            lane.finish(now, &mut Recorder(effects));
+        }
+        if has_calls {
+            self.read_clients(now);
+        }
+        let mut deadline = self.lane.turn(now, &mut Recorder(effects));
+        for effect in &*effects {
+            if let Effect::Client(connection, NodeMessage::Reply(reply)) = effect {
+                self.sockets.note_reply(&self.lane, now.moment, *connection, reply);
+            }
+        }
+        let send = |connection| effects.push(Effect::HandOver(Box::new(connection)));
+        deadline = deadline.min(self.sockets.hand_over(&mut self.lane, now.moment, send));
+        if self.sockets.has_unread() {
+            deadline = deadline.min(self.lane.clients_due());
+        }
+        let sleep = deadline - now.moment;
+        for at in 0..effects.len() {
+            if let Effect::Client(connection, NodeMessage::Reply(reply)) = &effects[at]
+                && let Err(how) = self.stages.check_reply(now.moment, *connection, reply)
+            {
+                effects.push(Effect::WrongStages(how));
+            }
+        }
+        self.spins = if was_idle && !has_calls && sleep.is_zero() { self.spins + 1 } else { 0 };
+        sleep
+    }
+
+    fn read_clients(&mut self, now: Now) {
+        let (lane, caller) = (&mut self.lane, Caller { subject: "".into(), role: Role::Operator });
+        for (connection, input) in self.sockets.read() {
+            match input {
+                FromClient::Message(message) => match *message {
                     ClientMessage::Call(call) => {
                         self.stages.note_call(now.moment, connection, &caller, &call);
                         // Each client is a subject of its own, so that it can meet its bound alone.
@@ -162,25 +216,11 @@ impl Core {
                     ClientMessage::Unsubscribe(context) => lane.handle_unsubscribe(connection, &context),
                     ClientMessage::Auth(_) | ClientMessage::Ping => {}
                 },
-                Input::Congestion(connection, congested) => lane.handle_congestion(connection, congested),
-                Input::Close(connection) => lane.handle_close(connection),
-                Input::Operator(id, request) => lane.handle_operator(now, id, *request),
-                Input::CpuUse(share) => lane.handle_cpu_use(share),
-                Input::Quarantine(fingerprint, quarantine) => lane.handle_quarantine(now, fingerprint, quarantine),
-                Input::TryEnded(shard, ended) => lane.handle_try_ending(now, shard, &ended.0, ended.1),
-                Input::Shutdown => lane.handle_shutdown(now),
+                FromClient::Congestion(congested) => lane.handle_congestion(connection, congested),
+                FromClient::Close => lane.handle_close(connection),
             }
         }
-        let sleep = lane.turn(now, &mut Recorder(effects)) - now.moment;
-        for at in 0..effects.len() {
-            if let Effect::Client(connection, NodeMessage::Reply(reply)) = &effects[at]
-                && let Err(how) = self.stages.check_reply(now.moment, *connection, reply)
-            {
-                effects.push(Effect::WrongStages(how));
-            }
-        }
-        self.spins = if was_idle && sleep.is_zero() { self.spins + 1 } else { 0 };
-        sleep
+        lane.handle_clients_read(now.moment, self.sockets.has_unread());
     }
 }
 

@@ -10,6 +10,7 @@ mod machine;
 mod network;
 mod outside_calls;
 mod schedule;
+mod sockets;
 mod stages;
 
 use std::collections::VecDeque;
@@ -34,6 +35,7 @@ use self::network::Network;
 pub use self::network::{Packet, Weather};
 pub use self::outside_calls::{OutsideCall, Provider};
 use self::schedule::Schedule;
+use self::sockets::FromClient;
 use crate::dice::{Dice, micros, ms};
 
 pub(crate) const MAX_NODES: usize = 12;
@@ -72,12 +74,15 @@ pub struct Cluster {
     /// A hash of every packet and its time.
     pub(crate) fingerprint: u64,
     pub(crate) packets: u64,
+    /// How often a connection has been handed from one lane to another.
+    pub handovers: u64,
 }
 
 /// Each names its node, and that node's generation if it ends with the process.
 enum Happening {
     Turn(usize, u32, usize),
     Input(usize, u32, usize, Input),
+    FromClient(usize, u32, usize, ConnectionId, FromClient),
     News(usize, u32, LinkNews),
     Flushed(usize, u32),
     PagesWritten(usize, u32),
@@ -110,6 +115,7 @@ impl Cluster {
             wrong_clocks: Vec::new(),
             fingerprint: 0,
             packets: 0,
+            handovers: 0,
         }
     }
 
@@ -180,6 +186,9 @@ impl Cluster {
             Happening::Input(node, generation, lane, input) if is_current(node, generation) => {
                 self.post(node, lane, input)
             }
+            Happening::FromClient(node, generation, lane, id, input) if is_current(node, generation) => {
+                self.receive_from_client(node, lane, id, input)
+            }
             Happening::News(node, generation, news) if is_current(node, generation) => {
                 self.tell_lanes(node, || Input::Link(news.clone()))
             }
@@ -198,10 +207,14 @@ impl Cluster {
     fn post(&mut self, node: usize, lane: usize, input: Input) {
         if let Some(process) = &mut self.machines[node].process {
             process.lanes[lane].inbox.push(input);
-            // A thread takes a moment to wake, and so meets its inputs in batches.
-            let wait = micros(10 + self.random.below(200));
-            self.wake(node, lane, wait);
+            self.wake_soon(node, lane);
         }
+    }
+
+    /// A thread takes a moment to wake, and so meets its inputs in batches.
+    fn wake_soon(&mut self, node: usize, lane: usize) {
+        let wait = micros(10 + self.random.below(200));
+        self.wake(node, lane, wait);
     }
 
     fn tell_lanes(&mut self, node: usize, input: impl Fn() -> Input) {
@@ -238,10 +251,15 @@ impl Cluster {
         if self.catch_hang(node) {
             return crate::trace::set_lane(None);
         }
+        let mut addressed = Vec::new();
         for effect in effects {
             match effect {
                 Effect::Packet(to, lane, bytes) => self.send_packet(node, to, lane, bytes),
-                Effect::Client(connection, message) => self.send_to_client(connection, message),
+                Effect::Client(connection, message) => {
+                    addressed.push(connection);
+                    self.send_to_client(connection, message);
+                }
+                Effect::HandOver(connection) => self.hand_over(node, *connection),
                 Effect::Close(connection) => self.disconnect(connection),
                 Effect::Operator(id, response) => self.notices.push_back(Notice::Answer(id, response)),
                 Effect::TryTask(shard, task) => self.try_task(node, lane, shard, *task),
@@ -255,6 +273,9 @@ impl Cluster {
                 }
                 Effect::Halt(reason) => self.notices.push_back(Notice::Broken("halt", format!("n{node}: {reason}"))),
             }
+        }
+        for connection in addressed {
+            self.perhaps_begin_handover(node, lane, connection);
         }
         crate::trace::set_lane(None);
         self.watch_commits(node, lane);

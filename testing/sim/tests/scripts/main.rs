@@ -9,6 +9,7 @@ mod deploys;
 mod every_step;
 mod follow_ups;
 mod found;
+mod lanes;
 mod moves;
 mod names;
 mod operations;

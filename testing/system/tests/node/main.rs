@@ -7,6 +7,7 @@ mod extremes;
 mod handlers;
 mod hogs;
 mod interface;
+mod lanes;
 mod mishaps;
 #[cfg(feature = "prometheus")]
 mod monitoring;

@@ -88,7 +88,13 @@ impl Fixture {
 
     /// A WebSocket, past its `hello`, with the token in the upgrade request. A refusal is its status.
     pub(crate) fn try_socket(&self, node: usize, token: Option<&str>) -> Result<Socket, u16> {
-        let mut request = ClientRequestBuilder::new("ws://node/v1/ws".parse().unwrap()).with_sub_protocol("loom.json");
+        self.try_socket_at(node, "", token)
+    }
+
+    /// The same, with a query after the path.
+    pub(crate) fn try_socket_at(&self, node: usize, query: &str, token: Option<&str>) -> Result<Socket, u16> {
+        let mut request = ClientRequestBuilder::new(format!("ws://node/v1/ws{query}").parse().unwrap())
+            .with_sub_protocol("loom.json");
         if let Some(token) = token {
             request = request.with_header("Authorization", format!("Bearer {token}"));
         }
@@ -108,7 +114,7 @@ impl Fixture {
     /// A WebSocket that may do anything, with a client name of its own.
     pub(crate) fn socket(&self, node: usize, client: &str) -> Socket {
         let token = self.keys.as_ref().map(|keys| keys.token("server", Role::Server));
-        Socket { client: client.into(), ..self.try_socket(node, token.as_deref()).unwrap() }
+        self.try_socket(node, token.as_deref()).unwrap().of(client)
     }
 
     pub(crate) fn player(&self, name: &str) -> Socket {
@@ -176,6 +182,11 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
+    /// Gives its calls this client's name.
+    pub(crate) fn of(self, client: &str) -> Self {
+        Self { client: client.into(), ..self }
+    }
+
     pub(crate) fn send(&mut self, message: &Value) {
         self.raw.send(Message::text(message.to_string())).unwrap();
     }

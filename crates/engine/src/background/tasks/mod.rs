@@ -30,7 +30,7 @@ use crate::limits;
 use crate::state::layout::TASK_INDEX_PAGE;
 use crate::state::{Damaged, Log, Slot, State, read_table};
 use crate::task::{TaskKey, TaskRef, TaskSpec, TaskTry, TryEnding, TryId};
-use crate::time_slice::TimeSlice;
+use crate::time_slice::SLICE;
 
 /// Bounds each sort of work in a turn.
 const PER_TURN: usize = 256;
@@ -204,7 +204,7 @@ impl Tasks {
     /// Does a turn's share of finding tasks and of starting tries. Returns whether there is more to do at once.
     pub(crate) fn advance(&mut self, core: &mut Core, spec_of: impl Fn(&str) -> Option<TaskSpec>) -> bool {
         self.forget_departed(&core.state);
-        let slice = core.time_slice(TimeSlice::SHORT);
+        let slice = core.time_slice(SLICE);
         for _ in (0..PER_TURN).take_while(|_| !slice.is_over()) {
             let Some(context) = self.unexamined.pop_first() else { break };
             self.examine(&mut core.state, context);
@@ -339,7 +339,7 @@ impl Tasks {
     /// Returns whether it stopped only because the turn must end.
     fn start_tries(&mut self, core: &mut Core, kind: &str, spec: Option<TaskSpec>) -> bool {
         let concurrency = spec.filter(|_| !self.ignores_concurrency).map_or(usize::MAX, |spec| spec.concurrency);
-        let slice = core.time_slice(TimeSlice::SHORT);
+        let slice = core.time_slice(SLICE);
         for _ in (0..PER_TURN).take_while(|_| !slice.is_over()) {
             let Some(task) = self.queues.get_mut(kind).and_then(|queue| queue.next(concurrency)) else { return false };
             match spec {

@@ -38,6 +38,14 @@ impl Answered {
         self.0.get(&connection).map_or(0, |clients| clients.len() * CLIENT_BYTES)
     }
 
+    pub(super) fn release(&mut self, connection: ConnectionId) -> Option<HashMap<CompactString, u64>> {
+        self.0.remove(&connection)
+    }
+
+    pub(super) fn adopt(&mut self, connection: ConnectionId, clients: HashMap<CompactString, u64>) {
+        self.0.insert(connection, clients);
+    }
+
     pub(super) fn forget(&mut self, connection: ConnectionId) {
         self.0.remove(&connection);
     }

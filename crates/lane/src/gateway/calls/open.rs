@@ -255,12 +255,19 @@ impl OpenCall {
         times: &mut CallTimes,
         clients: &mut ClientOutbox,
         outcome: Outcome,
-        via: Option<CompactString>,
+        (via, lane): (Option<CompactString>, Option<u8>),
         window: Option<NonZeroU32>,
     ) {
         let request = self.request.expect("an open call has its request");
-        let reply =
-            Reply { client: request.call.client.clone(), seq: request.call.seq, outcome, via, stages: None, window };
+        let reply = Reply {
+            client: request.call.client.clone(),
+            seq: request.call.seq,
+            outcome,
+            via,
+            lane,
+            stages: None,
+            window,
+        };
         times.note_reply(timing, clients.len(), request, self.clock);
         clients.reply(self.connection, reply, self.duplicates);
     }

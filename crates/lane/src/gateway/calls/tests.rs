@@ -97,6 +97,26 @@ fn calls_that_fail_after_their_connection_has_closed_leave_nothing() {
     });
 }
 
+#[test]
+fn a_connection_is_released_only_without_open_calls_and_takes_its_gaps_along() {
+    with_gateway(|old| {
+        old.take(request(1, "/"));
+        assert!(old.calls.release(CONNECTION).is_none());
+        answer_first(old, full().into());
+        let released = old.calls.release(CONNECTION).unwrap();
+        assert!(old.calls.pipelines.is_empty() && old.calls.connections.is_empty());
+        with_gateway(|new| {
+            new.calls.adopt(new.now, CONNECTION, released);
+            new.take(request(2, "/"));
+            assert_eq!(new.calls.len(), 0, "the second call has passed the first");
+            for seq in 1..=2 {
+                new.take(request(seq, "/"));
+            }
+            assert_eq!(new.calls.len(), 2);
+        });
+    });
+}
+
 fn at_ms(ms: u64) -> Moment {
     Moment(0) + Duration::from_millis(ms)
 }

@@ -1,0 +1,165 @@
+//! When a lane seals its batches, and when its driver reads clients (`docs/scheduling.md`).
+//!
+//! A batch costs packets, flushes and wakeups on five machines, whatever its size. So a lane seals once a *period*, and all of
+//! its shards at the same moment. A period lasts twice as long as a commit takes, within bounds, and then until the calls that
+//! have come by then have run. A busy lane therefore has longer periods without anything measuring its load.
+//!
+//! Calls would wait for the seal anyway, so they are left to gather in their sockets for half a period at a time.
+
+use std::time::Duration;
+
+use loom_units::Moment;
+
+const SHORTEST_PERIOD: Duration = Duration::from_millis(2);
+const LONGEST_PERIOD: Duration = Duration::from_millis(5);
+/// A lane that has left calls unread at every turn for this long will not catch up by itself.
+const FLOODED_AFTER: Duration = Duration::from_millis(20);
+/// A batch that another shard waits for is sealed early, on average no more often than this, and so many times in a row.
+const EARLY_SEALS_EVERY: Duration = Duration::from_millis(10);
+const EARLY_SEALS_IN_A_ROW: u32 = 16;
+
+pub(crate) struct Cadence {
+    last_seal: Moment,
+    period: Duration,
+    /// The last seal was for one call alone, which had nothing to gain by waiting.
+    was_lone: bool,
+    /// When the early seals so far will have been paid for.
+    early_seals_paid_at: Moment,
+    clients_due: Moment,
+    /// Since when the driver has left something unread each time.
+    unread_since: Option<Moment>,
+}
+
+/// What all of a lane's engines have to seal, and to do.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct OpenBatches {
+    /// Whether there is anything to seal.
+    pub(crate) any: bool,
+    pub(crate) is_full: bool,
+    /// How many messages wait for them to commit, and whether one is for a shard.
+    pub(crate) messages: usize,
+    pub(crate) holds_up_shard: bool,
+    /// Whether an earlier batch has yet to commit.
+    pub(crate) follow_uncommitted: bool,
+    /// Whether calls wait only for the lane to have time.
+    pub(crate) has_calls_to_run: bool,
+}
+
+impl Cadence {
+    pub(crate) fn new(now: Moment) -> Self {
+        Self {
+            last_seal: now,
+            period: SHORTEST_PERIOD,
+            was_lone: false,
+            early_seals_paid_at: now,
+            clients_due: now,
+            unread_since: None,
+        }
+    }
+
+    /// When to seal, as things stand.
+    pub(crate) fn seal_at(&self, now: Moment, open: &OpenBatches) -> Moment {
+        if !open.any {
+            return Moment::NEVER;
+        }
+        if self.needs_no_credit(open) || (open.holds_up_shard && self.may_seal_early(now)) {
+            return now;
+        }
+        self.period_ends(open)
+    }
+
+    fn needs_no_credit(&self, open: &OpenBatches) -> bool {
+        open.is_full || (self.was_lone && !open.follow_uncommitted)
+    }
+
+    fn may_seal_early(&self, now: Moment) -> bool {
+        self.early_seals_paid_at - now < EARLY_SEALS_EVERY * EARLY_SEALS_IN_A_ROW
+    }
+
+    fn period_ends(&self, open: &OpenBatches) -> Moment {
+        let is_behind = open.has_calls_to_run || self.unread_since.is_some();
+        self.last_seal + if is_behind { LONGEST_PERIOD } else { self.period }
+    }
+
+    pub(crate) fn note_seal(&mut self, now: Moment, open: &OpenBatches, commit_time: Duration) {
+        if now < self.period_ends(open) && !self.needs_no_credit(open) {
+            self.early_seals_paid_at = self.early_seals_paid_at.max(now) + EARLY_SEALS_EVERY;
+        }
+        self.last_seal = now;
+        self.period = (2 * commit_time).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
+        self.was_lone = open.messages == 1 && !open.follow_uncommitted;
+        if self.was_lone {
+            self.clients_due = now;
+        }
+    }
+
+    /// The driver has read from clients, and perhaps `has_left_some` for its next turn.
+    pub(crate) fn note_read(&mut self, now: Moment, has_left_some: bool) {
+        if has_left_some {
+            self.unread_since.get_or_insert(now);
+            self.clients_due = now;
+            return;
+        }
+        self.unread_since = None;
+        self.clients_due = now + self.period / 2;
+        if now < self.last_seal + self.period {
+            self.clients_due = self.clients_due.min(self.last_seal + self.period);
+        }
+    }
+
+    pub(crate) fn clients_due(&self) -> Moment {
+        self.clients_due
+    }
+
+    pub(crate) fn is_flooded(&self, now: Moment) -> bool {
+        self.unread_since.is_some_and(|since| now - since > FLOODED_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_micros(100);
+    const SOME_CALLS: OpenBatches = OpenBatches {
+        any: true,
+        is_full: false,
+        messages: 2,
+        holds_up_shard: false,
+        follow_uncommitted: false,
+        has_calls_to_run: false,
+    };
+
+    /// How often a lane seals in a second, if it has these batches at every turn.
+    fn seals(open: OpenBatches, commit_time: Duration) -> u32 {
+        let (mut cadence, mut now, mut seals) = (Cadence::new(Moment(0)), Moment(0), 0);
+        for _ in 0..10_000 {
+            now = now + STEP;
+            if cadence.seal_at(now, &open) <= now {
+                cadence.note_seal(now, &open, commit_time);
+                seals += 1;
+            }
+        }
+        seals
+    }
+
+    #[test]
+    fn the_period_follows_the_commits_and_the_load_within_its_bounds() {
+        assert_eq!(seals(SOME_CALLS, STEP), 500);
+        assert_eq!(seals(SOME_CALLS, 20 * STEP), 250);
+        assert_eq!(seals(SOME_CALLS, 500 * STEP), 200);
+        assert_eq!(seals(OpenBatches { has_calls_to_run: true, ..SOME_CALLS }, STEP), 200);
+    }
+
+    #[test]
+    fn a_lone_call_waits_only_for_the_commit_before_it() {
+        let lone = OpenBatches { messages: 1, ..SOME_CALLS };
+        assert!(seals(lone, STEP) > 9900);
+        assert_eq!(seals(OpenBatches { follow_uncommitted: true, ..lone }, STEP), 500);
+    }
+
+    #[test]
+    fn early_seals_come_at_a_bounded_rate() {
+        assert!((550..=620).contains(&seals(OpenBatches { holds_up_shard: true, ..SOME_CALLS }, STEP)));
+    }
+}
