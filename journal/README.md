@@ -68,6 +68,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [Packages](packages.md): the node as a feature, and a project that holds its own copy of Loom.
 - [What an event costs](cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
 - [The worst window](the-worst-window.md): repair that hurt more than the failure, and the gaps between turns.
+- [One loop for each lane](one-loop-for-each-lane.md): the period, slices, handing connections over, and links between lanes.
 - [The checker](checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](simulator.md): planted bugs, speed, and how many seeds have run.
 - [Testing every placement](testing-every-placement.md): a shard for each context in the test kit, and generated handlers.
