@@ -224,6 +224,9 @@ impl Replica {
         if crate::planted::is_planted(crate::planted::Bug::DroppedSegment) && manifest.segments.len() > 4 {
             manifest.segments.remove(0);
         }
+        let ((copied_bytes, stored_bytes), kept_bytes) = (rewriter.bytes(), imaging.builder.closed_bytes());
+        let segments = manifest.segments.len();
+        tracing::debug!(shard = ?self.shard, kept_bytes, stored_bytes, copied_bytes, segments, "proposing a manifest");
         self.consensus.append_own(payload::encode_manifest(&manifest));
         checkpoints.imaged_bytes = imaging.bytes;
         if let Stage::Imaging(spent) = std::mem::replace(&mut running.stage, Stage::Proposed(entry)) {

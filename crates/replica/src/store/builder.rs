@@ -147,6 +147,10 @@ impl Builder {
         &mut self.built
     }
 
+    pub(crate) fn closed_bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.bytes).sum()
+    }
+
     /// The segments that have been closed, in order.
     pub(crate) fn files(&self) -> &[SegmentFile] {
         &self.files

@@ -30,21 +30,23 @@ pub(super) fn choose_victims(
     let older = weights.len().saturating_sub(EXAMINED);
     let first = random.below(older.max(1) as u64) as usize;
     let examined = (0..older.min(EXAMINED)).map(|nth| (first + nth) % older).chain(older..weights.len());
-    let mut sparse = Vec::new();
+    let (mut estimates, mut garbage, mut live) = (Vec::new(), 0, 0);
     for place in examined {
         let live_samples = count_live_samples(reader, segments, tail, place, weights[place], random)?;
-        if live_samples < SAMPLES / 2 {
-            sparse.push((live_samples, place));
-        }
+        live += weights[place] * live_samples / SAMPLES;
+        garbage += weights[place] * (SAMPLES - live_samples) / SAMPLES;
+        estimates.push((live_samples, place));
     }
-    sparse.sort_unstable();
+    estimates.sort_unstable();
 
+    // Outputs and busy pages soon die by themselves. So nothing is copied while half of the whole is live.
     let (mut is_victim, mut copied) = (vec![false; weights.len()], 0);
-    for (live_samples, place) in sparse {
-        let live = weights[place] * live_samples / SAMPLES;
-        if copied == 0 || copied + live <= budget {
+    for (live_samples, place) in estimates {
+        let its_live = weights[place] * live_samples / SAMPLES;
+        if live_samples == 0 || garbage > live && (copied == 0 || copied + its_live <= budget) {
             is_victim[place] = true;
-            copied += live;
+            copied += its_live;
+            garbage -= weights[place] * (SAMPLES - live_samples) / SAMPLES;
         }
     }
 

@@ -37,6 +37,7 @@ pub(crate) struct Rewriter {
     /// Once a read has failed, it starts over and reads nothing. So even a shard's only replica goes on trimming its log.
     avoids_reads: bool,
     failure: Option<DiskError>,
+    copied_bytes: u64,
 }
 
 impl Rewriter {
@@ -65,6 +66,7 @@ impl Rewriter {
             done: 0,
             avoids_reads: false,
             failure: None,
+            copied_bytes: 0,
         };
         match victims {
             Ok(is_victim) => rewriter.is_victim = is_victim,
@@ -105,6 +107,11 @@ impl Rewriter {
         staying.map(|(segment, _)| segment.file()).chain(self.builder.files().iter().copied()).collect()
     }
 
+    /// The length of its own segments: those that cleaning has made, and the others.
+    pub(crate) fn bytes(&self) -> (u64, u64) {
+        (self.copied_bytes, self.builder.closed_bytes() - self.copied_bytes)
+    }
+
     fn start_over(&mut self, error: DiskError) {
         assert!(!self.avoids_reads, "nothing can fail without reading");
         self.avoids_reads = true;
@@ -113,6 +120,7 @@ impl Rewriter {
         self.listed.clear();
         self.list_from = None;
         self.done = 0;
+        self.copied_bytes = 0;
         self.builder.start_over();
     }
 
@@ -127,6 +135,7 @@ impl Rewriter {
             self.list_from = self.listed.back().map(|last| successor(last));
             if self.list_from.is_none() {
                 self.builder.close_segment();
+                self.copied_bytes = self.builder.closed_bytes();
             }
             return Ok(());
         }
