@@ -65,9 +65,10 @@ pub struct Options {
     pub rollback_guard_directory: PathBuf,
     /// The size of one file of the log.
     pub log_file_bytes: u64,
-    /// The least time between two purges of the log. Entries that outlive ten purges are copied, on the thread that
-    /// writes page stores. So ten times this must be well over a checkpoint's age, or a busy log starves what would
-    /// trim it.
+    /// The log is purged once it has so many files for each lane. Half as many again are kept to be written over, which
+    /// costs much less than writing new ones. That works only if this is well over what the log's live entries take.
+    pub log_files_per_lane: u64,
+    /// The least time between two purges of the log. Entries that outlive ten purges are copied.
     pub purge_spacing: Duration,
 }
 
@@ -81,7 +82,8 @@ impl Options {
             lanes,
             rollback_guard_directory,
             log_file_bytes: 32 << 20,
-            purge_spacing: Duration::from_secs(20),
+            log_files_per_lane: 16,
+            purge_spacing: Duration::from_secs(5),
         }
     }
 }
@@ -108,8 +110,14 @@ impl Storage {
         let directory = DataDirectory::claim(&options.directory, &options.node)?;
         let set_aside =
             SetAsideDirectory::open(directory.path().join("set-aside")).map_err(|error| refused(error.to_string()))?;
-        let log = Log::open(&directory.path().join("log"), options.log_file_bytes, options.lanes, &set_aside)
-            .map_err(unreadable)?;
+        let log = Log::open(
+            &directory.path().join("log"),
+            options.log_file_bytes,
+            options.log_files_per_lane,
+            options.lanes,
+            &set_aside,
+        )
+        .map_err(unreadable)?;
         let logged = log.replicas().map_err(unreadable)?;
         let shards: Vec<_> = logged.iter().map(|replica| replica.shard).collect();
         let stores = Stores::open(directory.path().join("pages"), &shards, &set_aside)
@@ -144,8 +152,9 @@ impl Storage {
             directory,
         });
         let (to_log, log_jobs) = mpsc::channel();
-        let (to_pages, page_jobs): (Vec<_>, Vec<_>) = (0..options.lanes).map(|_| mpsc::channel()).unzip();
-        let writer = LogWriter::new(shared.clone(), rollback_guard, to_pages[0].clone());
+        // Purges may copy for seconds, and so have a thread of their own, after those of the lanes.
+        let (to_pages, page_jobs): (Vec<_>, Vec<_>) = (0..=options.lanes).map(|_| mpsc::channel()).unzip();
+        let writer = LogWriter::new(shared.clone(), rollback_guard, to_pages[options.lanes].clone());
         let mut storage = Self { shared, saved, to_log, to_pages, side_jobs: Arc::default(), threads: Vec::new() };
         storage.spawn("loom-log", move || writer.run(&log_jobs)).map_err(|error| refused(error.to_string()))?;
         for jobs in page_jobs {

@@ -61,6 +61,7 @@ impl Log {
     pub(crate) fn open(
         directory: &Path,
         file_bytes: u64,
+        files_per_lane: u64,
         lanes: usize,
         set_aside: &SetAsideDirectory,
     ) -> Result<Self, DiskError> {
@@ -70,7 +71,7 @@ impl Log {
             // Entries come compressed.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(file_bytes),
-            purge_threshold: ReadableSize(2 * file_bytes * lanes as u64),
+            purge_threshold: ReadableSize(files_per_lane * file_bytes * lanes as u64),
             recovery_threads: lanes.min(4),
             ..Config::default()
         };
@@ -120,7 +121,7 @@ impl Log {
     /// How much is written between purges, at least. The engine rewrites what it finds alive at ten purges in a row, so
     /// they are also spaced in time, to let checkpoints come first.
     pub(crate) fn purge_interval_bytes(&self) -> u64 {
-        self.config.purge_threshold.0
+        self.config.purge_threshold.0 / 2
     }
 
     pub(crate) fn replicas(&self) -> Result<Vec<LoggedReplica>, DiskError> {
@@ -267,7 +268,7 @@ mod tests {
     fn a_log_closed_by_a_failed_flush_recovers_and_tells_which_batch_survived() {
         let directory = tempfile::tempdir().unwrap();
         let set_aside = SetAsideDirectory::open(directory.path().join("set-aside")).unwrap();
-        let log = Log::open(&directory.path().join("log"), 1 << 20, 1, &set_aside).unwrap();
+        let log = Log::open(&directory.path().join("log"), 1 << 20, 2, 1, &set_aside).unwrap();
         log.write(&[Job::Metadata { lane: 0, name: "a".to_owned(), value: vec![1] }], 1).unwrap();
         close(log.engine.write().unwrap().take());
         assert!(matches!(log.metadata("a"), Err(DiskError::Unavailable(_))));

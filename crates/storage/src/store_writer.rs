@@ -1,4 +1,4 @@
-//! A thread that writes one lane's page stores. The first also recycles the log's files.
+//! A thread that writes one lane's page stores. One more of the same kind recycles the log's files.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;

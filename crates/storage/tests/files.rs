@@ -313,8 +313,6 @@ fn a_trimmed_log_stays_small_beside_an_idle_one() {
         node.disk.submit_log(SHARD, LogJob::Trim(LogIndex(round * 200)));
         node.log(append(round * 200 + 1..=round * 200 + 200, 1, round));
         node.outcome();
-        // Purges share a thread with page jobs, so this waits for them.
-        node.pages(PageJob::Clear);
     }
     drop(node);
     let bytes: u64 = files(&machine.path("data/log")).iter().map(|file| file.metadata().unwrap().len()).sum();

@@ -38,6 +38,7 @@ fn write_until_killed(machine: PathBuf) -> ! {
     let node = Running::new(Options {
         rollback_guard_directory: machine.join("guard"),
         log_file_bytes: 64 << 10,
+        log_files_per_lane: 2,
         purge_spacing: Duration::ZERO,
         ..Options::new(machine.join("data"), "n1", 1)
     });

@@ -18,7 +18,9 @@ use crate::side_job::{self, Pending};
 use crate::store::{Builder, Built, Kind, Place, Rewriter, SegmentIds, Segments, Sieve, Sizes, Tail};
 use crate::{CommandError, DiskError, Members, Reader, payload};
 
-/// The time between two checkpoints follows their size, down to this share of the longest. A shard whose engine is short
+/// A checkpoint waits for so many bytes of writes for each that the last one took from the engine.
+const WRITES_PER_KEPT_BYTE: usize = 8;
+/// That period goes down to this share of the longest. A shard whose engine is short
 /// of memory waits for that share of the shortest.
 const SHORTEST_PERIOD_SHARE: usize = 4;
 /// Such a shard also waits only for this share of the usual age.
@@ -46,8 +48,9 @@ pub(super) struct Checkpoints {
     ids: SegmentIds,
     /// The writes since the last checkpoint began, before compression.
     logged_bytes: usize,
-    /// The size of the last checkpoint, before compression.
+    /// The size of the last checkpoint, before compression, and how much of that came from the engine.
     imaged_bytes: usize,
+    kept_bytes: usize,
     /// The share of each limit, in percent, that starts the next one. It differs so that shards don't coincide.
     percent: u32,
     running: Option<Running>,
@@ -85,6 +88,7 @@ struct Imaging {
     resume_at: Option<Vec<u8>>,
     builder: Builder,
     bytes: usize,
+    kept_bytes: usize,
 }
 
 impl Imaging {
@@ -108,7 +112,7 @@ impl Imaging {
         if self.kept.is_empty() {
             self.builder.close_segment();
         }
-        self.builder.built().pop_front()
+        self.builder.built().pop_front().inspect(|built| self.kept_bytes += built.weight)
     }
 }
 
@@ -229,6 +233,7 @@ impl Replica {
         tracing::debug!(shard = ?self.shard, kept_bytes, stored_bytes, copied_bytes, segments, "proposing a manifest");
         self.consensus.append_own(payload::encode_manifest(&manifest));
         checkpoints.imaged_bytes = imaging.bytes;
+        checkpoints.kept_bytes = imaging.kept_bytes;
         if let Stage::Imaging(spent) = std::mem::replace(&mut running.stage, Stage::Proposed(entry)) {
             side_job::discard(&*self.host.disk, self.shard, spent);
         }
@@ -237,13 +242,15 @@ impl Replica {
 
     /// The leader has begun to serve, with a tail and segments of these sizes.
     pub(super) fn start_checkpoints(&mut self, tail_bytes: usize, imaged_bytes: u64) {
+        let imaged_bytes = imaged_bytes.min(self.host.settings.checkpoint_log_bytes as u64) as usize;
         let checkpoints = Checkpoints {
             sieve: Sieve::default(),
             uncommitted: VecDeque::new(),
             ids: SegmentIds::new(self.term()),
             // A new leader has enough to do. The tail stays within two periods, however often the leader changes.
             logged_bytes: tail_bytes / 2,
-            imaged_bytes: imaged_bytes.min(self.host.settings.checkpoint_log_bytes as u64) as usize,
+            imaged_bytes,
+            kept_bytes: imaged_bytes,
             percent: draw_percent(&mut self.random),
             running: None,
         };
@@ -281,6 +288,7 @@ impl Replica {
             resume_at: None,
             builder: Builder::new(checkpoints.ids.clone(), sizes),
             bytes: 0,
+            kept_bytes: 0,
         }));
         Ok(())
     }
@@ -331,11 +339,11 @@ impl Replica {
         self.checkpoints().is_some_and(|checkpoints| checkpoints.running.is_some() && checkpoints.logged_bytes > most)
     }
 
-    /// How many bytes of writes there are to each checkpoint. With twice as many as it has of images, which are written twice,
-    /// those cost no more than the writes, and a small shard has a short tail.
+    /// How many bytes of writes there are to each checkpoint. A longer period saves only the images of the engine's pages,
+    /// since the others grow with it. So it follows those, and a small shard has a short tail.
     fn checkpoint_period(&self, checkpoints: &Checkpoints) -> usize {
         let longest = self.host.settings.checkpoint_log_bytes.max(1);
-        (2 * checkpoints.imaged_bytes).clamp(longest.div_ceil(SHORTEST_PERIOD_SHARE), longest)
+        (WRITES_PER_KEPT_BYTE * checkpoints.kept_bytes).clamp(longest.div_ceil(SHORTEST_PERIOD_SHARE), longest)
     }
 
     fn checkpoints(&self) -> Option<&Checkpoints> {

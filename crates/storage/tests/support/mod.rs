@@ -34,6 +34,7 @@ impl Machine {
         Options {
             rollback_guard_directory: self.path("guard"),
             log_file_bytes: 256 << 10,
+            log_files_per_lane: 2,
             purge_spacing: Duration::ZERO,
             ..Options::new(self.path("data"), "n1", 1)
         }
