@@ -3,6 +3,7 @@
 //! Any message may be lost, repeated or late. One that is sent *after commit* leaves only once everything that the
 //! engine had written by then has committed, which also proves that the engine still led its shard.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -49,7 +50,7 @@ pub enum Outgoing {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromGateway {
     /// Asks the owner of a call's home to run it.
-    Request(Box<Request>),
+    Request(Rc<Request>),
     /// Starts or renews a gateway's interest in a context's outputs.
     Watch(Box<Watch>),
 }
@@ -71,7 +72,7 @@ pub enum ToGateway {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BetweenShards {
     /// Asks the owner of a follow-up's receiver to run it. It is sent after commit.
-    FollowUp(Box<Request>),
+    FollowUp(Rc<Request>),
     /// Answers a follow-up.
     FollowUpResponse(RequestId, Response),
     /// The sender of follow-ups has no more use for their retry records. It is sent after commit.

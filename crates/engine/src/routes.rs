@@ -24,6 +24,8 @@ pub struct Routes {
     /// The shard that owned `/` when the cluster was founded. Its redirects lead to every path.
     pub root: Option<ShardId>,
     known: HashMap<Path, (ShardId, u64)>,
+    /// No known prefix is longer. Most paths are, and then only their owners need be looked up.
+    longest_known: usize,
     /// The maps of silent shards, which answer in their stead. To learn from such a map once is not enough, since any later
     /// redirect or map may bring back a stale route to its shard.
     silent: HashMap<ShardId, SilentMap>,
@@ -77,7 +79,10 @@ impl Routes {
     /// The best guess for `path`.
     pub fn owner(&self, path: &Path) -> Option<ShardId> {
         let from_root = || Some(Hop { prefix: "/", shard: self.root?, epoch: 0 });
-        let mut hop = hops(&self.known, path).next().or_else(from_root)?;
+        let mut prefixes = path.lineage().filter(|prefix| prefix.len() <= self.longest_known);
+        let known =
+            prefixes.find_map(|prefix| self.known.get(prefix).map(|&(shard, epoch)| Hop { prefix, shard, epoch }));
+        let mut hop = known.or_else(from_root)?;
         if self.silent.is_empty() {
             return Some(hop.shard);
         }
@@ -94,6 +99,7 @@ impl Routes {
         if self.known.len() >= MAX_ROUTES {
             self.known.clear();
         }
+        self.longest_known = self.longest_known.max(route.prefix.as_str().len());
         let known = self.known.entry(route.prefix).or_insert((route.shard, route.epoch));
         if route.epoch > known.1 {
             *known = (route.shard, route.epoch);

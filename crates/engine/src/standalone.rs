@@ -129,7 +129,7 @@ impl Standalone {
             number: None,
         };
         let owner = self.owner(request.home());
-        self.deliver(owner, Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request))));
+        self.deliver(owner, Incoming::Gateway(GATEWAY, FromGateway::Request(Rc::new(request))));
         let outcome = self.settle().into_iter().find_map(|message| match message {
             ToGateway::Response(_, Response::Done(outcome)) => Some(outcome),
             _ => None,
@@ -332,7 +332,7 @@ impl Standalone {
         self.collect(place);
     }
 
-    fn send_follow_up(&mut self, from: ShardId, request: Box<Request>) {
+    fn send_follow_up(&mut self, from: ShardId, request: Rc<Request>) {
         let owner = self.owner(request.home());
         self.deliver(owner, Incoming::Shard(from, BetweenShards::FollowUp(request)));
     }

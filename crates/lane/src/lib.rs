@@ -40,6 +40,9 @@ use crate::router::{Change, Router};
 pub use crate::timing::{Activity, Flush, Ledger, MachineTimes, PacketDelay, ThreadMeter, ThreadTimes, Usage};
 use crate::timing::{SlowCalls, Timing};
 
+/// About so many calls fit the cache beside the rest of a turn's work.
+const PREFETCHED_RESPONSES: usize = 1024;
+
 /// One core's share of a node. Not `Send`: it is made on the thread that runs it.
 ///
 /// A driver calls any number of `handle_*` methods, then [`Lane::turn`], and sleeps until the returned deadline or the
@@ -373,6 +376,7 @@ impl Lane {
         self.collect_from_engines(now);
         let mut envelopes = std::mem::take(&mut self.delivering);
         self.outbox.take_local(&mut envelopes);
+        self.gateway.prefetch(envelopes.iter().filter_map(Envelope::answered_request).take(PREFETCHED_RESPONSES));
         self.handle_envelopes(now, self.outbox.me(), true, None, envelopes.drain(..));
         self.delivering = envelopes;
     }

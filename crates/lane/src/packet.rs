@@ -48,6 +48,12 @@ pub(crate) enum Envelope {
 }
 
 impl Envelope {
+    /// The gateway's request that this answers, if it is a response.
+    #[inline]
+    pub(crate) fn answered_request(&self) -> Option<loom_engine::RequestId> {
+        if let Self::ToGateway(_, ToGateway::Response(id, _)) = self { Some(*id) } else { None }
+    }
+
     /// What a lane that takes it is doing.
     #[inline]
     pub(crate) fn activity(&self) -> Activity {
@@ -152,7 +158,7 @@ mod tests {
 
     fn request() -> FromGateway {
         let args = Payload::empty_object(Encoding::Binary);
-        FromGateway::Request(Box::new(Request {
+        FromGateway::Request(std::rc::Rc::new(Request {
             id: RequestId(6),
             purpose: Purpose::Event,
             caller: Caller { subject: "s".into(), role: Role::Server },

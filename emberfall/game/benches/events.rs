@@ -3,6 +3,7 @@
 //!
 //! The world is one lane's share of the trade benchmark, or of the game for the other events. Each player is a client.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -155,7 +156,7 @@ impl Bench {
             let (id, purpose, caller) = (RequestId(seq), Purpose::Event, caller.clone());
             let request = Request { id, purpose, caller, call, home, after: None, arrived_ms: at, number: None };
             let from = GatewayId(NodeId(1), LaneKey::FIRST);
-            self.engine.handle(self.now, Incoming::Gateway(from, FromGateway::Request(Box::new(request))));
+            self.engine.handle(self.now, Incoming::Gateway(from, FromGateway::Request(Rc::new(request))));
         }
         while self.engine.work(self.now, true) <= self.now.moment {}
         self.logged_bytes += self.engine.seal(ends_numbering).len();

@@ -12,6 +12,7 @@
 //! however late, has either an expired date or the one with which it was applied, just as a client's has.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -377,7 +378,7 @@ impl FollowUps {
             };
             self.in_flight.insert(request.id, id.clone());
             queue.sent.push_back(Sent { request: request.id, seq, at: pending.at, outcome: None, has_expired: false });
-            core.outbox.to_shard_after_commit(shard, BetweenShards::FollowUp(Box::new(request)));
+            core.outbox.to_shard_after_commit(shard, BetweenShards::FollowUp(Rc::new(request)));
         }
         queue.release_records(core, sender, ack);
         undecodable

@@ -116,20 +116,20 @@ impl Executor {
     /// Starts a call, a follow-up or an operator's request. A duplicate of an open call joins that call's job instead,
     /// and then this returns false.
     #[inline]
-    pub(crate) fn start(&mut self, parts: &mut Parts, from: Address, request: Request) -> bool {
+    pub(crate) fn start(&mut self, parts: &mut Parts, from: Address, request: &Request) -> bool {
         let Request { id, purpose, caller, call, home, after, .. } = request;
-        let reply_to = ReplyTo { address: from, request: id };
+        let reply_to = ReplyTo { address: from, request: *id };
         let expires = parts.core.now.moment + parts.core.timeouts.overdue();
-        let is_follow_up = purpose == Purpose::FollowUp;
+        let is_follow_up = *purpose == Purpose::FollowUp;
         let client = if is_follow_up {
             // Its `seq` is its sender's clock, and it must be stamped after the event that sent it. The bound is a restore's.
             parts.core.state.advance_clock(call.seq.min(u64::MAX / 2));
             records::sender_key(&caller.subject, &call.client)
         } else {
-            records::client_key(&caller, &call.client)
+            records::client_key(caller, &call.client)
         };
         let origin = if let Purpose::Admin(operation) = purpose {
-            Origin::Admin { reply_to, operation }
+            Origin::Admin { reply_to, operation: operation.clone() }
         } else if let Some(open) = self.jobs.of_call(&client, call.seq) {
             let job = self.jobs.get_mut(open).expect("a call is indexed while its job waits");
             let Origin::Call(origin) = &mut job.origin else { unreachable!("only calls are in that index") };
@@ -149,11 +149,12 @@ impl Executor {
         } else {
             let sought = if is_follow_up { Journey::from_client_name(&call.client) } else { None };
             let id = CallId { client, seq: call.seq, at: call.at, ack: call.ack };
-            Origin::Call(CallOrigin { reply_to: smallvec![reply_to], id, after, sought })
+            Origin::Call(CallOrigin { reply_to: smallvec![reply_to], id, after: after.clone(), sought })
         };
-        let facts = parts.core.new_facts(caller, None);
-        let mut job = self.jobs.create(&mut parts.core, origin, facts, call.to, call.event, call.args);
-        job.home = home;
+        let facts = parts.core.new_facts(caller.clone(), None);
+        let mut job =
+            self.jobs.create(&mut parts.core, origin, facts, call.to.clone(), call.event.clone(), call.args.clone());
+        job.home.clone_from(home);
         job.expires = expires;
         parts.heat.note_call(job.home(), job.facts.seed);
         self.advance(parts, job);

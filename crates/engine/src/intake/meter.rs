@@ -71,7 +71,7 @@ impl Kind {
 }
 
 #[inline]
-fn kind_of(event: &str) -> u8 {
+pub(super) fn kind_of(event: &str) -> u8 {
     event.bytes().fold(0, |hash: u8, byte| hash.wrapping_mul(31).wrapping_add(byte))
 }
 
@@ -106,7 +106,12 @@ impl Meter {
 
     #[inline]
     pub(super) fn is_quick(&self, event: &str) -> bool {
-        let kind = self.kinds[usize::from(kind_of(event))];
+        self.is_quick_kind(kind_of(event))
+    }
+
+    #[inline]
+    pub(super) fn is_quick_kind(&self, kind: u8) -> bool {
+        let kind = self.kinds[usize::from(kind)];
         kind.calls > 0 && kind.nanos <= kind.calls as f32 * QUICK.as_nanos() as f32
     }
 

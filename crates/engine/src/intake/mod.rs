@@ -9,10 +9,12 @@ mod gateways;
 mod meter;
 mod queue;
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::{CallError, ErrorCode, Path};
+use loom_pages::prefetch;
+use loom_protocol::{CallError, ErrorCode};
 use loom_units::Moment;
 use smallvec::SmallVec;
 
@@ -90,7 +92,7 @@ impl Intake {
         parts: &mut Parts,
         executor: &mut Executor,
         from: Address,
-        request: Box<Request>,
+        request: Rc<Request>,
     ) {
         if let Address::Gateway(gateway) = from
             && let Err(response) = self.gateways.take_in(&parts.core, gateway, request.number)
@@ -115,10 +117,7 @@ impl Intake {
             prefetch(&parts.core, executor, gathered.iter());
         }
         for arrival in gathered.drain(..) {
-            if may_start(self)
-                && executor.jobs().len() < MAX_WAITING
-                && has_room(executor.jobs(), arrival.request.home())
-            {
+            if may_start(self) && executor.jobs().len() < MAX_WAITING && has_room(executor.jobs(), &arrival.request) {
                 self.start(parts, executor, None, arrival);
             } else {
                 self.enqueue(&mut parts.core, arrival);
@@ -179,10 +178,12 @@ impl Intake {
             let mut expected = Duration::ZERO;
             while group.len() < GROUP
                 && expected < GROUP_TIME
-                && let Some((unit, call)) = self.queue.pop(|home| has_room(executor.jobs(), home))
+                && let Some((unit, call)) = self.queue.pop(|request| has_room(executor.jobs(), request))
             {
-                expected += self.meter.expected_cost(&call.first.request.call.event);
-                let is_quick = self.meter.is_quick(&call.first.request.call.event);
+                // A call that has waited has left the cache, so none is looked at before all have been asked for.
+                prefetch(&*call.first.request);
+                expected += call.cost;
+                let is_quick = self.meter.is_quick_kind(call.kind);
                 group.push((unit, call));
                 if !is_quick {
                     break;
@@ -191,7 +192,10 @@ impl Intake {
             if group.is_empty() {
                 break;
             }
-            prefetch(&parts.core, executor, group.iter().map(|(_, call)| &call.first));
+            for (_, call) in &group {
+                prefetch(&call.first.request.call.args.bytes[..call.first.request.call.args.bytes.len().min(128)]);
+            }
+            executor.prefetch(&parts.core, group.iter().map(|(_, call)| &*call.first.request));
             for (unit, call) in group.drain(..) {
                 for arrival in call.into_arrivals() {
                     self.start(parts, executor, unit, arrival);
@@ -207,7 +211,7 @@ impl Intake {
     pub(crate) fn send_queued_calls_on(&mut self, parts: &mut Parts, executor: &mut Executor, subtree: &Subtree) {
         for call in self.queue.remove_fronts(|unit, _| subtree.covers(unit.as_str())) {
             for Arrival { from, request } in call.into_arrivals() {
-                executor.start(parts, from, *request);
+                executor.start(parts, from, &request);
             }
         }
     }
@@ -221,7 +225,7 @@ impl Intake {
             self.measure(now);
         }
         self.unmeasured.push((unit, self.meter.note_start(event)));
-        executor.start(parts, arrival.from, *arrival.request);
+        executor.start(parts, arrival.from, &arrival.request);
         if !is_quick {
             self.measure(now);
         }
@@ -268,23 +272,12 @@ impl Intake {
     }
 }
 
+/// Whether the call's home has few enough jobs under way to start another.
 #[inline]
-fn prefetch<'a>(core: &Core, executor: &mut Executor, group: impl Iterator<Item = &'a Arrival> + Clone) {
-    let requests = group.map(|arrival| &arrival.request);
-    let keys = requests.clone().map(|request| client_key(&request.caller, &request.call.client));
-    let keys: SmallVec<[_; GROUP]> = keys.collect();
-    let upcoming = requests.zip(&keys).map(|(request, client)| Upcoming {
-        home: request.home(),
-        client,
-        event: &request.call.event,
-        args: &request.call.args,
-    });
-    executor.prefetch(core, upcoming);
-}
-
-/// Whether the home has few enough jobs under way to start another.
-#[inline]
-fn has_room(jobs: &Jobs, home: &Path) -> bool {
-    let load = jobs.load_of(home);
+fn has_room(jobs: &Jobs, request: &Request) -> bool {
+    if jobs.len() == 0 {
+        return true;
+    }
+    let load = jobs.load_of(request.home());
     load.waiting < MAX_WAITING_AT_HOME && load.attempts < MAX_ATTEMPTS_AT_HOME
 }

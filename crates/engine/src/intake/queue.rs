@@ -15,12 +15,14 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
 use std::hash::BuildHasher;
+use std::rc::Rc;
 use std::time::Duration;
 
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, TableHashing};
 use slab::Slab;
 
+use super::meter::kind_of;
 use crate::message::{Address, MAX_SENDINGS, Purpose, Request};
 
 /// A call goes behind one that is younger by less than this.
@@ -31,7 +33,7 @@ const KEPT_CAPACITY: usize = 16_384;
 /// One sending of a call.
 pub(super) struct Arrival {
     pub(super) from: Address,
-    pub(super) request: Box<Request>,
+    pub(super) request: Rc<Request>,
 }
 
 impl Arrival {
@@ -44,6 +46,9 @@ impl Arrival {
 pub(super) struct Queued {
     pub(super) first: Arrival,
     repeats: Vec<Arrival>,
+    /// What it was expected to take when it was queued.
+    pub(super) cost: Duration,
+    pub(super) kind: u8,
 }
 
 impl Queued {
@@ -128,7 +133,8 @@ struct Entry {
     key: CallKey,
     unit: UnitId,
     rank: Rank,
-    cost: Duration,
+    /// Those of its first sending.
+    bytes: usize,
     /// Whether its client is counted for it, as no later call of that client is queued.
     is_last_of_client: bool,
     next: Option<usize>,
@@ -231,7 +237,8 @@ impl Queue {
     /// Returns the sending that has made way for this one, if any.
     #[must_use]
     pub(super) fn push(&mut self, due: Moment, place: Place, cost: Duration, arrival: Arrival) -> Option<Arrival> {
-        self.bytes += arrival.bytes();
+        let bytes = arrival.bytes();
+        self.bytes += bytes;
         if let Some(same) = place.same {
             let repeats = &mut self.entries[same].call.repeats;
             repeats.push(arrival);
@@ -250,11 +257,11 @@ impl Queue {
         self.last_serial += 1;
         let rank = (if is_late { due } else { due.max(last_due) }, self.last_serial);
         let index = self.entries.insert(Entry {
-            call: Queued { first: arrival, repeats: Vec::new() },
+            call: Queued { kind: kind_of(&arrival.request.call.event), first: arrival, repeats: Vec::new(), cost },
             key: place.key,
             unit: place.unit,
             rank,
-            cost,
+            bytes,
             is_last_of_client: true,
             next: None,
         });
@@ -282,32 +289,32 @@ impl Queue {
     }
 
     /// The next call whose home `has_room`, with the unit to [charge](Self::charge) for it if that is fair service.
-    pub(super) fn pop(&mut self, has_room: impl Fn(&Path) -> bool) -> Option<(Option<UnitId>, Queued)> {
+    pub(super) fn pop(&mut self, has_room: impl Fn(&Request) -> bool) -> Option<(Option<UnitId>, Queued)> {
         if self.owed_to_oldest > 0 {
             if let Some(id) = self.oldest_unit(&has_room) {
                 let entry = self.pop_front(id);
-                self.owed_to_oldest -= entry.cost.as_nanos() as i64;
+                self.owed_to_oldest -= entry.call.cost.as_nanos() as i64;
                 return Some((None, entry.call));
             }
             self.owed_to_oldest = 0;
         }
         let id = self.least_served_unit(&has_room)?;
         let entry = self.pop_front(id);
-        self.owed_to_oldest += entry.cost.as_nanos() as i64;
+        self.owed_to_oldest += entry.call.cost.as_nanos() as i64;
         Some((Some(id), entry.call))
     }
 
     /// A call that has no room loses its turn by age, and is left to fair service.
-    fn oldest_unit(&mut self, has_room: impl Fn(&Path) -> bool) -> Option<UnitId> {
+    fn oldest_unit(&mut self, has_room: impl Fn(&Request) -> bool) -> Option<UnitId> {
         while let Some((rank, id)) = self.by_age.pop_front() {
-            if self.front(id).is_some_and(|front| front.rank <= rank && has_room(front.call.first.request.home())) {
+            if self.front(id).is_some_and(|front| front.rank <= rank && has_room(&front.call.first.request)) {
                 return Some(id);
             }
         }
         None
     }
 
-    fn least_served_unit(&mut self, has_room: impl Fn(&Path) -> bool) -> Option<UnitId> {
+    fn least_served_unit(&mut self, has_room: impl Fn(&Request) -> bool) -> Option<UnitId> {
         loop {
             let mut least = self.by_service.peek_mut()?;
             let Reverse((service, id)) = *least;
@@ -319,7 +326,7 @@ impl Queue {
             };
             if service < unit.service {
                 *least = Reverse((unit.service, id));
-            } else if has_room(self.entries[first].call.first.request.home()) {
+            } else if has_room(&self.entries[first].call.first.request) {
                 self.virtual_time = self.virtual_time.max(service);
                 return Some(id);
             } else {
@@ -360,10 +367,10 @@ impl Queue {
         }
         unit.is_blocked = false;
         self.busy_units -= u32::from(unit.backlog.calls == 1);
-        let removed = Backlog { calls: 1, clients: usize::from(entry.is_last_of_client), work: entry.cost };
+        let removed = Backlog { calls: 1, clients: usize::from(entry.is_last_of_client), work: entry.call.cost };
         unit.backlog.subtract(removed);
         self.total.subtract(removed);
-        self.bytes -= entry.call.first.bytes() + entry.call.repeats.iter().map(Arrival::bytes).sum::<usize>();
+        self.bytes -= entry.bytes + entry.call.repeats.iter().map(Arrival::bytes).sum::<usize>();
         let indexed = self.by_call.remove(&entry.key);
         assert_eq!(indexed, Some(first), "a queued call is in the index");
         entry

@@ -153,7 +153,7 @@ impl Shard {
         };
         self.engine.handle(
             self.now,
-            Incoming::Gateway(GatewayId(NodeId(1), LaneKey::FIRST), FromGateway::Request(Box::new(request))),
+            Incoming::Gateway(GatewayId(NodeId(1), LaneKey::FIRST), FromGateway::Request(Rc::new(request))),
         );
     }
 

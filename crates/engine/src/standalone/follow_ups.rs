@@ -2,6 +2,7 @@
 //! depend on which shards sent them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 
 use compact_str::CompactString;
 use loom_protocol::Path;
@@ -13,7 +14,7 @@ use crate::message::Request;
 type Id = (CompactString, Path, u64);
 
 /// A request, and who is to get the response.
-pub(super) type Delivery = (ShardId, Box<Request>);
+pub(super) type Delivery = (ShardId, Rc<Request>);
 
 #[derive(Default)]
 pub(super) struct FollowUps {
@@ -27,7 +28,7 @@ pub(super) struct FollowUps {
 
 impl FollowUps {
     /// Hands the request back if it repeats the one that is running, which has had its place in the order.
-    pub(super) fn add(&mut self, from: ShardId, request: Box<Request>) -> Option<Delivery> {
+    pub(super) fn add(&mut self, from: ShardId, request: Rc<Request>) -> Option<Delivery> {
         let id = (request.caller.subject.clone(), request.call.to.clone(), request.call.seq);
         if self.running.as_ref() == Some(&id) {
             return Some((from, request));

@@ -1,5 +1,7 @@
 //! Input that is too large or too odd for the simulator's workloads to make.
 
+use std::rc::Rc;
+
 use loom_pages::{Cells, Write};
 use loom_protocol::{CallError, Role, Stamp};
 
@@ -126,7 +128,7 @@ fn a_burst_of_large_results_is_spread_over_entries_in_order() {
             arrived_ms: at,
             number: None,
         };
-        world.shards[0].engine.handle(world.now, Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request))));
+        world.shards[0].engine.handle(world.now, Incoming::Gateway(GATEWAY, FromGateway::Request(Rc::new(request))));
     }
     world.shards[0].engine.work(world.now, true);
     assert!(world.shards[0].engine.unsealed().unwrap() < 32 << 20);
@@ -362,7 +364,7 @@ impl Swamp {
     }
 
     fn deliver(&mut self, request: Request) {
-        let message = Incoming::Gateway(GATEWAY, FromGateway::Request(Box::new(request)));
+        let message = Incoming::Gateway(GATEWAY, FromGateway::Request(Rc::new(request)));
         self.world.shards[0].engine.handle(self.world.now, message);
     }
 

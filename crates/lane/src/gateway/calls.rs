@@ -251,6 +251,11 @@ impl Calls {
         }
     }
 
+    #[inline]
+    pub(super) fn prefetch(&self, ids: impl Iterator<Item = RequestId>) {
+        self.open.prefetch(ids);
+    }
+
     pub(super) fn handle_response(
         &mut self,
         uplink: &mut Uplink<'_>,

@@ -176,6 +176,12 @@ impl Gateway {
         self.subscriptions.adopt(now, connection, state.subscriptions);
     }
 
+    /// Responses to these requests are about to be handled.
+    #[inline]
+    pub(crate) fn prefetch(&self, ids: impl Iterator<Item = RequestId>) {
+        self.calls.prefetch(ids);
+    }
+
     /// A message from an engine of the shard `from`. It may be late, repeated, or from a deposed leader.
     #[inline]
     pub(crate) fn handle_message(&mut self, uplink: &mut Uplink<'_>, from: ShardId, message: ToGateway) {

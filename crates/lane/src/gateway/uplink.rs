@@ -1,5 +1,6 @@
 //! All that the gateway may ask of the rest of its lane.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -74,28 +75,16 @@ impl<'a> Uplink<'a> {
         }
     }
 
-    /// The same for a request that the gateway keeps. It comes back, having been cloned only if it stays on this lane.
-    /// It is numbered with `serial`, if it has one.
+    /// The same for a request that the gateway keeps, which an engine on this lane shares. It is numbered with `serial`, if
+    /// it has one.
     #[inline]
-    pub(super) fn send_request(
-        &mut self,
-        shard: ShardId,
-        mut request: Box<Request>,
-        serial: Option<u64>,
-    ) -> Box<Request> {
-        request.number = None;
-        let Some(peer) = self.router.address(self.now, shard, true, self.directory) else { return request };
-        request.number = serial.map(|serial| SendingNumber { term: self.router.term(shard), serial });
-        if self.outbox.is_me(peer) {
+    pub(super) fn send_request(&mut self, shard: ShardId, request: &mut Rc<Request>, serial: Option<u64>) {
+        let peer = self.router.address(self.now, shard, true, self.directory);
+        let serial = serial.filter(|_| peer.is_some());
+        Rc::make_mut(request).number = serial.map(|serial| SendingNumber { term: self.router.term(shard), serial });
+        if let Some(peer) = peer {
             self.outbox.send(peer, Envelope::FromGateway(shard, FromGateway::Request(request.clone())));
-            return request;
         }
-        let envelope = Envelope::FromGateway(shard, FromGateway::Request(request));
-        self.outbox.send_away(peer, &envelope);
-        let Envelope::FromGateway(_, FromGateway::Request(request)) = envelope else {
-            unreachable!("it was made just above")
-        };
-        request
     }
 
     pub(super) fn leader(&self, shard: ShardId) -> Option<NodeId> {

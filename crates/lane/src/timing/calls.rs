@@ -51,7 +51,7 @@ enum Explanation {
 struct Ended {
     /// The reply's place among the turn's messages for clients.
     place: usize,
-    request: Box<Request>,
+    request: Rc<Request>,
     clock: CallClock,
     explanation: Option<Rc<Explanation>>,
 }
@@ -165,7 +165,7 @@ impl CallTimes {
 
     /// The call has its reply, at `place` among the turn's messages.
     #[inline]
-    pub(crate) fn note_reply(&mut self, timing: &Timing, place: usize, request: Box<Request>, mut clock: CallClock) {
+    pub(crate) fn note_reply(&mut self, timing: &Timing, place: usize, request: Rc<Request>, mut clock: CallClock) {
         if request.purpose != Purpose::Event {
             return;
         }

@@ -13,6 +13,7 @@ use loom_replica::Members;
 use loom_units::{HashMap, LogIndex, Moment, NodeId, ShardId};
 
 use super::batches::{Batches, CommittedBatch};
+use super::threshold::Threshold;
 use super::{Answer, Receipt, Served, Stages, Timing, micros_between};
 
 /// Some requests are never answered. Their gateways have given up well before this.
@@ -37,6 +38,36 @@ pub(crate) struct ShardTimes {
     released: VecDeque<(Range<usize>, CommittedBatch)>,
     /// What the last stages were about: the gateway, when the requests came, and where their batch's responses end.
     last_explained: Option<(GatewayId, Moment, Option<usize>)>,
+    ration: Ration,
+}
+
+/// Decides which groups of responses are explained. They are usually few. But a queue mixes calls of all ages, so that each
+/// is a group of its own, and explaining it would cost more than running it. Then the slowest are chosen, since their
+/// gateways will ask for no others.
+struct Ration {
+    /// How many groups have come since the outbox was last empty.
+    groups: usize,
+    threshold: Threshold,
+}
+
+impl Default for Ration {
+    fn default() -> Self {
+        Self { groups: 0, threshold: Threshold::new(Duration::from_millis(1)) }
+    }
+}
+
+impl Ration {
+    const FREE_GROUPS: usize = 16;
+
+    #[inline]
+    fn admits(&mut self, now: Moment, came: Moment) -> bool {
+        self.groups += 1;
+        if self.groups <= Self::FREE_GROUPS {
+            return true;
+        }
+        self.threshold.review(now);
+        self.threshold.is_slow(micros_between(came, now))
+    }
 }
 
 impl ShardTimes {
@@ -103,11 +134,16 @@ impl ShardTimes {
         if std::mem::replace(&mut self.last_explained, group) == group && group.is_some() {
             return None;
         }
+        if waits.is_none() && batch.is_some() && !self.ration.admits(timing.now(), receipt.at) {
+            self.last_explained = None;
+            return Some(Served::default());
+        }
         Some(self.explain(timing, &receipt, batch.map(|(_, batch)| batch), &waits.unwrap_or_default(), leader_of))
     }
 
     pub(crate) fn note_empty_outbox(&mut self) {
         self.released.clear();
+        self.ration.groups = 0;
         self.last_explained = None;
     }
 

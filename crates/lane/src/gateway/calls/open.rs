@@ -2,9 +2,11 @@
 
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
+use std::rc::Rc;
 
 use compact_str::CompactString;
 use loom_engine::{Predecessor, Purpose, Request, RequestId};
+use loom_pages::prefetch;
 use loom_protocol::timing::Cause;
 use loom_protocol::{Outcome, Reply};
 use loom_units::{Moment, ShardId};
@@ -32,8 +34,7 @@ pub(super) struct OpenCalls {
 
 pub(super) struct OpenCall {
     connection: ConnectionId,
-    /// Absent only while it is being encoded.
-    request: Option<Box<Request>>,
+    request: Rc<Request>,
     arrived: Moment,
     /// Where and when it was last sent, unless that sending has come to nothing.
     sent: Option<(ShardId, Moment)>,
@@ -85,7 +86,7 @@ impl OpenCalls {
         request.id = request_id::new(self.serial, self.slots.vacant_key());
         self.slots.insert(OpenCall {
             connection,
-            request: Some(Box::new(request)),
+            request: Rc::new(request),
             arrived: now,
             sent: None,
             was_out_of_order: false,
@@ -113,6 +114,15 @@ impl OpenCalls {
 
     pub(super) fn get(&self, slot: usize) -> Option<&OpenCall> {
         self.slots.get(slot)
+    }
+
+    /// Fetches the calls that these responses are for into the cache, from which they have gone if they waited long.
+    #[inline]
+    pub(super) fn prefetch(&self, ids: impl Iterator<Item = RequestId>) {
+        for call in ids.filter_map(|id| self.slots.get(request_id::slot(id))) {
+            prefetch(call);
+            prefetch(&*call.request);
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (usize, &OpenCall)> {
@@ -159,7 +169,7 @@ impl OpenCall {
 
     #[inline]
     pub(super) fn request(&self) -> &Request {
-        self.request.as_ref().expect("an open call has its request")
+        &self.request
     }
 
     #[inline]
@@ -226,14 +236,14 @@ impl OpenCall {
     #[inline]
     fn send(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, after: Option<Predecessor>, serial: u64) {
         assert!(self.sent.is_none(), "a call has one sending at a time");
-        let mut request = self.request.take().expect("an open call has its request");
+        let request = Rc::make_mut(&mut self.request);
         assert!(after.as_ref().is_none_or(|before| before.seq < request.call.seq), "a call follows an earlier one");
         // An admin operation has nobody to give it up. And once ids repeat, an old response may pass for a new one.
         self.is_in_doubt |= request.purpose != Purpose::Event || request_id::is_last_sending(request.id);
         request.id = request_id::next_sending(request.id);
         request.after = after;
         self.clock.note_sent(uplink.timing());
-        self.request = Some(uplink.send_request(shard, request, Some(serial).filter(|_| !self.is_in_doubt)));
+        uplink.send_request(shard, &mut self.request, Some(serial).filter(|_| !self.is_in_doubt));
         self.sent = Some((shard, uplink.now()));
     }
 
@@ -258,7 +268,7 @@ impl OpenCall {
         (via, lane): (Option<CompactString>, Option<u8>),
         window: Option<NonZeroU32>,
     ) {
-        let request = self.request.expect("an open call has its request");
+        let request = self.request;
         let reply = Reply {
             client: request.call.client.clone(),
             seq: request.call.seq,
