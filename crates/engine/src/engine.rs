@@ -15,7 +15,7 @@ use crate::executor::Executor;
 use crate::heat::Sample;
 use crate::intake::Intake;
 use crate::lent::Lent;
-use crate::message::{Address, BetweenShards, FromGateway, Incoming, MoveError, Offer, Outgoing};
+use crate::message::{Address, BetweenShards, FromGateway, GatewayId, Incoming, MoveError, Offer, Outgoing, Request};
 use crate::migration::Moved;
 use crate::outbox::Outbox;
 use crate::parts::Parts;
@@ -121,7 +121,7 @@ impl Engine {
         let (parts, executor) = (&mut self.parts, &mut self.executor);
         parts.core.set_time(now);
         if !message.is_request() {
-            self.intake.handle_gathered_requests(parts, executor);
+            self.intake.start_fresh_calls(parts, executor);
         }
         match message {
             Incoming::Gateway(from, FromGateway::Request(request)) => {
@@ -132,6 +132,20 @@ impl Engine {
             }
             Incoming::Shard(from, message) => self.handle_from_shard(from, message),
         }
+        self.end_step();
+    }
+
+    /// Takes in a call that the gateway of this same lane has just read. It comes only once, so the serial of its number
+    /// means nothing. Returns whether enough have come that they should be [started](Self::start_calls) now.
+    #[inline]
+    pub fn add_direct_call(&mut self, now: Now, from: GatewayId, request: Request) -> bool {
+        self.intake.add_direct_call(now.moment, from, request)
+    }
+
+    /// Starts the calls that have come, as far as the turn has time for them.
+    pub fn start_calls(&mut self, now: Now) {
+        self.parts.core.set_time(now);
+        self.intake.start_fresh_calls(&mut self.parts, &mut self.executor);
         self.end_step();
     }
 
@@ -214,7 +228,7 @@ impl Engine {
     /// Does a bounded amount of work, and returns when to call again. While the log has no room, no event starts.
     pub fn work(&mut self, now: Now, log_has_room: bool) -> Moment {
         self.parts.core.set_time(now);
-        self.intake.handle_gathered_requests(&mut self.parts, &mut self.executor);
+        self.intake.start_fresh_calls(&mut self.parts, &mut self.executor);
         if now.moment >= self.next_tick {
             self.tick(log_has_room);
         }

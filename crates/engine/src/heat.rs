@@ -10,8 +10,8 @@ use crate::state::Map;
 
 /// The *unit* of a home: the smallest context that moves with it, such as a player's room.
 #[inline]
-pub fn unit_of(home: &Path, placement: impl Fn(&str) -> Placement) -> &str {
-    let mut unit = home.as_str();
+pub fn unit_of(home: &str, placement: impl Fn(&str) -> Placement) -> &str {
+    let mut unit = home;
     while let Some(start) = unit.bytes().rposition(|byte| byte == b'/')
         && let Some(end) = unit[start..].bytes().position(|byte| byte == b':')
         && placement(&unit[start + 1..start + end]) == Placement::WithOwner
@@ -75,7 +75,7 @@ impl Heat {
         let application = &self.application;
         let mut rates: HashMap<Path, f32> = HashMap::default();
         for (path, calls) in self.calls.drain() {
-            let unit = unit_of(&path, |kind| application.placement(kind));
+            let unit = unit_of(path.as_str(), |kind| application.placement(kind));
             let rate = calls as f32 * SAMPLING as f32 / seconds;
             match rates.get_mut(unit) {
                 Some(sum) => *sum += rate,

@@ -7,6 +7,7 @@ use loom_protocol::{Call, CallError, Caller, Path};
 use loom_replica::{Append, Completion, Outcome, Replica};
 use loom_units::{Moment, NodeId, Now, ShardId, Term};
 
+use crate::gateway::Uplink;
 use crate::hosted_shard::HostedShard;
 use crate::packet::{self, Envelope, LeaderInfo, Peer};
 use crate::timing::{Activity, Answer, Flush, MachineTimes, PacketDelay, Receipt, Usage};
@@ -19,9 +20,23 @@ const MAX_QUARANTINES: usize = 1024;
 impl Lane {
     /// A client's call. The first message of a connection opens it, and its subject and role must never change.
     pub fn handle_call(&mut self, now: Now, connection: ConnectionId, caller: &Caller, call: Call) {
-        let arrived_ms = self.clocks.agreed(now).unix_ms;
-        let (gateway, mut uplink) = self.gateway_and_uplink(now.moment);
-        gateway.handle_call(&mut uplink, connection, caller, call, arrived_ms);
+        let (arrived, me) = (self.clocks.agreed(now), self.outbox.me());
+        let directory = self.control.directory();
+        let mut uplink = Uplink::new(now.moment, &mut self.router, &mut self.outbox, directory, &self.timing);
+        let leads = |shard| self.hosted.get(&shard).is_some_and(|hosted| hosted.leading.is_some());
+        let Some((shard, request)) =
+            self.gateway.handle_call(&mut uplink, connection, caller, call, arrived.unix_ms, leads)
+        else {
+            return;
+        };
+        let hosted = self.hosted.get_mut(&shard).expect("this lane leads it");
+        let engine = hosted.engine().expect("this lane leads it");
+        if engine.add_direct_call(arrived, me.into(), request) {
+            // The driver read its clock before it read the calls, and no event's time may lie before its call was sent.
+            self.timing.ledger.switch_to(Activity::Events);
+            engine.start_calls(self.clocks.agreed(Now { moment: self.timing.now().max(now.moment), ..now }));
+            self.timing.ledger.switch_to(Activity::Clients);
+        }
     }
 
     /// The calls that the driver reads from now on came no earlier than this.
@@ -44,8 +59,8 @@ impl Lane {
         seq: u64,
         error: CallError,
     ) {
-        let (gateway, uplink) = self.gateway_and_uplink(now.moment);
-        gateway.handle_refused_call(&uplink, connection, client, seq, error);
+        let (gateway, mut uplink) = self.gateway_and_uplink(now.moment);
+        gateway.handle_refused_call(&mut uplink, connection, client, seq, error);
     }
 
     /// Whether to read on after a call. If not, the connection has passed its window or floods the lane, and should be left

@@ -31,7 +31,7 @@ use crate::clocks::Clocks;
 use crate::control::Control;
 pub use crate::driver::*;
 pub use crate::gateway::{ConnectionState, Start};
-use crate::gateway::{Gateway, Uplink};
+use crate::gateway::{DirectResponse, Gateway, Uplink, direct_number};
 use crate::hosted_shard::{HostedShard, Leading};
 use crate::outbox::Outbox;
 use crate::packet::{Envelope, Peer};
@@ -319,6 +319,13 @@ impl Lane {
             }
             if hosted.follow_log(now.moment, &mut self.outbox, &self.timing) {
                 deadline = now.moment;
+                if hosted.leading.is_none() {
+                    // Its direct calls have gone with the engine.
+                    let directory = self.control.directory();
+                    let mut uplink =
+                        Uplink::new(now.moment, &mut self.router, &mut self.outbox, directory, &self.timing);
+                    self.gateway.handle_engine_stop(&mut uplink, shard);
+                }
             }
             let settings = |term| loom_engine::Settings {
                 shard,
@@ -394,17 +401,34 @@ impl Lane {
             for (place, outgoing) in engine.outbox().drain(..).enumerate() {
                 self.timing.ledger.switch_to(Activity::Peers);
                 match outgoing {
-                    Outgoing::Gateway(to @ GatewayId(node, lane), message) => {
-                        let gateway = Peer(node, lane);
-                        if let ToGateway::Response(id, _) = message
-                            && let Some(served) =
-                                hosted
-                                    .shard_times
-                                    .note_response(&self.timing, place, (to, id), &|shard| self.router.leader(shard))
+                    Outgoing::Gateway(to @ GatewayId(node, lane), ToGateway::Response(id, response)) => {
+                        let (gateway, key) = (Peer(node, lane), (to, id));
+                        let (id, response, receipt) = if direct_number(id).is_some() && gateway == self.outbox.me() {
+                            let directory = self.control.directory();
+                            let mut uplink =
+                                Uplink::new(now.moment, &mut self.router, &mut self.outbox, directory, &self.timing);
+                            match self.gateway.handle_direct_response(&mut uplink, id, response) {
+                                DirectResponse::Taken => {
+                                    hosted.shard_times.forget_waits(key);
+                                    continue;
+                                }
+                                DirectResponse::ForOpenCall(id, sent, response) => {
+                                    (id, response, Some(self.timing.direct_receipt(sent)))
+                                }
+                            }
+                        } else {
+                            (id, response, None)
+                        };
+                        let leader_of = |shard| self.router.leader(shard);
+                        if let Some(served) =
+                            hosted.shard_times.note_response(&self.timing, place, key, receipt, &leader_of)
                         {
                             self.outbox.send(gateway, Envelope::Served(served));
                         }
-                        self.outbox.send(gateway, Envelope::ToGateway(from, message))
+                        self.outbox.send(gateway, Envelope::ToGateway(from, ToGateway::Response(id, response)));
+                    }
+                    Outgoing::Gateway(GatewayId(node, lane), message) => {
+                        self.outbox.send(Peer(node, lane), Envelope::ToGateway(from, message));
                     }
                     Outgoing::Task(task) => self.tries.push((from, task)),
                     Outgoing::Shard(to, message) => {

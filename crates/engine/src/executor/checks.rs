@@ -152,6 +152,12 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
     let call = call_of(job);
     let Some(after) = &call.after else { return Ok(()) };
     let its_home = core.state.open(after.home.as_ref().unwrap_or(job.home()));
+    if !records::is_follow_up(&call.id.client)
+        && its_home.is_some_and(|home| records::has_ended(&mut core.state, home, &call.id.client, after.seq))
+    {
+        forget_predecessor(job);
+        return Ok(());
+    }
     let known = its_home.map(|slot| records::look_up(&mut core.state, slot, &call.id.client, after.seq));
     match known {
         Some(Ok(Known::Outcome(outcome))) if Redirect::from_outcome(&outcome).is_some() => {
@@ -161,9 +167,7 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
             }
         }
         Some(Ok(Known::Outcome(_) | Known::GivenUp)) => {
-            if let Origin::Call(call) = &mut job.origin {
-                call.after = None;
-            }
+            forget_predecessor(job);
             return Ok(());
         }
         _ => {
@@ -174,4 +178,11 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
     }
     job.respond_now(core, &Response::OutOfOrder);
     Err(Stop::Over)
+}
+
+#[inline]
+fn forget_predecessor(job: &mut Job) {
+    if let Origin::Call(call) = &mut job.origin {
+        call.after = None;
+    }
 }

@@ -9,6 +9,7 @@ mod gateways;
 mod meter;
 mod queue;
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ use crate::core::Core;
 use crate::executor::{Executor, Upcoming};
 use crate::heat::unit_of;
 use crate::job::Jobs;
-use crate::message::{Address, ReplyTo, Request, Response};
+use crate::message::{Address, GatewayId, ReplyTo, Request, Response};
 use crate::parts::Parts;
 use crate::records::client_key;
 use crate::run::Application;
@@ -47,14 +48,49 @@ const MAX_WAITING: usize = 131_072;
 /// Real attempts across shards, under way from one home.
 const MAX_ATTEMPTS_AT_HOME: u32 = 256;
 
+/// More calls than this don't wait outside the queue, where nobody is turned away.
+const MAX_FRESH: usize = 8192;
+
+/// A call that has just come. A lane reads a period's calls at once and runs them over several turns, and for so short a wait
+/// the queue would cost much and change nothing.
+struct Fresh {
+    from: Address,
+    came: Moment,
+    request: Kept,
+}
+
+#[expect(clippy::large_enum_variant, reason = "the large one is the usual one, and so needs no allocation")]
+enum Kept {
+    Own(Request),
+    Shared(Rc<Request>),
+}
+
+impl Fresh {
+    #[inline]
+    fn request(&self) -> &Request {
+        match &self.request {
+            Kept::Own(request) => request,
+            Kept::Shared(request) => request,
+        }
+    }
+
+    fn into_arrival(self) -> Arrival {
+        let request = match self.request {
+            Kept::Own(request) => Rc::new(request),
+            Kept::Shared(request) => request,
+        };
+        Arrival { from: self.from, request }
+    }
+}
+
 pub(crate) struct Intake {
     application: Arc<dyn Application>,
     queue: Queue,
     meter: Meter,
     regulator: Regulator,
     gateways: Gateways,
-    /// Calls that have just come.
-    gathered: Vec<Arrival>,
+    /// The calls that have come lately, in order. They are younger than all in the queue.
+    fresh: VecDeque<Fresh>,
     /// Empty but while a group from the queue starts. It is kept for its memory.
     group: Vec<(Option<UnitId>, Queued)>,
     /// The calls that have started since the clock was read: each one's expected cost, and the unit to charge for it.
@@ -73,7 +109,7 @@ impl Intake {
             meter: Meter::new(stopwatch, assumed_cost),
             regulator: Regulator::default(),
             gateways: Gateways::default(),
-            gathered: Vec::new(),
+            fresh: VecDeque::new(),
             group: Vec::new(),
             unmeasured: Vec::new(),
             log_has_room: false,
@@ -83,7 +119,7 @@ impl Intake {
     }
 
     pub(crate) fn has_queued_calls(&self) -> bool {
-        !self.queue.is_empty()
+        !self.queue.is_empty() || !self.fresh.is_empty()
     }
 
     #[inline]
@@ -99,38 +135,53 @@ impl Intake {
         {
             return parts.core.outbox.respond(ReplyTo { address: from, request: request.id }, response);
         }
-        self.gathered.push(Arrival { from, request });
-        if self.gathered.len() == GROUP {
-            self.handle_gathered_requests(parts, executor);
+        self.fresh.push_back(Fresh { from, came: parts.core.now.moment, request: Kept::Shared(request) });
+        if self.fresh.len().is_multiple_of(GROUP) {
+            self.start_fresh_calls(parts, executor);
         }
     }
 
+    /// Returns whether a group is full.
     #[inline]
-    pub(crate) fn handle_gathered_requests(&mut self, parts: &mut Parts, executor: &mut Executor) {
-        if self.gathered.is_empty() {
-            return;
-        }
-        let (mut gathered, now) = (std::mem::take(&mut self.gathered), parts.core.now.moment);
-        let may_start = |this: &Self| this.queue.is_empty() && this.log_has_room && this.meter.has_time(now);
-        if may_start(self) {
+    pub(crate) fn add_direct_call(&mut self, now: Moment, from: GatewayId, request: Request) -> bool {
+        self.gateways.note_heard(now, from);
+        self.fresh.push_back(Fresh { from: Address::Gateway(from), came: now, request: Kept::Own(request) });
+        self.fresh.len().is_multiple_of(GROUP)
+    }
+
+    /// Starts the calls that are not in the queue, for as long as the turn has time. The others stay where they are while the
+    /// next turns will soon get to them. Otherwise they go into the queue.
+    pub(crate) fn start_fresh_calls(&mut self, parts: &mut Parts, executor: &mut Executor) {
+        let (mut fresh, now) = (std::mem::take(&mut self.fresh), parts.core.now.moment);
+        let is_stale = fresh.front().is_some_and(|oldest| now - oldest.came > parts.core.timeouts.queue_target() / 4);
+        let mut keeps_up = self.queue.is_empty() && self.log_has_room && !is_stale && fresh.len() <= MAX_FRESH;
+        while keeps_up && !fresh.is_empty() && self.meter.has_time(now) {
+            executor.prefetch(&parts.core, fresh.iter().take(GROUP).map(Fresh::request));
             self.meter.start();
-            prefetch(&parts.core, executor, gathered.iter());
+            for _ in 0..GROUP {
+                let Some(call) = fresh.front().filter(|_| self.meter.has_time(now)) else { break };
+                keeps_up = executor.jobs().len() < MAX_WAITING && has_room(executor.jobs(), call.request());
+                if !keeps_up {
+                    break;
+                }
+                self.start(parts, executor, None, call.from, call.request());
+                fresh.pop_front();
+            }
+            self.measure(now);
         }
-        for arrival in gathered.drain(..) {
-            if may_start(self) && executor.jobs().len() < MAX_WAITING && has_room(executor.jobs(), &arrival.request) {
-                self.start(parts, executor, None, arrival);
-            } else {
-                self.enqueue(&mut parts.core, arrival);
+        if !keeps_up {
+            for call in fresh.drain(..) {
+                self.enqueue(&mut parts.core, call.into_arrival());
             }
         }
-        self.measure(now);
-        self.gathered = gathered;
+        self.fresh = fresh;
     }
 
     /// Queues a call, or turns it away if it would wait too long.
     fn enqueue(&mut self, core: &mut Core, arrival: Arrival) {
-        let place =
-            self.queue.place_for(&arrival.request, |home| unit_of(home, |kind| self.application.placement(kind)));
+        let place = self
+            .queue
+            .place_for(&arrival.request, |home| unit_of(home.as_str(), |kind| self.application.placement(kind)));
         let cost = self.meter.expected_cost(&arrival.request.call.event);
         let max_bytes =
             if self.queue.calls_ahead(&place) > GROUP { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES };
@@ -198,7 +249,7 @@ impl Intake {
             executor.prefetch(&parts.core, group.iter().map(|(_, call)| &*call.first.request));
             for (unit, call) in group.drain(..) {
                 for arrival in call.into_arrivals() {
-                    self.start(parts, executor, unit, arrival);
+                    self.start(parts, executor, unit, arrival.from, &arrival.request);
                 }
             }
             self.measure(now);
@@ -218,14 +269,21 @@ impl Intake {
 
     /// A call that may be slow is timed by itself, so that a turn ends soon after it and only its own unit pays.
     #[inline]
-    fn start(&mut self, parts: &mut Parts, executor: &mut Executor, unit: Option<UnitId>, arrival: Arrival) {
-        let (now, event) = (parts.core.now.moment, &arrival.request.call.event);
+    fn start(
+        &mut self,
+        parts: &mut Parts,
+        executor: &mut Executor,
+        unit: Option<UnitId>,
+        from: Address,
+        request: &Request,
+    ) {
+        let (now, event) = (parts.core.now.moment, &request.call.event);
         let is_quick = self.meter.is_quick(event);
         if !is_quick {
             self.measure(now);
         }
         self.unmeasured.push((unit, self.meter.note_start(event)));
-        executor.start(parts, arrival.from, &arrival.request);
+        executor.start(parts, from, request);
         if !is_quick {
             self.measure(now);
         }
@@ -248,7 +306,7 @@ impl Intake {
     pub(crate) fn end_turn(&mut self, core: &mut Core, log_has_room: bool) -> Moment {
         let now = core.now.moment;
         self.log_has_room = log_has_room;
-        let is_behind = log_has_room && !self.queue.is_empty() && !self.meter.has_time(now);
+        let is_behind = log_has_room && self.has_queued_calls() && !self.meter.has_time(now);
         let has_time_at = self.meter.end_turn(now, is_behind);
         if now >= self.next_review {
             self.review(core);

@@ -149,6 +149,14 @@ pub(crate) fn look_up(state: &mut State, home: Slot, client: &[u8], seq: u64) ->
     Ok(if seq <= floor { Known::GivenUp } else { Known::Nothing })
 }
 
+/// Whether [`look_up`] would find an outcome, or that it was given up. This copies nothing.
+#[inline]
+pub(crate) fn has_ended(state: &mut State, home: Slot, client: &[u8], seq: u64) -> bool {
+    let Ok(Some(head)) = head(state, home, client) else { return false };
+    let is_in_head = seq <= head.floor || head.items().any(|item| item.number == seq);
+    is_in_head || (head.flags & SPILLED != 0 && state.record(home, &spilled_key(client, seq)).is_some())
+}
+
 /// Adds a call's record, and raises the client's floor to `ack`. `series` is only a buffer.
 #[inline]
 fn add(

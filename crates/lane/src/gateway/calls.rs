@@ -6,10 +6,14 @@
 //! A call that has had a retryable error leaves a *gap* in its pipeline until it comes again or an `ack` covers it, and the
 //! client's later calls get retryable errors meanwhile.
 //!
+//! Most calls to a shard that this lane leads are never opened: they are [direct].
+//!
 //! Sending a call again is always safe, since its retry record makes it idempotent. A call is *declined* (`"taken":false`)
 //! only if each of its sendings was numbered and has been turned away, which includes one that was never sent.
 
 mod answered;
+mod direct;
+mod direct_path;
 mod gaps;
 mod handover;
 mod open;
@@ -27,10 +31,13 @@ use loom_protocol::{CallError, ErrorCode, Outcome, Reply, Timeouts};
 use loom_units::{HashMap, Moment, Random, ShardId};
 
 use self::answered::Answered;
+use self::direct::DirectCalls;
+pub(crate) use self::direct_path::DirectResponse;
 use self::gaps::BlockedClients;
 pub(super) use self::handover::Released;
-use self::open::OpenCalls;
+use self::open::{MAX_OPEN, OpenCalls};
 use self::pipeline::{ClientPipeline, PipelineKey};
+pub(crate) use self::request_id::direct_number;
 use self::scan::Scan;
 use super::client_outbox::{ADMIN, ClientOutbox};
 use super::uplink::Uplink;
@@ -42,6 +49,7 @@ use crate::timing::CallTimes;
 /// Each open call is in the pipeline of its client, and each pipeline has an open call or a gap.
 pub(super) struct Calls {
     open: OpenCalls,
+    direct: DirectCalls,
     pipelines: HashMap<PipelineKey, ClientPipeline>,
     /// The connections that are open, each with those of its clients whose pipelines have gaps.
     connections: HashMap<ConnectionId, BlockedClients>,
@@ -59,6 +67,7 @@ impl Calls {
     pub(super) fn new(seed: u64, slow_call: Duration, timeouts: Timeouts, windows: Windows) -> Self {
         Self {
             open: OpenCalls::new(seed),
+            direct: DirectCalls::default(),
             pipelines: HashMap::default(),
             connections: HashMap::default(),
             answered: Answered::default(),
@@ -72,7 +81,7 @@ impl Calls {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.open.len()
+        self.open.len() + self.direct.len()
     }
 
     pub(super) fn connection_bytes(&self, connection: ConnectionId) -> usize {
@@ -108,6 +117,8 @@ impl Calls {
             return self.refuse(uplink, clients, key, seq, CallError::new(ErrorCode::BadRequest, why));
         }
 
+        self.open_direct_calls_of(uplink, &key);
+        let is_full = self.open.is_full() || self.len() >= MAX_OPEN;
         let blocked = self.connections.entry(connection).or_default();
         let pipeline = self.pipelines.entry(key.clone()).or_default();
         let is_retry = pipeline.close_gaps(&request.call, blocked);
@@ -137,7 +148,7 @@ impl Calls {
             let error = CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet");
             return self.refuse(uplink, clients, key, seq, error);
         }
-        if pipeline.is_full() || self.open.is_full() {
+        if pipeline.is_full() || is_full {
             // The spread keeps clients that were refused together from coming back together.
             let spread = Random(self.open.serial() ^ self.turned_away).below(1000) as u32;
             let pause = self.timeouts.queue_limit() * (1000 + 2 * spread) / 1000;
@@ -165,7 +176,7 @@ impl Calls {
     /// Answers a call that was never opened.
     pub(super) fn refuse(
         &mut self,
-        uplink: &Uplink<'_>,
+        uplink: &mut Uplink<'_>,
         clients: &mut ClientOutbox,
         key: PipelineKey,
         seq: u64,
@@ -197,12 +208,13 @@ impl Calls {
     /// If it was declined, with this `pause`, so are they as far as that is true.
     fn open_gap(
         &mut self,
-        uplink: &Uplink<'_>,
+        uplink: &mut Uplink<'_>,
         clients: &mut ClientOutbox,
         key: PipelineKey,
         seq: u64,
         pause: Option<Duration>,
     ) {
+        self.open_direct_calls_of(uplink, &key);
         let (now, timing) = (uplink.now(), uplink.timing());
         let pipeline = self.pipelines.entry(key.clone()).or_default();
         if !self.answered.covers(&key, seq) {
@@ -304,8 +316,10 @@ impl Calls {
             Response::Declined(pause) => {
                 self.times.note_turned_back(uplink.timing(), call.clock());
                 call.note_turned_away(false);
-                let pipeline = self.pipelines.get_mut(&pipeline::key_of(call)).expect("an open call is in a pipeline");
-                pipeline.note_declined(call.seq(), uplink.now() + pause.min(self.timeouts.longest_pause()));
+                let (key, seq) = (pipeline::key_of(call), call.seq());
+                self.open_direct_calls_of(uplink, &key);
+                let pipeline = self.pipelines.get_mut(&key).expect("an open call is in a pipeline");
+                pipeline.note_declined(seq, uplink.now() + pause.min(self.timeouts.longest_pause()));
                 self.send(uplink, clients, slot);
             }
         }
@@ -326,8 +340,12 @@ impl Calls {
         let has_stamp = !matches!(outcome, Outcome::Error(_));
         let is_retryable = matches!(&outcome, Outcome::Error(error) if error.code.is_retryable());
         let pause = if let Outcome::Error(error) = &outcome { pause_of(error) } else { None };
-        let window =
-            self.windows.note_reply(uplink.now(), clients, key.0, from.map(|from| (from, call.request().home())));
+        let window = self.windows.note_reply(
+            uplink.now(),
+            clients,
+            key.0,
+            from.map(|from| (from, call.request().home().as_str())),
+        );
         let lane = from.and_then(|from| uplink.lane_of(from, via.is_some()));
         call.answer(uplink.timing(), &mut self.times, clients, outcome, (via, lane), window);
 
@@ -349,9 +367,7 @@ impl Calls {
             // An earlier call may have been waiting for these to come back.
             return self.answer_declined(uplink, clients, &key);
         }
-        // A client that acknowledges at once closes a needless gap itself, which saves remembering most clients.
-        let acks_at_once = ack > 0 && ack == seq.saturating_sub(1);
-        if !acks_at_once && key.0 != ADMIN && self.connections.contains_key(&key.0) {
+        if !acks_at_once(seq, ack) && key.0 != ADMIN && self.connections.contains_key(&key.0) {
             self.answered.note(&key, pipeline.answered_up_to());
         }
         if pipeline.is_idle() {
@@ -386,6 +402,7 @@ impl Calls {
         if change == Change::Leader {
             self.windows.forget_shard(shard);
         }
+        self.open_direct_calls_to(uplink, shard);
         let misdirected = self.open.iter().filter(|(_, call)| {
             call.sent_to() == Some(shard)
                 && (change == Change::Leader || uplink.owner(call.request().home()) != Some(shard))
@@ -418,13 +435,15 @@ impl Calls {
 
     /// Reviews windows and times calls out. Returns when to call again.
     pub(super) fn poll(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) -> Moment {
+        let deadline = self.poll_direct_calls(uplink);
         if uplink.now() >= self.scan.due() {
             self.scan_part(uplink, clients);
         }
-        self.windows.poll(uplink.now(), clients).min(self.scan.due())
+        deadline.min(self.windows.poll(uplink.now(), clients)).min(self.scan.due())
     }
 
     fn scan_part(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) {
+        self.direct.forget_opened(|id| self.open.slot_of(id).is_none());
         let out_of_reach = uplink.out_of_reach();
         let part = self.scan.next_part(uplink, &self.open, &out_of_reach);
         for slot in part.clone() {
@@ -442,6 +461,12 @@ impl Calls {
         self.send_all_again(uplink, clients, unsent);
         self.scan.end_part(uplink.now(), part, &mut self.open);
     }
+}
+
+/// Such a client closes a needless gap itself, which saves remembering most clients.
+#[inline]
+fn acks_at_once(seq: u64, ack: u64) -> bool {
+    ack > 0 && ack == seq.saturating_sub(1)
 }
 
 const BEHIND_GAP: &str = "an earlier call of this client must be sent again first";

@@ -15,11 +15,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use loom_cluster::Directory;
-use loom_engine::{Application, Purpose, Request, RequestId, ToGateway, limits};
+use loom_engine::{Application, Purpose, Request, RequestId, Response, ToGateway, limits};
 use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path};
 use loom_units::{Moment, Random, ShardId};
 
 use self::calls::Calls;
+pub(crate) use self::calls::{DirectResponse, direct_number};
 use self::client_outbox::{ADMIN, ClientOutbox};
 pub use self::subscriptions::Start;
 use self::subscriptions::Subscriptions;
@@ -57,7 +58,8 @@ impl Gateway {
         }
     }
 
-    /// A client's call, which came at `arrived_ms` by the cluster's clock.
+    /// A client's call, which came at `arrived_ms` by the cluster's clock. One for a shard that this lane `leads`
+    /// may come back as a direct call, which must be given to that shard's engine at once.
     #[inline]
     pub(crate) fn handle_call(
         &mut self,
@@ -66,19 +68,24 @@ impl Gateway {
         caller: &Caller,
         call: Call,
         arrived_ms: u64,
-    ) {
+        leads: impl Fn(ShardId) -> bool,
+    ) -> Option<(ShardId, Request)> {
         assert_ne!(connection, ADMIN, "a driver has given a client the id that stands for the node itself");
         match self.authorize(caller, &call) {
             Ok((purpose, home)) => {
                 let id = RequestId::default();
-                let request =
+                let mut request =
                     Request { id, purpose, caller: caller.clone(), call, home, after: None, arrived_ms, number: None };
+                if let Some(shard) = self.calls.try_direct(uplink, connection, &mut request, leads) {
+                    return Some((shard, request));
+                }
                 self.calls.handle_request(uplink, &mut self.clients, connection, request);
             }
             Err(error) => {
                 self.calls.refuse(uplink, &mut self.clients, (connection, call.client), call.seq, error);
             }
         }
+        None
     }
 
     /// Checks that the caller may make this call. Returns its purpose, and its home if that is not its target.
@@ -100,7 +107,7 @@ impl Gateway {
     /// A call that the driver has refused with `error`.
     pub(crate) fn handle_refused_call(
         &mut self,
-        uplink: &Uplink<'_>,
+        uplink: &mut Uplink<'_>,
         connection: ConnectionId,
         client: &str,
         seq: u64,
@@ -182,6 +189,17 @@ impl Gateway {
         self.calls.prefetch(ids);
     }
 
+    /// An engine's response to a direct call.
+    #[inline]
+    pub(crate) fn handle_direct_response(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        id: RequestId,
+        response: Response,
+    ) -> DirectResponse {
+        self.calls.handle_direct_response(uplink, &mut self.clients, id, response)
+    }
+
     /// A message from an engine of the shard `from`. It may be late, repeated, or from a deposed leader.
     #[inline]
     pub(crate) fn handle_message(&mut self, uplink: &mut Uplink<'_>, from: ShardId, message: ToGateway) {
@@ -194,6 +212,11 @@ impl Gateway {
             ToGateway::Feed(feed) => self.subscriptions.handle_feed(uplink.now(), clients, *feed),
             ToGateway::Redirect(context, hint) => self.subscriptions.handle_redirect(uplink, from, &context, hint),
         }
+    }
+
+    /// This lane no longer leads the shard.
+    pub(crate) fn handle_engine_stop(&mut self, uplink: &mut Uplink<'_>, shard: ShardId) {
+        self.calls.handle_change(uplink, &mut self.clients, shard, Change::Leader);
     }
 
     /// What was sent to `shard` may have gone to the wrong node or the wrong shard.

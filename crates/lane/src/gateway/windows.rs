@@ -166,7 +166,7 @@ impl Windows {
 
     /// The allowance of a shard, and that of the unit of `home` if it is flooded.
     #[inline]
-    fn allowances(&self, shard: ShardId, home: &Path) -> (Allowance, Option<Allowance>) {
+    fn allowances(&self, shard: ShardId, home: &str) -> (Allowance, Option<Allowance>) {
         let Some((allowances, _)) = self.shards.get(&shard) else { return (Allowance::WIDEST, None) };
         let is_its_unit = |unit: &Path| unit.contains(home) && unit.as_str() == unit_of(home, &self.placement);
         let of_unit = allowances.units.iter().find(|(unit, _)| is_its_unit(unit)).map(|&(_, allowance)| allowance);
@@ -175,13 +175,13 @@ impl Windows {
 
     /// How many calls a client may have at the shard, if its latest is for `home`.
     #[inline]
-    pub(super) fn of_client(&self, shard: ShardId, home: &Path) -> NonZeroU32 {
+    pub(super) fn of_client(&self, shard: ShardId, home: &str) -> NonZeroU32 {
         let (of_shard, of_unit) = self.allowances(shard, home);
         window_of(of_unit.map_or(of_shard, |of_unit| of_unit.min(of_shard)))
     }
 
     /// Whether the shard has narrowed the windows for `home`.
-    pub(super) fn is_narrow(&self, shard: ShardId, home: &Path) -> bool {
+    pub(super) fn is_narrow(&self, shard: ShardId, home: &str) -> bool {
         self.of_client(shard, home) < window_of(Allowance::WIDEST)
     }
 
@@ -205,7 +205,7 @@ impl Windows {
         now: Moment,
         clients: &mut ClientOutbox,
         connection: ConnectionId,
-        from: Option<(ShardId, &Path)>,
+        from: Option<(ShardId, &str)>,
     ) -> Option<NonZeroU32> {
         let allowances = from.map(|(shard, home)| (shard, self.allowances(shard, home)));
         let flow = self.connections.get_mut(&connection)?;

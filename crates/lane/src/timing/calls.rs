@@ -64,6 +64,8 @@ pub(crate) struct CallTimes {
     explanation: Option<Rc<Explanation>>,
     /// The calls that this turn answers.
     ended: Vec<Ended>,
+    /// How many more it answers, that need no explanation.
+    quick: u64,
     threshold: Threshold,
 }
 
@@ -73,6 +75,17 @@ impl CallClock {
     pub(crate) fn note_sent(&mut self, timing: &Timing) {
         self.note_behind(timing);
         self.is_sent = true;
+    }
+
+    /// When it was last sent, if it is on its way.
+    pub(crate) fn sent_at(&self) -> Moment {
+        self.since
+    }
+
+    /// For how many microseconds the call has been at this node.
+    #[inline]
+    fn latency(&self, timing: &Timing) -> u64 {
+        micros_between(self.read, timing.now()) + u64::from(self.unread)
     }
 
     /// The call has been waiting for its client's earlier one, or shares that one's failure.
@@ -128,6 +141,7 @@ impl CallTimes {
             unread_since: Moment::NEVER,
             explanation: None,
             ended: Vec::new(),
+            quick: 0,
             threshold: Threshold::new(least_slow),
         }
     }
@@ -176,6 +190,19 @@ impl CallTimes {
         self.ended.push(Ended { place, request, clock, explanation });
     }
 
+    /// Whether the call would need no explanation if it were answered now.
+    #[inline]
+    pub(crate) fn is_quick(&self, timing: &Timing, clock: &CallClock) -> bool {
+        clock.latency(timing) < self.threshold.current()
+    }
+
+    /// Such a call has its reply.
+    #[inline]
+    pub(crate) fn note_quick_reply(&mut self, timing: &Timing, clock: &CallClock) {
+        self.threshold.is_slow(clock.latency(timing));
+        self.quick += 1;
+    }
+
     /// Explains the slow ones among the calls that this turn answers, in the record and in their replies.
     pub(crate) fn explain_replies<Connection>(
         &mut self,
@@ -185,15 +212,15 @@ impl CallTimes {
         directory: &Directory,
         to_clients: &mut [(Connection, NodeMessage)],
     ) {
-        if self.ended.is_empty() {
+        if self.ended.is_empty() && self.quick == 0 {
             return;
         }
         self.threshold.review(timing.now());
-        record.count(self.ended.len() as u64);
+        record.count(self.ended.len() as u64 + std::mem::take(&mut self.quick));
         let mut names = SmallVec::new();
         let mut last: Option<(Ended, Stages, Arc<timing::Stages>)> = None;
         for ended in self.ended.drain(..) {
-            if !self.threshold.is_slow(micros_between(ended.clock.read, timing.now()) + u64::from(ended.clock.unread)) {
+            if !self.threshold.is_slow(ended.clock.latency(timing)) {
                 continue;
             }
             let (stages, named) = match last.take() {

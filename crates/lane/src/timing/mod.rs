@@ -100,6 +100,11 @@ impl Timing {
         Receipt { from, at: self.now(), unsent: micros(unsent), relayed: micros(relayed), unread: micros(unread) }
     }
 
+    /// The receipt of a direct call that was sent then.
+    pub(crate) fn direct_receipt(&self, sent: Moment) -> Receipt {
+        Receipt { at: sent, ..self.receipt(self.me, PacketDelay::default()) }
+    }
+
     /// Adds the time in which something waited for this lane.
     fn explain(&self, stages: &mut Stages, stage: Stage, from: Moment, to: Moment) {
         add_usage(stages, stage, self.me, &self.ledger.between(from, to));

@@ -86,6 +86,14 @@ impl ShardTimes {
         self.waits.insert(key, waits);
     }
 
+    /// The response to this request needs no explanation.
+    #[inline]
+    pub(crate) fn forget_waits(&mut self, key: RequestKey) {
+        if !self.waits.is_empty() {
+            self.waits.remove(&key);
+        }
+    }
+
     pub(crate) fn note_engine_start(&mut self, timing: &Timing) {
         self.engine_started = timing.now();
     }
@@ -115,17 +123,19 @@ impl ShardTimes {
     }
 
     /// Takes the response at `place` in the outbox. Returns its stages, unless they are those of the response before it.
+    /// A `direct` call has not been noted, and brings its receipt.
     #[inline]
     pub(crate) fn note_response(
         &mut self,
         timing: &Timing,
         place: usize,
         key: RequestKey,
+        direct: Option<Receipt>,
         leader_of: &dyn Fn(ShardId) -> Option<NodeId>,
     ) -> Option<Served> {
         let waits = if self.waits.is_empty() { None } else { self.waits.remove(&key) };
         while self.released.pop_front_if(|(places, _)| places.end <= place).is_some() {}
-        let Some(receipt) = self.take_receipt(key) else {
+        let Some(receipt) = direct.or_else(|| self.take_receipt(key)) else {
             self.last_explained = None;
             return Some(Served::default());
         };
@@ -134,7 +144,7 @@ impl ShardTimes {
         if std::mem::replace(&mut self.last_explained, group) == group && group.is_some() {
             return None;
         }
-        if waits.is_none() && batch.is_some() && !self.ration.admits(timing.now(), receipt.at) {
+        if direct.is_none() && waits.is_none() && batch.is_some() && !self.ration.admits(timing.now(), receipt.at) {
             self.last_explained = None;
             return Some(Served::default());
         }

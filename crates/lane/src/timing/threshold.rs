@@ -32,6 +32,11 @@ impl Threshold {
         Self { least, current: least, slow: 0, by_class: [0; _], reviewed: Moment(0) }
     }
 
+    #[inline]
+    pub(super) fn current(&self) -> u64 {
+        self.current
+    }
+
     /// Is asked once for every call.
     #[inline]
     pub(super) fn is_slow(&mut self, latency: u64) -> bool {

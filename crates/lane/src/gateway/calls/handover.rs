@@ -24,7 +24,9 @@ impl Calls {
         if !self.windows.has_open_calls(connection) {
             return None;
         }
-        self.open.iter().filter(|(_, call)| call.connection() == connection).map(|(_, call)| call.arrived()).min()
+        let direct = self.direct.iter().find(|(_, call)| call.connection == connection).map(|(_, call)| call.arrived);
+        let open = self.open.iter().filter(|(_, call)| call.connection() == connection).map(|(_, call)| call.arrived());
+        open.chain(direct).min()
     }
 
     pub(in crate::gateway) fn release(&mut self, connection: ConnectionId) -> Option<Released> {

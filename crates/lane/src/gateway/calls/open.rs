@@ -97,6 +97,20 @@ impl OpenCalls {
         })
     }
 
+    /// The same for a direct call, which `shard` has had since it arrived.
+    pub(super) fn insert_sent(
+        &mut self,
+        arrived: Moment,
+        connection: ConnectionId,
+        request: Request,
+        clock: CallClock,
+        shard: ShardId,
+    ) -> usize {
+        let slot = self.insert(arrived, connection, request, clock);
+        self.slots[slot].sent = Some((shard, arrived));
+        slot
+    }
+
     #[inline]
     pub(super) fn remove(&mut self, slot: usize) -> OpenCall {
         let call = self.slots.remove(slot);

@@ -16,7 +16,7 @@ use crate::gateway::uplink::Uplink;
 use crate::gateway::windows::Windows;
 
 /// Bounds a pipeline's open calls, and also its gaps.
-const MAX_CALLS: usize = 16_384;
+pub(super) const MAX_CALLS: usize = 16_384;
 
 /// A connection's subject and role never change, so the client's name is enough.
 pub(super) type PipelineKey = (ConnectionId, CompactString);
@@ -65,6 +65,12 @@ impl ClientPipeline {
 
     pub(super) fn pause_until(&mut self, until: Moment) {
         self.paused_until = self.paused_until.max(Some(until));
+    }
+
+    /// The slot of its last call and the number of its calls, unless something keeps later ones from being sent.
+    pub(super) fn last_if_plain(&self) -> Option<(usize, usize)> {
+        let is_plain = self.gaps.is_empty() && self.declined.is_none() && self.paused_until.is_none();
+        self.calls.last().filter(|_| is_plain).map(|&(_, slot)| (slot, self.calls.len()))
     }
 
     /// Nothing more is sent from the call `seq` on.
@@ -139,7 +145,7 @@ impl ClientPipeline {
                     return;
                 }
                 // So a client that ignores its window gets no more of the shard than one that keeps it.
-                if at >= windows.of_client(shard, home).get() as usize {
+                if at >= windows.of_client(shard, home.as_str()).get() as usize {
                     self.held = Some(call.seq());
                     return;
                 }

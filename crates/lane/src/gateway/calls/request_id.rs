@@ -1,10 +1,11 @@
 //! The number by which a shard's answer finds its call.
 //!
 //! A request id is a serial number, a count of the call's sendings, and its slot in the table. Serials start at random,
-//! so that an answer to an earlier process fits nothing.
+//! so that an answer to an earlier process fits nothing. The id of a direct call has its top bit set, and never leaves the lane.
 
 use loom_engine::RequestId;
 
+const DIRECT: u64 = 1 << 63;
 const SLOT_BITS: u32 = 18;
 const SENDING_BITS: u32 = 6;
 const SERIAL_SHIFT: u32 = SLOT_BITS + SENDING_BITS;
@@ -15,7 +16,18 @@ pub(super) const SLOTS: usize = 1 << SLOT_BITS;
 
 pub(super) fn new(serial: u64, slot: usize) -> RequestId {
     assert!(slot < SLOTS, "an id has no room for slot {slot}");
-    RequestId(serial << SERIAL_SHIFT | slot as u64)
+    RequestId(serial << SERIAL_SHIFT & !DIRECT | slot as u64)
+}
+
+#[inline]
+pub(super) fn direct(number: u64) -> RequestId {
+    RequestId(DIRECT | number)
+}
+
+/// The number of a direct call, if this is the id of one.
+#[inline]
+pub(crate) fn direct_number(RequestId(id): RequestId) -> Option<u64> {
+    (id & DIRECT != 0).then_some(id & !DIRECT)
 }
 
 pub(super) fn slot(RequestId(id): RequestId) -> usize {

@@ -122,7 +122,7 @@ impl Scan {
         // While answers come but take seconds, another node would do no better, and would add a hop to the load.
         let home = call.request().home();
         let is_overloaded = self.slowest > self.timeouts.queue_limit()
-            || uplink.owner(home).is_some_and(|shard| windows.is_narrow(shard, home));
+            || uplink.owner(home).is_some_and(|shard| windows.is_narrow(shard, home.as_str()));
         Some(match via {
             None if is_overloaded && call.is_untaken() => {
                 (CallError::declined("too many calls are waiting", self.timeouts.queue_target()), None)

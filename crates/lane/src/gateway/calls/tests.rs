@@ -24,7 +24,7 @@ impl Bench {
     }
 
     fn refuse(&mut self, key: PipelineKey, seq: u64, error: CallError) {
-        self.calls.refuse(&self.lane.uplink(self.now), &mut self.clients, key, seq, error);
+        self.calls.refuse(&mut self.lane.uplink(self.now), &mut self.clients, key, seq, error);
     }
 
     fn respond(&mut self, id: RequestId, response: Response) {
