@@ -48,9 +48,6 @@ const MAX_WAITING: usize = 131_072;
 /// Real attempts across shards, under way from one home.
 const MAX_ATTEMPTS_AT_HOME: u32 = 256;
 
-/// More calls than this don't wait outside the queue, where nobody is turned away.
-const MAX_FRESH: usize = 8192;
-
 /// A call that has just come. A lane reads a period's calls at once and runs them over several turns, and for so short a wait
 /// the queue would cost much and change nothing.
 struct Fresh {
@@ -153,8 +150,7 @@ impl Intake {
     /// next turns will soon get to them. Otherwise they go into the queue.
     pub(crate) fn start_fresh_calls(&mut self, parts: &mut Parts, executor: &mut Executor) {
         let (mut fresh, now) = (std::mem::take(&mut self.fresh), parts.core.now.moment);
-        let is_stale = fresh.front().is_some_and(|oldest| now - oldest.came > parts.core.timeouts.queue_target() / 4);
-        let mut keeps_up = self.queue.is_empty() && self.log_has_room && !is_stale && fresh.len() <= MAX_FRESH;
+        let mut keeps_up = self.keeps_up_with(&fresh, &parts.core);
         while keeps_up && !fresh.is_empty() && self.meter.has_time(now) {
             executor.prefetch(&parts.core, fresh.iter().take(GROUP).map(Fresh::request));
             self.meter.start();
@@ -168,6 +164,7 @@ impl Intake {
                 fresh.pop_front();
             }
             self.measure(now);
+            keeps_up &= self.keeps_up_with(&fresh, &parts.core);
         }
         if !keeps_up {
             for call in fresh.drain(..) {
@@ -175,6 +172,15 @@ impl Intake {
             }
         }
         self.fresh = fresh;
+    }
+
+    /// Whether the last of these calls will soon have started, if the others are like the first.
+    #[inline]
+    fn keeps_up_with(&self, fresh: &VecDeque<Fresh>, core: &Core) -> bool {
+        let Some(oldest) = fresh.front() else { return true };
+        let work = self.meter.expected_cost(&oldest.request().call.event).saturating_mul(fresh.len() as u32);
+        let wait = (core.now.moment - oldest.came) + work;
+        self.queue.is_empty() && self.log_has_room && wait <= core.timeouts.queue_target() / 4
     }
 
     /// Queues a call, or turns it away if it would wait too long.
