@@ -339,7 +339,7 @@ impl Intake {
 /// Whether the call's home has few enough jobs under way to start another.
 #[inline]
 fn has_room(jobs: &Jobs, request: &Request) -> bool {
-    if jobs.len() == 0 {
+    if !jobs.has_load() {
         return true;
     }
     let load = jobs.load_of(request.home());

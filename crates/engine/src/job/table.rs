@@ -162,6 +162,12 @@ impl Jobs {
         if self.by_home.is_empty() { HomeLoad::default() } else { self.by_home.get(home).copied().unwrap_or_default() }
     }
 
+    /// Whether any home has something under way.
+    #[inline]
+    pub(crate) fn has_load(&self) -> bool {
+        !self.by_home.is_empty()
+    }
+
     pub(crate) fn change_load(&mut self, home: &Path, change: impl FnOnce(&mut HomeLoad)) {
         let load = self.by_home.entry_ref(home).or_default();
         change(load);
