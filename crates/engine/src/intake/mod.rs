@@ -88,6 +88,8 @@ pub(crate) struct Intake {
     gateways: Gateways,
     /// The calls that have come lately, in order. They are younger than all in the queue.
     fresh: VecDeque<Fresh>,
+    /// One of those has waited elsewhere and must wait again, and only the queue lets it pass the others.
+    has_latecomer: bool,
     /// Empty but while a group from the queue starts. It is kept for its memory.
     group: Vec<(Option<UnitId>, Queued)>,
     /// The calls that have started since the clock was read: each one's expected cost, and the unit to charge for it.
@@ -107,6 +109,7 @@ impl Intake {
             regulator: Regulator::default(),
             gateways: Gateways::default(),
             fresh: VecDeque::new(),
+            has_latecomer: false,
             group: Vec::new(),
             unmeasured: Vec::new(),
             log_has_room: false,
@@ -132,6 +135,8 @@ impl Intake {
         {
             return parts.core.outbox.respond(ReplyTo { address: from, request: request.id }, response);
         }
+        let age = Duration::from_millis(parts.core.now.unix_ms.saturating_sub(request.arrived_ms));
+        self.has_latecomer |= age > longest_fresh(&parts.core) && !self.meter.has_time(parts.core.now.moment);
         self.fresh.push_back(Fresh { from, came: parts.core.now.moment, request: Kept::Shared(request) });
         if self.fresh.len().is_multiple_of(GROUP) {
             self.start_fresh_calls(parts, executor);
@@ -150,7 +155,7 @@ impl Intake {
     /// next turns will soon get to them. Otherwise they go into the queue.
     pub(crate) fn start_fresh_calls(&mut self, parts: &mut Parts, executor: &mut Executor) {
         let (mut fresh, now) = (std::mem::take(&mut self.fresh), parts.core.now.moment);
-        let mut keeps_up = self.keeps_up_with(&fresh, &parts.core);
+        let mut keeps_up = !std::mem::take(&mut self.has_latecomer) && self.keeps_up_with(&fresh, &parts.core);
         while keeps_up && !fresh.is_empty() && self.meter.has_time(now) {
             executor.prefetch(&parts.core, fresh.iter().take(GROUP).map(Fresh::request));
             self.meter.start();
@@ -180,7 +185,7 @@ impl Intake {
         let Some(oldest) = fresh.front() else { return true };
         let work = self.meter.expected_cost(&oldest.request().call.event).saturating_mul(fresh.len() as u32);
         let wait = (core.now.moment - oldest.came) + work;
-        self.queue.is_empty() && self.log_has_room && wait <= core.timeouts.queue_target() / 4
+        self.queue.is_empty() && self.log_has_room && wait <= longest_fresh(core)
     }
 
     /// Queues a call, or turns it away if it would wait too long.
@@ -334,6 +339,12 @@ impl Intake {
         let is_at_rest = self.queue.is_empty() && self.regulator.is_at_rest();
         self.next_review = if is_at_rest { Moment::NEVER } else { now + timeouts.review_period() };
     }
+}
+
+/// How long a call may wait outside the queue.
+#[inline]
+fn longest_fresh(core: &Core) -> Duration {
+    core.timeouts.queue_target() / 4
 }
 
 /// Whether the call's home has few enough jobs under way to start another.
