@@ -122,6 +122,7 @@ impl Batch {
     }
 
     /// Adds a run of writes to the page that has this number in the present numbering.
+    #[inline(always)]
     pub fn extend_numbered(&mut self, page: PageNumber, run: &[u8]) {
         self.announce(page, run.len());
         self.bytes.extend_from_slice(run);

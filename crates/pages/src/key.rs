@@ -34,17 +34,22 @@ pub(crate) fn starts_with(key: &[u8], prefix: &[u8]) -> bool {
     key.get(..prefix.len()).is_some_and(|start| same(start, prefix))
 }
 
-/// A key's first bytes as a number. Where two of them differ, they order their keys.
+/// Up to eight of a key's first bytes, as the high bytes of a number.
+#[inline(always)]
+pub(crate) fn word(key: &[u8]) -> u64 {
+    // Overlapping loads, since copying a slice of unknown length would be a call.
+    if let Some(&first) = key.first_chunk() {
+        u64::from_be_bytes(first)
+    } else if let (Some(&first), Some(&last)) = (key.first_chunk(), key.last_chunk()) {
+        u64::from(u32::from_be_bytes(first)) << 32 | u64::from(u32::from_be_bytes(last)) << (64 - 8 * key.len())
+    } else {
+        let byte = |at: usize| key.get(at).map_or(0, |&byte| u64::from(byte) << (56 - 8 * at));
+        byte(0) | byte(1) | byte(2)
+    }
+}
+
+/// A key's first sixteen bytes as a number. Where two of them differ, they order their keys.
 #[inline(always)]
 pub(crate) fn head(key: &[u8]) -> u128 {
-    // Overlapping loads, since copying a slice of unknown length would be a call.
-    let word =
-        |at: usize| key[at..].first_chunk().map_or(0, |bytes| u128::from(u32::from_be_bytes(*bytes))) << 96 >> (8 * at);
-    match key.len() {
-        0..4 => key.iter().zip([120, 112, 104]).fold(0, |head, (&byte, shift)| head | u128::from(byte) << shift),
-        length => {
-            let last = length.min(16) - 4;
-            word(0) | word(last.min(4)) | word(last.min(8)) | word(last)
-        }
-    }
+    u128::from(word(key)) << 64 | u128::from(key.get(8..).map_or(0, word))
 }

@@ -55,6 +55,16 @@ impl<'a> Write<'a> {
         }
     }
 
+    /// Appends a put whose key is these two parts joined.
+    #[inline(always)]
+    pub fn encode_put(first: [u8; 4], rest: &[u8], value: &[u8], run: &mut Vec<u8>) {
+        put_length(run, (first.len() + rest.len()) << 2);
+        run.extend_from_slice(&first);
+        run.extend_from_slice(rest);
+        put_length(run, value.len());
+        run.extend_from_slice(value);
+    }
+
     #[inline(always)]
     pub(crate) fn decode(run: &mut &'a [u8]) -> Result<Self, Malformed> {
         let head = take_length(run)?;

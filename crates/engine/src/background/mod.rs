@@ -71,7 +71,7 @@ impl Background {
         assert!(stamp.clock <= core.state.totals.clock, "a shard's clock passes each stamp that it commits");
         let mut write_set = std::mem::take(&mut core.state.write_set);
         for place in 0..write_set.mark() {
-            let Some(effect) = write_set.log_if_short(place, &mut core.state) else { continue };
+            let Some(effect) = write_set.log_if_plain(place, &mut core.state) else { continue };
             let Effect { slot, key, value, old, .. } = effect;
             match effect.kind {
                 Kind::Put => self.log_cell(core, slot, key, old, Some(value)),

@@ -97,11 +97,20 @@ struct Counter {
 }
 
 impl Counter {
+    /// The three numbers as `postcard` has them, without its call to copy each.
     #[inline]
     fn store(self, core: &mut Core, slot: Slot) {
-        let mut bytes = [0; 32];
-        let encoded = postcard::to_slice(&self, &mut bytes).expect("three numbers take at most 30 bytes");
-        core.state.write(slot, Write::Put(OUTPUTS, encoded));
+        let (mut bytes, mut length) = ([0; 32], 0);
+        for mut number in [self.emitted, self.oldest_chunk, self.delayed] {
+            while number >= 0x80 {
+                bytes[length] = number as u8 | 0x80;
+                number >>= 7;
+                length += 1;
+            }
+            bytes[length] = number as u8;
+            length += 1;
+        }
+        core.state.write(slot, Write::Put(OUTPUTS, &bytes[..length]));
     }
 
     fn oldest(self) -> u64 {

@@ -45,6 +45,8 @@ pub(super) struct Prefetcher {
 struct Pattern {
     event: CompactString,
     calls: u32,
+    /// How many of the first strings it names.
+    strings: usize,
     children: SmallVec<[usize; MAX_FETCHED]>,
     entries: SmallVec<[Entry; MAX_FETCHED]>,
 }
@@ -74,9 +76,8 @@ impl Prefetcher {
             hashes.push(hash(call.home.as_str()));
             cells.push(Wanted::Record(home, call.client));
             let pattern = self.pattern_of(call.event);
-            if let Some(pattern) = pattern.filter(|pattern| !pattern.children.is_empty() || !pattern.entries.is_empty())
-            {
-                let (strings, owner) = (strings_of(call.args), hash_as_owner(call.home));
+            if let Some(pattern) = pattern.filter(|pattern| pattern.strings > 0) {
+                let (strings, owner) = (strings_of(call.args, pattern.strings), hash_as_owner(call.home));
                 let string = |place: usize| strings.get(place).copied().unwrap_or_default();
                 for &name in &pattern.children {
                     hashes.push(owner.then(string(name)));
@@ -141,7 +142,7 @@ impl Prefetcher {
     #[cold]
     pub(super) fn learn(&mut self, state: &State, home: Slot, args: &Payload, accesses: &[(Slot, Key)]) {
         let Some(event) = self.wanted.take() else { return };
-        let (strings, mut pages) = (strings_of(args), vec![home]);
+        let (strings, mut pages) = (strings_of(args, MAX_STRINGS), vec![home]);
         let place_of = |string: &[u8]| strings.iter().rposition(|&other| other == string);
         let mut pattern = Pattern { event, ..Pattern::default() };
         for (slot, key) in accesses {
@@ -157,12 +158,15 @@ impl Prefetcher {
             if let Some(page) = pages.iter().position(|page| page == slot)
                 && let Some((field, key)) = FieldId::split(key)
                 && let Some(key) = place_of(key).filter(|_| !key.is_empty())
+                && !state.pages[*slot].cells.is_prefetched_whole()
                 && pattern.entries.len() < MAX_FETCHED
                 && !pattern.entries.contains(&Entry { page, field, key })
             {
                 pattern.entries.push(Entry { page, field, key });
             }
         }
+        let named = pattern.children.iter().copied().chain(pattern.entries.iter().map(|entry| entry.key));
+        pattern.strings = named.max().map_or(0, |last| last + 1);
         self.patterns.retain(|other| other.event != pattern.event);
         self.patterns.push(pattern);
     }
@@ -170,16 +174,16 @@ impl Prefetcher {
 
 /// The first strings of a call's arguments, as they stand there.
 #[inline]
-fn strings_of(args: &Payload) -> Strings<'_> {
+fn strings_of(args: &Payload, count: usize) -> Strings<'_> {
     /// Arguments that matter here are short, and come early.
     const SEARCHED_BYTES: usize = 512;
     let (bytes, mut strings) = (&args.bytes[..args.bytes.len().min(SEARCHED_BYTES)], Strings::new());
     if args.encoding == Encoding::Json {
-        strings.extend(bytes.split(|&byte| byte == b'"').skip(1).step_by(2).take(MAX_STRINGS));
+        strings.extend(bytes.split(|&byte| byte == b'"').skip(1).step_by(2).take(count));
         return strings;
     }
     let mut tokens = Tokens::new(bytes);
-    while strings.len() < MAX_STRINGS
+    while strings.len() < count
         && let Some(token) = tokens.read()
     {
         if let Token::Text(text) = token {

@@ -148,6 +148,7 @@ impl Log {
     }
 
     /// The same for a run of writes.
+    #[inline(always)]
     pub(super) fn extend_resident(
         &mut self,
         page: &mut Logged,

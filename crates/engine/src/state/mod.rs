@@ -149,6 +149,7 @@ pub(crate) struct Page {
     logged: Logged,
     counted_bytes: usize,
     map_version: u32,
+    hash_as_owner: KeyHash,
     recently_used: bool,
     /// Its owner's list has been seen to have it, and its existence has not been written since.
     is_listed: bool,
@@ -318,8 +319,8 @@ impl State {
     /// memory, this shard owns it, and no lock is on it.
     #[inline]
     pub(crate) fn listed_child(&mut self, owner: Slot, kind: &str, name: &str) -> Option<Slot> {
+        let slot = self.index.places(self.pages[owner].hash_as_owner.then(name.as_bytes())).next()?;
         let owner = text_as_owner(&self.pages[owner].path);
-        let slot = self.index.places(KeyHash::of(owner).then(name.as_bytes())).next()?;
         let page = &self.pages[slot];
         let (start, segment) = page.path.as_str().as_bytes().split_at_checked(owner.len())?;
         let (its_kind, its_name) = segment.strip_prefix(b"/")?.split_at_checked(kind.len())?;
@@ -424,6 +425,7 @@ impl State {
             map_version,
             recently_used,
             is_listed: false,
+            hash_as_owner: hash_as_owner(path),
         };
         let slot = self.pages.insert(page);
         self.index.insert(hash_of_page(path, number), slot);

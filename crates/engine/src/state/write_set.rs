@@ -3,7 +3,7 @@
 //! They are made in place, so that reads need no overlay, and each remembers how to undo itself. A finished run's
 //! write set is logged, or turned into an intent and undone; any other run's is just undone.
 
-use loom_pages::{Position, ShortKey, ShortValue, Write, same_key};
+use loom_pages::{Position, ShortKey, ShortValue, Write, same_key, writes};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{EXISTS, FieldId, read_counter, write_counter};
@@ -43,6 +43,8 @@ struct Step {
 enum Change {
     /// A put or an addition that found a short cell in its place, and left one. Most writes of fields are such.
     Short { key: ShortKey, old: ShortValue, new: ShortValue, amount: [u8; 8] },
+    /// A put to an entry of a map that was there. The write set's bytes have the encoded write, and then the old value.
+    Entry { start: usize, write: usize, old: usize },
     /// Any other effect. Its parts lie in the write set's bytes, one after another, and these are their ends.
     Long {
         start: usize,
@@ -87,6 +89,12 @@ impl WriteSet {
                 let (value, sum) = if kind == Kind::Add { (&amount[..], new.bytes()) } else { (new.bytes(), &[][..]) };
                 Effect { slot, kind, key: key.bytes(), value, sum, old: Some(old.bytes()) }
             }
+            &Change::Entry { start, write, old } => {
+                let Some(Ok(Write::Put(key, value))) = writes(&self.bytes[start..write]).next() else {
+                    unreachable!("it was encoded as a put")
+                };
+                Effect { slot, kind, key, value, sum: &[], old: Some(&self.bytes[write..old]) }
+            }
             &Change::Long { start, key, value, sum, old } => Effect {
                 slot,
                 kind,
@@ -98,13 +106,15 @@ impl WriteSet {
         }
     }
 
-    /// The effect at this place, unless it is one of the short writes to a field, which this logs.
+    /// The effect at this place, unless it is one of the usual writes to a field, which this logs.
     #[inline(always)]
-    pub(crate) fn log_if_short(&self, place: usize, state: &mut State) -> Option<Effect<'_>> {
+    pub(crate) fn log_if_plain(&self, place: usize, state: &mut State) -> Option<Effect<'_>> {
         let step = &self.steps[place];
-        let Change::Short { key, old, new, .. } = step.change else { return Some(self.effect_of(step)) };
-        if old != new {
-            state.log_short(step.slot, key, new);
+        match step.change {
+            Change::Short { old, new, .. } if old == new => {}
+            Change::Short { key, new, .. } => state.log_short(step.slot, key, new),
+            Change::Entry { start, write, .. } => state.log_run(step.slot, &self.bytes[start..write]),
+            Change::Long { .. } => return Some(self.effect_of(step)),
         }
         None
     }
@@ -115,7 +125,7 @@ impl WriteSet {
             self.bytes.shrink_to(1 << 20);
         } else {
             for step in self.steps.iter().skip(mark).rev() {
-                if let Change::Long { start, .. } = step.change {
+                if let Change::Entry { start, .. } | Change::Long { start, .. } = step.change {
                     self.bytes.truncate(start);
                 }
             }
@@ -179,16 +189,20 @@ impl State {
         true
     }
 
-    /// Does what [`Self::apply`] would for a put to an entry of a map that has been found. No snapshot may be open.
+    /// Does what [`Self::apply`] would for a put to an entry of a map that has been found. No snapshot may be open, and
+    /// the write set must not become an intent.
     #[inline(always)]
     pub(crate) fn apply_at(&mut self, slot: Slot, position: Position, field: FieldId, key: &[u8], value: &[u8]) {
         debug_assert!(self.snapshots.is_empty());
         let (write_set, cells) = (&mut self.write_set, &mut self.pages[slot].cells);
+        let old = cells.value_at(position);
+        if same_key(old, value) {
+            return;
+        }
         let start = write_set.bytes.len();
-        write_set.keep(&field.prefix());
-        let (key, sum, old) = (write_set.keep(key), write_set.keep(value), write_set.keep(cells.value_at(position)));
+        Write::encode_put(field.prefix(), key, value, &mut write_set.bytes);
+        let change = Change::Entry { start, write: write_set.bytes.len(), old: write_set.keep(old) };
         cells.replace_at(position, value);
-        let change = Change::Long { start, key, value: sum, sum, old: Some(old) };
         write_set.steps.push(Step { slot, kind: Kind::Put, change });
     }
 

@@ -55,7 +55,7 @@ impl<'a> Sought<'a> {
     pub(super) fn new(key: &'a [u8]) -> Self {
         match key.split_first_chunk() {
             Some((&first, rest)) => Self::joined(first, rest),
-            None => Self { first: ((key::head(key) >> 96) as u32).to_be_bytes(), rest: &[], len: key.len() },
+            None => Self { first: ((key::word(key) >> 32) as u32).to_be_bytes(), rest: &[], len: key.len() },
         }
     }
 
@@ -69,10 +69,7 @@ impl<'a> Sought<'a> {
     #[inline(always)]
     fn tag(self) -> u32 {
         const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
-        let last = self
-            .rest
-            .last_chunk()
-            .map_or_else(|| (key::head(self.rest) >> 64) as u64, |last| u64::from_le_bytes(*last));
+        let last = key::word(&self.rest[self.rest.len().saturating_sub(8)..]);
         let mixed =
             (last ^ (last >> 32) ^ u64::from(u32::from_le_bytes(self.first)).rotate_left(7)).wrapping_mul(SPREAD);
         ((mixed >> (u64::BITS - TAG_BITS + KEY_BITS)) as u32) << KEY_BITS | (self.len & MAX_KEY) as u32
@@ -85,8 +82,10 @@ impl<'a> Sought<'a> {
 
     #[inline(always)]
     fn is(self, key: &[u8]) -> bool {
-        let other = Sought::new(key);
-        self.len == other.len && self.first == other.first && key::same(self.rest, other.rest)
+        match key.split_first_chunk() {
+            Some((first, rest)) => self.len >= 4 && self.first == *first && key::same(self.rest, rest),
+            None => self.first.get(..self.len) == Some(key),
+        }
     }
 
     fn is_below(self, key: &[u8]) -> bool {
@@ -205,18 +204,14 @@ impl Leaf {
     #[inline(always)]
     fn next_tagged(&self, from: usize, tag: u32) -> Option<usize> {
         let has_tag = |slot: &u32| slot & ((1 << TAG_BITS) - 1) == tag;
-        let (groups, last) = self.slots[from..].as_chunks::<8>();
-        for (nth, group) in groups.iter().enumerate() {
-            // A group is tested without branches, which the compiler turns into a few vector instructions.
-            let mut matches = 0_u32;
-            for (place, slot) in group.iter().enumerate() {
-                matches |= u32::from(has_tag(slot)) << place;
-            }
-            if matches != 0 {
-                return Some(from + nth * 8 + matches.trailing_zeros() as usize);
-            }
+        let mut at = from;
+        // A group is tested without branches, which the compiler turns into a few vector instructions.
+        while let Some(group) = self.slots[at..].first_chunk::<8>()
+            && !group.iter().fold(false, |any, slot| any | has_tag(slot))
+        {
+            at += 8;
         }
-        last.iter().position(has_tag).map(|at| from + groups.len() * 8 + at)
+        self.slots[at..].iter().position(has_tag).map(|place| at + place)
     }
 
     #[inline(always)]
