@@ -173,6 +173,8 @@ pub struct Gauges {
     pub events: u64,
     /// Of those, the ones that spanned shards.
     pub cross_shard_events: u64,
+    /// Calls that it read, ran and answered without opening them.
+    pub direct_calls: u64,
     /// Calls that it answered `overloaded`.
     pub overloaded: u64,
     /// Timers whose events were rejected.

@@ -270,6 +270,7 @@ impl Lane {
             resident_bytes: engines().map(|engine| engine.resident_bytes() as u64).sum(),
             postponed: engines().map(|engine| engine.postponed() as u64).sum(),
             open_calls: self.gateway.open_calls() as u64,
+            direct_calls: self.gateway.direct_calls(),
             overloaded: self.counted.overloaded + self.gateway.turned_away(),
             ..self.counted.clone()
         }

@@ -14,12 +14,12 @@ use std::sync::Arc;
 
 use loom_protocol::{CallError, Caller, Encoding, Path, Payload, Role};
 use loom_units::{HashMap, Moment};
-use smallvec::smallvec;
+use smallvec::{SmallVec, smallvec};
 
 use self::checks::Stop;
 use self::failure_log::FailureLog;
 use self::prefetch::Prefetcher;
-pub(crate) use self::prefetch::Upcoming;
+use self::prefetch::Upcoming;
 use crate::background::{Due, Journey, Report};
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
@@ -109,7 +109,15 @@ impl Executor {
 
     /// Has the cache fetch what these calls will need. A dozen or two at once hide the wait for it.
     #[inline]
-    pub(crate) fn prefetch<'a>(&mut self, core: &Core, calls: impl Iterator<Item = Upcoming<'a>>) {
+    pub(crate) fn prefetch<'a>(&mut self, core: &Core, requests: impl Iterator<Item = &'a Request>) {
+        let requests: SmallVec<[_; 16]> =
+            requests.map(|it| (it, records::client_key(&it.caller, &it.call.client))).collect();
+        let calls = requests.iter().map(|(it, client)| Upcoming {
+            home: it.home(),
+            client,
+            event: &it.call.event,
+            args: &it.call.args,
+        });
         self.prefetcher.prefetch(&core.state, calls);
     }
 

@@ -25,12 +25,12 @@ const MAX_FETCHED: usize = 4;
 type Strings<'a> = SmallVec<[&'a [u8]; MAX_STRINGS]>;
 
 /// A call that is about to run.
-pub(crate) struct Upcoming<'a> {
-    pub(crate) home: &'a Path,
+pub(super) struct Upcoming<'a> {
+    pub(super) home: &'a Path,
     /// The key of its client's retry records.
-    pub(crate) client: &'a [u8],
-    pub(crate) event: &'a str,
-    pub(crate) args: &'a Payload,
+    pub(super) client: &'a [u8],
+    pub(super) event: &'a str,
+    pub(super) args: &'a Payload,
 }
 
 #[derive(Default)]

@@ -17,19 +17,17 @@ use std::time::Duration;
 use loom_pages::prefetch;
 use loom_protocol::{CallError, ErrorCode};
 use loom_units::Moment;
-use smallvec::SmallVec;
 
 use self::allowances::Regulator;
 use self::gateways::Gateways;
 use self::meter::Meter;
 use self::queue::{Arrival, Queue, Queued, UnitId};
 use crate::core::Core;
-use crate::executor::{Executor, Upcoming};
+use crate::executor::Executor;
 use crate::heat::unit_of;
 use crate::job::Jobs;
 use crate::message::{Address, GatewayId, ReplyTo, Request, Response};
 use crate::parts::Parts;
-use crate::records::client_key;
 use crate::run::Application;
 use crate::state::Subtree;
 use crate::time_slice::Stopwatch;
@@ -157,8 +155,8 @@ impl Intake {
         let (mut fresh, now) = (std::mem::take(&mut self.fresh), parts.core.now.moment);
         let mut keeps_up = !std::mem::take(&mut self.has_latecomer) && self.keeps_up_with(&fresh, &parts.core);
         while keeps_up && !fresh.is_empty() && self.meter.has_time(now) {
-            executor.prefetch(&parts.core, fresh.iter().take(GROUP).map(Fresh::request));
             self.meter.start();
+            executor.prefetch(&parts.core, fresh.iter().take(GROUP).map(Fresh::request));
             for _ in 0..GROUP {
                 let Some(call) = fresh.front().filter(|_| self.meter.has_time(now)) else { break };
                 keeps_up = executor.jobs().len() < MAX_WAITING && has_room(executor.jobs(), call.request());

@@ -50,6 +50,7 @@ use crate::timing::CallTimes;
 pub(super) struct Calls {
     open: OpenCalls,
     direct: DirectCalls,
+    answered_direct: u64,
     pipelines: HashMap<PipelineKey, ClientPipeline>,
     /// The connections that are open, each with those of its clients whose pipelines have gaps.
     connections: HashMap<ConnectionId, BlockedClients>,
@@ -68,6 +69,7 @@ impl Calls {
         Self {
             open: OpenCalls::new(seed),
             direct: DirectCalls::default(),
+            answered_direct: 0,
             pipelines: HashMap::default(),
             connections: HashMap::default(),
             answered: Answered::default(),
@@ -86,6 +88,10 @@ impl Calls {
 
     pub(super) fn connection_bytes(&self, connection: ConnectionId) -> usize {
         self.connections.get(&connection).map_or(0, BlockedClients::bytes) + self.answered.bytes(connection)
+    }
+
+    pub(super) fn answered_direct(&self) -> u64 {
+        self.answered_direct
     }
 
     pub(super) fn turned_away(&self) -> u64 {

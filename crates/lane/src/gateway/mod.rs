@@ -259,6 +259,11 @@ impl Gateway {
         self.calls.len()
     }
 
+    /// How many direct calls it has answered as such since the start.
+    pub(crate) fn direct_calls(&self) -> u64 {
+        self.calls.answered_direct()
+    }
+
     /// How many calls it has itself refused as overloaded since the start.
     pub(crate) fn turned_away(&self) -> u64 {
         self.calls.turned_away()

@@ -41,6 +41,9 @@ const GAUGES: &[(&str, &str, Part)] = &[
 const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_events", "Events that ran to their end here.", |lane| lane.gauges.events),
     ("loom_cross_shard_events", "Those of them that spanned shards.", |lane| lane.gauges.cross_shard_events),
+    ("loom_direct_calls", "Calls that ran on the lane that read them, and were answered in good time.", |lane| {
+        lane.gauges.direct_calls
+    }),
     ("loom_overloaded", "Calls that found a queue full or too long.", |lane| lane.gauges.overloaded),
     ("loom_handler_failures", "Events that were rejected with handler_failed.", |lane| lane.gauges.handler_failures),
     ("loom_timers_rejected", "Timers whose events were rejected.", |lane| lane.gauges.timers_rejected),

@@ -29,6 +29,12 @@ impl Cluster {
         self.machines[node].process.is_some()
     }
 
+    /// How many calls the node's running process has run on the lane that read them.
+    pub fn direct_calls(&self, node: usize) -> u64 {
+        let lanes = self.machines[node].process.iter().flat_map(|process| &process.lanes);
+        lanes.map(|core| core.lane.gauges().direct_calls).sum()
+    }
+
     /// How often the node has been started.
     pub(crate) fn generation(&self, node: usize) -> u32 {
         self.machines[node].generation

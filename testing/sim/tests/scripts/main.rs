@@ -6,6 +6,7 @@ mod backups;
 mod belfry;
 mod clocks;
 mod deploys;
+mod direct_calls;
 mod every_step;
 mod follow_ups;
 mod found;

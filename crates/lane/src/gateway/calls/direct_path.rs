@@ -145,6 +145,7 @@ impl Calls {
             self.answered.note(&key, seq);
         }
         self.times.note_quick_reply(uplink.timing(), &self.direct.end(id));
+        self.answered_direct += 1;
         let (connection, client) = key;
         clients.reply(connection, Reply { client, seq, outcome, via: None, lane: None, stages: None, window }, 0);
     }
