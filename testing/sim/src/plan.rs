@@ -25,9 +25,9 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// So many nodes of one lane, which checkpoint and evict all the time.
+    /// So many nodes of one lane, which checkpoint and evict all the time, and explain every call.
     pub fn of(nodes: usize) -> Self {
-        let mut tuning = Tuning { resident_bytes: 16 << 10, ..Tuning::default() };
+        let mut tuning = Tuning { resident_bytes: 16 << 10, slow_call: Duration::ZERO, ..Tuning::default() };
         tuning.replicas.checkpoint_log_bytes = 1 << 10;
         tuning.replicas.retained_log_bytes = 2 << 10;
         Self { lanes: vec![1; nodes], latency: micros(300), tolerate: 2, tuning }
@@ -64,7 +64,11 @@ impl Shape {
             replicas.replication = loom_replica::Replication::Eager;
         }
         let lanes = (0..nodes).map(|_| 1 + random.index(most_lanes)).collect();
-        Self { lanes, latency: random.between(micros(100), ms(3)), tolerate: 2, tuning }
+        let latency = random.between(micros(100), ms(3));
+        // Half the runs explain every call. The others leave most calls on the direct path, which explains none. The choice
+        // takes no draw of its own, so that the seeds which once found faults keep their plans.
+        tuning.slow_call = if latency.as_micros().is_multiple_of(2) { Duration::ZERO } else { ms(50) };
+        Self { lanes, latency, tolerate: 2, tuning }
     }
 }
 

@@ -101,7 +101,6 @@ impl Machine {
         self.refusal = None;
         self.disk.borrow_mut().recover();
         self.settings.identity.generation = GenerationId(seed);
-        self.settings.tuning.slow_call = Duration::ZERO;
         let settings = Arc::new(self.settings.clone());
         // No two processes agree on what a `Moment` means.
         let clock_origin = seed >> 20;
@@ -118,7 +117,7 @@ impl Machine {
                 sockets: Sockets::default(),
                 wake_at: Moment::NEVER,
                 spins: 0,
-                stages: StageCheck::default(),
+                stages: StageCheck::new(settings.tuning.slow_call),
             }
         });
         let (lanes, can_dial) = (lanes.collect(), HashSet::default());

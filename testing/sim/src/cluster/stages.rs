@@ -1,31 +1,41 @@
 //! Checks that a reply's stages add up to the time for which its lane had the call.
 
+use std::time::Duration;
+
 use loom_lane::ConnectionId;
 use loom_protocol::timing::Stages;
 use loom_protocol::{Call, Caller, Outcome, Reply};
 use loom_units::{HashMap, Moment};
 
 /// When one lane was given each call, by the simulator's own account. A client may send a call many times.
-#[derive(Default)]
-pub(crate) struct StageCheck(HashMap<(ConnectionId, Box<str>, u64), Vec<Moment>>);
+pub(crate) struct StageCheck {
+    slow_micros: u64,
+    arrivals: HashMap<(ConnectionId, Box<str>, u64), Vec<Moment>>,
+}
 
 impl StageCheck {
+    pub(super) fn new(slow_call: Duration) -> Self {
+        Self { slow_micros: slow_call.as_micros() as u64, arrivals: HashMap::default() }
+    }
+
     /// The reads of a backup are an operator's business, and are not explained.
     pub(super) fn note_call(&mut self, now: Moment, connection: ConnectionId, caller: &Caller, call: &Call) {
         if loom_engine::admit_backup_event(caller, &call.event).is_some() {
             return;
         }
-        self.0.entry((connection, call.client.as_str().into(), call.seq)).or_default().push(now);
+        self.arrivals.entry((connection, call.client.as_str().into(), call.seq)).or_default().push(now);
     }
 
-    /// Every simulated call counts as slow. Only an error or the answer to a repeat may come without stages.
+    /// Only an error, the answer to a repeat, or that to a call which was not slow may come without stages.
     pub(super) fn check_reply(&mut self, now: Moment, connection: ConnectionId, reply: &Reply) -> Result<(), String> {
         let arrivals =
-            self.0.get(&(connection, reply.client.as_str().into(), reply.seq)).map_or(&[][..], Vec::as_slice);
+            self.arrivals.get(&(connection, reply.client.as_str().into(), reply.seq)).map_or(&[][..], Vec::as_slice);
         let latencies: Vec<u64> = arrivals.iter().map(|arrived| now.0 / 1000 - arrived.0 / 1000).collect();
         let adds_up = match reply.stages.as_deref().map(Stages::micros) {
             Some(micros) => latencies.contains(&micros),
-            None => matches!(reply.outcome, Outcome::Error(_)) || arrivals.len() != 1,
+            None => {
+                matches!(reply.outcome, Outcome::Error(_)) || arrivals.len() != 1 || latencies[0] < self.slow_micros
+            }
         };
         if adds_up { Ok(()) } else { Err(format!("the call was open for one of {latencies:?} µs, but got {reply:?}")) }
     }

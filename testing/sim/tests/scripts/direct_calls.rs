@@ -1,11 +1,18 @@
 //! Calls that are run on the lane that read them. Their client must not be able to tell them from any others.
 
-use loom_sim::EventHandle;
+use loom_sim::{EventHandle, Shape, Violation};
 
 use crate::stage::*;
 
+/// A call that must be explained is not answered directly.
+fn stage_with_quick_calls() -> Result<Stage, Violation> {
+    let mut shape = Shape::of(7);
+    shape.tuning.slow_call = ms(50);
+    stage_in(&shape)
+}
+
 /// Sends walks for `millis`, four to the millisecond, so that the client always has some open.
-fn stream(stage: &mut Stage, client: usize, millis: u64) -> Result<Vec<EventHandle>, loom_sim::Violation> {
+fn stream(stage: &mut Stage, client: usize, millis: u64) -> Result<Vec<EventHandle>, Violation> {
     let mut walks = Vec::new();
     for _ in 0..4 * millis {
         walks.push(stage.submit(client, walk(0, 0)));
@@ -20,7 +27,7 @@ fn assert_in_order(stage: &Stage, calls: &[EventHandle]) {
 
 #[test]
 fn a_client_that_always_has_a_call_open_comes_back_to_direct_calls() -> Verdict {
-    let mut stage = stage()?;
+    let mut stage = stage_with_quick_calls()?;
     let client = stage.add_client(Some(FIRST));
     let mut calls = stream(&mut stage, client, 50)?;
     calls.push(stage.submit(client, walk(1, 1)));
@@ -37,7 +44,7 @@ fn a_client_that_always_has_a_call_open_comes_back_to_direct_calls() -> Verdict 
 
 #[test]
 fn direct_calls_outlive_their_leader_and_a_move() -> Verdict {
-    let mut stage = stage()?;
+    let mut stage = stage_with_quick_calls()?;
     let client = stage.add_client(Some(FIRST));
     let mut calls = stream(&mut stage, client, 50)?;
     assert!(stage.cluster.direct_calls(FIRST) > 0);
