@@ -5,6 +5,7 @@ Entries tell what was known when they were written, so their figures are of that
 
 ## Events
 - [The numbered log](the-numbered-log.md): pages by number, who keeps a page until a checkpoint, and retry records that cost one small write.
+- [Direct calls](direct-calls.md): a second path that handles one case, and a simulator that never took it.
 - [Resident pages](resident-pages.md): places for short fields, leaves that shift nothing, and a prefetcher that learns.
 - [A handler is run again, instead of waiting](run-again-instead-of-waiting.md): how an event spans shards and holds no lock at home.
 - [The same answer in every placement](same-answers-in-every-placement.md): long sequences of calls, random numbers and limits across shards.

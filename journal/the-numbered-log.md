@@ -5,7 +5,7 @@ A trade logged 435 bytes, of which 117 were the keys of its pages and 129 its re
 file the write. The record cost 1.8 µs, and 2.9 when its client had several calls open: the second open call *spilled* into a cell of
 its own, and each later call scanned for spilled cells to remove. So a backlog made the lane slower, which kept the backlog.
 
-Checkpoints were about to move into the log ([page images](../docs/architecture.md)), so the format had to say who can produce a page's image.
+Checkpoints were about to move into the log ([page images](../docs/storage.md)), so the format had to say who can produce a page's image.
 
 ## What was chosen
 **Pages are numbered, and nothing else is.** A page gets a number when it is first written in a *numbering*, and a run of writes starts with four
