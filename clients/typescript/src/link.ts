@@ -55,6 +55,7 @@ export class Link {
   private window = Infinity;
   /** Whom to call, in this order, when the window has room. */
   private readonly waiting = new Set<() => void>();
+  private readonly inDoubt = new Set<() => void>();
   /** The one that may send a call ahead of those. */
   private resumed?: () => void;
   private beatsSinceCall = 0;
@@ -83,12 +84,15 @@ export class Link {
     this.send(call);
   }
 
-  /** Whether the window has room for a call. If not, `resume` is called when its turn has come. */
-  hasRoom(resume: () => void): boolean {
-    const isItsTurn = this.waiting.size === 0 || this.resumed === resume;
+  /**
+   * Whether the window has room for a call. If not, `resume` is called when its turn has come. A call that `isInDoubt`
+   * goes first, since no deadline ends its wait.
+   */
+  hasRoom(resume: () => void, isInDoubt: boolean): boolean {
+    const isItsTurn = isInDoubt || this.waiting.size + this.inDoubt.size === 0 || this.resumed === resume;
     this.resumed = undefined;
     if (isItsTurn && this.owedReplies < this.window) return true;
-    this.waiting.add(resume);
+    (isInDoubt ? this.inDoubt : this.waiting).add(resume);
     return false;
   }
 
@@ -133,11 +137,13 @@ export class Link {
   }
 
   private resumeWaiting(): void {
-    for (const resume of this.waiting) {
-      if (this.owedReplies >= this.window || this.state !== "open") return;
-      this.waiting.delete(resume);
-      this.resumed = resume;
-      resume();
+    for (const line of [this.inDoubt, this.waiting]) {
+      for (const resume of line) {
+        if (this.owedReplies >= this.window || this.state !== "open") return;
+        line.delete(resume);
+        this.resumed = resume;
+        resume();
+      }
     }
   }
 

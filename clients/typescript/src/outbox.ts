@@ -173,7 +173,7 @@ export class Outbox {
       this.resendLater(this.link, Math.ceil(this.pausedUntil - now), "overloaded");
     }
     while (this.link && !this.wait && this.sent < Math.min(this.open.length, this.window)) {
-      if (!this.link.hasRoom(this.resume)) return;
+      if (!this.link.hasRoom(this.resume, this.open[this.sent]!.copies > 0)) return;
       if (this.sent === 0) this.sentAt = now;
       const call = this.open[this.sent++]!;
       clearTimeout(call.timer);

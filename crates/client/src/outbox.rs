@@ -122,6 +122,12 @@ impl<T> Outbox<T> {
         now >= self.wait_until && self.sent < self.window && self.in_flight() < self.open.len()
     }
 
+    /// Whether the next call to send may have been applied. No deadline ends its wait, so it should go before other
+    /// clients' calls when their connection's window is full.
+    pub fn is_next_in_doubt(&self) -> bool {
+        self.open.get(self.in_flight()).is_some_and(|entry| entry.copies > 0)
+    }
+
     /// The next call to send, lowest first.
     pub fn poll_send(&mut self, now: Moment) -> Option<Sending<'_, T>> {
         if !self.can_send(now) {

@@ -85,6 +85,15 @@ impl SessionState {
         self.outbox.handle_new_connection();
     }
 
+    fn await_turn(&mut self, id: SessionId, node: NodeIndex, turns: &mut VecDeque<SessionId>) {
+        let is_in_line = self.waits_at.replace(node) == Some(node);
+        if self.outbox.is_next_in_doubt() {
+            turns.push_front(id);
+        } else if !is_in_line {
+            turns.push_back(id);
+        }
+    }
+
     fn send_one(&mut self, now: Moment, unix_ms: u64, node: NodeIndex, nodes: &mut Nodes) {
         self.give_up_late(now);
         let is_idle = self.outbox.in_flight() == 0;
@@ -243,8 +252,7 @@ impl Calls {
                 }
                 session.send_one(now, unix_ms, node, nodes);
                 if session.outbox.can_send(now) {
-                    session.waits_at = Some(node);
-                    turns.push_back(id);
+                    session.await_turn(id, node, turns);
                 } else if session.has_ended && session.outbox.is_empty() {
                     self.sessions.remove(&id);
                 }
@@ -267,8 +275,8 @@ impl Calls {
                 session.progress_at = now;
                 primary
             });
-            if session.outbox.can_send(now) && session.waits_at.replace(node) != Some(node) {
-                self.turns.entry(node).or_default().push_back(id);
+            if session.outbox.can_send(now) {
+                session.await_turn(id, node, self.turns.entry(node).or_default());
             }
         }
     }

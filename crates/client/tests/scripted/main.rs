@@ -285,3 +285,18 @@ async fn a_declined_call_is_given_up_only_if_it_has_a_deadline_that_the_pause_pa
     connection.reply(&sent, declined(700_000));
     assert_eq!(answer.await, Err(Error::GivenUp));
 }
+
+#[tokio::test]
+async fn a_call_that_is_in_doubt_goes_first_when_the_window_is_full() {
+    let (_node, client, mut connection) = Node::with_client().await;
+    let _answers = [(); 2].map(|()| call(&client.session()));
+    let (in_doubt, other) = (connection.receive().await, connection.receive().await);
+    connection.send(json!({"op": "window", "calls": 1}));
+    connection.reply(&in_doubt, json!({"error": {"code": "unavailable", "retry": true, "after_ms": 200}}));
+    // The subscription is confirmed after the client has read those.
+    let _subscription = subscribe(&client, &mut connection, 1).await;
+    let _new = call(&client.session());
+    tokio::time::sleep(Duration::from_millis(400)).await;
+    connection.reply(&other, json!({"ok": 1}));
+    assert_eq!(connection.receive().await, in_doubt);
+}

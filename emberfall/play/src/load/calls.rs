@@ -253,7 +253,11 @@ impl Calls {
             let link = client.link;
             let others_wait = turn.take() != Some(link) && !self.turns.is_empty() && self.turns.contains_key(&link);
             if !client.habits.ignores_windows && (others_wait || network.is_window_full(link)) {
-                if client.waits_at.replace(link) != Some(link) {
+                let is_in_line = client.waits_at.replace(link) == Some(link);
+                if self.open[client.next_to_send as usize].copies > 0 {
+                    // Its outcome is in doubt, so no deadline ends its wait.
+                    self.turns.entry(link).or_default().push_front(number);
+                } else if !is_in_line {
                     self.turns.entry(link).or_default().push_back(number);
                 }
                 return;
