@@ -38,7 +38,7 @@ back on an idle cluster. An idle window is therefore wide, and the first burst i
 
 ## What went wrong
 
-These runs were on a machine whose other cores had a load average of 15 to over 100. An event cost 41 to 74 µs, and the runner lagged
+These runs were on a machine whose other cores had a load average of 15 to over 100. An event cost 33 to 74 µs, and the runner lagged
 throughout. Each is one run, so only large differences mean anything.
 
 - **The first `lose-two` had a p99 of 7 to 9 s, and 88% of the slowest events' time was unattributed.** We guessed that a connection's window was flapping. It was the mean over
@@ -47,11 +47,26 @@ throughout. Each is one run, so only large differences mean anything.
   its turns were so long that it read no faster than it served. So no shard saw the queue. Now the budget grows with the length of the turn, up to fourfold. The next run had a p99
   of 1.7 to 3.5 s, and no unattributed time among its largest causes.
 - **Five events in that run still waited for over 10 s.** They had been in flight at the kill, so we think that they could not be given up, and were declined again and again. A call that has
-  sat out its pause now counts as a second old.
+  sat out its pause now counts as a second old. **That was not the main cause:** the next run had 648 such events, and one of 21 s. Its report put half of their time in the runner's own line for
+  a full connection, where a resent call went to the back, behind clients whose events expire. In all three clients, a call that is in doubt now goes first. The longest wait fell to 5.1 s.
 - **The first queue ordered calls by their arrival at the shard.** A script caught that a call which had waited elsewhere then waits twice. Such latecomers now go into a small heap beside
   their unit's list.
 - **The timed resends had hidden a fault.** A waiting call kept only four of its sendings, and dropped the others without a word. Once nothing was sent again after a second, the test that races
   a call at five nodes waited 4 s in each round. Every sending now gets a response.
+
+## What it does
+
+Six nodes had a core each, and the runner two. The scenarios were shortened, and balancing was off, since it scattered rooms during the set-up. Two cores can't offer ten times the
+capacity, so the floods were of 600,000 events/s, and their latencies include seconds of the runner's own lag. Latencies leave out what was given up. **None of this is the measurement on a quiet machine that is still owed.**
+
+| run | replies/s while full | given up | also |
+| --- | --- | --- | --- |
+| the capacity: a flood with `--max-open 1` | 150,000 to 220,000 | | |
+| `flood-long`, for 14 s | 155,000 to 222,000 | 61% | At most 1.6 GB. p99 was back at 52 ms 4 s after the end. |
+| the same, and a tenth ignore their windows | 122,000 to 209,000 | 63% | Every check passed, with a longest wait of 9.7 s. The report does not tell the two kinds of client apart. |
+| `flood-crowd`, for 11 s | 138,000 to 186,000 | 61% | At most 2.0 GB. Only 5,133 calls were declined, so the connections' windows did the work. |
+| `lose-two` at 105,000/s, for 20 s | 61,000 to 87,000 | 17% | p99 of 1.6 to 2.9 s in the outage, and no wait over 5.1 s. Next to nothing was given up from 17 s after the return, but p99 was still over 500 ms. Only `bystanders` failed. |
+| `hot-room`, with an earlier build | 24,000 in the room | 90% of the flood | None of the neighbours' events was given up. Their p99 was 91 to 102 ms, while that of all other play was 59 to 81. |
 
 ## Not done
 
