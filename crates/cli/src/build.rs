@@ -15,6 +15,8 @@ use serde_json::{Value, json};
 use crate::screen::Screen;
 
 const NO_VALUE_PROFILE: &str = "-Cllvm-args=-disable-vp";
+/// Where Rust links with its own `lld` by default.
+const LINKED_BY_LLD: &str = "x86_64-unknown-linux-gnu";
 
 #[derive(clap::Args)]
 pub(crate) struct BuildArgs {
@@ -66,7 +68,12 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
     output_of(Command::new(merger).args(["merge", "--failure-mode=all", "-o"]).arg(&profile).args(files))?;
 
     eprintln!("3 of 3: building for the profile");
-    compile_with("optimized", &[format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()])
+    let mut optimizing = vec![format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()];
+    if compiler.host == LINKED_BY_LLD {
+        // The thin link-time optimization of Rust 1.95 crashes on some profiles, and that of its linker does not.
+        optimizing.push("-Clinker-plugin-lto".into());
+    }
+    compile_with("optimized", &optimizing)
 }
 
 /// Runs the training, and returns the files of counts that it left.
