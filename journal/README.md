@@ -79,6 +79,8 @@ Entries tell what was known when they were written, so their figures are of that
 - [Windows, and one queue](windows.md): why refusing calls could not end an overload, and a queue that hid in the sockets.
 - [Declining a call for good](declining-for-good.md): saying that a call will never be applied, when packets may come twice.
 - [An account of all time](account-of-time.md): explaining every slow call without reading the clock for any, and what an overload hid.
+- [Checking at scale](checking-at-scale.md): 240 million events in 22 GB, parts that check themselves, and a runner that knows its limits.
+- [A profile-guided build](profile-guided-build.md): nodes that are killed, and a compiler that crashed.
 - [The scenario runner](load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [What separate machines showed](separate-machines.md): filling new regions, a log that starved its checkpoints, and what a cluster does when it is full.
 - [Testing the alerts](testing-the-alerts.md): an alert that could never fire, and why a test of names missed it.
