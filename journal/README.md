@@ -26,6 +26,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [`raft` decides; Loom sends](raft-as-arbiter.md): which part of the library is used, and times for failover.
 - [Two eager followers, two lazy ones](lazy-replication.md): five copies for about half the messages.
 - [Followers that leave entries in the log](cold-followers.md): built twice, and dropped for its slower failover.
+- [Page images in the log](page-images.md): checkpoints that are written once, what they save, and the bytes that they cost.
 - [One shard for each core](shards-per-core.md): four were built and measured, and cost more than they gave.
 - [Trusting a disk after a restart](rejoining.md): old and empty disks, and the arguments that lost writes in tests.
 - [Scrubbing](scrubbing.md): finding damage to pages that nobody reads.
