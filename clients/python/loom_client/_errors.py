@@ -1,0 +1,30 @@
+"""Everything that the client can't put right by itself."""
+
+
+class LoomError(Exception):
+    """A failure, with a `code` for programs.
+
+    The client's own codes are `unreachable`, `closed`, `backlog`, `given_up` and `already_subscribed`. With
+    `no_such_context`, `moved_to` is where the context went, if it changed owner lately.
+    """
+
+    def __init__(self, code: str, message: str, moved_to: str | None = None) -> None:
+        super().__init__(f"{message} ({code})")
+        self.code = code
+        self.moved_to = moved_to
+
+
+class Rejected(LoomError):
+    """The event took its place in the order, at `stamp`, and changed nothing."""
+
+    def __init__(self, code: str, message: str, moved_to: str | None, stamp: str) -> None:
+        super().__init__(code, message, moved_to)
+        self.stamp = stamp
+
+
+class Refused(LoomError):
+    """A final error. After `unauthorized`, `forbidden` or `expired`, an earlier copy may have taken effect."""
+
+
+class Ended(Refused):
+    """A subscription or mirror is over: its context is gone, or the caller has lost the right to it."""

@@ -1,0 +1,222 @@
+"""One WebSocket to one node. It moves frames, presents tokens and notices silence; others decide all else."""
+
+import asyncio
+import json
+import logging
+import math
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from ssl import SSLContext
+from time import monotonic
+from typing import Any, Protocol
+
+from websockets.asyncio.client import ClientConnection, connect
+from websockets.typing import Subprotocol
+
+from ._credentials import Clock, Tokens, caller_of
+
+Message = dict[str, Any]
+
+# From dialling to `hello`. The pool does not wait this long before it tries another node as well.
+OPENING_TIMEOUT = 5.0
+# Silence is counted in beats, of which the allowed silence has this many. A program that blocks its event loop misses
+# its beats, and so does not blame the node.
+BEATS_PER_SILENCE = 5
+# A node answers every call within 5 s, but may answer two copies with one reply. After this long, nothing is owed.
+FORGET_CALLS_AFTER = 6.0
+# Even a busy connection is pinged at every so many beats, since the answer also corrects the clock.
+BEATS_PER_CLOCK_CHECK = 20
+TOKEN_CHECK_INTERVAL = 0.25
+# A frame takes no further message once it has this many characters.
+FULL_FRAME_LENGTH = 64 << 10
+LARGEST_FRAME_BYTES = 64 << 20
+
+log = logging.getLogger("loom_client")
+
+
+class Owner(Protocol):
+    clock: Clock
+    tokens: Tokens | None
+    tls: SSLContext | None
+    silence: float
+
+    def patience(self) -> int: ...
+    def handle_opened(self, link: "Link") -> None: ...
+    def handle_message(self, link: "Link", message: Message) -> None: ...
+    def handle_silence(self, link: "Link") -> None: ...
+    def handle_late_answer(self) -> None: ...
+    def handle_closed(self, link: "Link", why: str) -> None: ...
+
+
+class Link:
+    def __init__(self, address: str, owner: Owner) -> None:
+        self.address = address
+        self.is_open = False
+        self.is_closed = False
+        self.dialled_at = self.used_at = monotonic()
+        self.opened_at = math.inf
+        # For how many times the allowed silence nothing has come.
+        self.silences = 0
+        # The subject and role of the token that was presented last.
+        self.caller = ""
+        self._owner = owner
+        self._unwritten: deque[str] = deque()
+        self._has_unwritten = asyncio.Event()
+        self._owed_replies = 0
+        self._window = math.inf
+        # Whom to call, in this order, when the window has room.
+        self._waiting: OrderedDict[Callable[[], None], None] = OrderedDict()
+        # The one that may send a call ahead of those.
+        self._resumed: Callable[[], None] | None = None
+        self._called_at = 0.0
+        self._quiet_beats = 0
+        # Counted from the ping. One is enough, since TCP repeats it.
+        self._unanswered_beats = 0
+        self.task = asyncio.create_task(self._run())
+
+    def send(self, message: Message) -> None:
+        """Messages sent in one turn of the event loop share a frame. Fields that are `None` are left out."""
+        self.used_at = monotonic()
+        self._append(json.dumps({name: value for name, value in message.items() if value is not None}))
+
+    def send_call(self, call: str) -> None:
+        self._owed_replies += 1
+        self.used_at = self._called_at = monotonic()
+        self._append(call)
+
+    def has_room(self, resume: Callable[[], None], is_in_doubt: bool) -> bool:
+        """Whether the window has room for a call. If not, `resume` is called when its turn has come.
+
+        A call that may have been applied goes first, since no deadline ends its wait.
+        """
+        is_its_turn = is_in_doubt or not self._waiting or self._resumed == resume
+        self._resumed = None
+        if is_its_turn and self._owed_replies < self._window:
+            return True
+        self._waiting[resume] = None
+        if is_in_doubt:
+            self._waiting.move_to_end(resume, last=False)
+        return False
+
+    def close(self, why: str) -> None:
+        if self.is_closed:
+            return
+        self.is_open = False
+        self.is_closed = True
+        self.task.cancel()
+        log.debug("the connection to %s ended: %s", self.address, why)
+        self._owner.handle_closed(self, why)
+
+    async def _run(self) -> None:
+        owner = self._owner
+        socket = None
+        try:
+            token = await owner.tokens.get() if owner.tokens else ""
+            self.caller = caller_of(token)
+            async with asyncio.timeout(OPENING_TIMEOUT):
+                socket = await connect(
+                    f"{'wss' if owner.tls else 'ws'}://{self.address}/v1/ws",
+                    subprotocols=[Subprotocol("loom.json")],
+                    additional_headers={"Authorization": f"Bearer {token}"} if token else {},
+                    ssl=owner.tls,
+                    proxy=None,
+                    compression=None,
+                    ping_interval=None,
+                    max_size=LARGEST_FRAME_BYTES,
+                )
+                self._receive(await socket.recv())
+            if not self.is_open:
+                raise ConnectionError("the first message is not `hello`")
+            async with asyncio.TaskGroup() as parts:
+                parts.create_task(self._write(socket))
+                parts.create_task(self._watch())
+                if owner.tokens:
+                    parts.create_task(self._renew(owner.tokens, token))
+                while True:
+                    self._receive(await socket.recv())
+                    # Frames that are already buffered would otherwise keep every other task waiting.
+                    await asyncio.sleep(0)
+        except* Exception as faults:
+            self.close(str(faults.exceptions[0]) or repr(faults.exceptions[0]))
+        finally:
+            # An orderly close would wait for a dead node's answer.
+            if socket:
+                socket.transport.abort()
+
+    def _receive(self, frame: str | bytes) -> None:
+        if self.silences > 0:
+            self._owner.handle_late_answer()
+        self.silences = self._quiet_beats = self._unanswered_beats = 0
+        parsed = json.loads(frame)
+        for message in parsed if isinstance(parsed, list) else [parsed]:
+            op = message.get("op")
+            if op == "reply" and self._owed_replies > 0:
+                self._owed_replies -= 1
+            if op == "window":
+                self._window = max(message["calls"], 1)
+            elif op == "hello":
+                self._handle_hello(message["time"])
+            elif self.is_open:
+                self._owner.handle_message(self, message)
+            elif op == "error":
+                self.close(message["error"]["message"])
+        self._resume_waiting()
+
+    def _handle_hello(self, cluster_ms: int) -> None:
+        self._owner.clock.correct(cluster_ms)
+        if not self.is_open and not self.is_closed:
+            self.is_open = True
+            self.opened_at = monotonic()
+            self._owner.handle_opened(self)
+
+    def _resume_waiting(self) -> None:
+        while self._waiting and self._owed_replies < self._window and self.is_open:
+            resume = self._resumed = next(iter(self._waiting))
+            del self._waiting[resume]
+            resume()
+        self._resumed = None
+
+    def _append(self, message: str) -> None:
+        self._unwritten.append(message)
+        self._has_unwritten.set()
+
+    async def _write(self, socket: ClientConnection) -> None:
+        while True:
+            await self._has_unwritten.wait()
+            frame = []
+            length = 0
+            while self._unwritten and length < FULL_FRAME_LENGTH:
+                frame.append(self._unwritten.popleft())
+                length += len(frame[-1])
+            if not self._unwritten:
+                self._has_unwritten.clear()
+            await socket.send(f"[{','.join(frame)}]")
+
+    async def _watch(self) -> None:
+        beats = 0
+        while True:
+            await asyncio.sleep(self._owner.silence / BEATS_PER_SILENCE)
+            beats += 1
+            self._quiet_beats += 1
+            if monotonic() - self._called_at > FORGET_CALLS_AFTER:
+                self._owed_replies = 0
+                self._resume_waiting()
+            # The first beat after a frame may come at once, so it is the second that ends a quiet beat.
+            allowed = (2 if self._owed_replies else BEATS_PER_SILENCE) * self._owner.patience()
+            if self._unanswered_beats or self._quiet_beats >= allowed:
+                self._unanswered_beats += 1
+            if self._unanswered_beats == 1 or (not self._unanswered_beats and beats % BEATS_PER_CLOCK_CHECK == 0):
+                self._append('{"op":"ping"}')
+            elif self._unanswered_beats and self._unanswered_beats % BEATS_PER_SILENCE == 0:
+                self.silences += 1
+                self._owner.handle_silence(self)
+
+    async def _renew(self, tokens: Tokens, presented: str) -> None:
+        """Presents each new token. Without one the link ends, so that calls wait and are not refused."""
+        while True:
+            await asyncio.sleep(TOKEN_CHECK_INTERVAL)
+            token = await tokens.get()
+            if token != presented:
+                presented = token
+                self.caller = caller_of(token)
+                self._append(json.dumps({"op": "auth", "token": token}))

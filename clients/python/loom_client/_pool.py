@@ -1,0 +1,248 @@
+"""The nodes that a client knows of: which to dial, and which to use.
+
+One connection, the *primary*, is always kept. Others are opened to follow `via`, and closed when unused.
+
+Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets, that
+is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for one that
+works, and a client that has seen its network *strained* is slower to look for one.
+"""
+
+import asyncio
+import math
+import random
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from ssl import SSLContext
+from time import monotonic
+
+from ._credentials import Clock, Tokens, TokenSource
+from ._link import Link, Message
+
+# Further addresses in `via` are ignored.
+MAX_KNOWN_NODES = 4096
+# When this many routes are known they are all forgotten, at the cost of one extra hop each.
+MAX_ROUTES = 1 << 16
+TICK = 0.05
+# While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
+# doubles with each further dial that is under way, since it is then more likely the network that is slow.
+FIRST_HEDGE = 0.2
+LONGEST_HEDGE = 2.0
+# The wait before dialling a node again doubles from the first to the last of these.
+FIRST_REDIAL = 0.1
+LONGEST_REDIAL = 2.0
+# After retryable errors and nothing else for this long, a node may be cut off from the others.
+PATIENCE = 2.0
+# Such a node is avoided for this long.
+SUSPICION = 5.0
+# A node answers within 5 s. After this long a request is taken as lost.
+OVERDUE = 6.0
+UNUSED_LIFETIME = 60.0
+# A network counts as strained for this long after the last sign. The allowed silence, and the waits before a ping and
+# between dials, are then so many times as long. That still keeps a failover within 10 s.
+STRAIN_LASTS = 10.0
+PATIENCE_UNDER_STRAIN = 4
+# After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same node
+# may work, as when this machine's address has changed.
+LONGEST_SILENCE = 7
+
+
+@dataclass
+class _Node:
+    address: str
+    link: Link | None = None
+    suspect_until: float = -math.inf
+    # At first a random time in the past, so that clients spread over the nodes.
+    redial_at: float = field(default_factory=lambda: -random.random())
+    # Connections in a row that failed or soon ended.
+    failures: int = 0
+    last_fault: str | None = None
+
+    def may_dial(self) -> bool:
+        return not self.link and monotonic() >= self.redial_at
+
+
+class Pool:
+    def __init__(
+        self,
+        addresses: Iterable[str],
+        token: TokenSource | None,
+        tls: SSLContext | None,
+        silence: float,
+        max_connections: int,
+        on_message: Callable[[Link, Message], None],
+        review: Callable[[], None],
+    ) -> None:
+        """`review` is called at every tick, and soon after a link has opened or closed."""
+        self.clock = Clock()
+        self.tokens = None if token is None else Tokens(token, self.clock)
+        self.tls = tls
+        self.silence = silence
+        # An open connection for whatever has no better place.
+        self.primary: Link | None = None
+        self._max_connections = max_connections
+        self._on_message = on_message
+        self._review = review
+        self._nodes = {address: _Node(address) for address in addresses}
+        self._routes: dict[str, str] = {}
+        # The links that were dialled to be the primary, and are not open yet.
+        self._candidates: set[Link] = set()
+        self._next_hedge = self._strained_until = -math.inf
+        self._last_silence = ("", -math.inf)
+        self._is_closed = False
+        self._loop = asyncio.get_running_loop()
+        self._next_tick = self._loop.call_soon(self._tick)
+
+    def route(self, context: str) -> Link | None:
+        """The sound connection that serves `context` without a further hop, if that is known."""
+        return self.link_to(self._routes.get(context))
+
+    def link_to(self, address: str | None) -> Link | None:
+        node = self._nodes.get(address or "")
+        return self.if_sound(node.link) if node else None
+
+    def if_sound(self, link: Link | None) -> Link | None:
+        """The link, if it is open, not silent, and its node is not under suspicion."""
+        if link and self.is_responsive(link) and monotonic() >= self._nodes[link.address].suspect_until:
+            return link
+        return None
+
+    def is_responsive(self, link: Link) -> bool:
+        return link.is_open and link.silences < self.patience()
+
+    def faults(self) -> str | None:
+        """What went wrong with each node, once all have failed."""
+        if any(node.last_fault is None for node in self._nodes.values()):
+            return None
+        return "; ".join(f"{node.address}: {node.last_fault}" for node in self._nodes.values())
+
+    def patience(self) -> int:
+        return PATIENCE_UNDER_STRAIN if monotonic() < self._strained_until else 1
+
+    def suspect(self, link: Link) -> None:
+        self._nodes[link.address].suspect_until = monotonic() + SUSPICION
+        self._choose_primary()
+
+    def handle_via(self, address: str, context: str | None) -> None:
+        """With an error there is no `context`: the address is not its host, only another node to try."""
+        if context is None:
+            self._reach(address)
+            return
+        if len(self._routes) == MAX_ROUTES:
+            self._routes.clear()
+        self._routes[context] = address
+        self.save_hop(address)
+
+    def save_hop(self, address: str) -> None:
+        # That is not worth a handshake over a starved network.
+        if self.patience() == 1:
+            self._reach(address)
+
+    def handle_opened(self, link: Link) -> None:
+        if link in self._candidates:
+            self._candidates.remove(link)
+            if self.if_sound(self.primary):
+                link.close("another node answered first")
+                return
+            # A slow handshake alone is no sign: a first connection often has one.
+            follows_silence = link.opened_at - self._last_silence[1] < STRAIN_LASTS
+            if follows_silence and link.opened_at - link.dialled_at > self.silence:
+                self._note_strain()
+        self._choose_primary()
+        self._tick_soon()
+
+    def handle_message(self, link: Link, message: Message) -> None:
+        self._on_message(link, message)
+
+    def handle_silence(self, link: Link) -> None:
+        left, at = self._last_silence
+        self._last_silence = (link.address, monotonic())
+        # A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
+        has_moved = at <= link.opened_at and (left != link.address or len(self._nodes) == 1)
+        if has_moved and monotonic() - at < STRAIN_LASTS:
+            self._note_strain()
+        self._tick_soon()
+
+    def handle_late_answer(self) -> None:
+        """A silent node has spoken before any other could be reached, so the fault was on the way."""
+        self._note_strain()
+
+    def handle_closed(self, link: Link, why: str) -> None:
+        now = monotonic()
+        node = self._nodes[link.address]
+        if now - link.opened_at > LONGEST_REDIAL:
+            node.failures = 0
+        # The jitter keeps a dead node's clients from all coming back at once.
+        wait = min(FIRST_REDIAL * 2 ** min(node.failures, 8), LONGEST_REDIAL)
+        node.redial_at = now + wait * random.uniform(0.5, 1)
+        node.failures += 1
+        node.link = None
+        node.last_fault = why
+        # A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
+        if link is self.primary or (link in self._candidates and now - link.dialled_at < LONGEST_HEDGE):
+            self._next_hedge = now
+        self._candidates.discard(link)
+        self._choose_primary()
+        self._tick_soon()
+
+    async def close(self) -> None:
+        self._is_closed = True
+        self._next_tick.cancel()
+        links = self._links()
+        for link in links:
+            link.close("the client is closed")
+        await asyncio.gather(*(link.task for link in links), return_exceptions=True)
+
+    def _tick_soon(self) -> None:
+        if not self._is_closed:
+            self._next_tick.cancel()
+            self._next_tick = self._loop.call_soon(self._tick)
+
+    def _tick(self) -> None:
+        self._next_tick = self._loop.call_later(TICK, self._tick)
+        links = self._links()
+        # The only node that there is, such as a load balancer, can't be dialled again before it is left.
+        has_choice = len(self._nodes) == 1 or any(self.is_responsive(link) for link in links)
+        for link in links:
+            if link.silences >= (self.patience() if has_choice else LONGEST_SILENCE):
+                link.close("the node is silent")
+            elif link is not self.primary and monotonic() - link.used_at > UNUSED_LIFETIME:
+                link.close("no longer needed")
+        self._choose_primary()
+        if not self.if_sound(self.primary) and monotonic() >= self._next_hedge:
+            self._dial_candidate()
+        self._review()
+
+    def _dial_candidate(self) -> None:
+        node = min(filter(_Node.may_dial, self._nodes.values()), key=lambda node: node.redial_at, default=None)
+        if node:
+            wait = FIRST_HEDGE * self.patience() * 2 ** min(len(self._candidates), 8)
+            self._next_hedge = monotonic() + min(wait, LONGEST_HEDGE)
+            node.link = Link(node.address, self)
+            self._candidates.add(node.link)
+
+    def _reach(self, address: str) -> None:
+        if self._max_connections > 1 and address not in self._nodes and len(self._nodes) < MAX_KNOWN_NODES:
+            self._nodes[address] = _Node(address)
+        node = self._nodes.get(address)
+        if node and node.may_dial() and len(self._links()) < self._max_connections:
+            node.link = Link(address, self)
+
+    def _choose_primary(self) -> None:
+        """Keeps a sound primary. Failing that, prefers a link that is not silent, and suspected longest ago."""
+        if not self.if_sound(self.primary):
+            self.primary = min(
+                (link for link in self._links() if link.is_open),
+                key=lambda link: (not self.is_responsive(link), self._nodes[link.address].suspect_until),
+                default=None,
+            )
+
+    def _note_strain(self) -> None:
+        self._strained_until = monotonic() + STRAIN_LASTS
+
+    def _links(self) -> list[Link]:
+        return [node.link for node in self._nodes.values() if node.link]
+
+
+def backoff(setbacks: int, error: Message) -> float:
+    """The wait after a retryable error. It doubles from 10 to 200 ms, unless the node asks for longer."""
+    return max(min(10 << min(setbacks, 8), 200), int(error.get("after_ms") or 0)) / 1000

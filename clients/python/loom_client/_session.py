@@ -1,0 +1,123 @@
+"""One sender of events: what the protocol calls a `client`."""
+
+import asyncio
+import json
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from time import monotonic
+from typing import Any, Generic, TypeVar
+
+from ._errors import LoomError, Refused, Rejected
+from ._link import Message
+from ._names import check_path
+from ._outbox import Call
+
+MAX_CALL_BYTES = 1 << 20
+# How many times `call_following` goes on to a new path.
+MAX_HOPS = 8
+# How often `find` asks the directory, while its hints lead to a context that keeps moving.
+MAX_SEARCHES = 4
+
+Result = TypeVar("Result", covariant=True)
+
+
+@dataclass(frozen=True)
+class Committed(Generic[Result]):
+    """An event that committed: what its handler returned, its place in the order, and the path that it went to."""
+
+    value: Result
+    stamp: str
+    path: str
+
+
+class Session:
+    """Sends events, each of which takes effect at most once, in the order that they were sent.
+
+    An event is queued when `call` is called, not when its future is awaited. Cancelling the future does not cancel the
+    event: it is repeated until it has an outcome, so that later ones never pass it.
+    """
+
+    def __init__(self, push: Callable[[Call], None], deadline: float = math.inf) -> None:
+        """Use `Client.session`."""
+        self._push = push
+        self._deadline = deadline
+
+    def with_deadline(self, seconds: float) -> "Session":
+        """The same session, but a call fails with `given_up` if no node has taken it so long after it was made.
+
+        Such an event was not applied, and never will be. An overloaded cluster has its clients hold calls back, and
+        recovers sooner if they drop those that have lost their point. A call that a node may have taken is never given
+        up, so this does not bound the wait for an outcome.
+        """
+        return Session(self._push, seconds)
+
+    def call(self, to: str, event: str, args: object = None) -> asyncio.Future[Committed[Any]]:
+        """Sends an event. The future raises `Rejected` if it changed nothing, and `Refused` for a final error.
+
+        What can't be sent at all raises at once.
+        """
+        check_path(to)
+        # A node may close the connection over a bad frame, and then the call would be repeated for ever.
+        try:
+            members = {"event": event, "args": {} if args is None else args}
+            fields = json.dumps(members, ensure_ascii=False, allow_nan=False, separators=(",", ":"))[1:-1]
+            size = len(fields.encode())
+        except (TypeError, ValueError) as fault:
+            raise Refused("bad_request", f"the arguments can't be encoded: {fault}") from fault
+        if size > MAX_CALL_BYTES:
+            raise Refused("too_large", "the call is over 1 MiB")
+        future: asyncio.Future[Committed[Any]] = asyncio.get_running_loop().create_future()
+
+        def settle(reply: Message | LoomError) -> None:
+            if future.cancelled():
+                return
+            if isinstance(reply, LoomError):
+                future.set_exception(reply)
+            elif error := reply.get("error"):
+                future.set_exception(Refused(error["code"], error["message"]))
+            elif why := reply.get("rejected"):
+                future.set_exception(Rejected(why["code"], why["message"], why.get("moved_to"), reply["stamp"]))
+            else:
+                future.set_result(Committed(reply.get("ok"), reply["stamp"], to))
+
+        self._push(Call(to, fields, monotonic() + self._deadline, settle))
+        return future
+
+    async def call_following(self, to: str, event: str, args: object = None) -> Committed[Any]:
+        """Like `call`, but if the target has changed owner, sends a new event to where it went.
+
+        This is a coroutine: each of its events takes its turn after whatever the session has sent by then.
+        """
+        for _ in range(MAX_HOPS):
+            try:
+                return await self.call(to, event, args)
+            except Rejected as rejection:
+                if not rejection.moved_to:
+                    raise
+                to = rejection.moved_to
+        return await self.call(to, event, args)
+
+    async def find(self, kind: str, name: str) -> str | None:
+        """The present path of the context `kind:name`, whose type must be `findable`.
+
+        The context was at that path at some moment during this call. One that was created a moment ago may not be found
+        yet. For one that changes owner faster than it can be followed, this raises the last `Rejected`.
+        """
+        last_hints: list[str] = []
+        outrun = None
+        for _ in range(MAX_SEARCHES):
+            hints = (await self.call("/", "loom.find", {"kind": kind, "name": name})).value["paths"]
+            outrun = None
+            for hint in hints:
+                try:
+                    return (await self.call_following(hint, "loom.here")).path
+                except Rejected as rejection:
+                    if rejection.moved_to:
+                        outrun = rejection
+            if hints == last_hints and not outrun:
+                break
+            last_hints = hints
+        if outrun:
+            raise outrun
+        return None
