@@ -1,0 +1,108 @@
+using System;
+using System.Diagnostics;
+using System.Text;
+using System.Threading.Tasks;
+
+namespace Loom
+{
+    /// <summary>The latest <c>hello</c>, carried forward. Every ping brings another, so a device's sleep is soon made good.</summary>
+    sealed class Clock
+    {
+        static readonly Stopwatch Running = Stopwatch.StartNew();
+        double offset = DateTimeOffset.UtcNow.ToUnixTimeMilliseconds() / 1000.0 - Now;
+
+        /// <summary>The time for waits and deadlines, in seconds. It ignores the wall clock, which may be set at any time.</summary>
+        public static double Now => Running.Elapsed.TotalSeconds;
+
+        public double ClusterSeconds => Now + offset;
+        public long ClusterMs => (long)(ClusterSeconds * 1000);
+
+        public void Correct(long clusterMs, double heardAt) => offset = clusterMs / 1000.0 - heardAt;
+    }
+
+    /// <summary>Keeps one fresh token for all of a client's connections.</summary>
+    sealed class Tokens
+    {
+        /// <summary>The source is asked no more often than this, even if it fails or gives expired tokens.</summary>
+        const double ShortestUse = 0.5;
+        const double FetchTimeout = 10;
+
+        readonly Func<Task<string>> source;
+        readonly Clock clock;
+        Task<string> fetching;
+        double askedAt = double.NegativeInfinity;
+        double expiresAt;
+
+        public Tokens(Func<Task<string>> source, Clock clock)
+        {
+            this.source = source;
+            this.clock = clock;
+        }
+
+        /// <summary>A token with at least half its life left, if the source gives one; or else the last one while it lasts.</summary>
+        public string Current { get; private set; }
+
+        /// <summary>Equal for two tokens only if they have the same subject and role.</summary>
+        public string Caller { get; private set; }
+
+        /// <summary>Why there is no token.</summary>
+        public string Fault { get; private set; }
+
+        /// <summary>Whether to wait for the source before using the token, as when a game returns from the background.</summary>
+        public bool IsPending => expiresAt <= clock.ClusterSeconds && (fetching != null || IsDue);
+
+        bool IsDue => Clock.Now - askedAt >= Math.Max(expiresAt - clock.ClusterSeconds, ShortestUse);
+
+        public void Poll()
+        {
+            if (fetching == null)
+            {
+                if (!IsDue) return;
+                askedAt = Clock.Now;
+                fetching = Fetch();
+            }
+            if (!fetching.IsCompleted && Clock.Now - askedAt < FetchTimeout) return;
+            if (fetching.Status == TaskStatus.RanToCompletion && fetching.Result != null)
+            {
+                Current = fetching.Result;
+                var claims = ClaimsOf(Current);
+                expiresAt = claims["exp"].Kind == JsonKind.Number ? claims["exp"].AsDouble() : double.PositiveInfinity;
+                Caller = claims["sub"].IsNull ? Current : $"{claims["role"]}:{claims["sub"]}";
+            }
+            else if (expiresAt <= clock.ClusterSeconds)
+            {
+                Current = null;
+                Fault = $"no token could be had: {fetching.Exception?.InnerException.Message ?? "none came in time"}";
+            }
+            fetching = null;
+            askedAt = Clock.Now;
+        }
+
+        Task<string> Fetch()
+        {
+            try
+            {
+                return source() ?? Task.FromResult<string>(null);
+            }
+            catch (Exception fault)
+            {
+                return Task.FromException<string>(fault);
+            }
+        }
+
+        static Json ClaimsOf(string token)
+        {
+            var parts = token.Split('.');
+            if (parts.Length < 2) return Json.Null;
+            var claims = parts[1].Replace('-', '+').Replace('_', '/').PadRight((parts[1].Length + 3) / 4 * 4, '=');
+            try
+            {
+                return Json.Parse(Encoding.UTF8.GetString(Convert.FromBase64String(claims)));
+            }
+            catch (FormatException)
+            {
+                return Json.Null;
+            }
+        }
+    }
+}

@@ -1,0 +1,196 @@
+using System;
+using System.Collections.Generic;
+
+namespace Loom
+{
+    /// <summary>One connection to one node. It passes messages on, presents tokens and notices silence; others decide all else.</summary>
+    sealed class Link
+    {
+        /// <summary>From dialling to <c>hello</c>. The pool does not wait this long before it tries another node as well.</summary>
+        const double OpeningTimeout = 5;
+        /// <summary>
+        /// Silence is counted in beats, of which the allowed silence has this many. A game that stalls misses its beats, and
+        /// so does not blame the node.
+        /// </summary>
+        const int BeatsPerSilence = 5;
+        /// <summary>A node answers every call within 5 s, but may answer two copies with one reply. After this, nothing is owed.</summary>
+        const double ForgetCallsAfter = 6;
+        /// <summary>Even a busy connection is pinged at every so many beats, since the answer also corrects the clock.</summary>
+        const int BeatsPerClockCheck = 20;
+
+        readonly Pool pool;
+        /// <summary>The sessions that wait for room in the window, in the order of their turns.</summary>
+        readonly LinkedList<Outbox> turns = new LinkedList<Outbox>();
+        readonly Dictionary<Outbox, LinkedListNode<Outbox>> places = new Dictionary<Outbox, LinkedListNode<Outbox>>();
+        /// <summary>The one that may send a call ahead of those.</summary>
+        Outbox resumed;
+        Wire wire;
+        string presented;
+        long owedReplies;
+        long window = long.MaxValue;
+        double calledAt;
+        double nextBeat;
+        long beats;
+        int quietBeats;
+        /// <summary>Counted from the ping. One is enough, since TCP repeats it.</summary>
+        int unansweredBeats;
+
+        public Link(KnownNode node, Pool pool, bool isCandidate)
+        {
+            Node = node;
+            this.pool = pool;
+            IsCandidate = isCandidate;
+            DialledAt = UsedAt = Clock.Now;
+        }
+
+        public KnownNode Node { get; }
+        /// <summary>It was dialled to be the primary, and is not open yet.</summary>
+        public bool IsCandidate { get; private set; }
+        public bool IsOpen { get; private set; }
+        public bool IsClosed { get; private set; }
+        public double DialledAt { get; private set; }
+        public double OpenedAt { get; private set; } = double.PositiveInfinity;
+        public double UsedAt { get; private set; }
+        /// <summary>For how many times the allowed silence nothing has come.</summary>
+        public int Silences { get; private set; }
+        /// <summary>The subject and role of the token that was presented last.</summary>
+        public string Caller { get; private set; } = "";
+
+        /// <summary>False while the node would refuse a request for want of a fresh token.</summary>
+        public bool MayAsk => IsOpen && (pool.Tokens == null || (!pool.Tokens.IsPending && presented == pool.Tokens.Current));
+
+        public void Send(Json message)
+        {
+            KeepOpen();
+            if (IsOpen) wire.Send(message.ToString());
+        }
+
+        public void SendCall(string call)
+        {
+            owedReplies++;
+            UsedAt = calledAt = Clock.Now;
+            wire.Send(call);
+        }
+
+        public void KeepOpen() => UsedAt = Clock.Now;
+
+        /// <summary>Whether the window has room for a call. If not, the session is told when its turn has come.</summary>
+        /// <remarks>A call that may have been applied goes first, since no deadline ends its wait.</remarks>
+        public bool HasRoom(Outbox session, bool isInDoubt)
+        {
+            var isItsTurn = isInDoubt || turns.Count == 0 || resumed == session;
+            resumed = null;
+            if (isItsTurn && owedReplies < window && MayAsk) return true;
+            LinkedListNode<Outbox> place;
+            if (!places.TryGetValue(session, out place)) place = places[session] = turns.AddLast(session);
+            if (isInDoubt)
+            {
+                turns.Remove(place);
+                turns.AddFirst(place);
+            }
+            return false;
+        }
+
+        public void Close(string why)
+        {
+            if (IsClosed) return;
+            IsOpen = false;
+            IsClosed = true;
+            wire?.Close();
+            pool.HandleClosed(this, why);
+        }
+
+        public void Poll()
+        {
+            if (!IsClosed && pool.Tokens?.IsPending != true) DialOrRenew();
+            if (wire == null || IsClosed) return;
+            if (wire.TakeSignOfLife())
+            {
+                if (Silences > 0) pool.HandleLateAnswer();
+                Silences = quietBeats = unansweredBeats = 0;
+            }
+            // Only what is there now, so that a flood can't hold up the game's frame.
+            Arrival arrival;
+            for (var left = wire.Unread; left > 0 && !IsClosed && wire.TryTake(out arrival); left--) Receive(arrival);
+            if (!IsOpen && Clock.Now - DialledAt > OpeningTimeout) Close("no `hello` came");
+            if (IsOpen && Clock.Now >= nextBeat) Beat();
+            while (turns.Count > 0 && owedReplies < window && MayAsk)
+            {
+                resumed = turns.First.Value;
+                turns.RemoveFirst();
+                places.Remove(resumed);
+                resumed.Send();
+            }
+            resumed = null;
+        }
+
+        void DialOrRenew()
+        {
+            var token = pool.Tokens?.Current;
+            if (pool.Tokens != null && token == null)
+            {
+                // Without a token the link ends, so that calls wait and are not refused.
+                Close(pool.Tokens.Fault);
+                return;
+            }
+            if (wire == null)
+            {
+                DialledAt = Clock.Now;
+                wire = new Wire(pool.Dialler, Node.Address, token);
+            }
+            else if (token != presented)
+            {
+                wire.Send(((Json)new JsonObject { { "op", "auth" }, { "token", token } }).ToString());
+            }
+            presented = token;
+            Caller = pool.Tokens?.Caller ?? "";
+        }
+
+        void Receive(Arrival arrival)
+        {
+            if (arrival.Frame == null) Close(arrival.Fault);
+            else if (arrival.Frame.Kind != JsonKind.Array) Handle(arrival.Frame, arrival.At);
+            else foreach (var message in arrival.Frame.Items) Handle(message, arrival.At);
+        }
+
+        void Handle(Json message, double heardAt)
+        {
+            var op = message["op"].TextOrNull;
+            if (op == "reply" && owedReplies > 0) owedReplies--;
+            if (op == "window") window = Math.Max(message["calls"].IntegerOrZero, 1);
+            else if (op == "hello") HandleHello(message["time"].IntegerOrZero, heardAt);
+            else if (IsOpen) pool.HandleMessage(this, message);
+            else if (op == "error") Close(message["error"]["message"].TextOrNull ?? "refused");
+        }
+
+        void HandleHello(long clusterMs, double heardAt)
+        {
+            pool.Clock.Correct(clusterMs, heardAt);
+            if (IsOpen || IsClosed) return;
+            IsOpen = true;
+            OpenedAt = heardAt;
+            pool.HandleOpened(this);
+            IsCandidate = false;
+        }
+
+        void Beat()
+        {
+            nextBeat = Clock.Now + pool.Silence / BeatsPerSilence;
+            beats++;
+            quietBeats++;
+            if (Clock.Now - calledAt > ForgetCallsAfter) owedReplies = 0;
+            // The first beat after a frame may come at once, so it is the second that ends a quiet beat.
+            var allowed = (owedReplies > 0 ? 2 : BeatsPerSilence) * pool.Patience;
+            if (unansweredBeats > 0 || quietBeats >= allowed) unansweredBeats++;
+            if (unansweredBeats == 1 || (unansweredBeats == 0 && beats % BeatsPerClockCheck == 0))
+            {
+                wire.Send("{\"op\":\"ping\"}");
+            }
+            else if (unansweredBeats > 0 && unansweredBeats % BeatsPerSilence == 0)
+            {
+                Silences++;
+                pool.HandleSilence(this);
+            }
+        }
+    }
+}

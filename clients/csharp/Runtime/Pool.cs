@@ -1,0 +1,242 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading.Tasks;
+
+namespace Loom
+{
+    sealed class KnownNode
+    {
+        public string Address;
+        public Link Link;
+        public double SuspectUntil;
+        public double RedialAt;
+        /// <summary>Connections in a row that failed or soon ended.</summary>
+        public int Failures;
+        public string LastFault;
+
+        public bool MayDial => Link == null && Clock.Now >= RedialAt;
+    }
+
+    /// <summary>The nodes that a client knows of: which to dial, and which to use.</summary>
+    /// <remarks>
+    /// One connection, the <i>primary</i>, is always kept. Others are opened to follow <c>via</c>, and closed when unused.
+    /// Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets, that
+    /// is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for one that
+    /// works, and a client that has seen its network <i>strained</i> is slower to look for one.
+    /// </remarks>
+    sealed class Pool
+    {
+        /// <summary>After retryable errors and nothing else for this long, a node may be cut off from the others.</summary>
+        public const double PatienceWithErrors = 2;
+        /// <summary>A node answers within 5 s. After this long a request is taken as lost.</summary>
+        public const double Overdue = 6;
+        /// <summary>A node that has failed in either way is avoided for this long.</summary>
+        const double Suspicion = 5;
+        /// <summary>Further addresses in <c>via</c> are ignored.</summary>
+        const int MaxKnownNodes = 4096;
+        /// <summary>When this many routes are known they are all forgotten, at the cost of one extra hop each.</summary>
+        const int MaxRoutes = 1 << 16;
+        /// <summary>
+        /// While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
+        /// doubles with each further dial that is under way, since it is then more likely the network that is slow.
+        /// </summary>
+        const double FirstHedge = 0.2, LongestHedge = 2;
+        /// <summary>The wait before dialling a node again doubles from the first to the last of these.</summary>
+        const double FirstRedial = 0.1, LongestRedial = 2;
+        const double UnusedLifetime = 60;
+        /// <summary>A network counts as strained for this long after the last sign.</summary>
+        const double StrainLasts = 10;
+        /// <summary>
+        /// The allowed silence, and the waits before a ping and between dials, are then so many times as long. That still
+        /// keeps a failover within 10 s.
+        /// </summary>
+        const int PatienceUnderStrain = 4;
+        /// <summary>
+        /// After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same
+        /// node may work, as when this device's address has changed.
+        /// </summary>
+        const int LongestSilence = 7;
+
+        readonly int maxConnections;
+        readonly Dictionary<string, KnownNode> nodes = new Dictionary<string, KnownNode>();
+        readonly Dictionary<string, KnownNode> routes = new Dictionary<string, KnownNode>();
+        /// <summary>A link that has closed stays here until the end of the poll.</summary>
+        readonly List<Link> links = new List<Link>();
+        readonly Random random = new Random(Guid.NewGuid().GetHashCode());
+        double nextHedge;
+        double strainedUntil;
+        KnownNode lastSilent;
+        double lastSilenceAt = double.NegativeInfinity;
+
+        public Pool(Options options, Action<Link, Json> handleMessage)
+        {
+            if (options.Addresses.Count == 0) throw new ArgumentException("there is no address");
+            HandleMessage = handleMessage;
+            Dialler = new Dialler(options);
+            Silence = options.Silence.TotalSeconds;
+            maxConnections = options.MaxConnections;
+            var token = options.Token;
+            if (options.TokenSource != null) Tokens = new Tokens(options.TokenSource, Clock);
+            else if (token != null) Tokens = new Tokens(() => Task.FromResult(token), Clock);
+            // A random time in the past spreads clients over the nodes.
+            foreach (var address in options.Addresses)
+                nodes[address] = new KnownNode { Address = address, RedialAt = -random.NextDouble() };
+        }
+
+        public Clock Clock { get; } = new Clock();
+        public Tokens Tokens { get; }
+        public Dialler Dialler { get; }
+        public double Silence { get; }
+        public Action<Link, Json> HandleMessage { get; }
+        /// <summary>An open connection for whatever has no better place.</summary>
+        public Link Primary { get; private set; }
+        public int Patience => Clock.Now < strainedUntil ? PatienceUnderStrain : 1;
+
+        /// <summary>The wait after a retryable error. It doubles from 10 to 200 ms, unless the node asks for longer.</summary>
+        public static double Backoff(int setbacks, Json error) =>
+            Math.Max(Math.Min(10 << Math.Min(setbacks, 8), 200), error["after_ms"].IntegerOrZero) / 1000.0;
+
+        /// <summary>The sound connection that serves a context without a further hop, if that is known.</summary>
+        public Link Route(string context)
+        {
+            KnownNode node;
+            return routes.TryGetValue(context, out node) ? IfSound(node.Link) : null;
+        }
+
+        /// <summary>The link, if it is open, not silent, and its node is not under suspicion.</summary>
+        public Link IfSound(Link link) => IsResponsive(link) && Clock.Now >= link.Node.SuspectUntil ? link : null;
+
+        public bool IsResponsive(Link link) => link != null && link.IsOpen && link.Silences < Patience;
+
+        /// <summary>What went wrong with each node, once all have failed.</summary>
+        public string Faults() =>
+            nodes.Values.Any(node => node.LastFault == null)
+                ? null
+                : string.Join("; ", nodes.Values.Select(node => $"{node.Address}: {node.LastFault}"));
+
+        public void Suspect(Link link)
+        {
+            link.Node.SuspectUntil = Clock.Now + Suspicion;
+            ChoosePrimary();
+        }
+
+        /// <summary>With an error there is no context: the address is not its host, only another node to try.</summary>
+        public void HandleVia(string address, string context)
+        {
+            var node = Reach(address, context != null);
+            if (node == null || context == null) return;
+            if (routes.Count == MaxRoutes) routes.Clear();
+            routes[context] = node;
+        }
+
+        /// <summary>Dials a node, if that is allowed and worthwhile. Saving a hop is not worth a handshake over a starved network.</summary>
+        public KnownNode Reach(string address, bool isToSaveHop)
+        {
+            KnownNode node;
+            if (!nodes.TryGetValue(address, out node))
+            {
+                if (maxConnections <= 1 || nodes.Count >= MaxKnownNodes) return null;
+                node = nodes[address] = new KnownNode { Address = address };
+            }
+            if (node.MayDial && links.Count < maxConnections && !(isToSaveHop && Patience > 1)) Dial(node, false);
+            return node;
+        }
+
+        public void HandleOpened(Link link)
+        {
+            if (link.IsCandidate && IfSound(Primary) != null)
+            {
+                link.Close("another node answered first");
+                return;
+            }
+            // A slow handshake alone is no sign: a first connection often has one.
+            var followsSilence = link.IsCandidate && link.OpenedAt - lastSilenceAt < StrainLasts;
+            if (followsSilence && link.OpenedAt - link.DialledAt > Silence) NoteStrain();
+            ChoosePrimary();
+        }
+
+        public void HandleSilence(Link link)
+        {
+            // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
+            var hasMoved = lastSilenceAt <= link.OpenedAt && (lastSilent != link.Node || nodes.Count == 1);
+            if (hasMoved && Clock.Now - lastSilenceAt < StrainLasts) NoteStrain();
+            lastSilent = link.Node;
+            lastSilenceAt = Clock.Now;
+        }
+
+        /// <summary>A silent node has spoken before any other could be reached, so the fault was on the way.</summary>
+        public void HandleLateAnswer() => NoteStrain();
+
+        public void HandleClosed(Link link, string why)
+        {
+            var now = Clock.Now;
+            var node = link.Node;
+            if (now - link.OpenedAt > LongestRedial) node.Failures = 0;
+            // The jitter keeps a dead node's clients from all coming back at once.
+            var wait = Math.Min(FirstRedial * (1 << Math.Min(node.Failures++, 8)), LongestRedial);
+            node.RedialAt = now + wait * (1 - random.NextDouble() / 2);
+            node.Link = null;
+            node.LastFault = why;
+            // A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
+            if (link == Primary || (link.IsCandidate && now - link.DialledAt < LongestHedge)) nextHedge = now;
+            ChoosePrimary();
+        }
+
+        public void Poll()
+        {
+            Tokens?.Poll();
+            for (var index = 0; index < links.Count; index++) links[index].Poll();
+            // The only node that there is, such as a load balancer, can't be dialled again before it is left.
+            var hasChoice = nodes.Count == 1;
+            foreach (var link in links) hasChoice |= IsResponsive(link);
+            foreach (var link in links)
+            {
+                if (link.Silences >= (hasChoice ? Patience : LongestSilence)) link.Close("the node is silent");
+                else if (link != Primary && Clock.Now - link.UsedAt > UnusedLifetime) link.Close("no longer needed");
+            }
+            links.RemoveAll(link => link.IsClosed);
+            ChoosePrimary();
+            if (IfSound(Primary) == null && Clock.Now >= nextHedge) DialCandidate();
+        }
+
+        public void Close()
+        {
+            foreach (var link in links) link.Close("the client is closed");
+        }
+
+        void DialCandidate()
+        {
+            KnownNode best = null;
+            foreach (var node in nodes.Values)
+                if (node.MayDial && (best == null || node.RedialAt < best.RedialAt)) best = node;
+            if (best == null) return;
+            var underWay = links.Count(link => link.IsCandidate);
+            nextHedge = Clock.Now + Math.Min(FirstHedge * Patience * (1 << Math.Min(underWay, 8)), LongestHedge);
+            Dial(best, true);
+            best.Link.Poll();
+        }
+
+        void Dial(KnownNode node, bool isCandidate)
+        {
+            node.Link = new Link(node, this, isCandidate);
+            links.Add(node.Link);
+        }
+
+        /// <summary>Keeps a sound primary. Failing that, takes an open link: not a silent one, and the one suspected longest ago.</summary>
+        void ChoosePrimary()
+        {
+            if (IfSound(Primary) != null) return;
+            Primary = null;
+            foreach (var link in links)
+            {
+                if (!link.IsOpen) continue;
+                var isAlike = Primary != null && IsResponsive(link) == IsResponsive(Primary);
+                var isBetter = isAlike ? link.Node.SuspectUntil < Primary.Node.SuspectUntil : IsResponsive(link);
+                if (Primary == null || isBetter) Primary = link;
+            }
+        }
+
+        void NoteStrain() => strainedUntil = Clock.Now + StrainLasts;
+    }
+}
