@@ -60,6 +60,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [The codecs](codecs.md): JSON and binary, and the parser that was not worth keeping.
 - [Values that come back as they were](values-and-nesting.md): `Some(())`, limits on nesting, and recursion that takes no input.
 - [Order and failover in the clients](client-order-and-failover.md): sending again without reordering.
+- [Four clients, one suite](four-clients.md): C# on a game's thread, Python, generated bindings, and the scripts that keep them alike.
 - [The ends of subscriptions](ends-of-subscriptions.md): telling a context from the next one at its path.
 - [Reconnect storms](reconnect-storms.md): thousands of sockets on a starved network, and the gaps that they got.
 - [The dashboard](dashboard-heat-map.md): a heat map for 60,000 rooms, and charts without a collector.

@@ -6,7 +6,7 @@ use loom_client::Path;
 use serde_json::{Value, json};
 
 use crate::connection::Connection;
-use crate::screen::{Column, Form, Screen, rows, table, text};
+use crate::screen::{Column, Form, Screen, fields, rows, table, text};
 
 pub(crate) async fn inspect(context: &Path, stored: bool, cluster: &Connection, screen: Screen) -> Result<()> {
     let query = [("context", context.as_str()), ("stored", if stored { "true" } else { "false" })];
@@ -154,10 +154,6 @@ fn type_name(schema: &Value) -> String {
     choices.retain(|choice| choice != "null");
     choices.dedup();
     if choices.is_empty() { "any".into() } else { choices.join("|") }
-}
-
-fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
-    object.as_object().into_iter().flatten()
 }
 
 #[test]

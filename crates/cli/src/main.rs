@@ -8,6 +8,7 @@ mod connection;
 mod dead_letters;
 mod deploy;
 mod events;
+mod generate;
 mod listing;
 mod look;
 mod new;
@@ -100,6 +101,8 @@ enum Command {
     Failovers,
     /// List the application's kinds of context and their events
     Schema,
+    /// Write typed bindings for the application, for the TypeScript, C# or Python client
+    Generate(generate::GenerateArgs),
     /// Check that a new build can take over the cluster's state, before deploying it
     CheckBuild(deploy::CheckBuildArgs),
     /// Upgrade every context whose state has an old version, while play goes on
@@ -170,6 +173,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Moves => look::moves(cluster, screen).await,
         Command::Failovers => look::failovers(cluster, screen).await,
         Command::Schema => look::schema(cluster, screen).await,
+        Command::Generate(args) => generate::generate(args, cluster, screen).await,
         Command::CheckBuild(args) => deploy::check_build(args, cluster, screen).await,
         Command::Upgrade(args) => deploy::upgrade(args, cluster, screen).await,
         Command::Init(args) => change::init(args, cluster, screen).await,

@@ -138,3 +138,7 @@ pub(crate) fn text(value: &Value) -> String {
 pub(crate) fn rows(list: &Value) -> &[Value] {
     list.as_array().map_or(&[], Vec::as_slice)
 }
+
+pub(crate) fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    object.as_object().into_iter().flatten()
+}

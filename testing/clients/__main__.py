@@ -1,0 +1,66 @@
+"""One suite for all of Loom's clients. `README.md` says how to run it."""
+
+import argparse
+import asyncio
+import os
+import sys
+import tomllib
+
+from . import bindings, real, scripted
+from .driving import DRIVERS, HERE, ROOT, Failure, compile_csharp, expect
+
+
+async def passes(title, test):
+    try:
+        await test()
+    except Failure as failure:
+        print(f"FAILED {title}\n  {failure}", flush=True)
+        return False
+    return True
+
+
+async def check_packages(_):
+    version = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]["version"]
+    for manifest in ("python/pyproject.toml", "csharp/package.json", "csharp/Project~/Loom.Client.csproj"):
+        expect(version in (ROOT / "clients" / manifest).read_text(), f"{manifest} is not at version {version}")
+    # Unity ignores a file without one in a package that it can't write to. It ignores a name that ends in `~` anyway.
+    package = ROOT / "clients/csharp"
+    for file in [*package.glob("*[!~]"), *package.glob("Runtime/*")]:
+        partner = file.with_suffix("") if file.suffix == ".meta" else file.with_name(f"{file.name}.meta")
+        expect(partner.exists(), f"{partner} is missing")
+
+
+async def main(languages, pattern):
+    if "csharp" in languages:
+        await compile_csharp("Loom.Client.dll")
+        await compile_csharp("Driver.exe", HERE / "drivers/Driver.cs")
+    # A script mostly waits, but its driver needs a core to start.
+    turns = asyncio.Semaphore(min(3 * len(os.sched_getaffinity(0)), 24))
+
+    async def play(title, script, language):
+        async with turns:
+            return await passes(title, lambda: scripted.play(script, language))
+
+    plays = {f"{script.title} ({name})": (script, name) for script in scripted.scripts() for name in languages}
+    # The Rust and TypeScript clients have no mirrors yet.
+    plays = {
+        title: it for title, it in plays.items() if not title.startswith("mirrors") or it[1] in ("python", "csharp")
+    }
+    results = await asyncio.gather(*(play(title, *it) for title, it in plays.items() if pattern in title))
+    for title, test in {
+        "bindings: awkward types compile, and fit what serde writes": bindings.for_awkward_types,
+        "packages: all have one version, and Unity's has a `.meta` for each file": check_packages,
+        "real nodes: nothing is lost or doubled when one is killed, and another paused": real.through_faults,
+        "real nodes: certificates are checked, and tokens presented": real.with_tls_and_tokens,
+    }.items():
+        if pattern in title:
+            results.append(await passes(title, lambda: test(languages)))
+    print(f"{results.count(True)} passed, {results.count(False)} failed")
+    return results and all(results)
+
+
+parser = argparse.ArgumentParser(prog="python3 -m testing.clients", description=__doc__)
+parser.add_argument("pattern", nargs="?", default="", help="run only the tests whose titles contain this")
+parser.add_argument("--client", action="append", choices=DRIVERS, help="test only this client; may be repeated")
+arguments = parser.parse_args()
+sys.exit(0 if asyncio.run(main(arguments.client or [*DRIVERS], arguments.pattern)) else 1)

@@ -1,0 +1,70 @@
+"""What `loom generate` writes, under each language's compiler."""
+
+import asyncio
+import json
+import os
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from .driving import BINARIES, HERE, LOOM, ROOT, compile_csharp, expect, run
+
+PYTHON_CLIENT = ROOT / "clients/python"
+TSC = ROOT / "clients/typescript/node_modules/.bin/tsc"
+
+
+async def check_and_run_python(folder, program, *arguments):
+    """The client's own types are checked along with the program's."""
+    mypy = [sys.executable, "-m", "mypy", "--strict", "--cache-dir", BINARIES / "mypy"]
+    await run(*mypy, program, cwd=folder, env={**os.environ, "MYPYPATH": str(PYTHON_CLIENT)})
+    await run(sys.executable, program, *arguments, cwd=folder, env={**os.environ, "PYTHONPATH": str(PYTHON_CLIENT)})
+
+
+async def for_awkward_types(languages):
+    printed = json.loads(await run(BINARIES / "awkward"))
+    samples = printed["samples"]
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        (folder / "schema.json").write_text(json.dumps(printed["schema"]))
+
+        async def generate(language, file):
+            await run(LOOM, "generate", language, "--schema=schema.json", "--name=Awkward", "--out", file, cwd=folder)
+
+        if "typescript" in languages:
+            await generate("typescript", "awkward.ts")
+            program = (
+                f'import type {{ Everything }} from "./awkward";\nconst all: Everything[] = {json.dumps(samples)};'
+            )
+            (folder / "samples.ts").write_text(program)
+            await run(TSC, "--strict", "--noEmit", "samples.ts", cwd=folder)
+        if "python" in languages:
+            await generate("python", "awkward.py")
+            (folder / "samples.py").write_text(f"import awkward\nall: list[awkward.Everything] = {samples!r}")
+            await check_and_run_python(folder, "samples.py")
+        if "csharp" in languages:
+            await generate("csharp", "Awkward.cs")
+            program = await compile_csharp("RoundTrip.exe", folder / "Awkward.cs", HERE / "typed/RoundTrip.cs")
+            (folder / "read.json").write_text(json.dumps(samples))
+            await run("mono", program, "read.json", "written.json", cwd=folder)
+            written = json.loads((folder / "written.json").read_text())
+            # To serde, an option that is null and one that is absent are the same.
+            written[1].setdefault("class", None)
+            expect(written == samples, f"C# read\n{samples}\nand wrote\n{written}")
+
+
+async def for_emberfall(languages, address):
+    """The TypeScript client has such a test of its own."""
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        generate = [LOOM, "generate", "--address", address, "--name", "Emberfall"]
+        async with asyncio.timeout(120):
+            if "python" in languages:
+                await run(*generate, "python", "--out", folder / "emberfall.py")
+                shutil.copy(HERE / "typed/play.py", folder)
+                await check_and_run_python(folder, "play.py", address)
+            if "csharp" in languages:
+                await run(*generate, "csharp", "--out", folder / "Emberfall.cs")
+                await run(
+                    "mono", await compile_csharp("Play.exe", folder / "Emberfall.cs", HERE / "typed/Play.cs"), address
+                )

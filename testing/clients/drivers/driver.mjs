@@ -1,0 +1,57 @@
+// The TypeScript client, driven by lines of JSON. `README.md` describes them.
+
+import { createInterface } from "node:readline";
+import { Client, LoomError, nameOfSubject } from "../../../clients/typescript/dist/node.js";
+
+const report = (label, line) => console.log(JSON.stringify({ of: label, ...line }));
+
+function failure(error) {
+  if (!(error instanceof LoomError)) throw error;
+  const failed = error.name === "LoomError" ? "client" : error.name.toLowerCase();
+  return { failed, code: error.code, moved_to: error.movedTo, message: error.message };
+}
+
+const { addresses, silence_ms, max_connections, ca, tokens } = JSON.parse(process.argv[2]);
+const token = tokens && (() => tokens.shift() ?? Promise.reject("no more tokens"));
+const options = { addresses, silenceMs: silence_ms, maxConnections: max_connections, ca, token, tls: !!ca };
+const client = await Client.connect(options).catch((error) => {
+  report("client", failure(error));
+  process.exit();
+});
+report("client", { connected: true });
+
+const sessions = new Map();
+const open = new Map();
+
+function session({ session: name, deadline_ms }) {
+  if (!sessions.has(name)) sessions.set(name, client.session());
+  return deadline_ms ? sessions.get(name).withDeadline(deadline_ms) : sessions.get(name);
+}
+
+const commands = {
+  async call(command) {
+    const { value, stamp } = await session(command).call(command.to, command.event, command.args);
+    return { ok: value, stamp, path: command.to };
+  },
+  async follow(command) {
+    const { value, stamp, path } = await session(command).callFollowing(command.to, command.event, command.args);
+    return { ok: value, stamp, path };
+  },
+  find: async (command) => ({ path: await session(command).find(command.kind, command.name) }),
+  name: async (command) => ({ name: await nameOfSubject(command.subject) }),
+  async subscribe({ as: label, to, from }) {
+    const outputs = await client.subscribe(to, from);
+    open.set(label, outputs);
+    report(label, { first: outputs.first });
+    for await (const update of outputs) report(label, update.op === "gap" ? { gap: update.next } : update);
+  },
+  close: async (command) => void open.get(command.as).close(),
+};
+
+for await (const line of createInterface(process.stdin)) {
+  const command = JSON.parse(line);
+  commands[command.do](command)
+    .catch(failure)
+    .then((line) => line && report(command.as, line));
+}
+process.exit();

@@ -1,0 +1,159 @@
+"""The clients against real nodes of Emberfall."""
+
+import asyncio
+import contextlib
+import json
+import os
+import re
+import signal
+import socket
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+from . import bindings
+from .driving import BINARIES, LOOM, Failure, driver, expect, run
+
+EMBERFALL = BINARIES / "emberfall"
+TURNS = 300
+
+
+@contextlib.asynccontextmanager
+async def cluster():
+    """Starts five nodes, and gives each one's process id by its address."""
+    dev = await asyncio.create_subprocess_exec(EMBERFALL, "dev", "--port", "0", stdout=asyncio.subprocess.PIPE)
+    try:
+        nodes = {}
+        while "is ready" not in (line := (await dev.stdout.readline()).decode()):
+            expect(line, "the cluster did not start")
+            if found := re.search(r"(\S+:\d+) +pid (\d+)", line):
+                nodes[found[1]] = int(found[2])
+        yield nodes
+    finally:
+        dev.send_signal(signal.SIGINT)
+        await dev.communicate()
+
+
+def host_of(context, address):
+    with urllib.request.urlopen(f"http://{address}/v1/where?context={context}") as answer:
+        return json.load(answer)["address"]
+
+
+async def fail_under_play(languages, nodes, fault):
+    """Every client plays in one room and watches it, while the room's node gets a signal. Gives that node's address.
+
+    The clients follow `via`, so it is the node that they are talking to.
+    """
+    region = f"/region:{fault.name}"
+    room = f"{region}/room:0"
+    async with contextlib.AsyncExitStack() as stack:
+        players = {name: await stack.enter_async_context(driver(name, {"addresses": [*nodes]})) for name in languages}
+        for player in players.values():
+            await player.report("client", wait=60)
+        first = players[languages[0]]
+        await first.ask("call", to="/", event="open_region", args={"region": fault.name, "treasury": 0})
+        await first.ask("call", to=region, event="open_room", args={"room": "0"})
+        for name, player in players.items():
+            await player.ask("call", to=room, event="spawn", args={"player": name, "gold": 0, "items": {}})
+            player.do("subscribe", "news", to=room)
+            expect(await player.report("news") == {"first": 1}, f"{name} could not subscribe")
+        host = host_of(room, next(iter(nodes)))
+
+        try:
+            for turn in range(1, TURNS + 1):
+                for name, player in players.items():
+                    player.do("call", f"walk{turn}", to=f"{room}/player:{name}", event="walk", args={"x": turn, "y": 0})
+                    player.do("call", f"say{turn}", to=room, event="say", args={"player": name, "text": str(turn)})
+                if turn == TURNS // 2:
+                    os.kill(nodes[host], fault)
+                await asyncio.sleep(0.005)
+            await check_play(players)
+        finally:
+            if fault == signal.SIGSTOP:
+                os.kill(nodes[host], signal.SIGCONT)
+    return host
+
+
+async def check_play(players):
+    said = {}
+    for name, player in players.items():
+        for turn in range(1, TURNS + 1):
+            walk = await player.report(f"walk{turn}")
+            expect(walk.get("ok", {}).get("steps") == turn, f"step {turn} of {name} gave {walk}")
+            say = await player.report(f"say{turn}")
+            expect("ok" in say, f"line {turn} of {name} gave {say}")
+            said[say["stamp"]] = {"said": {"player": name, "text": str(turn)}}
+    for name, player in players.items():
+        heard = [await player.report("news") for _ in said]
+        expect([output.get("n") for output in heard] == [*range(1, len(said) + 1)], f"{name} missed an output")
+        expect({output["stamp"]: output["data"] for output in heard} == said, f"{name} heard what was not said")
+
+
+async def through_faults(languages):
+    async with cluster() as nodes:
+        await bindings.for_emberfall(languages, next(iter(nodes)))
+        del nodes[await fail_under_play(languages, nodes, signal.SIGKILL)]
+        await fail_under_play(languages, nodes, signal.SIGSTOP)
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return "%s:%d" % listener.getsockname()
+
+
+async def with_tls_and_tokens(languages):
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        keys = folder / "keys"
+        await run(LOOM, "keys", "--keys", keys)
+        await run(LOOM, "keys", "--keys", folder / "other")
+        operator = (await run(LOOM, "token", "--keys", keys, "--subject", "root", "--role", "operator")).strip()
+        player = (await run(LOOM, "token", "--keys", keys, "--subject", "auth0|5f7c")).strip()
+        address, peer = free_address(), free_address()
+        flags = ["--name", "n0", "--data", folder / "data", "--listen", address, "--peer-listen", peer, "--seeds", peer]
+        node = await asyncio.create_subprocess_exec(
+            EMBERFALL, "node", *flags, "--cores", "1", "--keys", keys, stderr=asyncio.subprocess.DEVNULL
+        )
+        try:
+            loom = [LOOM, "--address", address, "--ca", keys / "ca.pem", "--token", operator]
+            await once_up(*loom, "init", "--tolerate", "0")
+            await run(*loom, "call", "/", "open_region", '{"region": "0", "treasury": 0}')
+            await run(*loom, "call", "/region:0", "open_room", '{"room": "0"}')
+            for language in languages:
+                options = {"addresses": [address], "tokens": [player]}
+                await check_access(language, {**options, **trust_in(keys)})
+                async with driver(language, {**options, **trust_in(folder / "other")}) as duped:
+                    report = await duped.report("client", wait=60)
+                    expect(report.get("code") == "unreachable", f"{language} trusts a stranger's certificate")
+        finally:
+            node.kill()
+            await node.wait()
+
+
+def trust_in(keys):
+    return {"ca": (keys / "ca.pem").read_text(), "node_certificate": (keys / "node.pem").read_text()}
+
+
+async def once_up(*command):
+    deadline = time.monotonic() + 60
+    while True:
+        try:
+            return await run(*command)
+        except Failure:
+            if time.monotonic() > deadline:
+                raise
+            await asyncio.sleep(0.1)
+
+
+async def check_access(language, options):
+    room = "/region:0/room:0"
+    async with driver(language, options) as player:
+        report = await player.report("client", wait=60)
+        expect(report == {"connected": True}, f"{language} can't connect: {report}")
+        name = (await player.ask("name", subject="auth0|5f7c"))["name"]
+        # The rule lets a subject speak only under its own name. The handler then finds that it is not in the room.
+        for speaker, code in ((name, "no_such_player"), ("ada", "forbidden")):
+            player.do("call", "say", to=room, args={"player": speaker, "text": ""})
+            report = await player.report("say")
+            expect(report.get("code") == code, f"{language}, speaking as {speaker}, got {report}")

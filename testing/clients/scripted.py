@@ -1,0 +1,222 @@
+"""Plays a script's part of the nodes, and holds a client to its own. `README.md` describes the language."""
+
+import asyncio
+import base64
+import contextlib
+import json
+import logging
+import re
+import time
+from dataclasses import dataclass, field
+
+from websockets.asyncio.server import serve
+from websockets.exceptions import ConnectionClosed
+
+from .driving import HERE, LONGEST_WAIT, Failure, driver, expect
+
+# The nodes' clock is this far ahead of the machine's, so a client that uses its own is caught.
+CLOCK_OFFSET = 86_400
+# A client may send these when it likes, so they count only where a script waits for one.
+OPTIONAL = ("auth", "sync", "unsubscribe", "unmirror")
+# Unless a script is about silence, a busy machine must not look like a silent node.
+LONG_SILENCE_MS = 60_000
+
+# Connections are broken here on purpose.
+logging.getLogger("websockets").setLevel(logging.CRITICAL)
+
+
+@dataclass
+class Script:
+    title: str
+    options: dict = field(default_factory=dict)
+    # Each is its place, its words, and the JSON that ends it.
+    steps: list = field(default_factory=list)
+
+
+def scripts():
+    found = []
+    for file in sorted((HERE / "scripts").glob("*.txt")):
+        for number, line in enumerate(file.read_text().splitlines(), 1):
+            if line.startswith("== "):
+                found.append(Script(f"{file.stem}: {line[3:]}"))
+            elif line and not line.startswith("#"):
+                words, rest = re.fullmatch(r"([^{\[]*)(.*)", line).groups()
+                rest = re.sub(r'"@(\d+)"', lambda stamp: f'"{int(stamp[1]):032x}"', rest)
+                if words.strip() == "options":
+                    found[-1].options = json.loads(rest)
+                else:
+                    found[-1].steps.append((f"{file.name}:{number}", words.split(), json.loads(rest or "{}")))
+    return found
+
+
+def cluster_time():
+    return time.time() + CLOCK_OFFSET
+
+
+def token(subject, life):
+    claims = json.dumps({"sub": subject, "role": "player", "exp": round(cluster_time() + life)})
+    return f"e30.{base64.urlsafe_b64encode(claims.encode()).decode().rstrip('=')}.x"
+
+
+class Stage:
+    def __init__(self):
+        self.driver = None
+        self.variables = {}
+        # Each connection has the name that the script gave it at its first message.
+        self.connections = {}
+        self.sockets = []
+        self.heard = []
+        self.news = asyncio.Event()
+        self.calls = {}
+        self.mirror_ids = set()
+        self.marked_at = self.latest_arrival = 0
+
+    async def serve(self, socket):
+        self.sockets.append(socket)
+        address = "%s:%d" % socket.local_address
+        hello = lambda: socket.send(json.dumps({"op": "hello", "node": address, "time": int(cluster_time() * 1000)}))
+        presented = socket.request.headers.get("Authorization", "").removeprefix("Bearer ")
+        with contextlib.suppress(ConnectionClosed):
+            await hello()
+            async for frame in socket:
+                parsed = json.loads(frame)
+                for message in parsed if isinstance(parsed, list) else [parsed]:
+                    if message["op"] == "ping":
+                        await hello()
+                    elif message["op"] != "auth" or presented:
+                        self.heard.append((socket, time.monotonic(), {"token": presented, "node": address, **message}))
+                        self.news.set()
+                    presented = message.get("token", presented)
+
+    async def step(self, words, value):
+        match words:
+            case [name, "<"]:
+                self.match(value, await self.receive(name, value.get("op")))
+            case [name, ">"]:
+                await self.connections[name].send(json.dumps(self.fill(value)))
+            case [name, "answers", event]:
+                call = next(call for call in reversed(self.calls.values()) if call["event"] == event)
+                await self.step([name, ">"], {"op": "reply", "client": call["client"], "seq": call["seq"], **value})
+            case [name, "syncs"]:
+                # A first update is fresh, so a client may take it for the answer, or else ask again.
+                await asyncio.sleep(0.2)
+                asked = [it["n"] for on, _, it in self.heard if on is self.connections[name] and it["op"] == "sync"]
+                await self.step([name, ">"], {"op": "update", **value, **({"synced": asked[-1]} if asked else {})})
+            case [name, "drops"]:
+                self.connections[name].transport.close()
+            case [name, "freezes"]:
+                self.connections[name].transport.pause_reading()
+            case [label, "="]:
+                self.match(value, await self.driver.report(label))
+            case [label, "shows"]:
+                await self.await_view(label, value)
+            case ["mark"]:
+                self.marked_at = time.monotonic()
+            case ["elapsed", ms]:
+                elapsed = (self.latest_arrival - self.marked_at) * 1000
+                expect(elapsed >= int(ms), f"the message came after only {elapsed:.0f} ms")
+            case ["wait", ms]:
+                await asyncio.sleep(int(ms) / 1000)
+            case ["quiet", ms]:
+                await asyncio.sleep(int(ms) / 1000)
+                self.expect_nothing_more()
+            case [action, label]:
+                self.driver.do(action, label, **self.fill(value))
+            case _:
+                raise Failure("there is no such step")
+
+    async def receive(self, name, op):
+        """The next message on a connection. A name that is new is given to one that has none yet."""
+        deadline = time.monotonic() + LONGEST_WAIT
+        while True:
+            for entry in list(self.heard):
+                socket, arrival, message = entry
+                is_unnamed = name not in self.connections and socket not in self.connections.values()
+                if not is_unnamed and socket is not self.connections.get(name):
+                    continue
+                self.heard.remove(entry)
+                if message["op"] == op or message["op"] not in OPTIONAL:
+                    self.connections[name] = socket
+                    self.latest_arrival = arrival
+                    return self.checked(name, message)
+            self.news.clear()
+            try:
+                await asyncio.wait_for(self.news.wait(), deadline - time.monotonic())
+            except TimeoutError:
+                raise Failure(f"no message came, but for {[message for *_, message in self.heard]}") from None
+
+    def checked(self, connection, message):
+        """Checks the rules that hold in every script."""
+        if message["op"] == "call":
+            message.setdefault("ack", 0)
+            first = self.calls.setdefault((message["client"], message["seq"]), message)
+            expect(all(first[key] == message[key] for key in ("at", "to", "event", "args")), f"{first} has changed")
+            expect(first["ack"] <= message["ack"] < message["seq"], f"the `ack` of {message} is wrong")
+            expect(abs(message["at"] / 1000 - cluster_time()) < 60, "`at` is not on the cluster's clock")
+        elif message["op"] == "mirror":
+            use = (connection, message["id"])
+            expect(1 <= message["id"] < 1 << 31 and use not in self.mirror_ids, "a mirror's id is wrong, or used again")
+            self.mirror_ids.add(use)
+        return message
+
+    async def await_view(self, label, wanted):
+        deadline = time.monotonic() + LONGEST_WAIT
+        while (seen := await self.driver.ask("look", at=label))["stamp"] < wanted["stamp"]:
+            expect(time.monotonic() < deadline, f"the mirror stays at {seen}")
+            await asyncio.sleep(0.02)
+        self.match(wanted, seen)
+
+    def match(self, pattern, actual):
+        """Compares the fields that the pattern names. `null` stands for an absent one too."""
+        for key, wanted in pattern.items():
+            value = actual.get(key)
+            if isinstance(wanted, str) and wanted.startswith("!$"):
+                is_right = value != self.variables[wanted[1:]]
+            elif isinstance(wanted, str) and wanted.startswith("$"):
+                is_right = value == self.variables.setdefault(wanted, value)
+            else:
+                is_right = value == wanted
+            expect(is_right, f"`{key}` is wrong in {str(actual)[:500]}")
+
+    def fill(self, value):
+        if isinstance(value, dict):
+            return {key: self.fill(member) for key, member in value.items()}
+        if isinstance(value, list):
+            return [self.fill(item) for item in value]
+        return self.variables[value] if isinstance(value, str) and value.startswith("$") else value
+
+    def expect_nothing_more(self):
+        messages = [message for *_, message in self.heard if message["op"] not in OPTIONAL]
+        expect(not messages, f"the client also sent {messages}")
+        reports = {label: queue.get_nowait() for label, queue in self.driver.reports.items() if not queue.empty()}
+        expect(not reports, f"the client also reported {reports}")
+
+
+async def play(script, language):
+    stage = Stage()
+    options = {"nodes": 2, "silence_ms": LONG_SILENCE_MS, **script.options}
+    servers = [
+        await serve(stage.serve, "127.0.0.1", 0, subprotocols=["loom.json"], ping_interval=None, max_size=None)
+        for _ in range(options["nodes"] + 1)
+    ]
+    spare, *options["addresses"] = ("%s:%d" % server.sockets[0].getsockname() for server in servers)
+    stage.variables = {"$spare": spare, "$huge": "x" * (1 << 20), "$large": "é" * 200_000}
+    if "tokens" in options:
+        options["tokens"] = [token(*claims) for claims in options["tokens"]]
+        stage.variables |= {f"$token{number}": text for number, text in enumerate(options["tokens"], 1)}
+    place = "the start"
+    try:
+        async with driver(language, options) as stage.driver:
+            # A program's start is no part of any promise.
+            stage.match({"connected": True}, await stage.driver.report("client", wait=60))
+            for place, words, value in script.steps:
+                await stage.step(words, value)
+            place = "the end"
+            await stage.step(["quiet", 100], {})
+    except Failure as failure:
+        raise Failure(f"at {place}: {failure}") from None
+    finally:
+        for socket in stage.sockets:
+            socket.transport.abort()
+        for server in servers:
+            server.close()

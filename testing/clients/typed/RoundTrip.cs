@@ -1,0 +1,37 @@
+// Reads the awkward application's samples into the generated types, and writes them again.
+
+using System;
+using System.IO;
+using Awkward;
+using Loom;
+
+static class RoundTrip
+{
+    static void Main(string[] arguments)
+    {
+        var samples = Json.Parse(File.ReadAllText(arguments[0])).AsList(Everything.FromJson);
+        var full = samples[0];
+        Check(full.Numbers.Item5 == ulong.MaxValue && full.OddName == 1 && samples[1].OddName == null);
+        Check(full.Class == Class.Unrecognized_ && Class_Json.FromJson("Wizard") == Class.Unrecognized);
+        Check(full.External[0] is External.Unit && ((External.Moved)full.External[4]).Moved_ == 3);
+        Check(((Internal.Working)full.Internal[1]).From == "ada" && ((Flat.Working)full.Flat).Id == 1);
+        Check(!full.External.Exists(it => it is External.Unrecognized) && !full.Adjacent.Exists(it => it is Adjacent.Unrecognized));
+        Check(External.FromJson(Json.Parse("{\"added_later\":1}")) is External.Unrecognized);
+        foreach (var text in new[] { "", "[1,]", "{\"a\"}", "\"a", "-", "1 2", "\"\\u12\"", new string('[', 100000) })
+        {
+            try
+            {
+                Check(Json.Parse(text) == null);
+            }
+            catch (FormatException)
+            {
+            }
+        }
+        File.WriteAllText(arguments[1], Json.Array(samples, sample => sample.ToJson()).ToString());
+    }
+
+    static void Check(bool isTrue)
+    {
+        if (!isTrue) throw new InvalidOperationException("a check failed");
+    }
+}

@@ -1,0 +1,143 @@
+//! An application whose types and names are hard on a generator. This prints its schema, and values as serde writes them.
+
+use std::collections::BTreeMap;
+
+use loom::prelude::*;
+use serde_json::json;
+
+/// Ends a comment */, a "string" \ or an <element> & """ too.
+#[loom::data]
+struct Everything {
+    numbers: (u8, i32, u32, i64, u64, f32, f64),
+    by_number: BTreeMap<u32, Vec<Option<(String, bool)>>>,
+    nothing: (),
+    class: Option<Class>,
+    #[serde(rename = "odd-name", default, skip_serializing_if = "Option::is_none")]
+    odd_name: Option<i32>,
+    everything: [Task; 2],
+    external: Vec<External>,
+    internal: Vec<Internal>,
+    adjacent: Vec<Adjacent>,
+    untagged: Vec<Untagged>,
+    flat: Flat,
+    tree: Tree,
+}
+
+#[loom::data]
+enum Class {
+    /// One that is described gets a schema of its own.
+    Knight,
+    Unrecognized,
+    None,
+}
+
+#[loom::data]
+struct Task {
+    json: String,
+    list: Vec<u8>,
+    from: Name,
+    tree: i32,
+}
+
+#[loom::data]
+#[serde(rename_all = "snake_case")]
+enum External {
+    Unit,
+    Task(Task),
+    Pair(i32, String),
+    Value(Option<u32>),
+    Moved { moved: i32, unit: bool },
+}
+
+#[loom::data]
+#[serde(tag = "type")]
+enum Internal {
+    Idle,
+    Working(Task),
+    Waiting { until: u64 },
+}
+
+#[loom::data]
+#[serde(tag = "t", content = "c")]
+enum Adjacent {
+    Off,
+    Level(u8),
+}
+
+#[loom::data]
+#[serde(untagged)]
+enum Untagged {
+    Nothing,
+    Whole(i64),
+    Real(f64),
+    Class(Class),
+    Many(Vec<Untagged>),
+}
+
+#[loom::data]
+struct Flat {
+    id: u32,
+    #[serde(flatten)]
+    state: Internal,
+}
+
+#[loom::data]
+struct Tree {
+    branches: Vec<Tree>,
+}
+
+#[loom::context]
+struct World {
+    news: Outputs<Internal>,
+}
+
+#[loom::events]
+impl World {
+    #[event]
+    fn echo(&self, #[args] all: Everything) -> Everything {
+        all
+    }
+
+    #[event]
+    fn subscribe(&self, class: Class, from: Option<u32>, event: Vec<Class>) -> Option<Class> {
+        self.news.emit(Internal::Idle);
+        from.map(|_| class).or(event.into_iter().next())
+    }
+
+    #[event]
+    fn list(&self, #[args] state: Internal) -> Vec<Internal> {
+        vec![state]
+    }
+}
+
+fn main() -> anyhow::Result<()> {
+    let task = Task { json: "\"\\\n\u{2028}é😀".into(), list: vec![0, 255], from: "ada".parse()?, tree: -1 };
+    let full = Everything {
+        numbers: (255, i32::MIN, u32::MAX, i64::MIN, u64::MAX, 0.5, 0.1 + 0.2),
+        by_number: [(7, vec![None, Some(("x".into(), true))])].into(),
+        nothing: (),
+        class: Some(Class::Unrecognized),
+        odd_name: Some(1),
+        everything: [task.clone(), task.clone()],
+        external: vec![
+            External::Unit,
+            External::Task(task.clone()),
+            External::Pair(1, "two".into()),
+            External::Value(None),
+            External::Moved { moved: 3, unit: false },
+        ],
+        internal: vec![Internal::Idle, Internal::Working(task.clone()), Internal::Waiting { until: 9 }],
+        adjacent: vec![Adjacent::Off, Adjacent::Level(2)],
+        untagged: vec![
+            Untagged::Whole(1),
+            Untagged::Many(vec![Untagged::Nothing, Untagged::Real(1.5), Untagged::Class(Class::None)]),
+        ],
+        flat: Flat { id: 1, state: Internal::Working(task) },
+        tree: Tree { branches: vec![Tree { branches: Vec::new() }] },
+    };
+    let sparse =
+        Everything { class: None, odd_name: None, flat: Flat { id: 2, state: Internal::Idle }, ..full.clone() };
+    let schema: serde_json::Value = serde_json::from_str(&loom::application::<World>().schema())?;
+    println!("{}", json!({"schema": schema, "samples": [full, sparse]}));
+    Ok(())
+}
