@@ -10,6 +10,7 @@ Entries tell what was known when they were written, so their figures are of that
 - [A handler is run again, instead of waiting](run-again-instead-of-waiting.md): how an event spans shards and holds no lock at home.
 - [The same answer in every placement](same-answers-in-every-placement.md): long sequences of calls, random numbers and limits across shards.
 - [Wide reads, and the order of outputs](wide-reads-and-output-order.md): a consistent audit that stops writers for one round trip.
+- [Mirrors](mirrors.md): shards that only copy, and gateways that assemble a view at one stamp.
 - [Overload](overload.md): why calls wait rather than being refused, and when a flood is refused early.
 - [A line outside the door](a-line-outside.md): how refusals came to be all that a saturated node did, and four tries at stopping that.
 - [Waits in a saturated cluster](waits-when-saturated.md): short turns, limits that follow commits, and queues ordered by age.

@@ -1,10 +1,11 @@
 import { LoomError, Refused } from "./errors.js";
 import type { Link } from "./link.js";
+import { type Mirror, Mirrors } from "./mirror.js";
 import type { Options } from "./options.js";
 import { Outbox } from "./outbox.js";
 import { Pool } from "./pool.js";
 import { type NodeMessage, isPath } from "./protocol.js";
-import type { AnyApplication, Application, OutputOf } from "./schema.js";
+import type { AnyApplication, Application, OutputOf, ViewOf } from "./schema.js";
 import { Session } from "./session.js";
 import { Reader, type Subscription, Watch } from "./subscription.js";
 
@@ -19,6 +20,7 @@ export class Client<A extends Application<A> = AnyApplication> {
   /** The sessions that have open calls, by name. */
   private readonly busy = new Map<string, Outbox>();
   private readonly watches = new Map<string, Watch>();
+  private readonly mirrors: Mirrors;
   private closed?: LoomError;
   private onReview?: () => void;
 
@@ -46,6 +48,7 @@ export class Client<A extends Application<A> = AnyApplication> {
       handleMessage: (link, message) => this.handleMessage(link, message),
       review: () => this.review(),
     });
+    this.mirrors = new Mirrors(this.pool);
   }
 
   /** A new sender of events, with an order of its own. It costs no message, and needs no closing. */
@@ -73,6 +76,12 @@ export class Client<A extends Application<A> = AnyApplication> {
     return reader;
   }
 
+  /** Mirrors a context's view. It returns with a copy that reflects every event which was answered before. */
+  async mirror<Path extends string>(context: Path): Promise<Mirror<ViewOf<A, Path>>> {
+    if (this.closed) throw this.closed;
+    return this.mirrors.open(context);
+  }
+
   /** The cluster's time, in Unix ms. */
   time(): number {
     return this.pool.clock.now();
@@ -84,18 +93,21 @@ export class Client<A extends Application<A> = AnyApplication> {
     this.pool.close();
     for (const outbox of this.busy.values()) outbox.abandon(this.closed);
     for (const { reader } of this.watches.values()) if (!reader.isClosed) reader.fail(this.closed);
+    this.mirrors.close(this.closed);
     this.busy.clear();
     this.watches.clear();
   }
 
   private handleMessage(link: Link, message: NodeMessage): void {
     if (message.op === "reply") this.busy.get(message.client)?.handleReply(link, message);
+    else if ("id" in message) this.mirrors.handleMessage(link, message);
     else if ("context" in message && message.context) this.watches.get(message.context)?.handleMessage(link, message);
   }
 
   private review(): void {
     for (const outbox of this.busy.values()) outbox.review();
     for (const [context, watch] of this.watches) if (!watch.review()) this.watches.delete(context);
+    this.mirrors.review();
     this.onReview?.();
   }
 }

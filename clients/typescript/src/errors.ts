@@ -44,7 +44,7 @@ export class Refused extends LoomError {
   }
 }
 
-/** A subscription is over: its context was deleted or changed owner, or the token expired. */
+/** A subscription or a mirror is over: its context was deleted or changed owner, or the caller lost the right to it. */
 export class Ended extends Refused {
   override name = "Ended";
 }

@@ -27,9 +27,24 @@ interface EventSchema {
   rejections: string[];
 }
 
+/** A visible field has one of `value`, `entries` and `children`. */
+interface ViewField {
+  value?: JsonSchema;
+  entries?: JsonSchema;
+  children?: string;
+  optional: boolean;
+}
+
+interface ContextSchema {
+  description?: string;
+  events: Record<string, EventSchema>;
+  outputs: JsonSchema | null;
+  view?: Record<string, ViewField>;
+}
+
 export interface ApplicationSchema {
   root: string;
-  contexts: Record<string, { description?: string; events: Record<string, EventSchema>; outputs: JsonSchema | null }>;
+  contexts: Record<string, ContextSchema>;
   $defs?: Record<string, JsonSchema>;
 }
 
@@ -40,6 +55,7 @@ export function generateTypes(schema: ApplicationSchema, name: string): string {
   const contexts = Object.entries(schema.contexts).map(([kind, context]) => {
     const events = Object.entries(context.events).map(([name, event]) => member(name, eventType(event), event));
     const members = [member("events", block(events)), member("output", typeOf(context.outputs ?? false))];
+    members.push(member("view", viewType(context.view ?? {}, name)));
     return member(kind === schema.root ? "/" : kind, block(members), context);
   });
   const definitions = Object.entries(schema.$defs ?? {});
@@ -51,6 +67,14 @@ export function generateTypes(schema: ApplicationSchema, name: string): string {
     `export interface ${name} ${block(contexts)}\n`,
     ...definitions.map(([name, type]) => `${comment(type)}export type ${identifier(name)} = ${typeOf(type)};\n`),
   ].join("\n");
+}
+
+function viewType(fields: Record<string, ViewField>, application: string): string {
+  const members = Object.entries(fields).map(([name, { value, entries, children, optional }]) => {
+    const type = children ? `${application}[${JSON.stringify(children)}]["view"]` : typeOf(value ?? entries ?? true);
+    return member(name, value === undefined ? `{ [key: string]: ${type} }` : type, true, optional);
+  });
+  return block(members);
 }
 
 function eventType({ args, result, rejections }: EventSchema): string {

@@ -1,7 +1,17 @@
 export { Client } from "./client.js";
 export { Ended, LoomError, Refused, Rejected } from "./errors.js";
+export type { MemberAt, Mirror } from "./mirror.js";
 export type { Options } from "./options.js";
-export type { AnyApplication, Application, ArgsOf, EventName, OutputOf, RejectionOf, ResultOf } from "./schema.js";
+export type {
+  AnyApplication,
+  Application,
+  ArgsOf,
+  EventName,
+  OutputOf,
+  RejectionOf,
+  ResultOf,
+  ViewOf,
+} from "./schema.js";
 export type { Committed, Session } from "./session.js";
 export { nameOfSubject } from "./subject.js";
 export type { Subscription, Update } from "./subscription.js";

@@ -30,8 +30,19 @@ export type SubscriptionMessage =
   | { op: "output"; context: string; n: number; stamp: string; data: unknown }
   | { op: "error"; context?: string; error: CallError; ended?: boolean };
 
+/** Sets the member that the keys lead to, or without a value removes it. */
+export type Change = [keys: string[], value?: unknown];
+
+export type MirrorMessage =
+  | { op: "update"; id: number; changes: Change[]; stamp?: string; synced?: number }
+  | { op: "error"; id: number; error: CallError };
+
 export type NodeMessage =
-  { op: "hello"; node: string; time: number } | { op: "window"; calls: number } | Reply | SubscriptionMessage;
+  | { op: "hello"; node: string; time: number }
+  | { op: "window"; calls: number }
+  | Reply
+  | SubscriptionMessage
+  | MirrorMessage;
 
 export function isPath(text: string): boolean {
   return /^(\/|(\/[\w.-]{1,64}:[\w.-]{1,64})+)$/.test(text);

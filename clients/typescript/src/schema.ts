@@ -36,3 +36,4 @@ export type ArgsOf<A, Path, Name> = PartOf<ContextAt<A, Path>, Name, "args">;
 export type ResultOf<A, Path, Name> = PartOf<ContextAt<A, Path>, Name, "result">;
 export type RejectionOf<A, Path, Name> = PartOf<ContextAt<A, Path>, Name, "rejection">;
 export type OutputOf<A, Path> = ContextAt<A, Path> extends { output: infer Output } ? Output : never;
+export type ViewOf<A, Path> = ContextAt<A, Path> extends { view: infer View } ? View : unknown;

@@ -296,3 +296,62 @@ test.each([false, true])("a declined call is given up unless another copy is abo
   expect(code).toBe(hasOtherCopy ? undefined : "given_up");
   expect((await node.take(1))[0]).toMatchObject(hasOtherCopy ? { seq: 1, ack: 0 } : { seq: 2, ack: 1 });
 });
+
+async function mirror(client: Client, node: Connection, view: unknown) {
+  const opening = client.mirror("/a:1");
+  expect(await node.take()).toEqual([{ op: "mirror", id: 1, context: "/a:1" }]);
+  node.tell({ op: "update", id: 1, changes: [[[], view]], stamp: "1" });
+  return opening;
+}
+
+test("a mirror applies whole updates, resumes from the last, and tells only of real differences", async () => {
+  const { client, node } = await start();
+  const copy = await mirror(client, node, JSON.parse('{"units":{"__proto__":[1],"b":[2]},"tax":5}'));
+  const told: unknown[] = [];
+  copy.onChange(["units", "*"], (now, before, keys) => told.push([keys[1], now, before]));
+
+  node.tell({ op: "update", id: 1, changes: [[["units", "b"]]] });
+  expect(told).toEqual([]);
+  const changes = [
+    [["units", "constructor"], null],
+    [["units", "__proto__"], [3]],
+  ];
+  node.tell({ op: "update", id: 1, changes, stamp: "2" }, { op: "update", id: 1, changes: [[["tax"]]] });
+  expect(JSON.stringify(copy.view)).toBe('{"units":{"__proto__":[3],"constructor":null},"tax":5}');
+  expect(told.splice(0)).toEqual([
+    ["__proto__", [3], [1]],
+    ["constructor", null, undefined],
+    ["b", undefined, [2]],
+  ]);
+
+  const synced = copy.sync();
+  node.drop();
+  await node.take();
+  expect(await connections[1]!.take()).toEqual([
+    { op: "mirror", id: 2, context: "/a:1", from: "2" },
+    { op: "sync", id: 2, n: 2 },
+  ]);
+  const snapshot = JSON.parse('{"units":{"__proto__":[3]},"tax":5}');
+  connections[1]!.tell({ op: "update", id: 2, changes: [[[], snapshot]], stamp: "3", synced: 2 });
+  await synced;
+  expect(told).toEqual([["constructor", undefined, null]]);
+});
+
+test("a mirror reflects a call by its stamp or by a sync, follows its context, and says why it ended", async () => {
+  const { client, node } = await start();
+  const copy = await mirror(client, node, {});
+  const shown = copy.reflect({ stamp: "2" });
+  await node.take();
+  node.tell({ op: "update", id: 1, changes: [], stamp: "2" });
+  await shown;
+  const unseen = copy.reflect({ stamp: "9" });
+  expect(await node.take(50)).toEqual([{ op: "sync", id: 1, n: 1 }]);
+  node.tell({ op: "update", id: 1, changes: [], stamp: "3", synced: 1 });
+  await unseen;
+
+  const error = { code: "no_such_context", message: "", retry: false };
+  node.tell({ op: "error", id: 1, error: { ...error, moved_to: "/b:1/a:1" } });
+  expect(await node.take()).toEqual([{ op: "mirror", id: 2, context: "/b:1/a:1" }]);
+  node.tell({ op: "error", id: 2, error });
+  expect(await copy.ended).toMatchObject({ name: "Ended", code: "no_such_context" });
+});

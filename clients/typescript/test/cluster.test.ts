@@ -74,6 +74,26 @@ test("in Node, play goes on when its node is killed", SLOW, async () => {
   );
 });
 
+test("a mirror of a room stays exact when its node is killed", SLOW, async () => {
+  const running = await cluster();
+  const client = await Client.connect({ addresses: running.nodes.map((node) => node.address) });
+  onTestFinished(() => client.close());
+  const [session, path] = [client.session(), "/region:1/room:1"];
+  await session.call("/", "open_region", { region: "1", treasury: 0 });
+  await session.call("/region:1", "open_room", { room: "1" });
+  const room = await client.mirror(path);
+  const steps: unknown[] = [];
+  room.onChange(["players", "*", "position"], (now) => steps.push((now as number[])[2]));
+  await room.reflect(session.call(path, "spawn", { player: "__proto__", gold: 7, items: { axe: 1 } }));
+  for (let x = 1; x <= 10; x++) {
+    if (x === 5) process.kill(await hostOf(running, path), "SIGKILL");
+    await room.reflect(session.call(`${path}/player:__proto__`, "walk", { x, y: 0 }));
+  }
+  expect(steps).toEqual([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10]);
+  const players = '{"__proto__":{"gold":7,"items":{"axe":1},"position":[10,0,10]}}';
+  expect(JSON.stringify(room.view)).toBe(`{"ledger":{},"players":${players},"tax":5,"till":0}`);
+});
+
 test("the types generated from a running node accept right calls and refuse wrong ones", SLOW, async () => {
   const source = `http://${(await cluster()).nodes[0]!.address}`;
   execFileSync("node", ["dist/loom-types.js", source, "--name", "Emberfall", "--out", "test/typed/emberfall.ts"]);

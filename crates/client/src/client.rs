@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use crate::hub::{self, Command, Handle};
 use crate::transport::Transport;
-use crate::{Error, Session, Settings, Subscription};
+use crate::{Error, Mirror, Session, Settings, Subscription};
 
 /// Connections to a cluster, shared by any number of [`Session`]s and [`Subscription`]s. Cheap to clone.
 ///
@@ -30,6 +30,7 @@ struct Shared {
     hub: Handle,
     transport: Arc<Transport>,
     sessions_made: AtomicU64,
+    mirrors_made: AtomicU64,
 }
 
 impl Client {
@@ -44,7 +45,12 @@ impl Client {
     /// Returns at once, and connects whenever it can. Calls wait until then. Must be called inside a tokio runtime.
     pub fn start(settings: Settings) -> Result<Self, Error> {
         let transport = Transport::new(settings)?;
-        Ok(Self(Arc::new(Shared { hub: hub::spawn(transport.clone()), transport, sessions_made: 0.into() })))
+        Ok(Self(Arc::new(Shared {
+            hub: hub::spawn(transport.clone()),
+            transport,
+            sessions_made: 0.into(),
+            mirrors_made: 0.into(),
+        })))
     }
 
     /// A new sender of events, with an order of its own. It costs no message, and little memory.
@@ -57,6 +63,11 @@ impl Client {
     /// It returns once a node has confirmed, so the outputs of every event sent after that will be seen.
     pub async fn subscribe(&self, context: &Path, from: Option<u64>) -> Result<Subscription, Error> {
         Subscription::open(self.0.hub.clone(), context, from).await
+    }
+
+    /// Mirrors a context's view. It returns with a copy that reflects every event which was answered before.
+    pub async fn mirror(&self, context: &Path) -> Result<Mirror, Error> {
+        Mirror::open(self.0.hub.clone(), self.0.mirrors_made.fetch_add(1, Ordering::Relaxed), context).await
     }
 
     /// The cluster's time, in Unix ms.

@@ -28,8 +28,8 @@ pub enum Error {
     /// A final error. After `unauthorized`, `forbidden` or `expired`, an earlier sending of the call may have taken effect.
     #[error("refused ({}): {}", .0.code.as_str(), .0.message)]
     Refused(CallError),
-    /// A subscription is over: its context was deleted or changed owner, or the token expired.
-    #[error("the subscription has ended ({}): {}", .0.code.as_str(), .0.message)]
+    /// A subscription or a mirror is over: its context was deleted or changed owner, or the caller lost the right to it.
+    #[error("the subscription or mirror has ended ({}): {}", .0.code.as_str(), .0.message)]
     Ended(CallError),
     /// The arguments could not be encoded, so nothing was sent.
     #[error("the arguments can't be encoded: {0}")]
@@ -42,6 +42,9 @@ pub enum Error {
         /// How the result differs.
         fault: BadPayload,
     },
+    /// A member of a mirror's view is not of the type asked for, or an update does not fit the copy.
+    #[error("the view can't be read: {0}")]
+    UnexpectedView(BadPayload),
     /// The session has [`MAX_OPEN_CALLS`](crate::MAX_OPEN_CALLS) unanswered calls, so this one was not sent.
     #[error("the session has too many unanswered calls; await some before sending more")]
     Backlog,

@@ -1,7 +1,7 @@
 //! The Rust client for Loom.
 //!
 //! A [`Client`] keeps a few connections to a cluster. It reconnects, sends unanswered calls again in order and resumes
-//! subscriptions, so a failing node costs its user time and nothing else.
+//! subscriptions and [`Mirror`]s, so a failing node costs its user time and nothing else.
 //!
 //! ```no_run
 //! use loom_client::{Client, Settings, Update};
@@ -34,6 +34,7 @@ mod find;
 mod hub;
 mod lane_traffic;
 mod link;
+mod mirror;
 mod operator;
 mod outbox;
 mod session;
@@ -58,6 +59,7 @@ pub use loom_protocol::{
 /// let now = loom_client::Moment(0) + started.elapsed();
 /// ```
 pub use loom_units::Moment;
+pub use mirror::Mirror;
 pub use operator::{Move, Operator};
 pub use outbox::{Outbox, Sending};
 pub use session::{Answer, Committed, MAX_OPEN_CALLS, Session};

@@ -130,6 +130,11 @@ impl Engine {
             Incoming::Gateway(from, FromGateway::Watch(watch)) => {
                 parts.background.outputs.handle_watch(&mut parts.core, from, *watch);
             }
+            Incoming::Gateway(from, FromGateway::View(ask)) => {
+                for upgrade in parts.background.view_feeds.handle_ask(&mut parts.core, from, *ask) {
+                    self.intake.gather_request(parts, executor, Address::Gateway(from), Rc::new(upgrade));
+                }
+            }
             Incoming::Shard(from, message) => self.handle_from_shard(from, message),
         }
         self.end_step();
@@ -241,6 +246,7 @@ impl Engine {
         let intake_deadline = self.intake.end_turn(&mut parts.core, log_has_room);
         parts.snapshot_reads.raise_barriers(&mut parts.core, &mut parts.participant);
         parts.heat.note_creations(parts.background.take_created());
+        let views_due = parts.feed_views();
         self.end_step();
         if self.is_waiting() {
             self.next_tick = self.next_tick.min(now.moment + TICK);
@@ -250,7 +256,7 @@ impl Engine {
         } else if has_more || self.executor.has_ready_jobs() {
             now.moment
         } else {
-            self.next_tick.min(intake_deadline).min(self.parts.background.deadline(&self.parts.core))
+            self.next_tick.min(intake_deadline).min(views_due).min(self.parts.background.deadline(&self.parts.core))
         }
     }
 

@@ -9,9 +9,11 @@
 //! | module | does |
 //! | --- | --- |
 //! | `task` | what an engine says to its driver about tasks |
+//! | `view_stream` | what a gateway and a shard say to each other about a mirrored view |
 //! | `message` | what engines and gateways say to each other |
 //! | `wait_log` | what each parked call waited for, to explain slow ones |
 //! | `state` | resident pages, their locks, the map, and the batch of writes being gathered |
+//! | `view` | what gateways make of the cells that shards stream to them, for mirrors |
 //! | `core` | the state, the time and the outbox, which every part below is handed |
 //! | `records` | retry records, which make calls idempotent |
 //! | `background` | what outlasts an event: outputs, timers, follow-ups, dead letters, tasks, and the sweep |
@@ -52,6 +54,8 @@ mod state;
 mod task;
 mod time_slice;
 mod txn;
+mod view;
+mod view_stream;
 mod wait;
 mod wait_log;
 
@@ -74,5 +78,7 @@ pub use self::state::{
 };
 pub use self::task::*;
 pub use self::time_slice::{SLICE, Stopwatch};
+pub use self::view::{Assembly, Group, GroupsOfCell, KindView, Shown, ViewCache, ViewField, ViewShape, Viewer, Views};
+pub use self::view_stream::{ViewAsk, ViewFeed};
 pub use self::wait::Wait;
 pub use self::wait_log::{WaitLog, WaitReport, WaitedFor};

@@ -15,6 +15,7 @@ use serde_bytes::ByteBuf;
 use crate::expiry::Expiry;
 use crate::routes::Route;
 use crate::task::{TaskKey, TaskRemedy, TaskTry};
+use crate::view_stream::{ViewAsk, ViewFeed};
 
 /// The gateway of one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ pub enum FromGateway {
     Request(Rc<Request>),
     /// Starts or renews a gateway's interest in a context's outputs.
     Watch(Box<Watch>),
+    /// Starts, renews or ends a stream of one part of a view.
+    View(Box<ViewAsk>),
 }
 
 /// What an engine says to a gateway.
@@ -66,6 +69,8 @@ pub enum ToGateway {
     Redirect(Path, Option<Route>),
     /// How many calls each client should have in flight here. It replaces the last such message.
     Allowances(Box<Allowances>),
+    /// News of a stream of one part of a view.
+    View(Box<ViewFeed>),
 }
 
 /// What one engine says to another.
@@ -302,6 +307,8 @@ pub enum AdminOp {
     },
     /// Gives the context's fields without upgrading them.
     InspectStored,
+    /// Upgrades the context's state if that is due, for a gateway that is to show it. Nobody awaits the result.
+    Upgrade,
 }
 
 /// What became of a [`Request`].

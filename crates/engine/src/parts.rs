@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use loom_units::Moment;
+
 use crate::background::Background;
 use crate::core::Core;
 use crate::heat::Heat;
@@ -34,6 +36,15 @@ impl Parts {
             heat: Heat::new(core.now.moment, application),
             core,
         })
+    }
+
+    /// Sends the feeds of views that are due, and returns when the next is.
+    #[inline]
+    pub(crate) fn feed_views(&mut self) -> Moment {
+        if self.background.view_feeds.is_empty() {
+            return Moment::NEVER;
+        }
+        self.background.view_feeds.feed(&mut self.core, |subtree| self.participant.oldest_in(subtree))
     }
 
     /// Whether no cross-shard event or move is under way here.

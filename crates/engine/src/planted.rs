@@ -28,6 +28,18 @@ pub enum Bug {
     EarlyTask,
     /// Only the leader's memory says that a task's result has been handled.
     TaskOutlivesResult,
+    /// A view's watermark takes no account of open intents.
+    WatermarkPassesIntents,
+    /// A question about a view is answered from the gateway's cache.
+    HastySync,
+    /// Additions reach mirrors as sums, in the order of the log.
+    MirroredSums,
+    /// The removal of a cell does not reach mirrors.
+    UnmirroredRemoval,
+    /// A view's feed leaves before its batch has committed.
+    EarlyViewFeed,
+    /// A change to an entry is sent even to those who may not see it.
+    UnguardedUpdate,
 }
 
 thread_local! {

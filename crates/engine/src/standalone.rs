@@ -6,6 +6,7 @@
 
 mod follow_ups;
 mod shard;
+mod views;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use loom_engine::{BetweenShards, FromGateway, Incoming, Quarantine, TryEnding, TryId};
-use loom_protocol::{Call, CallError, Caller, Path};
+use loom_protocol::{Call, CallError, Caller, Path, Stamp};
 use loom_replica::{Append, Completion, Outcome, Replica};
 use loom_units::{Moment, NodeId, Now, ShardId, Term};
 
@@ -87,7 +87,7 @@ impl Lane {
         self.gateway.other_subscriptions(connection, context)
     }
 
-    /// The connection has lost its right to subscribe, so each of its subscriptions ends with `error`.
+    /// The connection has lost its right to subscribe, so each of its subscriptions and mirrors ends with `error`.
     pub fn revoke_subscriptions(&mut self, connection: ConnectionId, error: &CallError) {
         self.gateway.handle_revocation(connection, error);
     }
@@ -95,6 +95,34 @@ impl Lane {
     /// The end of a subscription.
     pub fn handle_unsubscribe(&mut self, connection: ConnectionId, context: &Path) {
         self.gateway.handle_unsubscribe(connection, context);
+    }
+
+    /// A client's request for a mirror, with its connection and its id.
+    pub fn handle_mirror(
+        &mut self,
+        now: Now,
+        mirror: (ConnectionId, u32),
+        caller: &Caller,
+        context: &str,
+        from: Option<Stamp>,
+    ) {
+        let (gateway, uplink) = self.gateway_and_uplink(now.moment);
+        gateway.handle_mirror(&uplink, mirror, caller, context, from);
+    }
+
+    /// A client's request that a mirror reflect every event which has been answered.
+    pub fn handle_sync(&mut self, now: Now, connection: ConnectionId, id: u32, n: u64) {
+        self.gateway.handle_sync(now.moment, connection, id, n);
+    }
+
+    /// The end of a mirror.
+    pub fn handle_unmirror(&mut self, connection: ConnectionId, id: u32) {
+        self.gateway.handle_unmirror(connection, id);
+    }
+
+    /// How many mirrors the connection has.
+    pub fn mirrors_of(&self, connection: ConnectionId) -> usize {
+        self.gateway.mirrors_of(connection)
     }
 
     /// Whether a connection's send buffer is filling up. While it is, it gets no outputs, and catches up afterwards.
@@ -120,7 +148,8 @@ impl Lane {
 
     /// Goes on serving a connection that another lane of this node has released. It may have a new id.
     pub fn adopt_connection(&mut self, now: Now, connection: ConnectionId, state: ConnectionState) {
-        self.gateway.adopt(now.moment, connection, state);
+        let (gateway, uplink) = self.gateway_and_uplink(now.moment);
+        gateway.adopt(&uplink, connection, state);
     }
 
     /// A packet from a lane of another node, or of this one. `now` must have been read after it came.

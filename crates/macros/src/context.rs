@@ -8,7 +8,7 @@ use syn::parse::Parser;
 use syn::spanned::Spanned;
 use syn::{Error, Expr, Fields, Ident, ItemStruct, LitInt, LitStr, Result, Token, Type};
 
-use crate::{rule, without_self};
+use crate::{rule, view, without_self};
 
 #[derive(Default)]
 struct Options {
@@ -16,6 +16,7 @@ struct Options {
     kind: Option<LitStr>,
     placement: Option<Expr>,
     subscribe: Option<Expr>,
+    mirror: Option<Expr>,
     findable: Option<Expr>,
     unique: bool,
     version: Option<LitInt>,
@@ -41,12 +42,12 @@ impl Options {
                 "placement" => options.placement = Some(meta.value()?.parse()?),
                 "unique" => options.unique = true,
                 "subscribe" => options.subscribe = Some(rule::parse(meta.value()?)?),
+                "mirror" => options.mirror = Some(rule::parse(meta.value()?)?),
                 "findable" => options.findable = Some(rule::parse(meta.value()?)?),
                 "version" => options.version = Some(meta.value()?.parse()?),
                 "retired" => options.retired = Some(meta.value()?.parse()?),
                 _ => {
-                    let known =
-                        "`owner`, `kind`, `placement`, `subscribe`, `findable`, `unique`, `version` and `retired`";
+                    let known = "`owner`, `kind`, `placement`, `subscribe`, `mirror`, `findable`, `unique`, `version` and `retired`";
                     return Err(meta.error(format!("a context's options are {known}")));
                 }
             }
@@ -57,8 +58,9 @@ impl Options {
     }
 }
 
-pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStream> {
+pub(crate) fn expand(options: TokenStream, mut item: ItemStruct) -> Result<TokenStream> {
     let options = Options::parse(options)?;
+    let view = view::take_marks(&mut item)?;
     let (name, visibility) = (&item.ident, &item.vis);
     check_shape(&item)?;
     let kind = kind(&options, name)?;
@@ -76,6 +78,7 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
 
     let placement = options.placement.map_or(quote!(Free), |placement| quote!(#placement));
     let subscribe = options.subscribe.map_or(quote!(false), |rule| quote!(#rule));
+    let mirror = options.mirror.map_or(quote!(false), |rule| quote!(#rule));
     let unique = options.unique;
     if unique && is_root {
         return Err(Error::new_spanned(name, "the root has no name, so it can't be `unique`"));
@@ -136,6 +139,10 @@ pub(crate) fn expand(options: TokenStream, item: ItemStruct) -> Result<TokenStre
             }
 
             fn may_subscribe(caller: ::loom::Applicant<'_>) -> bool { #subscribe }
+
+            fn may_mirror(caller: ::loom::Applicant<'_>) -> bool { #mirror }
+
+            fn describe_view(builder: &mut ::loom::generated::ViewBuilder) { #view }
 
             fn may_find(caller: ::loom::Applicant<'_>) -> bool { #find }
 

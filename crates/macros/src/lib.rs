@@ -10,6 +10,7 @@ mod method;
 mod round_trip;
 mod rule;
 mod task;
+mod view;
 
 use proc_macro::TokenStream;
 use quote::ToTokens;
@@ -22,12 +23,20 @@ use quote::ToTokens;
 /// | `kind = "room"` | Its kind in paths. | the type's name in snake case |
 /// | `placement = Apart` | A `Placement`. | `Free` |
 /// | `subscribe = RULE` | Which players may subscribe to it. | none |
+/// | `mirror = RULE` | Which players may mirror it, beside those in its `#[viewers]` map. | none |
 /// | `findable = RULE` | Clients can find it by name alone; the rule says which players may. | not findable |
 /// | `unique` | It is findable, and no two have one name. See `Cx::create_unique` and `Cx::send_named`. | each owner has its own names |
 /// | `version = 2` | Older state goes through its `#[upgrade]` method on first use. | 1 |
 /// | `retired = ["gems"]` | Fields, and kinds of children, whose stored state is abandoned on purpose. | none |
 ///
 /// A rule is a `bool` expression in which `caller` is an `Applicant`. Servers and operators pass every rule.
+///
+/// | on a field | meaning |
+/// | --- | --- |
+/// | `#[visible]` | Mirrors show it. With `(to = target)`, only to the subject that has the context's name. |
+/// | `#[visible(to = FUNCTION)]` | Mirrors show each entry to the `Group`s that the function gives for it. |
+/// | `#[viewers]`, `#[viewers(FUNCTION)]` | The keys of this `Map<Name, V>` may mirror the context, in the groups of their values. |
+/// | `#[groups(FUNCTION)]` | This `Value` gives the groups that see the context in its owner's view. |
 ///
 /// For `Room`, this also defines `RoomRef`, through which owners call its methods, and `RoomCalls`, through which
 /// follow-ups, timers and tests do.

@@ -1,4 +1,4 @@
-//! The expressions of `allow`, `subscribe` and `findable`, which are worked out before any state is at hand.
+//! The expressions of `allow`, `subscribe`, `mirror` and `findable`, which are worked out before any state is at hand.
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::ToTokens;

@@ -2,6 +2,7 @@
 
 pub mod backup;
 mod binary;
+mod change;
 mod cursor;
 mod frame;
 mod http;

@@ -4,7 +4,7 @@
 
 use std::fmt;
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -42,6 +42,24 @@ pub enum ClientMessage {
     },
     /// Ends a subscription.
     Unsubscribe(Path),
+    /// Asks for a copy of a context's view, and for every change to it.
+    Mirror {
+        /// The client's name for the mirror, which it never uses again on this connection.
+        id: u32,
+        /// The context's path. If it is malformed, only this mirror is refused.
+        context: String,
+        /// The stamp of the copy that the client has already.
+        from: Option<Stamp>,
+    },
+    /// Asks for an update that reflects every event which has been answered.
+    Sync {
+        /// The mirror.
+        id: u32,
+        /// It rises, and comes back in the update.
+        n: u64,
+    },
+    /// Ends the mirror with this id.
+    Unmirror(u32),
     /// Presents a token.
     Auth(String),
     /// Asks for another `hello`, at once. It stands in for the WebSocket ping that browsers can't send.
@@ -94,6 +112,15 @@ pub enum NodeMessage {
     Ended {
         /// Whose outputs.
         context: Path,
+        /// Why.
+        error: CallError,
+    },
+    /// An update of a mirror, or a part of one.
+    Update(MirrorUpdate),
+    /// A mirror is refused, or has ended.
+    MirrorError {
+        /// The mirror.
+        id: u32,
         /// Why.
         error: CallError,
     },
@@ -434,4 +461,77 @@ pub struct EventId {
     pub seq: u64,
     /// As in [`Call`].
     pub at: u64,
+}
+
+/// The highest id that a client may give a mirror. The lowest is 1.
+pub const MAX_MIRROR_ID: u32 = (1 << 31) - 1;
+
+/// One message of an update. An update is the messages up to one that has a stamp.
+///
+/// ```
+/// use loom_protocol::{MirrorUpdate, Stamp};
+///
+/// let empty = MirrorUpdate { id: 1, changes: Vec::new(), stamp: Some(Stamp::default()), synced: Some(4) };
+/// ```
+#[derive(Clone, Debug, PartialEq)]
+pub struct MirrorUpdate {
+    /// The mirror.
+    pub id: u32,
+    /// In order. They are shared, since many mirrors get the same ones.
+    pub changes: Vec<Arc<Change>>,
+    /// Ends the update: the copy is then the view as it was at this stamp.
+    pub stamp: Option<Stamp>,
+    /// Answers every `sync` up to this number.
+    pub synced: Option<u64>,
+}
+
+/// Replaces, adds or removes one member of a view.
+///
+/// ```
+/// use loom_protocol::{Change, Encoding, Payload};
+/// use serde_json::json;
+///
+/// let mut view = json!({"tax": 5});
+/// let six = Payload::from_value(Encoding::Json, &6)?;
+/// Change::new(["tax".into()].into(), Some(six)).apply(&mut view)?;
+/// assert_eq!(view, json!({"tax": 6}));
+/// # Ok::<(), loom_protocol::BadPayload>(())
+/// ```
+#[derive(Clone, Debug)]
+pub struct Change {
+    keys: Arc<[CompactString]>,
+    value: Option<Payload>,
+    /// Written once, however many connections get it.
+    pub(crate) json: OnceLock<Vec<u8>>,
+}
+
+impl Change {
+    /// Sets the member that `keys` lead to, or without a value removes it.
+    pub fn new(keys: Arc<[CompactString]>, value: Option<Payload>) -> Self {
+        Self { keys, value, json: OnceLock::new() }
+    }
+
+    /// The way to the member. If it is empty, the change is a snapshot.
+    pub fn keys(&self) -> &Arc<[CompactString]> {
+        &self.keys
+    }
+
+    /// The member's new value, unless it is removed.
+    pub fn value(&self) -> Option<&Payload> {
+        self.value.as_ref()
+    }
+}
+
+impl PartialEq for Change {
+    fn eq(&self, other: &Self) -> bool {
+        self.keys == other.keys && self.value == other.value
+    }
+}
+
+/// A number that a peer has given as a mirror's id, if it can be one.
+pub(crate) fn mirror_id(number: u64) -> Result<u32, &'static str> {
+    u32::try_from(number)
+        .ok()
+        .filter(|id| (1..=MAX_MIRROR_ID).contains(id))
+        .ok_or("a mirror's id is from 1 to 2^31 - 1")
 }

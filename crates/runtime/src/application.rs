@@ -4,7 +4,7 @@ use std::any::TypeId;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use loom_engine::{Application, Failure, FieldId, Placement, RETURNED, Scope, TaskSpec};
+use loom_engine::{Application, Failure, FieldId, Placement, RETURNED, Scope, TaskSpec, Views};
 use loom_protocol::backup::ENLIST;
 use loom_protocol::schema::{Build, UPGRADE};
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload, Rejection, Role};
@@ -16,6 +16,7 @@ use crate::encoding::{EMPTY_MAP, check_depth, decode_arguments, encode};
 use crate::fields::inspect_names;
 use crate::invocation::{Invocation, Mode, flatten};
 use crate::task::TaskKinds;
+use crate::view::ViewBuilder;
 use crate::{Applicant, Context, Root, Undelivered, finding, schema, stored, unique};
 
 /// The application whose root is an `R`, for a node or a simulator to run. [`main`](crate::main) calls this.
@@ -27,11 +28,18 @@ pub fn application<R: Root>() -> Arc<dyn Application> {
         root: Kind::of::<R>(),
         owned: Vec::new(),
         tasks: TaskKinds::default(),
+        views: Arc::default(),
         schema: schema::describe::<R>,
         stored_schema: stored::describe::<R>,
     };
     R::list_tasks(&mut kinds.tasks);
     R::each_field(&mut kinds);
+    let mut views = Views::default();
+    views.add("", (kinds.root.view)().finish());
+    for kind in &kinds.owned {
+        views.add(kind.name, (kind.view)().finish());
+    }
+    kinds.views = Arc::new(views);
     Arc::new(kinds)
 }
 
@@ -40,6 +48,7 @@ struct Kinds {
     /// Few enough that a scan beats a hash.
     owned: Vec<Kind>,
     tasks: TaskKinds,
+    views: Arc<Views>,
     schema: fn() -> String,
     stored_schema: fn() -> Build,
 }
@@ -51,6 +60,8 @@ struct Kind {
     unique: bool,
     placement: fn() -> Placement,
     may_subscribe: fn(Applicant<'_>) -> bool,
+    may_mirror: fn(Applicant<'_>) -> bool,
+    view: fn() -> ViewBuilder,
     may_find: fn(Applicant<'_>) -> bool,
     admit: fn(Applicant<'_>, &str, &Payload) -> Admission,
     invoke: fn(&Scope, &str, &Payload) -> Invocation,
@@ -68,6 +79,8 @@ impl Kind {
             unique: C::UNIQUE,
             placement: C::placement,
             may_subscribe: C::may_subscribe,
+            may_mirror: C::may_mirror,
+            view: || ViewBuilder::new(C::VERSION, C::describe_view),
             may_find: C::may_find,
             admit: C::admit_event,
             invoke: invoke::<C>,
@@ -164,6 +177,16 @@ impl Application for Kinds {
         let caller = Applicant { caller, target: context };
         let kind = self.at(context).filter(|_| !finding::is_in_directory(context));
         caller.is_trusted() || kind.is_some_and(|kind| (kind.may_subscribe)(caller))
+    }
+
+    fn may_mirror(&self, caller: &Caller, context: &Path) -> bool {
+        let caller = Applicant { caller, target: context };
+        let kind = self.at(context).filter(|_| !finding::is_in_directory(context));
+        caller.is_trusted() || kind.is_some_and(|kind| (kind.may_mirror)(caller))
+    }
+
+    fn views(&self) -> Arc<Views> {
+        self.views.clone()
     }
 
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {

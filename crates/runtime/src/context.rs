@@ -20,6 +20,7 @@ use crate::invocation::{Invocation, Mode};
 use crate::link::{Link, call_here};
 use crate::task::TaskKinds;
 use crate::unable::fail;
+use crate::view::ViewBuilder;
 
 /// An owner's way to call a context of type `C`, wherever it lives. It has `C`'s events and internal methods.
 ///
@@ -80,6 +81,10 @@ pub trait Context: Events {
     fn placement() -> Placement;
     #[doc(hidden)]
     fn may_subscribe(caller: Applicant<'_>) -> bool;
+    #[doc(hidden)]
+    fn may_mirror(caller: Applicant<'_>) -> bool;
+    #[doc(hidden)]
+    fn describe_view(builder: &mut ViewBuilder);
     #[doc(hidden)]
     fn may_find(caller: Applicant<'_>) -> bool;
     #[doc(hidden)]
@@ -217,7 +222,7 @@ pub trait Within<O> {}
 pub(crate) const CREATED: &str = "loom.created";
 
 /// Absent for version 1, so that types which never change pay nothing.
-const VERSION_FIELD: FieldId = FieldId::of("$version");
+const VERSION_FIELD: FieldId = loom_engine::Views::VERSION_FIELD;
 
 /// The context at `scope`, upgraded if its state is older than its code.
 #[inline]

@@ -137,6 +137,12 @@ pub(crate) fn encode_public(scope: &Scope, value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// The same outside any event. None if it can't be encoded.
+pub(crate) fn try_encode_public(value: &impl Serialize) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    write(&mut bytes, value, Form::Public, VALUE_DEPTH).ok().map(|()| bytes)
+}
+
 #[inline]
 fn write_public(scope: &Scope, sink: &mut impl Sink, value: &impl Serialize) {
     if let Err(error) = write(sink, value, Form::Public, VALUE_DEPTH) {

@@ -9,6 +9,7 @@ mod map;
 mod outputs;
 mod recent;
 mod value;
+mod visible;
 
 pub use children::{Children, Parcel};
 pub use counter::Counter;

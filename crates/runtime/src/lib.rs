@@ -57,6 +57,7 @@ pub mod testing;
 mod unable;
 mod unique;
 mod values;
+mod view;
 
 pub use access::Applicant;
 pub use application::application;
@@ -76,6 +77,14 @@ pub use invocation::Refuse;
 /// ```
 ///
 pub use loom_engine::Application;
+/// Any small value, by which entries and viewers find each other: a mirror shows an entry if they share a group.
+///
+/// ```
+/// use loom::Group;
+///
+/// let (square, team, ann) = (Group::of((3, 4)), Group::of("red"), Group::named("ann"));
+/// ```
+pub use loom_engine::Group;
 /// The values of the `placement` option of [`#[loom::context]`](macro@context).
 ///
 /// ```
@@ -106,7 +115,7 @@ pub fn main<R: Root>() -> std::process::ExitCode {
 /// What nearly every application uses.
 pub mod prelude {
     pub use crate::{
-        Address, Bounded, Children, Counter, Cx, Map, Name, Outputs, Parcel, Recent, Ref, Retry, Task, Text,
+        Address, Bounded, Children, Counter, Cx, Group, Map, Name, Outputs, Parcel, Recent, Ref, Retry, Task, Text,
         Undelivered, Value,
     };
 }
@@ -131,6 +140,7 @@ pub mod generated {
     pub use crate::link::{Link, call_here};
     pub use crate::post::Post;
     pub use crate::task::{TaskKinds, TaskResult, decode_finish, is_finish_of};
+    pub use crate::view::{Audience, ViewBuilder, Visible};
 }
 
 #[cfg(doctest)]

@@ -5,6 +5,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 
 use crate::context::{EventSchemas, FieldVisitor};
+use crate::view::ViewBuilder;
 use crate::{Context, Root};
 
 /// The answer to `GET /v1/schema`.
@@ -42,6 +43,7 @@ fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut 
         "children": fields.children,
         "events": events,
         "outputs": fields.outputs,
+        "view": ViewBuilder::new(C::VERSION, C::describe_view).describe(fields.generator),
     });
     contexts.insert(C::KIND.to_owned(), context);
 }

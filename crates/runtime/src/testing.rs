@@ -1,6 +1,7 @@
 //! Runs an application's events in a plain `#[test]`: the real engine, in memory, with a fake clock and no cluster.
 
 mod tasks;
+mod views;
 
 use std::cell::RefCell;
 use std::marker::PhantomData;
@@ -366,6 +367,14 @@ impl Application for Build {
 
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
         self.current().may_subscribe(caller, context)
+    }
+
+    fn may_mirror(&self, caller: &Caller, context: &Path) -> bool {
+        self.current().may_mirror(caller, context)
+    }
+
+    fn views(&self) -> Arc<loom_engine::Views> {
+        self.current().views()
     }
 
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {

@@ -33,9 +33,12 @@ impl NodeId {
 pub struct ShardId(pub u64);
 
 impl ShardId {
+    /// Every id is below this. So a stamp with a higher number in its place comes after every event that has its clock.
+    pub const LIMIT: u64 = u64::MAX << 32;
+
     /// A new shard, whose copies will run on the lanes that `lane` selects.
     pub fn draw(random: &mut Random, lane: LaneKey) -> Self {
-        Self((random.next_u64() | 1 << 8) & !0xff | u64::from(lane.0))
+        Self((random.next_u64().min(Self::LIMIT - 1) | 1 << 8) & !0xff | u64::from(lane.0))
     }
 
     /// Selects the lane that runs this shard's copy on each node.

@@ -56,6 +56,13 @@ fn smoke_keeps_every_promise() {
 }
 
 #[test]
+fn mirrors_of_rooms_stay_exact_through_moves_and_a_failure() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let output = play("mirrors", folder.path()).args(["--json", "result.json"]).output().unwrap();
+    expect_clean(&output, folder.path(), &["replay", "mirrors"]);
+}
+
+#[test]
 fn every_kind_of_happening_keeps_every_promise() {
     let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
     let output =

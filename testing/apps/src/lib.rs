@@ -9,4 +9,5 @@ pub mod guild;
 pub mod harbor;
 pub mod market;
 pub mod realm;
+pub mod skirmish;
 pub mod unruly;

@@ -15,7 +15,7 @@ use crate::plan::Plan;
 use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::violation::Violation;
-use crate::workloads::{Arcade, Caravan, Emberfall, Grove, Guild, Harbor, Programs, Realm, Workload};
+use crate::workloads::{Arcade, Caravan, Emberfall, Grove, Guild, Harbor, Programs, Realm, Skirmish, Workload};
 
 /// What a run did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -83,6 +83,9 @@ pub const TASK_SEEDS: Range<u64> = 6_500_000_000..6_600_000_000;
 /// the grove.
 pub const OVERLOAD_SEEDS: Range<u64> = 4_500_000_000..5_000_000_000;
 
+/// These seeds play the skirmish (mirrors).
+pub const MIRROR_SEEDS: Range<u64> = 6_700_000_000..6_800_000_000;
+
 /// One run. Below [`FIRST_AUTHORING_SEED`], even seeds play Emberfall, and odd ones the grove.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, false)
@@ -99,6 +102,7 @@ fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
         (_, false) if OVERLOAD_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
         _ if REALM_SEEDS.contains(&seed) => run::<Realm>(seed, backups),
+        _ if MIRROR_SEEDS.contains(&seed) => run::<Skirmish>(seed, backups),
         _ if TASK_SEEDS.contains(&seed) => run::<Arcade>(seed, backups),
         _ if TIMER_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         _ if seed >= FIRST_PROGRAMS_SEED => run::<Programs>(seed, backups),

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Notice, node_name};
 use crate::dice::{Dice, ms};
-use crate::outside::{BackupTaker, Client, Exchange, Operator, Subscriber};
+use crate::outside::{BackupTaker, Client, Exchange, Mirrorer, Operator, Subscriber};
 use crate::plan::Shape;
 use crate::restoration;
 use crate::violation::{Violation, demand};
@@ -44,6 +44,7 @@ pub struct Simulation<W: Workload> {
     events: Vec<W::Event>,
     pub(crate) exchanges: Vec<Exchange>,
     subscribers: Vec<Subscriber>,
+    mirrorers: Vec<Mirrorer>,
     /// The connections that a script opened to subscribe, and what came on each.
     listeners: BTreeMap<u64, Vec<NodeMessage>>,
     retry_window: Duration,
@@ -73,6 +74,7 @@ impl<W: Workload> Simulation<W> {
             events: Vec::new(),
             exchanges: Vec::new(),
             subscribers: Vec::new(),
+            mirrorers: Vec::new(),
             listeners: BTreeMap::new(),
             retry_window: shape.tuning.retry_window,
             clocks_right_since: Moment(0),
@@ -91,6 +93,9 @@ impl<W: Workload> Simulation<W> {
         simulation.await_replies()?;
         let watched = simulation.workload.watched().into_iter();
         simulation.subscribers = watched.map(|context| Subscriber::new(context, simulation.random.fork())).collect();
+        for (context, viewer) in simulation.workload.mirrored() {
+            simulation.mirrorers.push(Mirrorer::new(context, viewer, simulation.random.fork()));
+        }
         Ok(simulation)
     }
 
@@ -261,7 +266,11 @@ impl<W: Workload> Simulation<W> {
             self.await_replies()?;
             let feeds: Vec<_> = self.subscribers.iter().map(|subscriber| &subscriber.feed).collect();
             self.workload.check(&self.events, &self.exchanges, &feeds, false)?;
+            let sights: Vec<_> = self.mirrorers.iter().map(|mirrorer| &mirrorer.sights).collect();
+            self.workload.check_mirrors(&self.events, &self.exchanges, &sights, false)?;
             let verdict = self.workload.check(&self.events, &self.exchanges, &feeds, true);
+            let verdict =
+                verdict.and_then(|()| self.workload.check_mirrors(&self.events, &self.exchanges, &sights, true));
             match verdict.and_then(|()| self.check_dead_letters()).and_then(|()| self.check_tasks()) {
                 Err(_) if self.cluster.time() < deadline => self.run_for(SETTLING)?,
                 verdict => break verdict?,
@@ -407,6 +416,9 @@ impl<W: Workload> Simulation<W> {
             client.poll(&mut self.cluster, &mut self.exchanges)?;
         }
         self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.has_faults));
+        for mirrorer in &mut self.mirrorers {
+            mirrorer.poll(&mut self.cluster, self.has_faults);
+        }
         if let Some(backup_taker) = self.backup_taker.as_mut() {
             backup_taker.poll(&mut self.cluster);
         }
@@ -442,6 +454,8 @@ impl<W: Workload> Simulation<W> {
                     if let Some(subscriber) = self.subscribers.iter_mut().find(|subscriber| subscriber.uses(connection))
                     {
                         subscriber.handle_message(&mut self.cluster, message)?;
+                    } else if let Some(mirrorer) = self.mirrorers.iter_mut().find(|it| it.uses(connection)) {
+                        mirrorer.handle_message(&self.cluster, message)?;
                     } else if let Some(received) = self.listeners.get_mut(&connection.0) {
                         received.push(message);
                     }

@@ -17,6 +17,15 @@ export async function typed(client: Client<Emberfall>, region: number, somewhere
   // @ts-expect-error An argument is missing.
   await session.call(room, "say", { player: "99" });
 
+  const mirror = await client.mirror(room);
+  expectTypeOf(mirror.view.till).toBeNumber();
+  expectTypeOf(mirror.view.players["99"]!.gold).toEqualTypeOf<number | undefined>();
+  mirror.onChange(["players", "*", "position"], (now) => {
+    expectTypeOf(now).toEqualTypeOf<[number, number, number] | undefined>();
+  });
+  // @ts-expect-error The population is not marked as visible.
+  mirror.view.population;
+
   for await (const update of await client.subscribe(room)) {
     if (update.op === "output" && "said" in update.data) expectTypeOf(update.data.said.text).toBeString();
   }

@@ -2,6 +2,7 @@
 //! either, so the order in which it puts calls on the wire is plain to see.
 
 mod calls;
+mod mirrors;
 mod nodes;
 mod watches;
 
@@ -14,6 +15,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::calls::Calls;
 pub(crate) use self::calls::{Request, SessionId};
+use self::mirrors::Mirrors;
+pub(crate) use self::mirrors::{MirrorEnd, WholeUpdate};
 use self::nodes::Nodes;
 pub(crate) use self::watches::Subscriber;
 pub use self::watches::Update;
@@ -36,6 +39,9 @@ pub(crate) enum Command {
     Call(SessionId, Request),
     EndSession(SessionId),
     Subscribe(Path, Subscriber),
+    /// Each has the name by which the mirror's handle knows it.
+    Mirror(u64, MirrorEnd),
+    Sync(u64, u64),
     /// Answers once a connection is open, or every address has failed.
     AwaitConnection(oneshot::Sender<Result<(), Error>>),
 }
@@ -56,6 +62,7 @@ struct Hub {
     nodes: Nodes,
     calls: Calls,
     watches: Watches,
+    mirrors: Mirrors,
     awaiting_connection: Option<oneshot::Sender<Result<(), Error>>>,
     next_tick: Moment,
 }
@@ -69,6 +76,7 @@ pub(crate) fn spawn(transport: Arc<Transport>) -> Handle {
         transport,
         calls: Calls::new(),
         watches: Watches::default(),
+        mirrors: Mirrors::default(),
         awaiting_connection: None,
         next_tick: Moment(0),
     };
@@ -106,6 +114,8 @@ impl Hub {
             Command::Call(session, request) => self.calls.handle_request(now, session, request, &mut self.nodes),
             Command::EndSession(session) => self.calls.handle_end(session),
             Command::Subscribe(context, subscriber) => self.watches.add(now, context, subscriber, &mut self.nodes),
+            Command::Mirror(name, end) => self.mirrors.add(now, name, end, &mut self.nodes),
+            Command::Sync(name, n) => self.mirrors.sync(name, n, &mut self.nodes),
             Command::AwaitConnection(answer) => self.awaiting_connection = Some(answer),
         }
     }
@@ -120,12 +130,17 @@ impl Hub {
                 self.nodes.handle_closed(now, node, why);
                 self.calls.handle_closed(node);
                 self.watches.handle_closed(node);
+                self.mirrors.handle_closed(node);
             }
             News::Messages(messages) => {
                 for message in messages {
                     match message {
                         NodeMessage::Reply(reply) => self.calls.handle_reply(now, node, reply, &mut self.nodes),
                         NodeMessage::Window(calls) => self.nodes.handle_window(node, calls),
+                        NodeMessage::Update(update) => self.mirrors.handle_update(node, update, &mut self.nodes),
+                        NodeMessage::MirrorError { id, error } => {
+                            self.mirrors.handle_error(now, node, id, error, &mut self.nodes);
+                        }
                         other => self.watches.handle_message(node, other, &mut self.nodes),
                     }
                 }
@@ -143,6 +158,7 @@ impl Hub {
             self.nodes.tick(now);
             self.calls.tick(now, &mut self.nodes);
             self.watches.tick(now, &mut self.nodes);
+            self.mirrors.tick(now, &mut self.nodes);
         }
         if let Some(reachability) = self.awaiting_connection.as_ref().and_then(|_| self.nodes.reachability())
             && let Some(answer) = self.awaiting_connection.take()

@@ -13,6 +13,7 @@ mod postponed;
 mod sweep;
 mod tasks;
 mod timers;
+mod view_feeds;
 
 use loom_pages::Write;
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Path, Payload, Rejection, Stamp};
@@ -31,6 +32,7 @@ pub use self::tasks::{ParkedTask, TaskListing};
 pub(crate) use self::tasks::{StoredTask, TaskStep, Tasks};
 pub use self::timers::Timer;
 pub(crate) use self::timers::{Due, TimerEntry, Timers};
+pub(crate) use self::view_feeds::ViewFeeds;
 use crate::core::Core;
 use crate::message::{Release, Remedy};
 use crate::records::{self, Effort, Reclaimer};
@@ -47,6 +49,7 @@ pub(crate) struct Background {
     pub(crate) tasks: Tasks,
     pub(crate) reclaimer: Reclaimer,
     pub(crate) sweep: Sweep,
+    pub(crate) view_feeds: ViewFeeds,
     /// The contexts that have been created since they were last taken.
     created: Vec<Path>,
 }
@@ -61,6 +64,7 @@ impl Background {
             tasks: Tasks::load(&core.state)?,
             reclaimer: Reclaimer::new(),
             sweep: Sweep::load(&core.state, core.now.moment)?,
+            view_feeds: ViewFeeds::default(),
             created: Vec::new(),
         })
     }
@@ -69,6 +73,9 @@ impl Background {
     /// have been resolved on this shard yet.
     pub(crate) fn commit_writes(&mut self, core: &mut Core, stamp: Stamp, may_be_early: bool) {
         assert!(stamp.clock <= core.state.totals.clock, "a shard's clock passes each stamp that it commits");
+        if !self.view_feeds.is_empty() {
+            self.view_feeds.capture(core, stamp);
+        }
         let mut write_set = std::mem::take(&mut core.state.write_set);
         for place in 0..write_set.mark() {
             let Some(effect) = write_set.log_if_plain(place, &mut core.state) else { continue };
@@ -227,6 +234,7 @@ impl Background {
         self.follow_ups.time_out(core.now.moment);
         self.tasks.tick(&core.state);
         self.outputs.forget_watchers(core.now.moment);
+        self.view_feeds.forget_lapsed(core.now.moment);
         self.reclaimer.forget_small_accounts(&mut core.state);
         self.sweep.pace(core)
     }

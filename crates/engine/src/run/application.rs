@@ -1,13 +1,16 @@
 //! What the runtime needs from an application. The authoring API implements this; authors never see it.
 
+use std::sync::Arc;
+
 use loom_protocol::schema::Build;
-use loom_protocol::{CallError, Caller, Path, Payload};
+use loom_protocol::{CallError, Caller, Path, Payload, Role};
 use serde::{Deserialize, Serialize};
 
 use super::scope::Scope;
 use crate::background::Undelivered;
 use crate::message::Failure;
 use crate::task::TaskSpec;
+use crate::view::Views;
 
 /// An application's code, shared by all lanes of a node.
 pub trait Application: Send + Sync {
@@ -17,6 +20,16 @@ pub trait Application: Send + Sync {
 
     /// Whether `caller` may subscribe to `context`.
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool;
+
+    /// Whether `caller` may mirror `context`, whatever its state.
+    fn may_mirror(&self, caller: &Caller, _context: &Path) -> bool {
+        caller.role >= Role::Server
+    }
+
+    /// What its contexts show to mirrors.
+    fn views(&self) -> Arc<Views> {
+        Arc::default()
+    }
 
     /// Runs a method of the context that `scope` stands for, whose kind is that of its path's last segment. The method
     /// may be a client's event, an owner's call from another shard, a follow-up or a timer.

@@ -205,6 +205,7 @@ fn dispatch(scope: Scope, method: &str, args: &Payload, application: &dyn Applic
         Task::Restore => scope.restore(method, args).map_err(Failure::Rejected),
         Task::BuiltIn => Ok(scope.built_in(method, &args.bytes)),
         Task::Report(undelivered) => application.report(scope, &undelivered).map(|()| Vec::new()),
+        Task::AdminOp(operation) if *operation == AdminOp::Upgrade => application.invoke(scope, method, args),
         Task::AdminOp(operation) => {
             scope.begin(true);
             Ok(match *operation {

@@ -136,6 +136,14 @@ pub(crate) enum Holder {
     Claim { job: JobId, priority: Priority, protects_reads: bool, local: bool },
 }
 
+/// The ids of the oldest open intents in a subtree. Where there is none, it is `u64::MAX`.
+#[derive(Clone, Copy)]
+pub(crate) struct OldestIntents {
+    /// Of those that will change something there.
+    pub(crate) writing: u64,
+    pub(crate) any: u64,
+}
+
 /// Keeps runs out of a subtree of the tree, for a move or a snapshot read.
 pub(crate) struct Barrier {
     pub(crate) owner: AttemptId,

@@ -21,6 +21,8 @@ pub(crate) struct Map {
     routes: BTreeMap<Path, Route>,
     /// Rises when a subtree is given away, so that resident pages know to check that they are still owned.
     pub(crate) version: u32,
+    /// How often an entry has been set or removed.
+    changes: u64,
 }
 
 /// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
@@ -31,11 +33,15 @@ pub fn read_map(committed: &dyn Committed) -> Result<Vec<Route>, Damaged> {
 impl Map {
     pub(super) fn load(me: ShardId, committed: &dyn Committed) -> Result<Self, Damaged> {
         let routes = read_map(committed)?.into_iter().map(|route| (route.prefix.clone(), route)).collect();
-        Ok(Self { me, routes, version: 0 })
+        Ok(Self { me, routes, version: 0, changes: 0 })
     }
 
     pub(crate) fn routes(&self) -> impl Iterator<Item = &Route> {
         self.routes.values()
+    }
+
+    pub(crate) fn changes(&self) -> u64 {
+        self.changes
     }
 
     /// The entry that decides `path`.
@@ -121,11 +127,13 @@ impl Map {
     }
 
     fn set(&mut self, route: Route, log: &mut Log) {
+        self.changes += 1;
         log.write_table(MAP_PAGE, Write::Put(route.prefix.as_str().as_bytes(), &encode(&route)));
         self.routes.insert(route.prefix.clone(), route);
     }
 
     fn remove(&mut self, prefix: &Path, log: &mut Log) {
+        self.changes += 1;
         log.write_table(MAP_PAGE, Write::Remove(prefix.as_str().as_bytes()));
         self.routes.remove(prefix);
     }
@@ -159,7 +167,7 @@ mod tests {
     }
 
     fn founded() -> Vec<Map> {
-        let empty = |shard| Map { me: ShardId(shard), routes: BTreeMap::new(), version: 0 };
+        let empty = |shard| Map { me: ShardId(shard), routes: BTreeMap::new(), version: 0, changes: 0 };
         let mut maps: Vec<_> = (0..SHARDS).map(empty).collect();
         maps[0].take(&Subtree::whole(Path::root()), 0, &mut Log::default());
         maps

@@ -16,7 +16,7 @@ use crate::background::Background;
 use crate::core::Core;
 use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef, Priority, Resolution};
 use crate::state::layout::{EMIT_LOCK, INTENTS_PAGE, Key, decode, encode};
-use crate::state::{Access, Blocker, Damaged, Holder, Kind, Slot, State, Subtree, read_table};
+use crate::state::{Access, Blocker, Damaged, Holder, Kind, OldestIntents, Slot, State, Subtree, read_table};
 
 const QUERY_AFTER: Duration = Duration::from_millis(100);
 /// A wound can be lost like any message.
@@ -103,6 +103,19 @@ impl Participant {
     pub(crate) fn has_locks_in(&self, subtree: &Subtree) -> bool {
         let mut intents = self.attempts.values().flat_map(|prepared| &prepared.intents);
         intents.any(|intent| intent.pages.iter().any(|path| subtree.covers(path.as_str())))
+    }
+
+    pub(crate) fn oldest_in(&self, subtree: &Subtree) -> OldestIntents {
+        let mut oldest = OldestIntents { writing: u64::MAX, any: u64::MAX };
+        for intent in self.attempts.values().flat_map(|prepared| &prepared.intents) {
+            if intent.pages.iter().any(|path| subtree.covers(path.as_str())) {
+                oldest.any = oldest.any.min(intent.id.0);
+                if intent.effects.iter().any(|(page, ..)| subtree.covers(intent.pages[*page].as_str())) {
+                    oldest.writing = oldest.writing.min(intent.id.0);
+                }
+            }
+        }
+        oldest
     }
 
     /// The attempts that will change something in `subtree`, each with when it made its first intent here.

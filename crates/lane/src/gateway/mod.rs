@@ -1,12 +1,13 @@
 //! Serves this lane's client connections: keeps each client's calls in order, finds their shards, tells clients their
 //! windows, and hands out outputs. It remembers nothing that a promise rests on, so any node can take over any client.
 //!
-//! The [`Gateway`] has two halves, `calls` and `subscriptions`, which know nothing of each other. Both reach shards through
-//! an [`Uplink`], and clients through a [`ClientOutbox`].
+//! The [`Gateway`] has three parts, `calls`, `subscriptions` and `mirrors`, which know nothing of each other. All reach shards
+//! through an [`Uplink`], and clients through a [`ClientOutbox`].
 
 mod calls;
 mod client_outbox;
 mod crowd;
+mod mirrors;
 mod subscriptions;
 mod uplink;
 mod windows;
@@ -15,13 +16,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use loom_cluster::Directory;
-use loom_engine::{Application, Purpose, Request, RequestId, Response, ToGateway, limits};
-use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path};
+use loom_engine::{Application, Purpose, Request, RequestId, Response, ToGateway, Viewer, limits};
+use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path, Stamp};
 use loom_units::{Moment, Random, ShardId};
 
 use self::calls::Calls;
 pub(crate) use self::calls::{DirectResponse, direct_number};
 use self::client_outbox::{ADMIN, ClientOutbox};
+use self::mirrors::Mirrors;
 pub use self::subscriptions::Start;
 use self::subscriptions::Subscriptions;
 pub(crate) use self::uplink::Uplink;
@@ -37,6 +39,7 @@ pub(crate) struct Gateway {
     application: Arc<dyn Application>,
     calls: Calls,
     subscriptions: Subscriptions,
+    mirrors: Mirrors,
     clients: ClientOutbox,
 }
 
@@ -44,6 +47,7 @@ pub(crate) struct Gateway {
 pub struct ConnectionState {
     calls: calls::Released,
     subscriptions: subscriptions::Released,
+    mirrors: mirrors::Released,
 }
 
 impl Gateway {
@@ -51,6 +55,8 @@ impl Gateway {
         let placer = application.clone();
         let windows = Windows::new(tuning.timeouts, Box::new(move |kind| placer.placement(kind)));
         Self {
+            // Its seed is not drawn, so that the lane's other choices are the same whether or not anything is mirrored.
+            mirrors: Mirrors::new(application.views(), !random.0),
             application,
             calls: Calls::new(random.next_u64(), tuning.slow_call, tuning.timeouts, windows),
             subscriptions: Subscriptions::new(random.next_u64()),
@@ -151,18 +157,58 @@ impl Gateway {
         self.subscriptions.unsubscribe(connection, context);
     }
 
-    /// The connection has lost its right to subscribe, so each of its subscriptions ends with `error`.
+    pub(crate) fn handle_mirror(
+        &mut self,
+        uplink: &Uplink<'_>,
+        (connection, id): (ConnectionId, u32),
+        caller: &Caller,
+        context: &str,
+        from: Option<Stamp>,
+    ) {
+        let opened = match context.parse::<Path>() {
+            Err(fault) => Err(CallError::new(ErrorCode::BadRequest, format!("`context`: {fault}"))),
+            Ok(_) if context.len() > limits::PATH_BYTES => {
+                Err(CallError::new(ErrorCode::NoSuchContext, "no context has so long a path"))
+            }
+            Ok(context) => {
+                let may_mirror = AssertUnwindSafe(|| self.application.may_mirror(caller, &context));
+                let viewer = Viewer::new(caller, catch_unwind(may_mirror).unwrap_or(false));
+                self.mirrors.open(uplink, (connection, id), context, viewer, from)
+            }
+        };
+        if let Err(error) = opened {
+            self.mirrors.close((connection, id));
+            self.clients.send(connection, NodeMessage::MirrorError { id, error });
+        }
+    }
+
+    pub(crate) fn handle_sync(&mut self, now: Moment, connection: ConnectionId, id: u32, n: u64) {
+        self.mirrors.sync(now, (connection, id), n);
+    }
+
+    pub(crate) fn handle_unmirror(&mut self, connection: ConnectionId, id: u32) {
+        self.mirrors.close((connection, id));
+    }
+
+    pub(crate) fn mirrors_of(&self, connection: ConnectionId) -> usize {
+        self.mirrors.count_of(connection)
+    }
+
+    /// The connection has lost its right to subscribe, so each of its subscriptions and mirrors ends with `error`.
     pub(crate) fn handle_revocation(&mut self, connection: ConnectionId, error: &CallError) {
         self.subscriptions.revoke(&mut self.clients, connection, error);
+        self.mirrors.revoke(&mut self.clients, connection, error);
     }
 
     pub(crate) fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
         self.subscriptions.handle_congestion(connection, congested);
+        self.mirrors.handle_congestion(connection, congested);
     }
 
     pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
         self.calls.handle_close(connection);
         self.subscriptions.handle_close(connection);
+        self.mirrors.handle_close(connection);
     }
 
     /// When the oldest of the connection's open calls came.
@@ -175,12 +221,17 @@ impl Gateway {
             return None;
         }
         let calls = self.calls.release(connection)?;
-        Some(ConnectionState { calls, subscriptions: self.subscriptions.release(connection) })
+        Some(ConnectionState {
+            calls,
+            subscriptions: self.subscriptions.release(connection),
+            mirrors: self.mirrors.release(connection),
+        })
     }
 
-    pub(crate) fn adopt(&mut self, now: Moment, connection: ConnectionId, state: ConnectionState) {
-        self.calls.adopt(now, connection, state.calls);
-        self.subscriptions.adopt(now, connection, state.subscriptions);
+    pub(crate) fn adopt(&mut self, uplink: &Uplink<'_>, connection: ConnectionId, state: ConnectionState) {
+        self.calls.adopt(uplink.now(), connection, state.calls);
+        self.subscriptions.adopt(uplink.now(), connection, state.subscriptions);
+        self.mirrors.adopt(uplink, connection, state.mirrors);
     }
 
     /// Responses to these requests are about to be handled.
@@ -209,6 +260,7 @@ impl Gateway {
             ToGateway::Allowances(allowances) => {
                 self.calls.windows().handle_allowances(uplink.now(), from, *allowances)
             }
+            ToGateway::View(feed) => self.mirrors.handle_feed(uplink, from, *feed),
             ToGateway::Feed(feed) => self.subscriptions.handle_feed(uplink.now(), clients, *feed),
             ToGateway::Redirect(context, hint) => self.subscriptions.handle_redirect(uplink, from, &context, hint),
         }
@@ -223,12 +275,14 @@ impl Gateway {
     pub(crate) fn handle_change(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, change: Change) {
         self.calls.handle_change(uplink, &mut self.clients, shard, change);
         self.subscriptions.handle_change(uplink.now(), shard);
+        self.mirrors.handle_change(uplink, shard);
     }
 
     /// Does what is due, and returns when to call again.
     pub(crate) fn poll(&mut self, uplink: &mut Uplink<'_>) -> Moment {
         let deadline = self.calls.poll(uplink, &mut self.clients);
-        deadline.min(self.subscriptions.poll(uplink, &mut self.clients))
+        let deadline = deadline.min(self.subscriptions.poll(uplink, &mut self.clients));
+        deadline.min(self.mirrors.poll(uplink, &mut self.clients))
     }
 
     /// Explains the slow ones among the calls that this turn answers, in `record` and in their replies.

@@ -46,6 +46,10 @@ impl<'a> Uplink<'a> {
         self.timing
     }
 
+    pub(super) fn node(&self) -> NodeId {
+        self.outbox.me().0
+    }
+
     /// Whether this node belongs to a founded cluster.
     #[inline]
     pub(super) fn is_founded(&self) -> bool {

@@ -324,8 +324,11 @@ impl Connection {
         let backlog = self.socket.backlog();
         self.append(message);
         let bytes = (self.socket.backlog() - backlog) as u64;
-        // Live outputs are the application's doing, and not the caller's.
-        if !matches!(message, NodeMessage::Output(_)) {
+        // Live outputs and changes are the application's doing, and not the caller's.
+        if let NodeMessage::Update(update) = message {
+            let is_snapshot = update.stamp.is_none() || update.changes.first().is_some_and(|it| it.keys().is_empty());
+            self.session.charge(now, if is_snapshot { bytes } else { 0 });
+        } else if !matches!(message, NodeMessage::Output(_)) {
             self.session.charge(now, bytes);
         } else if self.replayed_outputs > 0 {
             self.replayed_outputs -= 1;

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use loom_keys::Grant;
 use loom_lane::{ConnectionId, Lane, Start};
-use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, NodeMessage, Path, Refusal, Reply, Role, Timeouts};
+use loom_protocol::{
+    Call, CallError, ClientMessage, ErrorCode, NodeMessage, Path, Refusal, Reply, Role, Stamp, Timeouts,
+};
 use loom_units::{Moment, Now};
 
 use super::in_flight::InFlight;
@@ -40,7 +42,7 @@ pub(super) struct Session {
     prepaid: u64,
     /// When a token was last known to be valid, or the socket opened.
     trusted_at: Moment,
-    /// Whether it has sent a call or a subscription.
+    /// Whether it has sent a call, or asked for a subscription or a mirror.
     has_asked: bool,
     calls: InFlight,
     /// The gateway wants nothing more read for now.
@@ -101,7 +103,10 @@ impl Session {
     }
 
     pub(super) fn receive(&mut self, cx: &mut SessionCx, message: Result<ClientMessage, Refusal>) -> Reaction {
-        self.has_asked |= matches!(message, Ok(ClientMessage::Call(_) | ClientMessage::Subscribe { .. }));
+        self.has_asked |= matches!(
+            message,
+            Ok(ClientMessage::Call(_) | ClientMessage::Subscribe { .. } | ClientMessage::Mirror { .. })
+        );
         match message {
             Ok(ClientMessage::Call(call)) => self.call(cx, call),
             Ok(ClientMessage::Subscribe { context, from, incarnation }) => {
@@ -109,6 +114,15 @@ impl Session {
             }
             Ok(ClientMessage::Unsubscribe(context)) => {
                 cx.lane.handle_unsubscribe(self.id, &context);
+                Reaction::Nothing
+            }
+            Ok(ClientMessage::Mirror { id, context, from }) => self.mirror(cx, id, &context, from),
+            Ok(ClientMessage::Sync { id, n }) => {
+                cx.lane.handle_sync(cx.now, self.id, id, n);
+                Reaction::Nothing
+            }
+            Ok(ClientMessage::Unmirror(id)) => {
+                cx.lane.handle_unmirror(self.id, id);
                 Reaction::Nothing
             }
             Ok(ClientMessage::Auth(token)) => {
@@ -150,8 +164,7 @@ impl Session {
                 return refuse(context, error);
             }
         };
-        let players_limit = cx.node.config.limits.player_subscriptions;
-        let limit = if caller.role == Role::Player { players_limit } else { MAX_TRUSTED_SUBSCRIPTIONS };
+        let limit = subscription_limit(caller.role, cx);
         // Only the lane keeps the subscriptions. A second list would lag by the messages that it has yet to send.
         if cx.lane.other_subscriptions(self.id, &context) >= limit {
             let why = format!("this connection may have {limit} subscriptions");
@@ -159,6 +172,22 @@ impl Session {
         }
         cx.lane.handle_subscribe(cx.now, self.id, caller, context, start);
         Reaction::Nothing
+    }
+
+    fn mirror(&mut self, cx: &mut SessionCx, id: u32, context: &str, from: Option<Stamp>) -> Reaction {
+        let error = match valid(&self.grant, cx) {
+            Ok(grant) if cx.lane.mirrors_of(self.id) < subscription_limit(grant.caller.role, cx) => {
+                cx.lane.handle_mirror(cx.now, (self.id, id), &grant.caller, context, from);
+                return Reaction::Nothing;
+            }
+            Ok(grant) => {
+                let limit = subscription_limit(grant.caller.role, cx);
+                CallError::new(ErrorCode::Forbidden, format!("this connection may have {limit} mirrors"))
+            }
+            Err(error) => error,
+        };
+        cx.lane.handle_unmirror(self.id, id);
+        Reaction::Answer(NodeMessage::MirrorError { id, error })
     }
 
     fn authenticate(&mut self, cx: &SessionCx, token: &str) -> Result<(), CallError> {
@@ -200,6 +229,11 @@ impl Session {
         cx.lane.revoke_subscriptions(self.id, &error);
         if cx.now.moment - self.trusted_at > TOKEN_PATIENCE { Reaction::Evict(error) } else { Reaction::Nothing }
     }
+}
+
+/// A connection may have so many subscriptions, and as many mirrors.
+fn subscription_limit(role: Role, cx: &SessionCx) -> usize {
+    if role == Role::Player { cx.node.config.limits.player_subscriptions } else { MAX_TRUSTED_SUBSCRIPTIONS }
 }
 
 fn valid<'a>(grant: &'a Option<Grant>, cx: &SessionCx) -> Result<&'a Grant, CallError> {

@@ -16,6 +16,9 @@ mod tag {
     pub(super) const UNSUBSCRIBE: u8 = 3;
     pub(super) const AUTH: u8 = 4;
     pub(super) const PING: u8 = 5;
+    pub(super) const MIRROR: u8 = 6;
+    pub(super) const SYNC: u8 = 7;
+    pub(super) const UNMIRROR: u8 = 8;
     pub(super) const HELLO: u8 = 16;
     pub(super) const OK: u8 = 17;
     pub(super) const REJECTED: u8 = 18;
@@ -25,4 +28,6 @@ mod tag {
     pub(super) const GAP: u8 = 22;
     pub(super) const ERROR: u8 = 23;
     pub(super) const WINDOW: u8 = 24;
+    pub(super) const UPDATE: u8 = 25;
+    pub(super) const MIRROR_ERROR: u8 = 26;
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use super::{VERSION, tag};
-use crate::message::window_of;
+use crate::message::{mirror_id, window_of};
 use crate::refusal::{checked_call, malformed};
 use crate::timing::{Cause, Span, Stage, Stages};
 use crate::{
-    BadFrame, Call, CallError, ClientMessage, Encoding, ErrorCode, FrameStep, NodeMessage, Outcome, Output, Path,
-    Payload, Refusal, Rejection, Reply, Stamp,
+    BadFrame, Call, CallError, Change, ClientMessage, Encoding, ErrorCode, FrameStep, MirrorUpdate, NodeMessage,
+    Outcome, Output, Path, Payload, Refusal, Rejection, Reply, Stamp,
 };
 
 /// What is wrong with a message, in words for the sender.
@@ -118,6 +118,11 @@ impl<'a> Reader<'a> {
                 incarnation: self.added(Self::optional_number)?,
             },
             tag::UNSUBSCRIBE => ClientMessage::Unsubscribe(self.path()?),
+            tag::MIRROR => {
+                ClientMessage::Mirror { id: self.id()?, context: self.string()?.into(), from: self.optional_stamp()? }
+            }
+            tag::SYNC => ClientMessage::Sync { id: self.id()?, n: self.number()? },
+            tag::UNMIRROR => ClientMessage::Unmirror(self.id()?),
             tag::PING => ClientMessage::Ping,
             tag::AUTH => ClientMessage::Auth(self.string()?.into()),
             _ => return Err("unknown kind of message"),
@@ -141,6 +146,12 @@ impl<'a> Reader<'a> {
                 incarnation: self.added(Self::number)?,
             },
             tag::GAP => NodeMessage::Gap { context: self.path()?, next: self.number()? },
+            tag::UPDATE => NodeMessage::Update(self.update()?),
+            tag::MIRROR_ERROR => {
+                let (id, mut error) = (self.id()?, self.error()?);
+                error.moved_to = self.optional_path()?.map(Box::new);
+                NodeMessage::MirrorError { id, error }
+            }
             tag::ERROR => self.error_message()?,
             _ => return Ok(None),
         }))
@@ -180,6 +191,28 @@ impl<'a> Reader<'a> {
             });
         }
         Ok(Some(Arc::new(stages)))
+    }
+
+    fn update(&mut self) -> Result<MirrorUpdate, Fault> {
+        let (id, stamp, synced) = (self.id()?, self.optional_stamp()?, self.optional_number()?);
+        let mut changes = Vec::new();
+        for _ in 0..self.number()? {
+            let mut keys = Vec::new();
+            for _ in 0..self.number()? {
+                keys.push(self.string()?.into());
+            }
+            let value = Some(self.payload()?).filter(|value| !value.bytes.is_empty());
+            changes.push(Arc::new(Change::new(keys.into(), value)));
+        }
+        Ok(MirrorUpdate { id, changes, stamp, synced })
+    }
+
+    fn id(&mut self) -> Result<u32, Fault> {
+        mirror_id(self.number()?)
+    }
+
+    fn optional_stamp(&mut self) -> Result<Option<Stamp>, Fault> {
+        (self.byte()? != 0).then(|| self.stamp()).transpose()
     }
 
     fn error_message(&mut self) -> Result<NodeMessage, Fault> {

@@ -2,7 +2,10 @@
 
 use super::tag;
 use crate::timing::Stages;
-use crate::{Call, CallError, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload, Reply, Stamp};
+use crate::{
+    Call, CallError, ClientMessage, Encoding, ErrorCode, MirrorUpdate, NodeMessage, Outcome, Path, Payload, Reply,
+    Stamp,
+};
 
 const MESSAGEPACK_NIL: u8 = 0xc0;
 
@@ -21,6 +24,16 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
             body.optional_number(*incarnation);
         }),
         ClientMessage::Unsubscribe(path) => Writer(out).message(tag::UNSUBSCRIBE, |body| body.string(path.as_str())),
+        ClientMessage::Mirror { id, context, from } => Writer(out).message(tag::MIRROR, |body| {
+            body.number((*id).into());
+            body.string(context);
+            body.optional_stamp(*from);
+        }),
+        ClientMessage::Sync { id, n } => Writer(out).message(tag::SYNC, |body| {
+            body.number((*id).into());
+            body.number(*n);
+        }),
+        ClientMessage::Unmirror(id) => Writer(out).message(tag::UNMIRROR, |body| body.number((*id).into())),
         ClientMessage::Ping => Writer(out).message(tag::PING, |_| {}),
         ClientMessage::Auth(token) => Writer(out).message(tag::AUTH, |body| body.string(token)),
     }
@@ -61,6 +74,12 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             body.number(output.n);
             body.stamp(output.stamp);
             body.payload(&output.data);
+        }),
+        NodeMessage::Update(update) => writer.message(tag::UPDATE, |body| body.update(update)),
+        NodeMessage::MirrorError { id, error } => writer.message(tag::MIRROR_ERROR, |body| {
+            body.number((*id).into());
+            body.error(error);
+            body.string(error.moved_to.as_deref().map_or("", Path::as_str));
         }),
         NodeMessage::Ended { context, error } => writer.error_message(Some(context), error, true),
         NodeMessage::Error { context, error } => writer.error_message(context.as_ref(), error, false),
@@ -118,6 +137,30 @@ impl Writer<'_> {
             self.string(&span.node);
             self.number(span.micros.into());
             self.string(span.on.as_deref().unwrap_or(""));
+        }
+    }
+
+    fn update(&mut self, update: &MirrorUpdate) {
+        self.number(update.id.into());
+        self.optional_stamp(update.stamp);
+        self.optional_number(update.synced);
+        self.number(update.changes.len() as u64);
+        for change in &update.changes {
+            self.number(change.keys().len() as u64);
+            for key in change.keys().iter() {
+                self.string(key);
+            }
+            match change.value() {
+                Some(value) => self.payload(value),
+                None => self.number(0),
+            }
+        }
+    }
+
+    fn optional_stamp(&mut self, stamp: Option<Stamp>) {
+        self.0.push(stamp.is_some().into());
+        if let Some(stamp) = stamp {
+            self.stamp(stamp);
         }
     }
 

@@ -35,7 +35,7 @@ macro_rules! fields {
     };
 }
 
-fields!(op client seq at ack to event args stamp ok rejected error via lane stages context from next n data token node time incarnation ended window calls);
+fields!(op client seq at ack to event args stamp ok rejected error via lane stages context from next n data token node time incarnation ended window calls id changes synced);
 
 /// Passes each message of a frame to `each`, as soon as it is read.
 pub(crate) fn read_frame<'a>(frame: &'a [u8], mut each: impl FnMut(Fields<'a>)) -> Result<(), BadFrame> {

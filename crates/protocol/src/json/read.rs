@@ -9,12 +9,12 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::fields::Fields;
-use crate::message::window_of;
+use crate::message::{mirror_id, window_of};
 use crate::refusal::{checked_call, malformed};
 use crate::timing::{Cause, Span, Stage, Stages};
 use crate::{
-    BadFrame, BadPath, Call, CallError, ClientMessage, Encoding, ErrorCode, EventId, NodeMessage, Outcome, Output,
-    Path, Payload, Refusal, Rejection, Reply, Stamp,
+    BadFrame, BadPath, Call, CallError, Change, ClientMessage, Encoding, ErrorCode, EventId, MirrorUpdate, NodeMessage,
+    Outcome, Output, Path, Payload, Refusal, Rejection, Reply, Stamp,
 };
 
 /// What is wrong with a field, in words for the sender.
@@ -29,11 +29,19 @@ impl Fields<'_> {
                 Ok(ClientMessage::Subscribe { context, from: optional("from", self.from, number)?, incarnation })
             }),
             Ok("unsubscribe") => path("context", self.context).map(ClientMessage::Unsubscribe),
+            Ok("mirror") => self.id().map(|id| ClientMessage::Mirror {
+                id,
+                context: string("context", self.context).unwrap_or_default().into(),
+                // A stamp that this node can't read is one that it can't resume from.
+                from: string("from", self.from).ok().and_then(|from| from.parse().ok()),
+            }),
+            Ok("sync") => self.id().and_then(|id| Ok(ClientMessage::Sync { id, n: number("n", self.n)? })),
+            Ok("unmirror") => self.id().map(ClientMessage::Unmirror),
             Ok("ping") => Ok(ClientMessage::Ping),
             Ok("auth") => string("token", self.token).map(|token| ClientMessage::Auth(token.into())),
-            _ => {
-                Err("a message is an object whose `op` is `call`, `subscribe`, `unsubscribe`, `auth` or `ping`".into())
-            }
+            _ => Err("a message is an object whose `op` is `call`, `subscribe`, `unsubscribe`, `mirror`, `sync`, \
+                     `unmirror`, `auth` or `ping`"
+                .into()),
         };
         message.map_err(Refusal::of_frame)
     }
@@ -85,6 +93,13 @@ impl Fields<'_> {
                 incarnation: optional("incarnation", self.incarnation, number)?.unwrap_or(0),
             },
             "gap" => NodeMessage::Gap { context: context()?, next: number("next", self.next)? },
+            "update" => NodeMessage::Update(MirrorUpdate {
+                id: self.id()?,
+                changes: optional("changes", self.changes, changes)?.unwrap_or_default(),
+                stamp: optional("stamp", self.stamp, |_, _| self.stamp())?,
+                synced: optional("synced", self.synced, number)?,
+            }),
+            "error" if is_given(self.id) => NodeMessage::MirrorError { id: self.id()?, error: self.error()? },
             "error" if self.ended == Some("true") => NodeMessage::Ended { context: context()?, error: self.error()? },
             "error" => NodeMessage::Error { context: optional("context", self.context, path)?, error: self.error()? },
             _ => return Ok(None),
@@ -105,6 +120,10 @@ impl Fields<'_> {
         let (stages, window) = (optional("stages", self.stages, stages)?, optional("window", self.window, window)?);
         let lane = optional("lane", self.lane, number)?.and_then(|lane| lane.try_into().ok());
         Ok(Reply { client, seq, outcome, via, lane, stages, window })
+    }
+
+    fn id(&self) -> Result<u32, Fault> {
+        Ok(mirror_id(number("id", self.id)?)?)
     }
 
     fn stamp(&self) -> Result<Stamp, Fault> {
@@ -156,6 +175,18 @@ fn stages(name: &str, raw: Option<&str>) -> Result<Arc<Stages>, Fault> {
         });
     }
     Ok(Arc::new(stages))
+}
+
+fn changes(name: &str, raw: Option<&str>) -> Result<Vec<Arc<Change>>, Fault> {
+    let fault = |error| format!("`{name}`: {error}");
+    let lists: Vec<Vec<&RawValue>> = serde_json::from_str(raw.unwrap_or("null")).map_err(fault)?;
+    let mut changes = Vec::new();
+    for items in lists {
+        let keys: Vec<CompactString> =
+            serde_json::from_str(items.first().map_or("null", |keys| keys.get())).map_err(fault)?;
+        changes.push(Arc::new(Change::new(keys.into(), items.get(1).map(|value| payload(value.get())))));
+    }
+    Ok(changes)
 }
 
 /// Many JSON libraries write an absent field as `null`.

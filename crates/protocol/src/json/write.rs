@@ -1,7 +1,9 @@
 //! Writes messages as JSON text, straight into the caller's buffer.
 
 use crate::timing::Stages;
-use crate::{Call, CallError, ClientMessage, Encoding, NodeMessage, Outcome, Path, Payload, Reply, Stamp};
+use crate::{
+    Call, CallError, Change, ClientMessage, Encoding, MirrorUpdate, NodeMessage, Outcome, Path, Payload, Reply, Stamp,
+};
 
 pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
     let mut text = Text(out);
@@ -17,6 +19,18 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
             }
         }
         ClientMessage::Unsubscribe(context) => text.path(r#"{"op":"unsubscribe","context":"#, context),
+        ClientMessage::Mirror { id, context, from } => {
+            text.number(r#"{"op":"mirror","id":"#, (*id).into());
+            text.string(r#","context":"#, context);
+            if let Some(from) = from {
+                text.string(r#","from":"#, &from.to_string());
+            }
+        }
+        ClientMessage::Sync { id, n } => {
+            text.number(r#"{"op":"sync","id":"#, (*id).into());
+            text.number(r#","n":"#, *n);
+        }
+        ClientMessage::Unmirror(id) => text.number(r#"{"op":"unmirror","id":"#, (*id).into()),
         ClientMessage::Ping => text.literal(r#"{"op":"ping""#),
         ClientMessage::Auth(token) => text.string(r#"{"op":"auth","token":"#, token),
     }
@@ -62,6 +76,11 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
         NodeMessage::Gap { context, next } => {
             text.path(r#"{"op":"gap","context":"#, context);
             text.number(r#","next":"#, *next);
+        }
+        NodeMessage::Update(update) => text.update(update),
+        NodeMessage::MirrorError { id, error } => {
+            text.number(r#"{"op":"error","id":"#, (*id).into());
+            text.error(error);
         }
         NodeMessage::Ended { context, error } => {
             text.path(r#"{"op":"error","context":"#, context);
@@ -112,6 +131,30 @@ pub(crate) fn write_reply(reply: &Reply, out: &mut Vec<u8>) {
         text.stages(stages);
     }
     text.literal("}");
+}
+
+impl Change {
+    /// `[keys, value]` or `[keys]`. A value that JSON can't express is shown as `null`.
+    pub(crate) fn json(&self) -> &[u8] {
+        self.json.get_or_init(|| {
+            let mut text = b"[[".to_vec();
+            for (place, key) in self.keys().iter().enumerate() {
+                if place > 0 {
+                    text.push(b',');
+                }
+                write_string(key, &mut text);
+            }
+            text.push(b']');
+            if let Some(value) = self.value() {
+                text.push(b',');
+                if value.write_as(Encoding::Json, &mut text).is_err() {
+                    text.extend_from_slice(b"null");
+                }
+            }
+            text.push(b']');
+            text
+        })
+    }
 }
 
 #[inline]
@@ -173,6 +216,22 @@ impl Text<'_> {
         self.literal(before);
         if payload.bytes.is_empty() || payload.write_as(Encoding::Json, self.0).is_err() {
             self.literal("null");
+        }
+    }
+
+    fn update(&mut self, update: &MirrorUpdate) {
+        self.number(r#"{"op":"update","id":"#, update.id.into());
+        self.literal(r#","changes":["#);
+        for (place, change) in update.changes.iter().enumerate() {
+            self.literal(if place == 0 { "" } else { "," });
+            self.0.extend_from_slice(change.json());
+        }
+        self.literal("]");
+        if let Some(stamp) = update.stamp {
+            self.stamp(stamp);
+        }
+        if let Some(synced) = update.synced {
+            self.number(r#","synced":"#, synced);
         }
     }
 

@@ -15,6 +15,7 @@ mod tasks;
 mod ticks;
 mod tree;
 mod values;
+mod views;
 
 fn name(text: &str) -> loom::Name {
     text.parse().unwrap()

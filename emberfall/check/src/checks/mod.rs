@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod disturbance;
+mod mirrors;
 mod order;
 mod outputs;
 mod periods;
@@ -184,6 +185,7 @@ impl<'a> Run<'a> {
         let order = order::check(self, replayed.conflicts);
         let mut checks =
             vec![replayed.replies, replayed.gold, stamps(self), order, retries::check(self), outputs::check(self)];
+        checks.extend(mirrors::check(self));
         checks.extend(limits.patience.iter().flat_map(|patience| waits::check(self, patience)));
         Report { checks }
     }

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, Focus, History, Move, Repeat, Sighting, records};
+use super::{Fault, Focus, Glimpse, History, Move, Repeat, Sighting, records};
 
 const MAGIC: &[u8; 20] = b"emberfall history 2\n";
 const ENTRIES_PER_BLOCK: usize = 16_384;
@@ -35,6 +35,7 @@ enum Block<'a> {
     Repeats(Cow<'a, [Repeat]>),
     Sightings(Cow<'a, [Sighting]>),
     Last(Cow<'a, Focus>, Cow<'a, [Fault]>, Cow<'a, [Move]>),
+    Glimpses(Cow<'a, [Glimpse]>),
 }
 
 impl History {
@@ -50,6 +51,7 @@ impl History {
         let blocks = (packed.iter().chain(&latest).map(|block| Block::Records(Cow::Borrowed(block))))
             .chain(self.repeats.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Repeats(chunk.into())))
             .chain(self.sightings.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Sightings(chunk.into())))
+            .chain(self.glimpses.chunks(ENTRIES_PER_BLOCK).map(|chunk| Block::Glimpses(chunk.into())))
             .chain([Block::Last(Cow::Borrowed(&self.focus), (&self.faults).into(), (&self.moves).into())]);
         for block in blocks {
             let bytes = postcard::to_stdvec(&block).map_err(io::Error::other)?;
@@ -87,6 +89,7 @@ impl History {
                 }
                 Block::Repeats(repeats) => history.repeats.extend(repeats.into_owned()),
                 Block::Sightings(sightings) => history.sightings.extend(sightings.into_owned()),
+                Block::Glimpses(glimpses) => history.glimpses.extend(glimpses.into_owned()),
                 Block::Last(focus, faults, moves) => {
                     return Ok(Self {
                         focus: focus.into_owned(),

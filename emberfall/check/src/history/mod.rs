@@ -3,6 +3,7 @@
 mod answer;
 mod event;
 mod file;
+mod glimpse;
 mod name;
 mod numbers;
 mod records;
@@ -13,6 +14,7 @@ use std::time::Duration;
 pub use answer::{Answer, Code, Digest, Emitted, Ending, Entry};
 pub use event::{Event, Items, Scope};
 pub use file::FileError;
+pub use glimpse::Glimpse;
 use loom_protocol::{Output, Path, Stamp};
 pub use name::{Name, Room};
 pub(crate) use records::{Header, Location, Records};
@@ -29,6 +31,7 @@ pub struct History {
     pub(crate) records: Records,
     pub(crate) repeats: Vec<Repeat>,
     pub(crate) sightings: Vec<Sighting>,
+    pub(crate) glimpses: Vec<Glimpse>,
     pub(crate) faults: Vec<Fault>,
     pub(crate) moves: Vec<Move>,
 }
@@ -211,6 +214,11 @@ impl History {
         self.sightings.push(sighting);
     }
 
+    /// Records what a mirror showed.
+    pub fn glimpse(&mut self, glimpse: Glimpse) {
+        self.glimpses.push(glimpse);
+    }
+
     /// Records a fault.
     pub fn fault(&mut self, fault: Fault) {
         self.faults.push(fault);
@@ -229,6 +237,7 @@ impl History {
         self.records.append(other.records);
         self.repeats.append(&mut other.repeats);
         self.sightings.append(&mut other.sightings);
+        self.glimpses.append(&mut other.glimpses);
         self.faults.append(&mut other.faults);
         self.moves.append(&mut other.moves);
     }

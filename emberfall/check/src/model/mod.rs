@@ -15,7 +15,7 @@ use loom_protocol::is_name;
 use loom_units::HashMap;
 use player::Player;
 
-use crate::{Answer, Code, Entry, Event, Focus, Name, Room, Scope, Share};
+use crate::{Answer, Code, Digest, Entry, Event, Focus, Name, Room, Scope, Share};
 
 pub(crate) const FIRST_TAX: u8 = 5;
 const LEDGER_LENGTH: usize = 64;
@@ -138,6 +138,13 @@ impl Model {
             Event::OpenRegion { region, treasury } => self.open_region(region, treasury.into()),
             Event::Fund { region, gold } => self.fund(region, gold.into(), observed),
         }
+    }
+
+    /// A room's view as a server sees it. None if the room is missing, or has a player of whom something is not known.
+    pub(crate) fn view(&self, room: Room) -> Option<Digest> {
+        let state = self.rooms.get(&room).filter(|_| self.knows_room(room))?;
+        let players = state.players.iter().map(|(&name, player)| player.view(name)).collect::<Option<_>>()?;
+        Some(Digest::of_room(self.regions[&room.region].tax.into(), state.till, state.ledger.iter().copied(), players))
     }
 
     /// Events that change nothing, and together reveal all the state in focus.

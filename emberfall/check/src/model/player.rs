@@ -70,6 +70,10 @@ impl Player {
         }
     }
 
+    pub(super) fn view(&self, name: Name) -> Option<Digest> {
+        Some(Digest::of_player(name, self.gold, self.digest?, self.position?, self.steps?))
+    }
+
     /// Whether the player has at least `count` of `item`, if that is known.
     pub(super) fn has(&self, item: Name, count: u32) -> Option<bool> {
         let at_first = self.spawned_with.as_ref()?.0.iter().find(|held| held.0 == item).map_or(0, |held| held.1);

@@ -2,6 +2,7 @@
 
 pub(crate) mod generated;
 mod large;
+mod mirrors;
 mod payloads;
 mod safety;
 mod seams;

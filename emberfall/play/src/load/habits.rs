@@ -9,6 +9,7 @@ pub(super) struct Shares {
     never_ack: f64,
     ignore_window: f64,
     give_up: f64,
+    mirror: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -17,11 +18,17 @@ pub(super) struct Habits {
     pub ignores_windows: bool,
     /// Whether it gives up an event that is declined.
     pub gives_up: bool,
+    pub mirrors_its_room: bool,
 }
 
 impl Shares {
     pub(super) fn of(clients: &Clients) -> Self {
-        Self { never_ack: clients.never_ack(), ignore_window: clients.ignore_window(), give_up: clients.give_up() }
+        Self {
+            never_ack: clients.never_ack(),
+            ignore_window: clients.ignore_window(),
+            give_up: clients.give_up(),
+            mirror: clients.mirror(),
+        }
     }
 
     /// Multiples of an irrational number spread evenly, so every room starts with its share of each kind.
@@ -33,6 +40,7 @@ impl Shares {
             sends_acks: gives_up || !is_among(self.never_ack, 0.618_033_988_749_895),
             ignores_windows: is_among(self.ignore_window, std::f64::consts::E),
             gives_up,
+            mirrors_its_room: is_among(self.mirror, std::f64::consts::LN_2),
         }
     }
 }

@@ -6,6 +6,7 @@
 mod arrivals;
 mod calls;
 mod habits;
+mod mirrors;
 mod network;
 mod players;
 mod recorder;

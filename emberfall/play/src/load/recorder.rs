@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfall_check::{Client, Ending, Event, Focus, History, Name, Record, Repeat, Scope, Sighting, Time};
+use emberfall_check::{Client, Ending, Event, Focus, Glimpse, History, Name, Record, Repeat, Scope, Sighting, Time};
 use loom_protocol::{Outcome, Reply};
 use loom_units::{HashMap, HashSet};
 
@@ -172,6 +172,12 @@ impl Recorder {
     pub(super) fn sight(&mut self, sighting: Sighting) {
         if let Some(history) = self.piece() {
             history.sight(sighting);
+        }
+    }
+
+    pub(super) fn glimpse(&mut self, glimpse: Glimpse) {
+        if let Some(history) = self.piece() {
+            history.glimpse(glimpse);
         }
     }
 

@@ -32,6 +32,9 @@ pub(crate) struct Tally {
     pub own_lag: Vec<Histogram>,
     /// How long after an event's reply its output came; zero if it came first.
     pub output_lag: Histogram,
+    /// For each update of a mirror: how long after the reply to the first event that it reflects it came.
+    #[serde(default)]
+    pub mirror_lag: Histogram,
     /// For each place that the scenario moves, by slice of time.
     pub longest_waits_us: BTreeMap<String, Vec<u32>>,
     /// How often each rejection, error or mishap occurred.
@@ -170,6 +173,7 @@ impl Absorb for Tally {
         self.bystanders.absorb(&other.bystanders);
         self.own_lag.absorb(&other.own_lag);
         self.output_lag.absorb(&other.output_lag);
+        self.mirror_lag.absorb(&other.mirror_lag);
         self.incidents.absorb(&other.incidents);
         self.profiles.absorb(&other.profiles);
         self.efforts.absorb(&other.efforts);

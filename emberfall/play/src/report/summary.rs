@@ -42,6 +42,7 @@ pub(super) struct Summary {
     pub faults: Vec<FaultFigures>,
     pub moves: Vec<MoveFigures>,
     pub output_lag: Latency,
+    pub mirror_lag: Latency,
     pub runner: Runner,
     /// The time of the run's slowest 1% of events, by cause and node.
     pub slowest: Slowest,
@@ -228,6 +229,7 @@ impl Summary {
             faults: raw.observations.marks.iter().map(|mark| FaultFigures::of(mark, raw)).collect(),
             moves: moves.map(|seen| MoveFigures::of(seen, raw)).collect(),
             output_lag: (&tally.output_lag).into(),
+            mirror_lag: (&tally.mirror_lag).into(),
             runner: Runner::of(raw, total.sent.count),
             slowest: profile.slowest(),
             notices: raw.observations.notices.len(),

@@ -93,6 +93,13 @@ pub(super) fn remarks(summary: &Summary, raw: &Measurements) -> Vec<String> {
             grouped(outputs.count as f64)
         ));
     }
+    let mirrors = summary.mirror_lag;
+    if mirrors.count > 0 {
+        let (p50, p99, max) = (ms(mirrors.p50_ms), ms(mirrors.p99_ms), ms(mirrors.max_ms));
+        let updates = grouped(mirrors.count as f64);
+        remarks
+            .push(format!("Mirrors: {updates} updates came after their reply by p50 {p50}, p99 {p99}, max {max} ms"));
+    }
     if summary.slowest.calls > 0 {
         let slowest = &summary.slowest;
         let (events, mean, share) = (grouped(slowest.calls as f64), ms(slowest.mean_ms), percent(slowest.unattributed));

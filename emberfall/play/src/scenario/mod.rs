@@ -84,6 +84,7 @@ pub(crate) struct Clients {
     never_ack: Option<Spanned<f64>>,
     ignore_window: Option<Spanned<f64>>,
     give_up: Option<Spanned<f64>>,
+    mirror: Option<Spanned<f64>>,
     deadline_ms: Option<u32>,
 }
 
@@ -152,6 +153,11 @@ impl Clients {
         self.give_up.as_ref().map_or(0.0, |share| *share.get_ref())
     }
 
+    /// The share of players that mirror their rooms.
+    pub(crate) fn mirror(&self) -> f64 {
+        self.mirror.as_ref().map_or(0.0, |share| *share.get_ref())
+    }
+
     /// For how long a player holds an event back, unsent, before it gives it up.
     pub(crate) fn deadline(&self) -> Option<std::time::Duration> {
         self.deadline_ms.map(|ms| std::time::Duration::from_millis(ms.into()))
@@ -188,8 +194,8 @@ impl Scenario {
             require(&stream.name, unique, "another stream has this name")?;
             stream.validate(&self.world)?;
         }
-        let Clients { duplicate, never_ack, ignore_window, give_up, .. } = &self.clients;
-        for share in [duplicate, never_ack, ignore_window, give_up].into_iter().flatten() {
+        let Clients { duplicate, never_ack, ignore_window, give_up, mirror, .. } = &self.clients;
+        for share in [duplicate, never_ack, ignore_window, give_up, mirror].into_iter().flatten() {
             require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1")?;
         }
         self.happenings.iter().try_for_each(|happening| happening.validate(&self.world))

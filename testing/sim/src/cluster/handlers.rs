@@ -89,6 +89,14 @@ impl Application for Governed {
         self.application.may_subscribe(caller, context)
     }
 
+    fn may_mirror(&self, caller: &Caller, context: &Path) -> bool {
+        self.application.may_mirror(caller, context)
+    }
+
+    fn views(&self) -> Arc<loom_engine::Views> {
+        self.application.views()
+    }
+
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
         self.before(&scope, method, args)?;
         self.application.invoke(scope, method, args)

@@ -213,6 +213,15 @@ impl Core {
                         lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation })
                     }
                     ClientMessage::Unsubscribe(context) => lane.handle_unsubscribe(connection, &context),
+                    ClientMessage::Mirror { id, context, from } => {
+                        let caller = match id % VIEWERS {
+                            0 => caller.clone(),
+                            player => Caller { subject: viewer_name(player).into(), role: Role::Player },
+                        };
+                        lane.handle_mirror(now, (connection, id), &caller, &context, from);
+                    }
+                    ClientMessage::Sync { id, n } => lane.handle_sync(now, connection, id, n),
+                    ClientMessage::Unmirror(id) => lane.handle_unmirror(connection, id),
                     ClientMessage::Auth(_) | ClientMessage::Ping => {}
                 },
                 FromClient::Congestion(congested) => lane.handle_congestion(connection, congested),
@@ -221,6 +230,15 @@ impl Core {
         }
         lane.handle_clients_read(now.moment, self.sockets.has_unread());
     }
+}
+
+/// No tokens are simulated, so a mirror's id says whose it is. The remainder by this is its player's number, or 0 for an
+/// operator.
+pub(crate) const VIEWERS: u32 = 8;
+
+/// The subject of the player with this number.
+pub(crate) fn viewer_name(player: u32) -> String {
+    format!("p{player}")
 }
 
 struct Recorder<'a>(&'a mut Vec<Effect>);

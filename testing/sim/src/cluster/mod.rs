@@ -31,6 +31,7 @@ pub use self::handlers::UnaskedRun;
 use self::inspection::Leadership;
 pub(crate) use self::machine::EPOCH_MS;
 use self::machine::{Effect, Input, Machine};
+pub(crate) use self::machine::{VIEWERS, viewer_name};
 use self::network::Network;
 pub use self::network::{Packet, Weather};
 pub use self::outside_calls::{OutsideCall, Provider};

@@ -2,6 +2,7 @@
 
 mod backup_taker;
 mod client;
+mod mirrorer;
 mod operator;
 mod subscriber;
 
@@ -13,6 +14,8 @@ use loom_units::{Moment, Random};
 
 pub(crate) use self::backup_taker::{Backup, BackupTaker};
 pub(crate) use self::client::Client;
+pub use self::mirrorer::Sights;
+pub(crate) use self::mirrorer::{Mirrorer, Sight};
 pub(crate) use self::operator::Operator;
 pub(crate) use self::subscriber::Subscriber;
 use crate::cluster::Cluster;

@@ -77,6 +77,7 @@ impl Subscriber {
                 true
             }
             NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => false,
+            NodeMessage::Update(_) | NodeMessage::MirrorError { .. } => false,
         };
         demand("outputs", is_in_turn, || format!("a subscriber awaited output {awaited}, and got {message:?}"))
     }

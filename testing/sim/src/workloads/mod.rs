@@ -8,6 +8,7 @@ mod guild;
 mod harbor;
 mod programs;
 mod realm;
+mod skirmish;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +26,9 @@ pub use self::guild::{Guild, GuildEvent};
 pub use self::harbor::{Harbor, HarborEvent};
 pub use self::programs::{Compared, Method, Op, ProgramEvent, Programs, Target, compare_layouts};
 pub use self::realm::{Realm, RealmEvent};
+pub use self::skirmish::{Skirmish, SkirmishEvent};
 pub use crate::cluster::{OutsideCall, Provider, UnaskedRun};
-pub use crate::outside::{Exchange, Feed, Request};
+pub use crate::outside::{Exchange, Feed, Request, Sights};
 use crate::violation::Violation;
 
 /// An application, what to ask of it, and how to judge its answers.
@@ -49,6 +51,10 @@ pub trait Workload {
     fn set_up(&mut self) -> Vec<Self::Event>;
     /// The contexts that get a subscriber each.
     fn watched(&mut self) -> Vec<Path>;
+    /// The contexts that get a mirror, each with the number of its player, or 0 for an operator.
+    fn mirrored(&mut self) -> Vec<(Path, u32)> {
+        Vec::new()
+    }
     /// An event that is likely, but not sure, to make sense.
     fn draw(&mut self) -> Self::Event;
     /// A context that is likely to exist.
@@ -73,6 +79,16 @@ pub trait Workload {
         feeds: &[&Feed],
         complete: bool,
     ) -> Result<(), Violation>;
+    /// Holds what mirrors showed against the model. With `complete`, each must have its final view.
+    fn check_mirrors(
+        &self,
+        _events: &[Self::Event],
+        _exchanges: &[Exchange],
+        _sights: &[&Sights],
+        _complete: bool,
+    ) -> Result<(), Violation> {
+        Ok(())
+    }
     /// With [`Self::HAS_DEAD_LETTERS`], holds those that are `kept` in the end against the closing reads. With
     /// `may_have_forgotten`, the run has outlasted its first forwarding addresses.
     fn check_dead_letters(

@@ -82,7 +82,11 @@ fn assert_receives(grove: &mut Stage, connection: ConnectionId, expected: &str) 
             let what = if matches!(message, NodeMessage::Ended { .. }) { "ended" } else { "refused" };
             error.moved_to.as_ref().map_or(what.into(), |to| format!("{what} for {to}"))
         }
-        NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => panic!("{message:?}"),
+        NodeMessage::Hello { .. }
+        | NodeMessage::Reply(_)
+        | NodeMessage::Window(_)
+        | NodeMessage::Update(_)
+        | NodeMessage::MirrorError { .. } => panic!("{message:?}"),
     };
     assert_eq!(grove.received(connection).iter().map(word).collect::<Vec<_>>().join(", "), expected);
     Ok(())

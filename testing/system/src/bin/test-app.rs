@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use loom_test_apps::{caravan, guild, harbor, market, realm};
+use loom_test_apps::{caravan, guild, harbor, market, realm, skirmish};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -15,6 +15,8 @@ fn main() -> ExitCode {
         Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
         Ok("market") => loom::main::<market::Market>(),
         Ok("realm") => loom::main::<realm::Realm>(),
+        Ok("skirmish-first") => loom::main::<skirmish::first::Skirmish>(),
+        Ok("skirmish") => loom::main::<skirmish::Skirmish>(),
         _ => loom::main::<harbor::Harbor>(),
     }
 }

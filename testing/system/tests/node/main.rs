@@ -8,6 +8,7 @@ mod handlers;
 mod hogs;
 mod interface;
 mod lanes;
+mod mirrors;
 mod mishaps;
 #[cfg(feature = "prometheus")]
 mod monitoring;

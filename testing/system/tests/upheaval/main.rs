@@ -3,6 +3,7 @@
 mod finding;
 mod follow_ups;
 mod identity;
+mod mirrors;
 mod placement;
 mod support;
 mod timers;

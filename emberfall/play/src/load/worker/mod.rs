@@ -13,6 +13,8 @@ use loom_protocol::NodeMessage;
 
 use super::arrivals::Source;
 use super::calls::{Calls, Progress, Purpose};
+use super::habits::Shares;
+use super::mirrors::Mirrors;
 use super::network::{LinkId, Network};
 use super::players::{Deed, Players};
 use super::recorder::Recorder;
@@ -48,6 +50,7 @@ pub(super) struct Worker {
     players: Players,
     servers: Servers,
     watchers: Watchers,
+    mirrors: Mirrors,
     recorder: Recorder,
     sources: Vec<Source>,
     /// The second of the run up to which events have been sent.
@@ -75,6 +78,7 @@ impl Worker {
             players: Players::new(plan.clone()),
             servers: Servers::new(plan.players, thread),
             watchers: Watchers::default(),
+            mirrors: Mirrors::default(),
             recorder: Recorder::new(&plan, settings.focus.clone()),
             sources: Source::all(&plan, thread, &mut random),
             played: 0.0,
@@ -233,6 +237,7 @@ impl Worker {
         self.calls.send_held(now, &mut self.network);
         self.servers.send_chores(now, &mut self.calls, &mut self.network);
         self.watchers.resume_stranded(&mut self.calls.routes, &mut self.network);
+        self.mirrors.resume_stranded(&mut self.calls.routes, &mut self.network);
         self.network.flush(now);
         let mut inbox = std::mem::take(&mut self.inbox);
         loop {
@@ -243,6 +248,7 @@ impl Worker {
             if !broken.is_empty() {
                 self.calls.handle_broken(&broken, now, &mut self.network);
                 self.watchers.handle_broken(&broken, &mut self.network);
+                self.mirrors.handle_broken(&broken);
             }
             if now >= self.next_tick {
                 break;
@@ -283,6 +289,9 @@ impl Worker {
             self.watchers.add(self.plan.name_of(room), name, Some(link), &mut self.network);
             link
         });
+        if Shares::of(&self.plan.scenario.clients).habits_of(player).mirrors_its_room {
+            self.mirrors.add(player, self.plan.name_of(room), own_link);
+        }
         self.calls.admit(player, progress, own_link);
         self.players.seat(player, room);
     }

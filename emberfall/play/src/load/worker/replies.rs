@@ -18,7 +18,14 @@ impl Worker {
                 self.recorder.tally.note("subscription resumed at another node", 1);
                 self.watchers.handle_interruption(link, context, &mut self.calls.routes, &mut self.network);
             }
-            NodeMessage::Error { error, .. } | NodeMessage::Ended { error, .. } => {
+            NodeMessage::Update(update) => self.mirrors.handle_update(link, update, now, &mut self.recorder),
+            NodeMessage::MirrorError { id, error } if error.code.is_retryable() => {
+                self.recorder.tally.note("mirror asked for again", 1);
+                self.mirrors.handle_interruption(link, *id, &mut self.calls.routes, &mut self.network);
+            }
+            NodeMessage::Error { error, .. }
+            | NodeMessage::Ended { error, .. }
+            | NodeMessage::MirrorError { error, .. } => {
                 self.recorder.tally.note(&format!("refused: {error}"), 1);
                 self.complaint.get_or_insert_with(|| error.to_string());
             }
@@ -44,6 +51,9 @@ impl Worker {
         let outcome = &reply.outcome;
         self.last_reply = now;
         let is_chore = matches!(call.purpose, Purpose::Chore);
+        if let (Event::Trade { room, .. } | Event::Walk { room, .. }, Outcome::Ok(stamp, _)) = (&call.event, outcome) {
+            self.mirrors.expect_change(*room, *stamp, now);
+        }
         match (&call.event, outcome) {
             (Event::Trade { room, .. } | Event::Say { room, .. }, Outcome::Ok(stamp, _)) => {
                 self.watchers.expect_output(*room, *stamp, now)
@@ -98,6 +108,7 @@ impl Worker {
     /// Passes a player who has nothing open to the thread that plays its new room.
     fn hand_over(&mut self, player: u32, left: RoomId, room: RoomId) {
         let Some((progress, own_link)) = self.calls.release(player) else { return };
+        self.mirrors.remove(player, &mut self.network);
         if let Some(link) = own_link {
             self.watchers.remove(link, self.plan.name_of(left));
             self.network.close_own(link);

@@ -55,12 +55,16 @@ impl Worker {
     }
 
     fn await_subscriptions(&mut self) -> Result<()> {
-        if !self.tick_until(|worker, _| worker.watchers.unconfirmed() == 0)? {
+        if !self.tick_until(|worker, _| worker.unconfirmed() == 0)? {
             self.expect_no_complaint()?;
             let why = self.network.last_failure.take().unwrap_or_else(|| "no connection failed".to_owned());
-            bail!("{} subscriptions were never confirmed ({why})", self.watchers.unconfirmed());
+            bail!("{} subscriptions and mirrors were never confirmed ({why})", self.unconfirmed());
         }
         Ok(())
+    }
+
+    fn unconfirmed(&self) -> usize {
+        self.watchers.unconfirmed() + self.mirrors.unconfirmed()
     }
 
     fn expect_no_complaint(&mut self) -> Result<()> {

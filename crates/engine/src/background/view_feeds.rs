@@ -1,0 +1,466 @@
+//! Streams the parts of views that this shard owns to the gateways that mirror them.
+//!
+//! The log can't be tailed for this, since an event across shards may be resolved here after local events with later
+//! stamps. So effects are copied with their stamps as they are logged, and each feed has a *watermark*: the shard's clock,
+//! or the id of the oldest open intent that writes in the part, if that is lower. Every effect still to come has a later
+//! clock. The clock is logged with each batch and carried by moves, so that stays true once the feed's batch commits.
+//!
+//! Nothing here is logged, and no code of the application runs.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use loom_protocol::schema::UPGRADE;
+use loom_protocol::{Call, Caller, Encoding, Path, Payload, Role, Stamp};
+use loom_units::{HashMap, Moment, Term};
+
+use super::incarnations::Incarnations;
+use crate::core::Core;
+use crate::message::{AdminOp, GatewayId, Purpose, Request, RequestId, ToGateway};
+use crate::state::layout::{CHILD, EXISTS, FieldId, Key, join, puts};
+use crate::state::{Effect, Kind, OldestIntents, State, Subtree};
+use crate::view_stream::{KindPlan, News, Plan, Record, Slice, Step, ViewAsk, ViewFeed, Wish};
+
+/// A part that keeps changing is fed this often.
+const PERIOD: Duration = Duration::from_millis(25);
+/// How soon a part is looked at again, while it waits for an intent or a commit.
+const RECHECK: Duration = Duration::from_millis(2);
+/// A gateway that wants a stream to go on says so more often than this.
+const LEASE: Duration = Duration::from_secs(4);
+/// A first copy is made in slices of about this size, one for each commit. So many bytes of effects are fed at once too.
+const SLICE_BYTES: usize = 128 << 10;
+/// What a page counts for in a slice, since it may have to be loaded.
+const PAGE_COST: usize = 512;
+/// Once a turn has fed this much, the other parts wait for the next.
+const TURN_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct ViewFeeds {
+    /// By their tops. Gateways of different builds have different plans, and so different parts.
+    parts: HashMap<Path, Vec<Part>>,
+    /// Has every part whose `due` is not `NEVER`.
+    agenda: BTreeSet<(Moment, Path)>,
+    /// The count of the map's changes when the parts' shapes were last checked.
+    map_changes: u64,
+    next_cleaning: Moment,
+}
+
+struct Part {
+    plan: Plan,
+    subtree: Subtree,
+    streams: Vec<Stream>,
+    /// The effects since all streams were last fed.
+    records: Vec<u8>,
+    /// The latest clock of any effect. The watermark must be told until it has passed that.
+    owed: u64,
+    fed_at: Moment,
+    due: Moment,
+}
+
+struct Stream {
+    gateway: GatewayId,
+    context: Path,
+    name: u64,
+    origin: (Term, u64),
+    lease_ends: Moment,
+    slices: u64,
+    /// How much of the part's `records` it has had.
+    sent: usize,
+    watermark: u64,
+    /// The same must be done for the clocks that this stream has been given, or has asked for.
+    owed: u64,
+    is_asked: bool,
+    last_question: u64,
+    /// The open ones, each with the clock at which it came.
+    questions: VecDeque<(u64, u64)>,
+    copying: Option<Copying>,
+}
+
+/// A first copy that is under way. Effects go along meanwhile, and the gateway applies all in the order of the log. Each
+/// cell then ends up as it is when the copy is complete, whether it was read before an effect or after.
+struct Copying {
+    /// The contexts that are left, each with the key of its last cell to be copied, if it has been begun.
+    contexts: Vec<(Path, Option<Key>)>,
+    /// The next slice waits for this batch to commit.
+    batch: u64,
+}
+
+impl ViewFeeds {
+    #[inline(always)]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// Copies the effects of the write set, which is about to be logged.
+    #[cold]
+    pub(super) fn capture(&mut self, core: &Core, stamp: Stamp) {
+        for effect in core.state.write_set.since(0) {
+            let is_idle = effect.kind == Kind::Put && effect.old == Some(effect.value);
+            if is_idle || matches!(effect.kind, Kind::Emit | Kind::Send) {
+                continue;
+            }
+            let path = &core.state.pages[effect.slot].path;
+            for top in path.lineage() {
+                for part in self.parts.get_mut(top).into_iter().flatten() {
+                    if part.capture(stamp, path, &effect) {
+                        let at = if part.records.len() < SLICE_BYTES { part.fed_at + PERIOD } else { Moment(0) };
+                        part.schedule(at, &mut self.agenda);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the requests that upgrade what the gateway has found outdated.
+    pub(crate) fn handle_ask(&mut self, core: &mut Core, gateway: GatewayId, ask: ViewAsk) -> Vec<Request> {
+        let ViewAsk { context, top, stream: name, wish } = ask;
+        let Wish::Follow { plan, question, raise, outdated } = wish else {
+            self.end_streams(&top, |stream| stream.gateway == gateway && stream.name == name);
+            return Vec::new();
+        };
+        self.check_shapes(core);
+        let is_it = |stream: &Stream| stream.gateway == gateway && stream.name == name;
+        let is_known = self.parts.get(&top).into_iter().flatten().any(|part| part.streams.iter().any(is_it));
+        if !is_known {
+            let refusal = match plan {
+                _ if core.state.open(&top).is_none() => Some(News::NotOwner(core.state.redirect(&top).cloned())),
+                None => Some(News::Over),
+                Some(plan) => {
+                    let stream = Stream::begin(core, gateway, context.clone(), &top, name);
+                    self.add_stream(&core.state, &top, plan, stream);
+                    None
+                }
+            };
+            if let Some(news) = refusal {
+                core.outbox
+                    .to_gateway(gateway, ToGateway::View(Box::new(ViewFeed { context, top, stream: name, news })));
+                return Vec::new();
+            }
+        }
+        core.state.advance_clock(raise);
+        for part in self.parts.get_mut(&top).into_iter().flatten() {
+            let Some(stream) = part.streams.iter_mut().find(|stream| is_it(stream)) else { continue };
+            stream.lease_ends = core.now.moment + LEASE;
+            stream.is_asked = true;
+            if question > stream.last_question {
+                stream.last_question = question;
+                stream.questions.push_back((question, core.state.tick().clock));
+            }
+            stream.owed = stream.owed.max(raise);
+            part.schedule(core.now.moment, &mut self.agenda);
+        }
+        outdated.into_iter().map(|context| upgrade(core, context)).collect()
+    }
+
+    fn add_stream(&mut self, state: &State, top: &Path, plan: Plan, mut stream: Stream) {
+        let parts = self.parts.entry_ref(top).or_default();
+        if let Some(part) = parts.iter_mut().find(|part| part.plan == plan) {
+            stream.sent = part.records.len();
+            return part.streams.push(stream);
+        }
+        parts.push(Part {
+            subtree: shape(state, top, &plan),
+            plan,
+            streams: vec![stream],
+            records: Vec::new(),
+            owed: 0,
+            fed_at: Moment(0),
+            due: Moment::NEVER,
+        });
+    }
+
+    fn end_streams(&mut self, top: &Path, ends: impl Fn(&Stream) -> bool) {
+        let Some(parts) = self.parts.get_mut(top) else { return };
+        if !keep_streams(parts, |stream| !ends(stream)) {
+            self.parts.remove(top);
+        }
+    }
+
+    pub(super) fn forget_lapsed(&mut self, now: Moment) {
+        if now >= self.next_cleaning {
+            self.next_cleaning = now + LEASE / 4;
+            self.parts.retain(|_, parts| keep_streams(parts, |stream| now < stream.lease_ends));
+            if self.parts.is_empty() {
+                self.agenda.clear();
+            }
+        }
+    }
+
+    /// Ends the parts of which something has come or gone. No watermark may be told between a move and this.
+    fn check_shapes(&mut self, core: &mut Core) {
+        if std::mem::replace(&mut self.map_changes, core.state.map.changes()) == core.state.map.changes() {
+            return;
+        }
+        self.parts.retain(|top, parts| {
+            for part in parts.extract_if(.., |part| !part.has_its_shape(&core.state)) {
+                for Stream { gateway, context, name, .. } in part.streams {
+                    let feed = ViewFeed { context, top: top.clone(), stream: name, news: News::Over };
+                    core.outbox.to_gateway_after_commit(gateway, ToGateway::View(Box::new(feed)));
+                }
+            }
+            !parts.is_empty()
+        });
+    }
+
+    /// Sends the feeds that are due, and returns when to call again.
+    #[cold]
+    pub(crate) fn feed(&mut self, core: &mut Core, oldest_intents: impl Fn(&Subtree) -> OldestIntents) -> Moment {
+        self.check_shapes(core);
+        let (now, mut bytes) = (core.now.moment, 0);
+        while bytes < TURN_BYTES && self.agenda.first().is_some_and(|(due, _)| *due <= now) {
+            let (_, top) = self.agenda.pop_first().expect("it has just been seen");
+            for part in self.parts.get_mut(&top).into_iter().flatten().filter(|part| part.due <= now) {
+                part.due = Moment::NEVER;
+                bytes += part.feed(core, oldest_intents(&part.subtree));
+                if let Some(at) = part.next_look(now) {
+                    part.schedule(at, &mut self.agenda);
+                }
+            }
+        }
+        self.agenda.first().map_or(Moment::NEVER, |(due, _)| now.max(*due))
+    }
+}
+
+/// Its response fits no call of the gateway's, which sees the upgrade in its feed.
+fn upgrade(core: &Core, to: Path) -> Request {
+    let (at, args) = (core.now.unix_ms, Payload::empty_object(Encoding::Binary));
+    Request {
+        id: RequestId::default(),
+        purpose: Purpose::Admin(Box::new(AdminOp::Upgrade)),
+        caller: Caller { subject: to.as_str().into(), role: Role::Server },
+        call: Call { client: "".into(), seq: 0, at, ack: 0, to, event: UPGRADE.into(), args },
+        home: None,
+        after: None,
+        arrived_ms: at,
+        number: None,
+    }
+}
+
+/// Returns whether any is left.
+fn keep_streams(parts: &mut Vec<Part>, keeps: impl Fn(&Stream) -> bool) -> bool {
+    parts.retain_mut(|part| {
+        part.streams.retain(&keeps);
+        !part.streams.is_empty()
+    });
+    !parts.is_empty()
+}
+
+/// What this shard owns from `top` down, without the holes that no visible children lead to.
+fn shape(state: &State, top: &Path, plan: &Plan) -> Subtree {
+    let mut subtree = state.map.subtree(top);
+    subtree.holes.retain(|hole| plan.at(top, &hole.prefix).is_some());
+    subtree
+}
+
+fn holes(subtree: &Subtree) -> impl Iterator<Item = &Path> {
+    subtree.holes.iter().map(|hole| &hole.prefix)
+}
+
+impl KindPlan {
+    /// Whether an effect with this key, which may be a prefix, bears on the view.
+    fn covers(&self, key: &[u8]) -> bool {
+        match FieldId::split(key) {
+            Some((field, _)) => self.fields.contains(&field.number()),
+            None => EXISTS.starts_with(key),
+        }
+    }
+
+    /// What the keys of the view's cells start with.
+    fn prefixes(&self) -> impl Iterator<Item = Vec<u8>> {
+        std::iter::once(EXISTS.to_vec()).chain(self.fields.iter().map(|number| number.to_be_bytes().to_vec()))
+    }
+}
+
+impl Part {
+    fn has_its_shape(&self, state: &State) -> bool {
+        let top = &self.subtree.prefix;
+        state.map.owns(top) && holes(&shape(state, top, &self.plan)).eq(holes(&self.subtree))
+    }
+
+    fn schedule(&mut self, at: Moment, agenda: &mut BTreeSet<(Moment, Path)>) {
+        if at < self.due {
+            self.due = at;
+            agenda.insert((at, self.subtree.prefix.clone()));
+        }
+    }
+
+    /// Returns whether the effect bears on the part.
+    fn capture(&mut self, stamp: Stamp, path: &Path, effect: &Effect<'_>) -> bool {
+        let top = &self.subtree.prefix;
+        let plan = self.plan.at(top, path).filter(|plan| plan.covers(effect.key));
+        let Some(plan) = plan.filter(|_| self.subtree.covers(path.as_str())) else { return false };
+        let mut record = |step| Record { stamp, path: path.as_str(), step }.append_to(&mut self.records);
+        match effect.kind {
+            #[cfg(feature = "planted")]
+            Kind::Add if crate::planted::is_planted(crate::planted::Bug::MirroredSums) => {
+                record(Step::Put(effect.key, effect.sum));
+            }
+            #[cfg(feature = "planted")]
+            Kind::Remove if crate::planted::is_planted(crate::planted::Bug::UnmirroredRemoval) => {}
+            Kind::Put => record(Step::Put(effect.key, effect.value)),
+            Kind::Remove => record(Step::Remove(effect.key)),
+            Kind::Clear => record(Step::Clear(effect.key)),
+            Kind::Add => record(Step::Add(effect.key, effect.value.try_into().map_or(0, i64::from_le_bytes))),
+            Kind::Fill => {
+                for (key, value) in puts(effect.value).filter(|(key, _)| plan.covers(key)) {
+                    record(Step::Put(key, value));
+                }
+            }
+            Kind::End if path == top => record(Step::End(str::from_utf8(effect.value).unwrap_or_default())),
+            Kind::End | Kind::Emit | Kind::Send => return false,
+        }
+        self.owed = self.owed.max(stamp.clock);
+        true
+    }
+
+    /// Feeds the streams that have something to be told now. Returns about how much work that was, in bytes.
+    fn feed(&mut self, core: &mut Core, oldest: OldestIntents) -> usize {
+        let is_round =
+            !self.records.is_empty() && (core.now.moment >= self.fed_at + PERIOD || self.records.len() >= SLICE_BYTES);
+        let (clock, mut bytes) = (core.state.totals.clock, 0);
+        let watermark = clock.min(oldest.writing);
+        #[cfg(feature = "planted")]
+        let watermark =
+            if crate::planted::is_planted(crate::planted::Bug::WatermarkPassesIntents) { clock } else { watermark };
+        for stream in &mut self.streams {
+            // An event may be answered before its intents are resolved. Once they are, the clock has passed its stamp.
+            let mut answer = None;
+            while let Some((question, _)) = stream.questions.pop_front_if(|(_, came)| *came < oldest.any) {
+                answer = Some((question, clock));
+                stream.owed = stream.owed.max(clock);
+            }
+            let is_behind = stream.sent < self.records.len();
+            let may_copy = stream.copying.as_ref().is_some_and(|copying| copying.batch <= core.state.log.committed);
+            let has_news = !is_behind && stream.watermark < self.owed.max(stream.owed).min(watermark);
+            if !(stream.is_asked || answer.is_some() || may_copy || has_news || (is_round && is_behind)) {
+                continue;
+            }
+            let (mut records, mut copied) = (self.records[stream.sent..].to_vec(), None);
+            if let Some(copying) = stream.copying.as_mut().filter(|_| may_copy) {
+                bytes += copying.advance(&mut core.state, &self.subtree, &self.plan, &mut records);
+                if copying.contexts.is_empty() {
+                    stream.copying = None;
+                    copied = Some((clock, holes(&self.subtree).cloned().collect()));
+                    stream.owed = stream.owed.max(clock);
+                }
+            }
+            bytes += records.len() + PAGE_COST;
+            stream.sent = self.records.len();
+            let slice = Slice {
+                origin: stream.origin,
+                number: stream.slices,
+                records: records.into(),
+                copied,
+                watermark,
+                answer,
+            };
+            stream.send(core, &self.subtree.prefix, slice);
+        }
+        if is_round {
+            self.fed_at = core.now.moment;
+            self.records.clear();
+            self.records.shrink_to(SLICE_BYTES);
+            for stream in &mut self.streams {
+                stream.sent = 0;
+            }
+        }
+        bytes
+    }
+
+    fn next_look(&self, now: Moment) -> Option<Moment> {
+        let is_waiting = |stream: &Stream| {
+            let is_held_back = stream.sent == self.records.len() && stream.watermark < self.owed.max(stream.owed);
+            stream.copying.is_some() || !stream.questions.is_empty() || is_held_back
+        };
+        if self.streams.iter().any(is_waiting) {
+            Some(now + RECHECK)
+        } else if self.records.is_empty() {
+            None
+        } else {
+            Some(self.fed_at + PERIOD)
+        }
+    }
+}
+
+impl Stream {
+    fn begin(core: &mut Core, gateway: GatewayId, context: Path, top: &Path, name: u64) -> Self {
+        Self {
+            gateway,
+            context,
+            name,
+            origin: (core.term, core.state.tick().clock),
+            lease_ends: core.now.moment + LEASE,
+            slices: 0,
+            sent: 0,
+            watermark: 0,
+            owed: 0,
+            is_asked: true,
+            last_question: 0,
+            questions: VecDeque::new(),
+            copying: Some(Copying { contexts: vec![(top.clone(), None)], batch: 0 }),
+        }
+    }
+
+    fn send(&mut self, core: &mut Core, top: &Path, slice: Slice) {
+        assert!(slice.watermark >= self.watermark, "a watermark never falls");
+        self.watermark = slice.watermark;
+        self.slices += 1;
+        self.is_asked = false;
+        let news = News::Slice(slice);
+        let feed = ViewFeed { context: self.context.clone(), top: top.clone(), stream: self.name, news };
+        #[cfg(feature = "planted")]
+        if crate::planted::is_planted(crate::planted::Bug::EarlyViewFeed) {
+            core.outbox.to_gateway(self.gateway, ToGateway::View(Box::new(feed.clone())));
+        }
+        core.outbox.to_gateway_after_commit(self.gateway, ToGateway::View(Box::new(feed)));
+    }
+}
+
+impl Copying {
+    /// Appends the next slice of cells to `records`. Returns what its pages count for.
+    fn advance(&mut self, state: &mut State, subtree: &Subtree, plan: &Plan, records: &mut Vec<u8>) -> usize {
+        self.batch = state.log.open();
+        let (end, mut cost) = (records.len() + SLICE_BYTES, 0);
+        while records.len() + cost < end
+            && let Some((path, after)) = self.contexts.pop()
+        {
+            let Some(slot) = state.open(&path) else { continue };
+            cost += PAGE_COST;
+            let plan = plan.at(&subtree.prefix, &path).expect("only visible children are visited");
+            let record = |step: Step<'_>, records: &mut Vec<u8>| {
+                Record { stamp: Stamp::default(), path: path.as_str(), step }.append_to(records);
+            };
+            if after.is_none() && path == subtree.prefix {
+                let incarnations = Incarnations::load(state, slot);
+                let moved_to = incarnations.last_moved_to(state, slot);
+                record(Step::Incarnation(incarnations.current(), moved_to.as_ref().map_or("", Path::as_str)), records);
+            }
+            let cells = &state.pages[slot].cells;
+            let mut prefixes: Vec<Vec<u8>> = plan.prefixes().collect();
+            prefixes.extend(plan.children.iter().map(|kind| join(&[CHILD, kind.as_bytes(), b":"]).to_vec()));
+            prefixes.sort();
+            prefixes.dedup();
+            let after = after.as_deref().unwrap_or_default();
+            let wanted = prefixes.iter().flat_map(|prefix| {
+                cells.scan_from(after.max(prefix)).take_while(move |(key, _)| key.starts_with(prefix))
+            });
+            let mut children = Vec::new();
+            for (key, value) in wanted.filter(|(key, _)| *key > after) {
+                if let Some(segment) = key.strip_prefix(CHILD) {
+                    cost += key.len();
+                    let child = str::from_utf8(segment).ok().and_then(|segment| segment.split_once(':'));
+                    children.extend(child.and_then(|(kind, name)| path.child(kind, name).ok()));
+                } else {
+                    record(Step::Put(key, value), records);
+                }
+                if records.len() + cost >= end {
+                    self.contexts.push((path.clone(), Some(key.into())));
+                    break;
+                }
+            }
+            let owned = children.into_iter().filter(|child| subtree.covers(child.as_str()));
+            self.contexts.extend(owned.map(|child| (child, None)));
+        }
+        cost
+    }
+}

@@ -1,0 +1,299 @@
+//! Finds the parts of one view, and publishes them all at one stamp.
+//!
+//! Each part can be brought to any clock from its first copy to its watermark, and for all that time its shard owned just
+//! that part. So if every hole of every part is the top of another, and one clock is in the range of them all, they make up
+//! the view as it was then. A part whose watermark lags is asked to raise its clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_protocol::{CallError, ErrorCode, Path, Stamp};
+use loom_units::{Moment, NodeId, Random, ShardId};
+
+use super::cache::{ViewCache, Viewer, forbidden};
+use super::part::{Dirty, Part};
+use super::render::{Renderer, cells_of};
+use super::spec::Views;
+use crate::state::layout::read_counter;
+use crate::view_stream::{News, ViewAsk, ViewFeed, Wish};
+
+/// The least time between two publications. It is a little under the shards' period, so that the two waits don't add up.
+const PERIOD: Duration = Duration::from_millis(20);
+/// The wait before a new stream, after a shard has turned one down.
+const PAUSE: Duration = Duration::from_millis(5);
+/// The most that a view's cells may take, hidden ones included.
+const MAX_VIEW_BYTES: usize = 128 << 20;
+
+/// What a view's latest publication found.
+enum Standing {
+    /// The context with this number is at the path, and the one before it went there.
+    Exists(u64, Option<Path>),
+    /// No context is. With where the last one went, if it changed owner lately.
+    Missing(Option<Path>),
+    /// The view is larger than a gateway keeps. This is final.
+    TooLarge,
+    /// A newer build has upgraded some of the state, so this one can't show it.
+    TooNew,
+}
+
+/// One view at one gateway. It does no I/O: it is given feeds, and [polled](Self::poll) for requests and publications.
+pub struct Assembly {
+    context: Path,
+    views: Arc<Views>,
+    /// By their tops.
+    parts: BTreeMap<Path, Part>,
+    cache: ViewCache,
+    standing: Option<Standing>,
+    /// The clock that the parts were last brought to, and when.
+    clock: u64,
+    advanced_at: Option<Moment>,
+    dirty: Dirty,
+    /// A part has a new copy, so nothing is known of what has changed.
+    is_all_dirty: bool,
+    /// The contexts whose state must be upgraded before the view can be published.
+    outdated: BTreeSet<Path>,
+    /// The latest question that has been sent, the latest that is wanted, and the latest that the cache reflects.
+    asked: u64,
+    wanted: u64,
+    answered: u64,
+    stops: Vec<ViewAsk>,
+    /// Stands where a stamp has its shard. Another node may run another build, which shows the same state otherwise, so
+    /// its stamps must not be taken for this one's.
+    signature: u64,
+    random: Random,
+}
+
+impl Assembly {
+    /// Begins to assemble the view of `context` at this node.
+    pub fn new(now: Moment, node: NodeId, context: Path, views: Arc<Views>, seed: u64) -> Self {
+        let mut random = Random(seed);
+        Self {
+            parts: BTreeMap::from([(context.clone(), Part::new(random.next_u64(), now))]),
+            context,
+            views,
+            cache: ViewCache::default(),
+            standing: None,
+            clock: 0,
+            advanced_at: None,
+            dirty: Dirty::new(),
+            is_all_dirty: true,
+            outdated: BTreeSet::new(),
+            asked: 0,
+            wanted: 1,
+            answered: 0,
+            stops: Vec::new(),
+            signature: ShardId::LIMIT | (node.0 ^ node.0 >> 32),
+            random,
+        }
+    }
+
+    /// The view as it was last published.
+    pub fn cache(&self) -> &ViewCache {
+        &self.cache
+    }
+
+    /// Whether a viewer may be shown the view as it was last published, once some question has been answered. Returns
+    /// which of the contexts that have lived at the path it is, and a mirror that has begun gives that back.
+    pub fn check(&self, viewer: &Viewer, incarnation: Option<u64>) -> Result<u64, CallError> {
+        let context = &self.context;
+        match self.standing.as_ref().expect("a question has been answered") {
+            Standing::Exists(present, _) if incarnation.is_none_or(|mirrored| mirrored == *present) => {
+                if viewer.is_admitted || self.cache.seats(viewer) { Ok(*present) } else { Err(forbidden()) }
+            }
+            Standing::Exists(_, moved_to) | Standing::Missing(moved_to) => {
+                let error = CallError::new(ErrorCode::NoSuchContext, format!("there is no context {context}"));
+                Err(CallError { moved_to: moved_to.clone().map(Box::new), ..error })
+            }
+            Standing::TooLarge => {
+                let why = format!("what is marked in the view of {context} takes over {MAX_VIEW_BYTES} bytes");
+                Err(CallError::new(ErrorCode::TooLarge, why))
+            }
+            Standing::TooNew => {
+                Err(CallError::new(ErrorCode::Unavailable, format!("a newer build has upgraded the view of {context}")))
+            }
+        }
+    }
+
+    /// Has the shards asked for a barrier. Once [`Self::answered`] reaches the number that this returns, the view reflects
+    /// every event that was answered before now, and its stamp is above any that a mirror of it had by now.
+    pub fn question(&mut self) -> u64 {
+        self.wanted = self.asked + 1;
+        #[cfg(feature = "planted")]
+        if self.answered > 0 && crate::planted::is_planted(crate::planted::Bug::HastySync) {
+            return self.answered;
+        }
+        self.wanted
+    }
+
+    /// The latest [question](Self::question) that the view reflects.
+    pub fn answered(&self) -> u64 {
+        self.answered
+    }
+
+    /// What was sent for the parts that `is_affected` picks may have been lost. Returns whether it picked any.
+    pub fn hurry(&mut self, now: Moment, is_affected: impl Fn(&Path) -> bool) -> bool {
+        let mut has_picked = false;
+        for (_, part) in self.parts.iter_mut().filter(|(top, _)| is_affected(top)) {
+            part.hurry(now);
+            has_picked = true;
+        }
+        has_picked
+    }
+
+    /// Takes in a feed, which may be late or repeated. Returns whether it was of a present stream.
+    pub fn handle_feed(&mut self, now: Moment, feed: ViewFeed) -> bool {
+        let Some(part) = self.parts.get_mut(&feed.top).filter(|part| part.stream() == feed.stream) else {
+            return false;
+        };
+        let had_holes = part.holes().is_some();
+        match feed.news {
+            News::Slice(slice) if part.bytes() <= MAX_VIEW_BYTES => {
+                if !part.handle_slice(now, slice) {
+                    self.restart(&feed.top, now);
+                } else if !had_holes && part.holes().is_some() {
+                    self.find_parts(now);
+                }
+            }
+            News::Slice(_) => {}
+            News::Over => self.restart(&feed.top, now),
+            News::NotOwner(_) => self.restart(&feed.top, now + PAUSE),
+        }
+        true
+    }
+
+    fn restart(&mut self, top: &Path, at: Moment) {
+        if let Some(old) = self.parts.insert(top.clone(), Part::new(self.random.next_u64(), at)) {
+            self.stops.push(old.ask(&self.context, top, Wish::Stop));
+        }
+        self.is_all_dirty = true;
+    }
+
+    /// Keeps a part for each hole, and drops those that no part may lead to any more.
+    fn find_parts(&mut self, now: Moment) {
+        let (mut needed, mut tops) = (BTreeSet::new(), vec![self.context.clone()]);
+        while let Some(top) = tops.pop() {
+            let part = self.parts.entry(top.clone()).or_insert_with(|| Part::new(self.random.next_u64(), now));
+            match part.holes() {
+                Some(holes) => tops.extend_from_slice(holes),
+                None => needed.extend(self.parts.keys().filter(|beneath| top.contains(beneath)).cloned()),
+            }
+            needed.insert(top);
+        }
+        for (top, part) in self.parts.extract_if(.., |top, _| !needed.contains(top)) {
+            self.stops.push(part.ask(&self.context, &top, Wish::Stop));
+        }
+        self.is_all_dirty = true;
+    }
+
+    /// Publishes the view if it can, and passes the requests that are due to `send`. Returns when to call again.
+    pub fn poll(&mut self, now: Moment, mut send: impl FnMut(ViewAsk)) -> Moment {
+        let broken = self.parts.iter().filter(|(_, part)| part.is_broken(now));
+        for top in broken.map(|(top, _)| top.clone()).collect::<Vec<_>>() {
+            self.restart(&top, now);
+        }
+        let mut deadline = Moment::NEVER;
+        let is_too_large = matches!(self.standing, Some(Standing::TooLarge));
+        if is_too_large || self.parts.values().map(Part::bytes).sum::<usize>() > MAX_VIEW_BYTES {
+            self.standing = Some(Standing::TooLarge);
+            self.answered = self.wanted;
+        } else if let Some(clock) = self.next_clock() {
+            match self.advanced_at.map(|last| last + PERIOD).filter(|due| now < *due) {
+                Some(due) => deadline = due,
+                None => self.advance(now, clock),
+            }
+        }
+        // Those who come while a question is open share the next one.
+        if self.answered >= self.asked {
+            self.asked = self.wanted;
+        }
+        let clock = self.parts.values().map(Part::wanted).fold(self.clock + u64::from(self.is_all_dirty), u64::max);
+        for (top, part) in &mut self.parts {
+            if let Some(wish) = part.wish(now, (self.asked, clock), || self.views.plan(), self.outdated.iter().cloned())
+            {
+                send(part.ask(&self.context, top, wish));
+            }
+            deadline = deadline.min(part.deadline());
+        }
+        for stop in self.stops.drain(..) {
+            send(stop);
+        }
+        deadline
+    }
+
+    /// The requests that end its streams. If one is lost, that stream's lease runs out.
+    pub fn close(self) -> impl Iterator<Item = ViewAsk> {
+        let stops = self.parts.into_iter().map(move |(top, part)| part.ask(&self.context, &top, Wish::Stop));
+        stops.chain(self.stops)
+    }
+
+    /// The latest clock that all parts can be brought to, if that is of any use.
+    fn next_clock(&self) -> Option<u64> {
+        let (mut earliest, mut latest) = (self.clock + 1, u64::MAX);
+        for part in self.parts.values() {
+            let range = part.range()?;
+            earliest = earliest.max(range.0);
+            latest = latest.min(range.1);
+        }
+        let has_news = self.is_all_dirty || self.parts.values().any(|part| part.has_news_by(latest));
+        Some(latest).filter(|_| earliest <= latest && has_news)
+    }
+
+    fn advance(&mut self, now: Moment, clock: u64) {
+        self.clock = clock;
+        self.advanced_at = Some(now);
+        for part in self.parts.values_mut() {
+            part.advance(clock, &mut self.dirty);
+        }
+        if std::mem::take(&mut self.is_all_dirty) {
+            self.outdated.clear();
+            let pages = self.parts.values().flat_map(|part| part.pages().keys());
+            for path in pages.chain([&self.context]) {
+                self.dirty.entry(path.clone()).or_default();
+            }
+            self.dirty.entry(self.context.clone()).or_default().is_whole = true;
+        }
+        let is_too_new = self.check_versions();
+        if !is_too_new && !self.outdated.is_empty() {
+            self.hurry(now, |_| true);
+            return;
+        }
+        self.answered = self.parts.values().map(Part::answered).fold(u64::MAX, u64::min).max(self.answered);
+        if is_too_new {
+            self.standing = Some(Standing::TooNew);
+            return;
+        }
+        let dirty = std::mem::take(&mut self.dirty);
+        let Self { views, context, parts, cache, .. } = self;
+        let mut renderer = Renderer { views, context, parts, cache };
+        if dirty.get(context).is_some_and(|changed| changed.is_whole) {
+            renderer.render_all();
+        } else {
+            renderer.render_changes(&dirty);
+        }
+        cache.publish(now, Stamp { clock, shard: self.signature });
+        let (incarnation, moved_to) = parts[&*context].incarnation();
+        self.standing = Some(match cells_of(parts, context) {
+            Some(_) => Standing::Exists(incarnation, moved_to.cloned()),
+            None => Standing::Missing(moved_to.cloned()),
+        });
+    }
+
+    /// Notes which of the changed contexts are outdated. Returns whether any is newer than this build.
+    fn check_versions(&mut self) -> bool {
+        let mut is_too_new = false;
+        for path in self.dirty.keys() {
+            let versions = self.views.at(path).zip(cells_of(&self.parts, path)).map(|(view, cells)| {
+                let stored = read_counter(cells.get(&Views::VERSION_FIELD.prefix())).unwrap_or(0);
+                (stored.max(1), i128::from(view.version))
+            });
+            is_too_new |= versions.is_some_and(|(stored, known)| stored > known);
+            if versions.is_some_and(|(stored, known)| stored < known) {
+                self.outdated.insert(path.clone());
+            } else {
+                self.outdated.remove(path);
+            }
+        }
+        is_too_new
+    }
+}

@@ -1,0 +1,299 @@
+//! A rendered view with its recent past, from which each caller's changes are picked.
+//!
+//! The view is kept flat, as one entry for each member at any depth. A mirror needs no state of its own but the stamp of
+//! its copy, and one operation serves a keen client, a slow one and one that returns: what has changed since that stamp?
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use compact_str::CompactString;
+use loom_protocol::{CallError, Caller, Change, Encoding, ErrorCode, Path, Payload, Role, Stamp, name_of_subject};
+use loom_units::Moment;
+
+use super::spec::{Group, Views};
+
+/// How long a copy may be behind, and how many changes, before it gets a snapshot.
+const HISTORY: Duration = Duration::from_secs(30);
+const MAX_HISTORY_BYTES: usize = 4 << 20;
+/// What an entry takes beside its value.
+const ENTRY_BYTES: usize = 256;
+/// An object that is new to a copy is sent as one value if it is no larger than this, and otherwise member by member.
+const MAX_FOLDED_BYTES: usize = 16 << 10;
+const EMPTY_MAP: u8 = 0x80;
+
+pub(super) type Keys = Arc<[CompactString]>;
+pub(super) type Groups = Arc<[Group]>;
+
+/// Whom a view is shown to.
+#[derive(Clone, Debug)]
+pub struct Viewer {
+    /// The name of its subject, and the group of that name. A server or an operator has none, and sees all.
+    player: Option<(CompactString, Group)>,
+    /// Whether it may mirror the context without being in the viewers' map.
+    pub(super) is_admitted: bool,
+}
+
+impl Viewer {
+    /// The viewer that a token stands for. `is_admitted` is the verdict of the context's rule.
+    pub fn new(caller: &Caller, is_admitted: bool) -> Self {
+        if caller.role >= Role::Server {
+            return Self { player: None, is_admitted };
+        }
+        let name = name_of_subject(&caller.subject);
+        Self { player: Some((name.clone(), Group::named(name))), is_admitted }
+    }
+
+    /// Refuses a viewer that no state could let in.
+    pub fn check_chance(&self, views: &Views, context: &Path) -> Result<(), CallError> {
+        if self.is_admitted || views.has_viewers(context) { Ok(()) } else { Err(forbidden()) }
+    }
+}
+
+pub(super) fn forbidden() -> CallError {
+    CallError::new(ErrorCode::Forbidden, "this token may not mirror that context")
+}
+
+/// Who sees an entry: those who are in one of each of these lists of groups. There is a list for each rule on the way down.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Audience(Option<Arc<(Vec<Group>, Audience)>>);
+
+impl Audience {
+    pub(super) fn narrowed(&self, groups: Option<Vec<Group>>) -> Self {
+        groups.map_or_else(|| self.clone(), |groups| Self(Some(Arc::new((groups, self.clone())))))
+    }
+
+    /// `seat` is sorted.
+    fn admits(&self, viewer: &Viewer, seat: &[Group]) -> bool {
+        let (Some(rule), Some((_, own))) = (&self.0, &viewer.player) else { return true };
+        let (groups, above) = &**rule;
+        groups.iter().any(|group| group == own || seat.binary_search(group).is_ok()) && above.admits(viewer, seat)
+    }
+}
+
+#[derive(Clone, PartialEq)]
+struct Entry {
+    /// What sets the member. An object is set to be empty, and its members are entries of their own.
+    put: Arc<Change>,
+    is_object: bool,
+    audience: Audience,
+}
+
+/// What one publication changed.
+struct Step {
+    stamp: Stamp,
+    at: Moment,
+    /// The entries as they were, sorted.
+    before: Vec<(Keys, Option<Entry>)>,
+    seats_before: BTreeMap<CompactString, Option<Groups>>,
+    bytes: usize,
+}
+
+/// All that is marked in a context and its visible children, at one stamp.
+#[derive(Default)]
+pub struct ViewCache {
+    entries: BTreeMap<Keys, Entry>,
+    /// The viewers' map: the sorted groups of each name in it.
+    seats: BTreeMap<CompactString, Groups>,
+    /// The last has the stamp of the entries.
+    steps: VecDeque<Step>,
+    history_bytes: usize,
+    /// What has been touched since the last step, as it was then.
+    touched: BTreeMap<Keys, Option<Entry>>,
+    touched_seats: BTreeMap<CompactString, Option<Groups>>,
+}
+
+impl ViewCache {
+    /// The stamp at which it was last published.
+    pub fn stamp(&self) -> Option<Stamp> {
+        self.steps.back().map(|step| step.stamp)
+    }
+
+    /// Whether the viewers' map has this viewer.
+    pub(super) fn seats(&self, viewer: &Viewer) -> bool {
+        self.seat_of(viewer).is_some()
+    }
+
+    /// What makes a viewer's copy, which has the stamp `from`, equal to its view. If that stamp is not a recent one of this
+    /// cache, the first change is a snapshot.
+    pub fn changes_since(&self, viewer: &Viewer, from: Option<Stamp>) -> Vec<Arc<Change>> {
+        assert!(self.touched.is_empty(), "a view is read only as it was published");
+        let seat = self.seat_of(viewer).map_or(&[][..], |seat| seat);
+        let mut picker = Picker { viewer, seat, seat_before: seat, picked: Vec::new(), removed: None };
+        let place = from.and_then(|from| self.steps.binary_search_by_key(&from, |step| step.stamp).ok());
+        let missed = self.steps.range(place.map_or(self.steps.len(), |place| place + 1)..);
+        let name = viewer.player.as_ref().map(|(name, _)| name);
+        let seat_before = name.and_then(|name| missed.clone().find_map(|step| step.seats_before.get(name)));
+        // One who claims a copy from before it was let in must not learn what has been removed since.
+        if place.is_none() || (!viewer.is_admitted && seat_before == Some(&None)) {
+            for (keys, entry) in &self.entries {
+                picker.consider(keys, None, Some(entry));
+            }
+            return picker.finish();
+        }
+        if missed.len() == 1 && seat_before.is_none() {
+            for (keys, before) in missed.flat_map(|step| &step.before) {
+                picker.consider(keys, before.as_ref(), self.entries.get(keys));
+            }
+            return picker.finish();
+        }
+        let mut candidates = BTreeMap::new();
+        if let Some(seat_before) = seat_before {
+            picker.seat_before = seat_before.as_deref().unwrap_or_default();
+            candidates = self.entries.iter().map(|(keys, entry)| (keys, Some(entry))).collect();
+        }
+        for (keys, before) in missed.rev().flat_map(|step| &step.before) {
+            candidates.insert(keys, before.as_ref());
+        }
+        for (keys, before) in candidates {
+            picker.consider(keys, before, self.entries.get(keys));
+        }
+        picker.finish()
+    }
+
+    fn seat_of(&self, viewer: &Viewer) -> Option<&Groups> {
+        self.seats.get(&viewer.player.as_ref()?.0)
+    }
+
+    /// Who sees the object at `keys`, if there is one.
+    pub(super) fn audience_of(&self, keys: &[CompactString]) -> Option<Audience> {
+        self.entries.get(keys).map(|entry| entry.audience.clone())
+    }
+
+    /// Sets a member to a MessagePack value, or without one to an object.
+    pub(super) fn put(&mut self, keys: &[CompactString], value: Option<Vec<u8>>, audience: Audience) {
+        let (keys, is_object) = (Keys::from(keys), value.is_none());
+        let value = Payload { encoding: Encoding::Binary, bytes: value.unwrap_or_else(|| vec![EMPTY_MAP]) };
+        let entry = Entry { put: Arc::new(Change::new(keys.clone(), Some(value))), is_object, audience };
+        let before = self.entries.insert(keys.clone(), entry);
+        self.touched.entry(keys).or_insert(before);
+    }
+
+    /// Removes a member, with all that is in it.
+    pub(super) fn remove(&mut self, keys: &[CompactString]) {
+        let onward = self.entries.range::<[CompactString], _>((Bound::Included(keys), Bound::Unbounded));
+        let within: Vec<Keys> = onward.map(|(its, _)| its).take_while(|its| its.starts_with(keys)).cloned().collect();
+        for keys in within {
+            let before = self.entries.remove(&keys);
+            self.touched.entry(keys).or_insert(before);
+        }
+    }
+
+    pub(super) fn set_seat(&mut self, name: &str, groups: Option<Vec<Group>>) {
+        let before = match groups {
+            Some(mut groups) => {
+                groups.sort();
+                self.seats.insert(name.into(), groups.into())
+            }
+            None => self.seats.remove(name),
+        };
+        self.touched_seats.entry(name.into()).or_insert(before);
+    }
+
+    pub(super) fn clear_seats(&mut self) {
+        for (name, before) in std::mem::take(&mut self.seats) {
+            self.touched_seats.entry(name).or_insert(Some(before));
+        }
+    }
+
+    /// The entries are now the view at `stamp`.
+    pub(super) fn publish(&mut self, now: Moment, stamp: Stamp) {
+        assert!(self.stamp().is_none_or(|last| last < stamp), "a view's stamps rise");
+        let touched = std::mem::take(&mut self.touched).into_iter();
+        let before: Vec<_> = touched.filter(|(keys, before)| before.as_ref() != self.entries.get(keys)).collect();
+        let mut seats_before = std::mem::take(&mut self.touched_seats);
+        seats_before.retain(|name, before| before.as_ref() != self.seats.get(name));
+        let values = before.iter().filter_map(|(_, entry)| entry.as_ref()?.put.value()).map(|value| value.bytes.len());
+        let bytes = values.sum::<usize>() + (1 + before.len() + seats_before.len()) * ENTRY_BYTES;
+        self.history_bytes += bytes;
+        self.steps.push_back(Step { stamp, at: now, before, seats_before, bytes });
+        // A step is kept for its stamp, which a copy may have for as long as the next step is recent.
+        while self.steps.len() > 2 && (self.history_bytes > MAX_HISTORY_BYTES || now - self.steps[1].at > HISTORY) {
+            self.history_bytes -= self.steps.pop_front().map_or(0, |step| step.bytes);
+        }
+        let oldest = &mut self.steps[0];
+        self.history_bytes -= std::mem::take(&mut oldest.bytes);
+        oldest.before = Vec::new();
+    }
+}
+
+/// Picks one viewer's changes. It is shown entries in the order of their keys, so an object comes before its members.
+struct Picker<'a> {
+    viewer: &'a Viewer,
+    seat: &'a [Group],
+    seat_before: &'a [Group],
+    picked: Vec<Pick<'a>>,
+    /// The last member to be removed. What is in it goes with it.
+    removed: Option<&'a Keys>,
+}
+
+enum Pick<'a> {
+    Put(&'a Entry),
+    Remove(&'a Keys),
+}
+
+impl<'a> Picker<'a> {
+    fn consider(&mut self, keys: &'a Keys, before: Option<&Entry>, now: Option<&'a Entry>) {
+        #[cfg(feature = "planted")]
+        let is_careless = crate::planted::is_planted(crate::planted::Bug::UnguardedUpdate) && before.is_some();
+        #[cfg(not(feature = "planted"))]
+        let is_careless = false;
+        let before = before.filter(|entry| entry.audience.admits(self.viewer, self.seat_before));
+        match now.filter(|entry| is_careless || entry.audience.admits(self.viewer, self.seat)) {
+            Some(now) if before.is_none_or(|before| before.put != now.put) => self.picked.push(Pick::Put(now)),
+            None if before.is_some() && self.removed.is_none_or(|removed| !keys.starts_with(removed)) => {
+                self.removed = Some(keys);
+                self.picked.push(Pick::Remove(keys));
+            }
+            _ => {}
+        }
+    }
+
+    fn finish(self) -> Vec<Arc<Change>> {
+        let (mut changes, mut rest) = (Vec::with_capacity(self.picked.len()), &self.picked[..]);
+        while let Some(pick) = rest.split_off_first() {
+            changes.push(match pick {
+                Pick::Remove(keys) => Arc::new(Change::new(Keys::clone(keys), None)),
+                Pick::Put(entry) if entry.is_object && is_small(entry, rest) => {
+                    let mut value = Payload { encoding: Encoding::Binary, bytes: Vec::new() };
+                    fold(entry, &mut rest, &mut value.bytes);
+                    Arc::new(Change::new(entry.put.keys().clone(), Some(value)))
+                }
+                Pick::Put(entry) => entry.put.clone(),
+            });
+        }
+        changes
+    }
+}
+
+/// The picks at the start of `rest` that lie within `object`. An object that is put is new to the copy, so all are puts.
+fn members<'a>(object: &Entry, rest: &[Pick<'a>]) -> impl Iterator<Item = &'a Entry> {
+    rest.iter().map_while(|pick| match pick {
+        Pick::Put(entry) if entry.put.keys().starts_with(object.put.keys()) => Some(*entry),
+        _ => None,
+    })
+}
+
+fn is_small(object: &Entry, rest: &[Pick<'_>]) -> bool {
+    let mut bytes = 0;
+    members(object, rest).all(|member| {
+        bytes += member.put.bytes();
+        bytes <= MAX_FOLDED_BYTES
+    })
+}
+
+/// Writes an entry's whole value, and takes its members from `rest`.
+fn fold(entry: &Entry, rest: &mut &[Pick<'_>], value: &mut Vec<u8>) {
+    if !entry.is_object {
+        return value.extend_from_slice(entry.put.value().map_or(&[], |value| &value.bytes));
+    }
+    let depth = entry.put.keys().len();
+    let count = members(entry, rest).filter(|member| member.put.keys().len() == depth + 1).count();
+    rmp::encode::write_map_len(value, count as u32).expect("a vector takes any bytes");
+    for _ in 0..count {
+        let Some(Pick::Put(member)) = rest.split_off_first() else { unreachable!("the members have been counted") };
+        rmp::encode::write_str(value, &member.put.keys()[depth]).expect("a vector takes any bytes");
+        fold(member, rest, value);
+    }
+}

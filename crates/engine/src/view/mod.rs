@@ -1,0 +1,22 @@
+//! Views: the marked fields of a context and of its children, as they were at one stamp.
+//!
+//! Shards only copy. Each streams the marked cells of its *part* of a view to the gateways that ask, and then every effect
+//! on them with its stamp, up to a *watermark* (`background/view_feeds.rs`). All else happens at the gateway, here:
+//!
+//! | module | does |
+//! | --- | --- |
+//! | `spec` | says what an application has marked, and how a cell is shown |
+//! | `part` | a copy of one part's cells, which can be brought to any stamp up to its watermark |
+//! | `cache` | the rendered view and its recent past, from which each caller's changes are picked |
+//! | `render` | brings the cache in line with the cells that have changed |
+//! | `assembly` | finds the parts, and publishes them all at one stamp |
+
+mod assembly;
+mod cache;
+mod part;
+mod render;
+mod spec;
+
+pub use self::assembly::Assembly;
+pub use self::cache::{ViewCache, Viewer};
+pub use self::spec::{Group, GroupsOfCell, KindView, Shown, ViewField, ViewShape, Views};

@@ -1,0 +1,235 @@
+//! Brings a cache in line with the cells that have changed. This is the only place where the application's code runs for a
+//! view. A cell that it can't read, or at which it panics, is hidden.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use compact_str::{CompactString, ToCompactString};
+use loom_pages::Cells;
+use loom_protocol::Path;
+
+use super::cache::{Audience, ViewCache};
+use super::part::{Changed, Dirty, Part};
+use super::spec::{Group, GroupsOfCell, KindView, Shown, ViewField, ViewShape, Views};
+use crate::state::FieldId;
+use crate::state::layout::{EXISTS, read_counter};
+
+pub(super) struct Renderer<'a> {
+    pub(super) views: &'a Views,
+    /// The mirrored context.
+    pub(super) context: &'a Path,
+    /// By their tops.
+    pub(super) parts: &'a BTreeMap<Path, Part>,
+    pub(super) cache: &'a mut ViewCache,
+}
+
+/// The marked cells of a context, if it exists.
+pub(super) fn cells_of<'a>(parts: &'a BTreeMap<Path, Part>, path: &Path) -> Option<&'a Cells> {
+    static NONE: std::sync::LazyLock<Cells> = std::sync::LazyLock::new(Cells::default);
+    let cells = path.lineage().find_map(|top| parts.get(top))?.pages().get(path);
+    if path.is_root() { cells.or(Some(&NONE)) } else { cells.filter(|cells| cells.get(EXISTS).is_some()) }
+}
+
+/// The keys of `tree` that are the paths of `owner`'s children of this kind.
+fn children_in<'a, T>(tree: &'a BTreeMap<Path, T>, owner: &Path, kind: &str) -> impl Iterator<Item = &'a Path> {
+    let stem = format!("{}/{kind}:", if owner.is_root() { "" } else { owner.as_str() });
+    let (length, onward) = (stem.len(), tree.range::<str, _>((Bound::Included(&*stem), Bound::Unbounded)));
+    let beneath = onward.map(|(path, _)| path).take_while(move |path| path.as_str().starts_with(&stem));
+    beneath.filter(move |path| !path.as_str()[length..].contains('/'))
+}
+
+impl Renderer<'_> {
+    pub(super) fn render_all(&mut self) {
+        self.render_context(self.context, &mut Vec::new());
+    }
+
+    /// Owners sort before what they own, so each context finds its place in the cache up to date.
+    pub(super) fn render_changes(&mut self, dirty: &Dirty) {
+        for (path, changed) in dirty {
+            let Some(mut keys) = self.keys_of(path) else { continue };
+            let audience = self.audience(path, &keys);
+            match (audience, self.views.at(path).zip(cells_of(self.parts, path))) {
+                (Some(audience), Some((view, cells)))
+                    if !changed.is_whole && self.cache.audience_of(&keys).as_ref() == Some(&audience) =>
+                {
+                    self.render_cells(path, view, cells, changed, &mut keys);
+                }
+                _ => self.render_context(path, &mut keys),
+            }
+        }
+    }
+
+    fn keys_of(&self, path: &Path) -> Option<Vec<CompactString>> {
+        let (mut keys, mut view) = (Vec::new(), self.views.at(self.context));
+        for (kind, name) in path.segments().skip(self.context.segments().count()) {
+            let (field, _) = view?.children().find(|(_, visible)| *visible == kind)?;
+            keys.extend([field.name.into(), name.into()]);
+            view = self.views.of_kind(kind);
+        }
+        Some(keys)
+    }
+
+    /// Who sees a context. None if it or its owner is missing.
+    fn audience(&self, path: &Path, keys: &[CompactString]) -> Option<Audience> {
+        let cells = cells_of(self.parts, path)?;
+        let Some((_, field)) = keys.split_last() else { return Some(Audience::default()) };
+        let rule = self.views.at(path).and_then(|view| view.groups.as_ref());
+        let groups = rule.map(|(id, groups)| groups_of(groups, cells.get(&id.prefix())).unwrap_or_default());
+        Some(self.cache.audience_of(field)?.narrowed(groups))
+    }
+
+    fn render_context(&mut self, path: &Path, keys: &mut Vec<CompactString>) {
+        self.cache.remove(keys);
+        if keys.is_empty() {
+            self.cache.clear_seats();
+        }
+        let (Some(audience), Some(cells)) = (self.audience(path, keys), cells_of(self.parts, path)) else { return };
+        self.cache.put(keys, None, audience.clone());
+        let Some(view) = self.views.at(path) else { return };
+        if let Some((id, groups)) = view.viewers.as_ref().filter(|_| keys.is_empty()) {
+            for (key, value) in cells.scan(&id.prefix()) {
+                self.render_seat(groups, &key[size_of::<FieldId>()..], Some(value));
+            }
+        }
+        for field in &view.fields {
+            keys.push(field.name.into());
+            self.render_field(path, field, cells, &audience, keys);
+            keys.pop();
+        }
+    }
+
+    fn render_field(
+        &mut self,
+        path: &Path,
+        field: &ViewField,
+        cells: &Cells,
+        context: &Audience,
+        keys: &mut Vec<CompactString>,
+    ) {
+        let target = || path.last().map(|(_, name)| Group::named(name)).into_iter().collect();
+        let audience = context.narrowed(field.is_for_target.then(target));
+        let prefix = FieldId::of(field.name).prefix();
+        if let ViewShape::Value(_) = field.shape {
+            return match show(field, cells, &[], cells.get(&prefix)) {
+                Some(shown) => self.cache.put(keys, Some(shown.value), audience.narrowed(shown.groups)),
+                None => self.cache.remove(keys),
+            };
+        }
+        self.cache.put(keys, None, audience.clone());
+        let ViewShape::Children(kind) = field.shape else {
+            for (key, value) in cells.scan(&prefix) {
+                self.put_member(show(field, cells, &key[prefix.len()..], Some(value)), &audience, keys);
+            }
+            return;
+        };
+        let parts = self.parts;
+        let own = path.lineage().find_map(|top| parts.get(top)).expect("the context's cells are in a part");
+        for child in children_in(own.pages(), path, kind).chain(children_in(parts, path, kind)) {
+            keys.push(child.last().map_or("", |(_, name)| name).into());
+            self.render_context(child, keys);
+            keys.pop();
+        }
+    }
+
+    fn put_member(&mut self, shown: Option<Shown>, audience: &Audience, keys: &mut Vec<CompactString>) {
+        if let Some(Shown { member, value, groups }) = shown {
+            keys.push(member);
+            self.cache.put(keys, Some(value), audience.narrowed(groups));
+            keys.pop();
+        }
+    }
+
+    fn remove_member(&mut self, member: CompactString, keys: &mut Vec<CompactString>) {
+        keys.push(member);
+        self.cache.remove(keys);
+        keys.pop();
+    }
+
+    /// Renders single cells of a context whose audience is as it was.
+    fn render_cells(
+        &mut self,
+        path: &Path,
+        view: &KindView,
+        cells: &Cells,
+        changed: &Changed,
+        keys: &mut Vec<CompactString>,
+    ) {
+        let context = self.cache.audience_of(keys).expect("the context is in the cache");
+        let of_field = |id: FieldId| {
+            let all = changed.cells.iter().filter_map(|(key, old)| Some((FieldId::split(key)?, key, old.as_deref())));
+            all.filter(move |((its, _), ..)| *its == id).map(|((_, member), key, old)| (member, old, cells.get(key)))
+        };
+        if let Some((id, groups)) = view.viewers.as_ref().filter(|_| keys.is_empty()) {
+            for (name, _, value) in of_field(*id) {
+                self.render_seat(groups, name, value);
+            }
+        }
+        for field in &view.fields {
+            let changes = of_field(FieldId::of(field.name));
+            if changes.clone().next().is_none() {
+                continue;
+            }
+            keys.push(field.name.into());
+            if let ViewShape::Map(_) | ViewShape::Recent(..) = field.shape {
+                for (key, old, new) in changes.clone() {
+                    for member in dropped(field, key, old, new) {
+                        self.remove_member(member, keys);
+                    }
+                }
+                let audience = self.cache.audience_of(keys).expect("a collection is in the cache with its context");
+                for (key, _, new) in changes {
+                    self.put_member(show(field, cells, key, new), &audience, keys);
+                }
+            } else {
+                self.render_field(path, field, cells, &context, keys);
+            }
+            keys.pop();
+        }
+    }
+
+    fn render_seat(&mut self, groups: &GroupsOfCell, name: &[u8], value: Option<&[u8]>) {
+        let groups = value.and_then(|value| groups_of(groups, Some(value)));
+        self.cache.set_seat(&String::from_utf8_lossy(name), groups);
+    }
+}
+
+fn groups_of(groups: &GroupsOfCell, value: Option<&[u8]>) -> Option<Vec<Group>> {
+    catch_unwind(AssertUnwindSafe(|| groups(value))).ok().flatten()
+}
+
+fn count_of(cell: Option<&[u8]>) -> u64 {
+    read_counter(cell).and_then(|count| count.try_into().ok()).unwrap_or(0)
+}
+
+/// Shows a cell, whether or not a list still keeps it.
+fn show_any(field: &ViewField, key: &[u8], value: Option<&[u8]>) -> Option<Shown> {
+    match &field.shape {
+        ViewShape::Recent(..) if key.is_empty() => None,
+        ViewShape::Value(show) | ViewShape::Map(show) | ViewShape::Recent(_, show) => {
+            catch_unwind(AssertUnwindSafe(|| show(key, value))).ok().flatten()
+        }
+        ViewShape::Children(_) => None,
+    }
+}
+
+fn show(field: &ViewField, cells: &Cells, key: &[u8], value: Option<&[u8]>) -> Option<Shown> {
+    let shown = show_any(field, key, value)?;
+    // A build that kept more entries may have left some.
+    if let ViewShape::Recent(kept, _) = field.shape {
+        let count = count_of(cells.get(&FieldId::of(field.name).prefix()));
+        shown.member.parse().ok().filter(|number: &u64| *number > count.saturating_sub(kept))?;
+    }
+    Some(shown)
+}
+
+/// The members of a collection that may have gone when this cell of it changed.
+fn dropped(field: &ViewField, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) -> Vec<CompactString> {
+    match field.shape {
+        ViewShape::Recent(kept, _) if key.is_empty() => {
+            let (old, new) = (count_of(old), count_of(new));
+            (old.saturating_sub(kept) + 1..=new.saturating_sub(kept).min(old)).map(|n| n.to_compact_string()).collect()
+        }
+        _ => show_any(field, key, old).map(|shown| shown.member).into_iter().collect(),
+    }
+}

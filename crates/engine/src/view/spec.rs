@@ -1,0 +1,138 @@
+//! What an application has marked as visible, in a form that needs none of its types.
+
+use compact_str::CompactString;
+use loom_protocol::{Encoding, Path, Payload};
+use serde::Serialize;
+use smallvec::SmallVec;
+
+use crate::state::FieldId;
+use crate::view_stream::{KindPlan, Plan};
+
+/// Any small value, by which entries and viewers find each other: a viewer sees an entry if they share a group.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Group(SmallVec<[u8; 24]>);
+
+impl Group {
+    /// The group that `value` stands for, such as a team or a square of a grid. Values that encode alike are one group.
+    ///
+    /// # Panics
+    /// If the value's own `Serialize` fails.
+    pub fn of(value: impl Serialize) -> Self {
+        Self(Payload::from_value(Encoding::Binary, &value).expect("a group can be encoded").bytes.into())
+    }
+
+    /// The group of one: the subject that has this name. Every caller is in its own.
+    pub fn named(name: impl AsRef<str>) -> Self {
+        /// No MessagePack value starts with this.
+        const UNUSED_MARKER: u8 = 0xc1;
+        Self(std::iter::once(UNUSED_MARKER).chain(name.as_ref().bytes()).collect())
+    }
+}
+
+/// The groups that a stored value gives, or that its default gives. None if it can't be read.
+pub type GroupsOfCell = Box<dyn Fn(Option<&[u8]>) -> Option<Vec<Group>> + Send + Sync>;
+
+/// Shows a cell, given its key within its field and its value. None if there is nothing to show.
+type Show = Box<dyn Fn(&[u8], Option<&[u8]>) -> Option<Shown> + Send + Sync>;
+
+/// A cell as clients see it.
+pub struct Shown {
+    /// Its key in its collection. It is empty for a value.
+    pub member: CompactString,
+    /// MessagePack.
+    pub value: Vec<u8>,
+    /// Who sees it, if not everybody who sees the field.
+    pub groups: Option<Vec<Group>>,
+}
+
+/// A field that is marked as visible.
+pub struct ViewField {
+    /// Its name.
+    pub name: &'static str,
+    /// Whether only the subject that has the context's name sees it.
+    pub is_for_target: bool,
+    /// What it holds.
+    pub shape: ViewShape,
+}
+
+/// What a visible field holds.
+pub enum ViewShape {
+    /// One cell, which has a default.
+    Value(Show),
+    /// A cell for each key.
+    Map(Show),
+    /// A count, and a ring of cells that shows the last so many entries by their numbers.
+    Recent(u64, Show),
+    /// The children of this kind.
+    Children(&'static str),
+}
+
+/// The view of one kind of context.
+#[derive(Default)]
+pub struct KindView {
+    /// The version of its state that this build can show.
+    pub version: u32,
+    /// What is marked.
+    pub fields: Vec<ViewField>,
+    /// The map whose keys may mirror it, each in the groups that its value gives.
+    pub viewers: Option<(FieldId, GroupsOfCell)>,
+    /// The value that says who sees the context in its owner's view.
+    pub groups: Option<(FieldId, GroupsOfCell)>,
+}
+
+impl KindView {
+    fn cells(&self) -> impl Iterator<Item = FieldId> {
+        let stored = self.fields.iter().filter(|field| !matches!(field.shape, ViewShape::Children(_)));
+        let rules = self.viewers.iter().chain(&self.groups).map(|(id, _)| *id);
+        stored.map(|field| FieldId::of(field.name)).chain(rules)
+    }
+
+    pub(super) fn children(&self) -> impl Iterator<Item = (&ViewField, &'static str)> {
+        self.fields.iter().filter_map(|field| match field.shape {
+            ViewShape::Children(kind) => Some((field, kind)),
+            _ => None,
+        })
+    }
+}
+
+/// The views of an application.
+#[derive(Default)]
+pub struct Views {
+    /// The root's kind is written as empty text, as in its path.
+    kinds: Vec<(&'static str, KindView)>,
+}
+
+impl Views {
+    /// The field that holds the version of a context's state. It is absent for version 1.
+    pub const VERSION_FIELD: FieldId = FieldId::of("$version");
+
+    /// Adds the view of a kind, or with empty text the root's. One that marks nothing need not be added.
+    pub fn add(&mut self, kind: &'static str, view: KindView) {
+        if view.cells().next().is_some() || !view.fields.is_empty() {
+            self.kinds.push((kind, view));
+        }
+    }
+
+    /// Whether the state of this context has a say in who may mirror it.
+    pub(super) fn has_viewers(&self, context: &Path) -> bool {
+        self.at(context).is_some_and(|view| view.viewers.is_some())
+    }
+
+    pub(super) fn at(&self, context: &Path) -> Option<&KindView> {
+        self.of_kind(context.last().map_or("", |(kind, _)| kind))
+    }
+
+    pub(super) fn of_kind(&self, kind: &str) -> Option<&KindView> {
+        self.kinds.iter().find(|(name, _)| *name == kind).map(|(_, view)| view)
+    }
+
+    /// What shards must copy. They are told, since they may run another build.
+    pub(super) fn plan(&self) -> Plan {
+        let plan_of = |(kind, view): &(&str, KindView)| KindPlan {
+            kind: (*kind).into(),
+            fields: view.cells().chain([Self::VERSION_FIELD]).map(FieldId::number).collect(),
+            children: view.children().map(|(_, kind)| kind.into()).collect(),
+        };
+        Plan(self.kinds.iter().map(plan_of).collect())
+    }
+}

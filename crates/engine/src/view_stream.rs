@@ -1,0 +1,168 @@
+//! What a gateway and a shard say to each other about one part of a view.
+//!
+//! A *part* is a context with all that can be reached from it without leaving its shard. A *stream* is one gateway's
+//! numbered feeds of one part. It lasts while the shard keeps its leader and the part keeps its shape. When anything is
+//! amiss the gateway starts another, so a stream is never repaired.
+
+use compact_str::CompactString;
+use loom_protocol::{Path, Stamp};
+use loom_units::Term;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::routes::Route;
+
+/// Which cells belong to views.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Plan(pub(crate) Vec<KindPlan>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct KindPlan {
+    pub(crate) kind: CompactString,
+    /// The numbers of their ids.
+    pub(crate) fields: Vec<u32>,
+    /// The kinds of the visible children.
+    pub(crate) children: Vec<CompactString>,
+}
+
+static UNMARKED: KindPlan = KindPlan { kind: CompactString::const_new(""), fields: Vec::new(), children: Vec::new() };
+
+impl Plan {
+    /// The plan for `path`, which lies within `top`. None unless visible children lead all the way down to it.
+    pub(crate) fn at(&self, top: &Path, path: &Path) -> Option<&KindPlan> {
+        let mut plan = self.of_kind(top.last().map_or("", |(kind, _)| kind));
+        for segment in path.as_str()[top.as_str().len()..].split('/').filter(|segment| !segment.is_empty()) {
+            let (kind, _) = segment.split_once(':')?;
+            if !plan.children.iter().any(|visible| visible == kind) {
+                return None;
+            }
+            plan = self.of_kind(kind);
+        }
+        Some(plan)
+    }
+
+    fn of_kind(&self, kind: &str) -> &KindPlan {
+        self.0.iter().find(|plan| plan.kind == kind).unwrap_or(&UNMARKED)
+    }
+}
+
+/// What a gateway says about a stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewAsk {
+    /// The mirrored context.
+    pub(crate) context: Path,
+    /// The top of the part.
+    pub(crate) top: Path,
+    /// The gateway's name for the stream.
+    pub(crate) stream: u64,
+    pub(crate) wish: Wish,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Wish {
+    /// Starts the stream, or renews its lease. A feed answers at once.
+    Follow {
+        /// Only until the first feed has come.
+        plan: Option<Plan>,
+        /// The latest question. Its answer is a clock by which every event that had been answered before has taken effect.
+        question: u64,
+        /// The watermark is to pass this clock, which another shard has reached.
+        raise: u64,
+        /// Contexts whose state is older than the gateway's build, and which are to be upgraded.
+        outdated: Vec<Path>,
+    },
+    Stop,
+}
+
+impl ViewAsk {
+    /// The path whose shard it is for.
+    pub fn top(&self) -> &Path {
+        &self.top
+    }
+}
+
+/// What a shard says about a stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewFeed {
+    pub(crate) context: Path,
+    pub(crate) top: Path,
+    pub(crate) stream: u64,
+    pub(crate) news: News,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// It is sent after commit.
+    Slice(Slice),
+    /// The shard has no such stream, or no longer.
+    Over,
+    /// It does not own the top, and knows this much of who does.
+    NotOwner(Option<Route>),
+}
+
+impl ViewFeed {
+    /// The mirrored context.
+    pub fn context(&self) -> &Path {
+        &self.context
+    }
+
+    /// The path that the sender does not own, if that is its news, and what it knows of the owner.
+    pub fn redirect(&self) -> Option<(&Path, Option<&Route>)> {
+        match &self.news {
+            News::NotOwner(hint) => Some((&self.top, hint.as_ref())),
+            News::Slice(_) | News::Over => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Slice {
+    /// When the shard began the stream. A repeated request may begin it again, under the same name.
+    pub(crate) origin: (Term, u64),
+    /// Counts from 0.
+    pub(crate) number: u64,
+    /// [`Record`]s, in the order of the log.
+    pub(crate) records: ByteBuf,
+    /// On the slice that completes the first copy. The copy then holds no effect with a later clock than this. With it
+    /// come the tops of the parts beneath this one.
+    pub(crate) copied: Option<(u64, Vec<Path>)>,
+    /// Every effect that is still to come has a later clock.
+    pub(crate) watermark: u64,
+    /// A question, and its answer.
+    pub(crate) answer: Option<(u64, u64)>,
+}
+
+/// One effect on a view, or one cell of a first copy.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Record<'a> {
+    pub(crate) stamp: Stamp,
+    pub(crate) path: &'a str,
+    #[serde(borrow)]
+    pub(crate) step: Step<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Step<'a> {
+    Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
+    Remove(#[serde(with = "serde_bytes")] &'a [u8]),
+    Clear(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// An amount and not a sum, since additions are logged in another order than that of their stamps.
+    Add(#[serde(with = "serde_bytes")] &'a [u8], i64),
+    /// The part's top leaves its path, for this one unless it is empty.
+    End(&'a str),
+    /// The number of the incarnation at the part's top, and where the one before it went.
+    Incarnation(u64, &'a str),
+}
+
+impl<'a> Record<'a> {
+    pub(crate) fn append_to(&self, records: &mut Vec<u8>) {
+        *records = postcard::to_extend(self, std::mem::take(records)).expect("a record always encodes");
+    }
+
+    /// Takes the first of `records`.
+    pub(crate) fn take(records: &mut &'a [u8]) -> Option<Self> {
+        let (record, rest) = postcard::take_from_bytes(records).ok()?;
+        *records = rest;
+        Some(record)
+    }
+}

@@ -1,0 +1,363 @@
+//! Keeps the copies of this lane's clients equal to their views.
+//!
+//! The lane assembles each view once, however many mirror it. A mirror is only a viewer and the stamp of its copy. It has one
+//! update on its way at most, and the next covers all that it has missed meanwhile, so a slow client skips states.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_engine::{Assembly, FromGateway, ViewAsk, ViewFeed, Viewer, Views};
+use loom_protocol::{CallError, Change, ErrorCode, MirrorUpdate, NodeMessage, Path, Stamp};
+use loom_units::{HashMap, HashSet, Moment, Random, ShardId};
+
+use super::client_outbox::ClientOutbox;
+use super::uplink::Uplink;
+use crate::ConnectionId;
+
+/// A view is asked a question this often, to tell one that is quiet from one that is stuck.
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// Longer than any failover. It may be this node that is cut off, so the mirrors are then told to ask again.
+const MAX_SILENCE: Duration = Duration::from_secs(5);
+/// The changes in one message, which leaves room for the rest of it within 64 KiB.
+const MESSAGE_BYTES: usize = 60 << 10;
+/// Once a turn has sent this much, the other mirrors wait for the next. A dead node's crowd would otherwise get all its
+/// snapshots in one turn, which holds up Raft.
+const TURN_BYTES: usize = 256 << 10;
+/// What it counts for to look at a mirror.
+const MIRROR_COST: usize = 256;
+
+type MirrorId = (ConnectionId, u32);
+
+/// Each topic has a mirror, and `by_connection` lists exactly the topics' mirrors.
+pub(super) struct Mirrors {
+    views: Arc<Views>,
+    topics: HashMap<Path, Topic>,
+    by_connection: HashMap<ConnectionId, BTreeMap<u32, Path>>,
+    congested: HashSet<ConnectionId>,
+    /// Has each topic at its `due`.
+    agenda: BTreeSet<(Moment, Path)>,
+    /// The mirrors that may have something to be sent, in the order of their turns.
+    queue: VecDeque<MirrorId>,
+    stops: Vec<ViewAsk>,
+    random: Random,
+}
+
+struct Topic {
+    assembly: Assembly,
+    mirrors: BTreeMap<MirrorId, Mirror>,
+    due: Moment,
+    /// The stamp and the answer for which all mirrors were last queued.
+    announced: (Option<Stamp>, u64),
+    /// The last probe, and when it was made.
+    probe: (u64, Moment),
+}
+
+struct Mirror {
+    viewer: Viewer,
+    /// The stamp at which the client's copy will equal the view, once it has had `unsent`.
+    stamp: Option<Stamp>,
+    /// Which of the contexts that have lived at the path it shows. It is known from the first update on.
+    incarnation: Option<u64>,
+    /// It gets no update until the view has answered this question.
+    awaits: u64,
+    /// The open requests to `sync`, as questions with the client's numbers. Those for one question are merged.
+    syncs: VecDeque<(u64, u64)>,
+    unsent: VecDeque<(MirrorUpdate, usize)>,
+    is_queued: bool,
+}
+
+/// A connection's mirrors, on their way to another lane.
+pub(super) struct Released {
+    mirrors: Vec<(u32, Path, Mirror)>,
+    is_congested: bool,
+}
+
+impl Mirrors {
+    pub(super) fn new(views: Arc<Views>, seed: u64) -> Self {
+        Self {
+            views,
+            topics: HashMap::default(),
+            by_connection: HashMap::default(),
+            congested: HashSet::default(),
+            agenda: BTreeSet::new(),
+            queue: VecDeque::new(),
+            stops: Vec::new(),
+            random: Random(seed),
+        }
+    }
+
+    pub(super) fn count_of(&self, connection: ConnectionId) -> usize {
+        self.by_connection.get(&connection).map_or(0, BTreeMap::len)
+    }
+
+    /// Begins a mirror. One that has its id already is ended.
+    pub(super) fn open(
+        &mut self,
+        uplink: &Uplink<'_>,
+        id: MirrorId,
+        context: Path,
+        viewer: Viewer,
+        from: Option<Stamp>,
+    ) -> Result<(), CallError> {
+        if self.remove(id).is_some() {
+            return Err(CallError::new(ErrorCode::BadRequest, "this connection has a mirror with that id already"));
+        }
+        viewer.check_chance(&self.views, &context)?;
+        let (syncs, unsent) = Default::default();
+        let mirror = Mirror { viewer, stamp: from, incarnation: None, awaits: 0, syncs, unsent, is_queued: false };
+        self.add(uplink, id, context, mirror);
+        Ok(())
+    }
+
+    /// The cache may be behind what the client has seen, so the mirror waits for a question that is asked from now on.
+    fn add(&mut self, uplink: &Uplink<'_>, id: MirrorId, context: Path, mut mirror: Mirror) {
+        let now = uplink.now();
+        let topic = self.topics.entry(context.clone()).or_insert_with(|| Topic {
+            assembly: Assembly::new(now, uplink.node(), context.clone(), self.views.clone(), self.random.next_u64()),
+            mirrors: BTreeMap::new(),
+            due: Moment::NEVER,
+            announced: (None, 0),
+            probe: (1, now),
+        });
+        mirror.awaits = topic.assembly.question();
+        mirror.syncs = mirror.syncs.back().map(|&(_, n)| (mirror.awaits, n)).into_iter().collect();
+        mirror.is_queued = true;
+        topic.mirrors.insert(id, mirror);
+        topic.schedule(now, &context, &mut self.agenda);
+        self.queue.push_back(id);
+        self.by_connection.entry(id.0).or_default().insert(id.1, context);
+    }
+
+    pub(super) fn sync(&mut self, now: Moment, id: MirrorId, n: u64) {
+        let Some(context) = self.by_connection.get(&id.0).and_then(|all| all.get(&id.1)) else { return };
+        let topic = self.topics.get_mut(context).expect("a mirror has a topic");
+        let (question, answered) = (topic.assembly.question(), topic.assembly.answered());
+        let syncs = &mut topic.mirrors.get_mut(&id).expect("a listed mirror is in its topic").syncs;
+        // A client that does not read would otherwise pile up answers.
+        while syncs.get(1).is_some_and(|(later, _)| *later <= answered) {
+            syncs.pop_front();
+        }
+        syncs.pop_back_if(|(earlier, _)| *earlier == question);
+        syncs.push_back((question, n));
+        topic.schedule(now, context, &mut self.agenda);
+    }
+
+    pub(super) fn close(&mut self, id: MirrorId) {
+        self.remove(id);
+    }
+
+    fn remove(&mut self, id: MirrorId) -> Option<(Path, Mirror)> {
+        let of_connection = self.by_connection.get_mut(&id.0)?;
+        let context = of_connection.remove(&id.1)?;
+        if of_connection.is_empty() {
+            self.by_connection.remove(&id.0);
+        }
+        let topic = self.topics.get_mut(&context).expect("a mirror has a topic");
+        let mirror = topic.mirrors.remove(&id).expect("a listed mirror is in its topic");
+        if topic.mirrors.is_empty() {
+            let topic = self.topics.remove(&context).expect("it has just been seen");
+            self.agenda.remove(&(topic.due, context.clone()));
+            self.stops.extend(topic.assembly.close());
+        }
+        Some((context, mirror))
+    }
+
+    fn ids_of(&self, connection: ConnectionId) -> Vec<MirrorId> {
+        self.by_connection.get(&connection).into_iter().flat_map(BTreeMap::keys).map(|&id| (connection, id)).collect()
+    }
+
+    fn end(&mut self, clients: &mut ClientOutbox, id: MirrorId, error: CallError) {
+        self.remove(id);
+        clients.send(id.0, NodeMessage::MirrorError { id: id.1, error });
+    }
+
+    /// Ends the connection's mirrors with `error`.
+    pub(super) fn revoke(&mut self, clients: &mut ClientOutbox, connection: ConnectionId, error: &CallError) {
+        for id in self.ids_of(connection) {
+            self.end(clients, id, error.clone());
+        }
+    }
+
+    pub(super) fn handle_close(&mut self, connection: ConnectionId) {
+        self.release(connection);
+    }
+
+    pub(super) fn release(&mut self, connection: ConnectionId) -> Released {
+        let mut mirrors = Vec::new();
+        for id in self.ids_of(connection) {
+            mirrors.extend(self.remove(id).map(|(context, mirror)| (id.1, context, mirror)));
+        }
+        Released { mirrors, is_congested: self.congested.remove(&connection) }
+    }
+
+    /// An update that was begun is finished. The next is a snapshot, unless this lane has published the same stamp.
+    pub(super) fn adopt(&mut self, uplink: &Uplink<'_>, connection: ConnectionId, released: Released) {
+        for (id, context, mirror) in released.mirrors {
+            self.add(uplink, (connection, id), context, mirror);
+        }
+        self.handle_congestion(connection, released.is_congested);
+    }
+
+    pub(super) fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
+        if congested {
+            self.congested.insert(connection);
+        } else if self.congested.remove(&connection) {
+            for (&id, context) in self.by_connection.get(&connection).into_iter().flatten() {
+                let topic = self.topics.get_mut(context).expect("a mirror has a topic");
+                let mirror = topic.mirrors.get_mut(&(connection, id)).expect("a listed mirror is in its topic");
+                mirror.join_queue((connection, id), &mut self.queue);
+            }
+        }
+    }
+
+    pub(super) fn handle_feed(&mut self, uplink: &mut Uplink<'_>, from: ShardId, feed: ViewFeed) {
+        // A shard may go on feeding a lane for a while after its last mirror has ended.
+        let context = feed.context().clone();
+        let Some(topic) = self.topics.get_mut(&context) else { return };
+        let redirect = feed.redirect().and_then(|(top, hint)| Some((top.clone(), hint?.clone())));
+        if topic.assembly.handle_feed(uplink.now(), feed) {
+            topic.schedule(uplink.now(), &context, &mut self.agenda);
+            if let Some((top, hint)) = redirect {
+                uplink.correct_route(from, &top, Some(hint));
+            }
+        }
+    }
+
+    /// The shard has a new leader.
+    pub(super) fn handle_change(&mut self, uplink: &Uplink<'_>, shard: ShardId) {
+        for (context, topic) in &mut self.topics {
+            if topic.assembly.hurry(uplink.now(), |top| uplink.owner(top) == Some(shard)) {
+                topic.schedule(uplink.now(), context, &mut self.agenda);
+            }
+        }
+    }
+
+    /// Does what is due, and returns when to call again.
+    #[inline]
+    pub(super) fn poll(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) -> Moment {
+        if self.topics.is_empty() && self.stops.is_empty() {
+            return Moment::NEVER;
+        }
+        let now = uplink.now();
+        while self.agenda.first().is_some_and(|(due, _)| *due <= now) {
+            let (_, context) = self.agenda.pop_first().expect("it has just been seen");
+            self.poll_topic(uplink, clients, &context);
+        }
+        let mut bytes = 0;
+        for _ in 0..self.queue.len() {
+            let Some(id) = self.queue.pop_front_if(|_| bytes < TURN_BYTES) else { break };
+            bytes += MIRROR_COST + self.serve(clients, id);
+        }
+        for stop in self.stops.drain(..) {
+            send(uplink, stop);
+        }
+        if self.queue.is_empty() { self.agenda.first().map_or(Moment::NEVER, |(due, _)| *due) } else { now }
+    }
+
+    fn poll_topic(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, context: &Path) {
+        let (now, topic) = (uplink.now(), self.topics.get_mut(context).expect("only a topic is on the agenda"));
+        topic.due = Moment::NEVER;
+        if topic.assembly.answered() >= topic.probe.0 && now >= topic.probe.1 + PROBE_EVERY {
+            topic.probe = (topic.assembly.question(), now);
+        }
+        let deadline = topic.assembly.poll(now, |ask| send(uplink, ask));
+        let latest = (topic.assembly.cache().stamp(), topic.assembly.answered());
+        if std::mem::replace(&mut topic.announced, latest) != latest {
+            for (&id, mirror) in &mut topic.mirrors {
+                mirror.join_queue(id, &mut self.queue);
+            }
+        }
+        let is_answered = latest.1 >= topic.probe.0;
+        if is_answered || now < topic.probe.1 + MAX_SILENCE {
+            let probe_at = topic.probe.1 + if is_answered { PROBE_EVERY } else { MAX_SILENCE };
+            return topic.schedule(deadline.min(probe_at), context, &mut self.agenda);
+        }
+        let error = CallError::new(ErrorCode::Unavailable, format!("the view of {context} is not getting on"));
+        for id in topic.mirrors.keys().copied().collect::<Vec<_>>() {
+            self.end(clients, id, error.clone());
+        }
+    }
+
+    /// Sends a mirror its next message, if it has one. Returns its size.
+    fn serve(&mut self, clients: &mut ClientOutbox, id: MirrorId) -> usize {
+        // It may have ended since it was queued.
+        let Some(context) = self.by_connection.get(&id.0).and_then(|all| all.get(&id.1)) else { return 0 };
+        let topic = self.topics.get_mut(context).expect("a mirror has a topic");
+        let mirror = topic.mirrors.get_mut(&id).expect("a listed mirror is in its topic");
+        mirror.is_queued = false;
+        let is_due = topic.assembly.answered() >= mirror.awaits;
+        let incarnation = match is_due.then(|| topic.assembly.check(&mirror.viewer, mirror.incarnation)).transpose() {
+            Ok(incarnation) => incarnation,
+            Err(error) => {
+                self.end(clients, id, error);
+                return 0;
+            }
+        };
+        if self.congested.contains(&id.0) {
+            return 0;
+        }
+        let was_sending = !mirror.unsent.is_empty();
+        if let Some(incarnation) = incarnation.filter(|_| !was_sending) {
+            mirror.begin_update(id.1, &topic.assembly, incarnation);
+        }
+        let Some((message, bytes)) = mirror.unsent.pop_front() else { return 0 };
+        clients.send(id.0, NodeMessage::Update(message));
+        if was_sending || !mirror.unsent.is_empty() {
+            mirror.join_queue(id, &mut self.queue);
+        }
+        bytes
+    }
+}
+
+fn send(uplink: &mut Uplink<'_>, ask: ViewAsk) {
+    if let Some(shard) = uplink.owner(ask.top()) {
+        uplink.send(shard, FromGateway::View(Box::new(ask)));
+    }
+}
+
+impl Topic {
+    fn schedule(&mut self, at: Moment, context: &Path, agenda: &mut BTreeSet<(Moment, Path)>) {
+        if at < self.due {
+            agenda.remove(&(std::mem::replace(&mut self.due, at), context.clone()));
+            agenda.insert((at, context.clone()));
+        }
+    }
+}
+
+impl Mirror {
+    fn join_queue(&mut self, id: MirrorId, queue: &mut VecDeque<MirrorId>) {
+        if !std::mem::replace(&mut self.is_queued, true) {
+            queue.push_back(id);
+        }
+    }
+
+    /// Brings the mirror to the view's stamp. The client hears nothing of a change that it may not see.
+    fn begin_update(&mut self, id: u32, assembly: &Assembly, incarnation: u64) {
+        let is_first = self.incarnation.replace(incarnation).is_none();
+        let mut synced = None;
+        while let Some((_, n)) = self.syncs.pop_front_if(|(question, _)| *question <= assembly.answered()) {
+            synced = Some(n);
+        }
+        let changes = assembly.cache().changes_since(&self.viewer, self.stamp);
+        self.stamp = assembly.cache().stamp();
+        if is_first || synced.is_some() || !changes.is_empty() {
+            self.split_into_messages(MirrorUpdate { id, changes, stamp: self.stamp, synced });
+        }
+    }
+
+    fn split_into_messages(&mut self, mut last: MirrorUpdate) {
+        let (mut changes, mut bytes): (Vec<Arc<Change>>, _) = (Vec::new(), 0);
+        for change in last.changes {
+            if bytes > 0 && bytes + change.bytes() > MESSAGE_BYTES {
+                let part =
+                    MirrorUpdate { id: last.id, changes: std::mem::take(&mut changes), stamp: None, synced: None };
+                self.unsent.push_back((part, std::mem::take(&mut bytes)));
+            }
+            bytes += change.bytes();
+            changes.push(change);
+        }
+        last.changes = changes;
+        self.unsent.push_back((last, bytes));
+    }
+}

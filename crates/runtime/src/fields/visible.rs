@@ -1,0 +1,77 @@
+//! How each type of field appears in a view.
+
+use std::convert::Infallible;
+
+use loom_engine::ViewShape;
+use schemars::{JsonSchema, SchemaGenerator};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Children, Counter, Key, Map, Recent, Value};
+use crate::view::{Audience, GroupsOf, ViewBuilder, Visible, read, shown};
+use crate::{Context, Name};
+
+impl<T: Serialize + DeserializeOwned + JsonSchema + Default + 'static> Visible for Value<T> {
+    type Entry = T;
+
+    fn show(name: &'static str, audience: Audience<T>, builder: &mut ViewBuilder) {
+        builder.add_value(name, &audience);
+    }
+}
+
+impl Visible for Counter {
+    type Entry = i64;
+
+    fn show(name: &'static str, audience: Audience<i64>, builder: &mut ViewBuilder) {
+        builder.add_value(name, &audience);
+    }
+}
+
+impl<K: Key + 'static, V: Serialize + DeserializeOwned + JsonSchema + 'static> Visible for Map<K, V> {
+    type Entry = V;
+
+    fn show(name: &'static str, audience: Audience<V>, builder: &mut ViewBuilder) {
+        let groups = audience.groups();
+        let show = move |key: &[u8], bytes: Option<&[u8]>| shown(K::from_bytes(key)?, &read::<V>(bytes?)?, groups);
+        builder.add(name, &audience, ViewShape::Map(Box::new(show)), Some(SchemaGenerator::subschema_for::<V>));
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + JsonSchema + 'static, const N: u32> Visible for Recent<T, N> {
+    type Entry = T;
+
+    fn show(name: &'static str, audience: Audience<T>, builder: &mut ViewBuilder) {
+        let groups = audience.groups();
+        let show = move |_: &[u8], bytes: Option<&[u8]>| {
+            let (number, entry) = read::<(u64, T)>(bytes?)?;
+            shown(number, &entry, groups)
+        };
+        let shape = ViewShape::Recent(N.into(), Box::new(show));
+        builder.add(name, &audience, shape, Some(SchemaGenerator::subschema_for::<T>));
+    }
+}
+
+impl<T: Context> Visible for Children<T> {
+    /// A child's groups come from its own `#[groups]` field.
+    type Entry = Infallible;
+
+    fn show(name: &'static str, audience: Audience<Infallible>, builder: &mut ViewBuilder) {
+        builder.add(name, &audience, ViewShape::Children(T::KIND), None);
+    }
+}
+
+impl<V: DeserializeOwned + 'static> Map<Name, V> {
+    /// Makes this field the context's viewers' map.
+    #[doc(hidden)]
+    pub fn mark_viewers(name: &str, groups: GroupsOf<V>, builder: &mut ViewBuilder) {
+        builder.viewers(name, groups);
+    }
+}
+
+impl<T: DeserializeOwned + Default + 'static> Value<T> {
+    /// Has this field say who sees the context in its owner's view.
+    #[doc(hidden)]
+    pub fn mark_groups(name: &str, groups: GroupsOf<T>, builder: &mut ViewBuilder) {
+        builder.groups(name, groups);
+    }
+}

@@ -1,0 +1,137 @@
+//! What `#[visible]`, `#[viewers]` and `#[groups]` make of a context's fields: its view, as gateways render it.
+
+use loom_engine::{FieldId, Group, KindView, Shown, ViewField, ViewShape};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+use crate::encoding::{decode, try_encode_public};
+
+/// An author's function from a value to its groups.
+pub(crate) type GroupsOf<T> = fn(&T) -> Vec<Group>;
+
+type Describe = fn(&mut SchemaGenerator) -> Schema;
+
+/// Who sees the entries of a visible field, of those who see its context.
+pub enum Audience<T> {
+    /// All of them.
+    Everybody,
+    /// The subject that has the context's name.
+    Target,
+    /// Those who share a group with the entry.
+    Groups(GroupsOf<T>),
+}
+
+/// Gathers the view of one type of context.
+#[derive(Default)]
+pub struct ViewBuilder {
+    view: KindView,
+    /// The type of each field's values, in step with the view's fields.
+    schemas: Vec<Option<Describe>>,
+    /// The fields that some who see the context may lack.
+    restricted: Vec<&'static str>,
+}
+
+/// A field that can be marked `#[visible]`.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` can't be visible",
+    note = "a visible field is a `Value`, a `Map`, a `Counter`, a `Recent` or `Children`; outputs reach clients by subscription"
+)]
+pub trait Visible {
+    /// What a function of groups is given.
+    type Entry;
+
+    /// Adds the field to a view.
+    fn show(name: &'static str, audience: Audience<Self::Entry>, builder: &mut ViewBuilder);
+}
+
+impl ViewBuilder {
+    pub(crate) fn new(version: u32, describe: fn(&mut Self)) -> Self {
+        let mut builder = Self::default();
+        builder.view.version = version;
+        describe(&mut builder);
+        builder
+    }
+
+    pub(crate) fn finish(self) -> KindView {
+        self.view
+    }
+
+    /// The view's part of `GET /v1/schema`.
+    pub(crate) fn describe(&self, generator: &mut SchemaGenerator) -> serde_json::Value {
+        let mut fields = serde_json::Map::new();
+        for (field, schema) in self.view.fields.iter().zip(&self.schemas) {
+            let value = schema.map(|schema| schema(generator));
+            let mut described = match field.shape {
+                ViewShape::Value(_) => json!({ "value": value }),
+                ViewShape::Map(_) | ViewShape::Recent(..) => json!({ "entries": value }),
+                ViewShape::Children(kind) => json!({ "children": kind }),
+            };
+            described["optional"] = self.restricted.contains(&field.name).into();
+            fields.insert(field.name.to_owned(), described);
+        }
+        fields.into()
+    }
+
+    /// Makes the keys of a map the context's viewers.
+    pub(crate) fn viewers<V: DeserializeOwned + 'static>(&mut self, name: &str, groups: GroupsOf<V>) {
+        let of_cell = move |bytes: Option<&[u8]>| Some(groups(&read(bytes?)?));
+        self.view.viewers = Some((FieldId::of(name), Box::new(of_cell)));
+    }
+
+    /// Has a value say who sees the context in its owner's view.
+    pub(crate) fn groups<T>(&mut self, name: &str, groups: GroupsOf<T>)
+    where
+        T: DeserializeOwned + Default + 'static,
+    {
+        let of_cell = move |bytes: Option<&[u8]>| Some(groups(&read_or_default(bytes)?));
+        self.view.groups = Some((FieldId::of(name), Box::new(of_cell)));
+    }
+
+    pub(crate) fn add<T>(
+        &mut self,
+        name: &'static str,
+        audience: &Audience<T>,
+        shape: ViewShape,
+        schema: Option<Describe>,
+    ) {
+        let is_for_target = matches!(audience, Audience::Target);
+        if is_for_target || matches!((audience, &shape), (Audience::Groups(_), ViewShape::Value(_))) {
+            self.restricted.push(name);
+        }
+        self.view.fields.push(ViewField { name, is_for_target, shape });
+        self.schemas.push(schema);
+    }
+
+    pub(crate) fn add_value<T>(&mut self, name: &'static str, audience: &Audience<T>)
+    where
+        T: Serialize + DeserializeOwned + JsonSchema + Default + 'static,
+    {
+        let groups = audience.groups();
+        let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &read_or_default::<T>(bytes)?, groups);
+        self.add(name, audience, ViewShape::Value(Box::new(show)), Some(SchemaGenerator::subschema_for::<T>));
+    }
+}
+
+impl<T> Audience<T> {
+    pub(crate) fn groups(&self) -> Option<GroupsOf<T>> {
+        if let Self::Groups(groups) = self { Some(*groups) } else { None }
+    }
+}
+
+pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    decode(bytes).ok()
+}
+
+fn read_or_default<T: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> Option<T> {
+    bytes.map_or_else(|| Some(T::default()), read)
+}
+
+/// A value is decoded and encoded again, so that new members have their defaults, and removed ones don't leak.
+pub(crate) fn shown<T: Serialize>(member: impl ToString, value: &T, groups: Option<GroupsOf<T>>) -> Option<Shown> {
+    // Servers see an entry whose function panics, and nobody else does.
+    let guarded = |groups: GroupsOf<T>| std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| groups(value)));
+    let groups = groups.map(|groups| guarded(groups).unwrap_or_default());
+    Some(Shown { member: member.to_string().into(), value: try_encode_public(value)?, groups })
+}
