@@ -418,6 +418,23 @@ fn a_flood_is_declined_beyond_a_second_of_work_and_neither_delays_its_neighbours
 }
 
 #[test]
+fn a_crowd_that_meets_a_short_stall_is_not_sent_away_for_long() {
+    let mut swamp = Swamp::new();
+    for client in 1..3600 {
+        swamp.offer(client, client % 100);
+    }
+    swamp.run_for(10);
+    let mut pauses = Vec::new();
+    for (_, response) in &swamp.responses {
+        if let Response::Declined(pause) = response {
+            pauses.push(*pause);
+        }
+    }
+    assert!(pauses.len() >= 2500, "{}", pauses.len());
+    assert!(pauses.iter().all(|&pause| pause <= Duration::from_millis(1500)));
+}
+
+#[test]
 fn every_sending_of_a_call_that_waits_is_answered() {
     let mut swamp = Swamp::new();
     for client in 1..100 {

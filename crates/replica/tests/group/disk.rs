@@ -19,8 +19,8 @@ pub(crate) struct DataDirectory {
     pub(crate) entries: BTreeMap<LogIndex, LogEntry>,
     pub(crate) record: Option<Bytes>,
     pub(crate) segments: BTreeMap<SegmentId, Vec<u8>>,
-    /// The first byte of each of these reads wrong.
-    pub(crate) rotten_segments: BTreeSet<SegmentId>,
+    /// In each of these, the byte at this offset reads wrong.
+    pub(crate) rotten_segments: BTreeMap<SegmentId, u64>,
 }
 
 #[derive(Default)]
@@ -118,7 +118,12 @@ impl MemoryDisk {
 impl DataDirectory {
     /// Rots the oldest segment, which is the least likely to be read or cleaned soon.
     pub(crate) fn rot(&mut self) {
-        self.rotten_segments.extend(self.segments.keys().next());
+        self.rotten_segments.extend(self.segments.keys().next().map(|&id| (id, 0)));
+    }
+
+    /// Rots the last byte of the newest segment, which a scrub must get all the way through the store to find.
+    pub(crate) fn rot_at_the_end(&mut self) {
+        self.rotten_segments.extend(self.segments.last_key_value().map(|(&id, file)| (id, file.len() as u64 - 1)));
     }
 }
 
@@ -153,8 +158,8 @@ impl Reader for MemoryDisk {
     fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
         let directory = self.directory.borrow();
         let mut bytes = Sound(&directory).read_segment(shard, segment, range.clone())?;
-        if range.start == 0 && directory.rotten_segments.contains(&segment) {
-            bytes[0] ^= 1;
+        if let Some(offset) = directory.rotten_segments.get(&segment).filter(|offset| range.contains(offset)) {
+            bytes[(offset - range.start) as usize] ^= 1;
         }
         Ok(bytes)
     }

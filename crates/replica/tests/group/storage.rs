@@ -170,7 +170,7 @@ fn a_leader_that_reads_a_damaged_page_is_rebuilt() {
     world.write(200);
     world.run(5000);
     let segments = world.directory(0).segments.into_keys();
-    world.nodes[0].disk.directory.borrow_mut().rotten_segments.extend(segments);
+    world.nodes[0].disk.directory.borrow_mut().rotten_segments.extend(segments.map(|id| (id, 0)));
     assert!(world.replica(0).served_pages().unwrap().keys(&[], None, usize::MAX).is_err());
     world.step();
     assert_eq!((world.leader(), world.recovery_status(0)), (None, Some(RecoveryStatus::Stale)));
@@ -179,15 +179,17 @@ fn a_leader_that_reads_a_damaged_page_is_rebuilt() {
 
 #[test]
 fn damage_to_a_page_that_nobody_reads_is_found_and_repaired() {
-    let mut world = World::five();
-    world.write(200);
-    world.run(5000);
-    for node in [0, 3] {
-        world.nodes[node].disk.directory.borrow_mut().rot();
+    for rot in [DataDirectory::rot, DataDirectory::rot_at_the_end] {
+        let mut world = World::five();
+        world.write(200);
+        world.run(5000);
+        for node in [0, 3] {
+            rot(&mut world.nodes[node].disk.directory.borrow_mut());
+        }
+        world.run(20_000);
+        assert!([0, 3].iter().all(|&node| world.view(node).counters.snapshots_installed == 1));
+        world.settle();
     }
-    world.run(20_000);
-    assert!([0, 3].iter().all(|&node| world.view(node).counters.snapshots_installed == 1));
-    world.settle();
 }
 
 #[test]

@@ -229,6 +229,20 @@ fn a_client_that_skips_its_pause_reaches_no_shard_and_is_soon_left_unread() {
 }
 
 #[test]
+fn an_absurd_pause_from_a_shard_stops_no_node_and_keeps_no_client_away_for_good() {
+    for pause in [Duration::MAX, Duration::ZERO] {
+        with_gateway(|bench| {
+            bench.take(request(1, "/"));
+            respond_to(bench, 1, Response::Declined(pause));
+            assert_eq!(replies(bench), [(1, true)]);
+            bench.now = bench.now + Timeouts::STANDARD.longest_pause();
+            bench.take(request(1, "/"));
+            assert_eq!(sent(bench), 1);
+        });
+    }
+}
+
+#[test]
 fn calls_beyond_a_window_wait_at_the_gateway_and_only_a_flooded_unit_has_its_own() {
     for (home, window) in [("/room:1/player:1", 1), ("/room:1/stall:1", 3), ("/room:2", 3)] {
         with_gateway(|bench| {
