@@ -99,7 +99,7 @@ class Socket:
         self.write(TEXT, encode(message).encode())
 
     async def receive(self):
-        """The messages of the next text frame."""
+        """The messages of the next text frame that has more than windows."""
         text = b""
         while True:
             first, size = await self.reader.readexactly(2)
@@ -118,7 +118,9 @@ class Socket:
                     messages = json.loads(text)
                     messages = messages if isinstance(messages, list) else [messages]
                     # These clients set their own pace, so they have no use for a connection's window.
-                    return [message for message in messages if message.get("op") != "window"]
+                    if messages := [message for message in messages if message.get("op") != "window"]:
+                        return messages
+                    text = b""
 
     def close(self):
         self.pinger.cancel()
