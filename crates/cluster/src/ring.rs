@@ -69,7 +69,7 @@ impl<'a> Spread<'a> {
         if limit.roster != directory.roster() {
             *limit = ZoneLimit { roster: directory.roster(), per_zone: Self::per_zone(directory, replicas) };
         }
-        Self { directory, replicas, per_zone: limit.per_zone.unwrap_or(replicas) }
+        Self { directory, replicas, per_zone: limit.per_zone.unwrap_or(usize::MAX) }
     }
 
     fn per_zone(directory: &Directory, replicas: usize) -> Option<usize> {

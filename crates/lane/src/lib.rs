@@ -88,7 +88,12 @@ impl Lane {
     ) -> Result<Self, DiskError> {
         let mut random =
             Random(Random(node.identity.generation.0).next_u64() ^ (index as u64).wrapping_mul(0xd6e8_feb8_6659_fd93));
-        let host = Host { node: NodeId::of(&node.identity.name), disk, settings: node.tuning.replicas.clone() };
+        let host = Host {
+            node: NodeId::of(&node.identity.name),
+            disk,
+            budget: Rc::default(),
+            settings: node.tuning.replicas.clone(),
+        };
         let mut hosted = BTreeMap::new();
         for saved in host.disk.saved_replicas()? {
             hosted.insert(

@@ -4,6 +4,7 @@
 //! `docs/replication.md` describes the protocol, above all how a replica whose disk may be old gets its vote back.
 
 pub mod audit;
+mod budget;
 mod consensus;
 mod disk;
 #[doc(hidden)]
@@ -21,6 +22,7 @@ mod side_job;
 mod store;
 mod view;
 
+pub use budget::Budget;
 pub use disk::{
     CLUSTER_ID_METADATA, Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Reader,
     SavedReplica, SegmentId, SegmentPart, SetAside, SideJob,

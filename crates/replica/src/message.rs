@@ -202,3 +202,9 @@ pub(crate) struct Chunk {
     pub(crate) part: Option<SegmentPart>,
     pub(crate) is_last: bool,
 }
+
+impl Chunk {
+    pub(crate) fn bytes(&self) -> usize {
+        self.part.as_ref().map_or(0, |part| part.data.len())
+    }
+}

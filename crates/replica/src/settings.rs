@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_units::NodeId;
 
-use crate::Disk;
+use crate::{Budget, Disk};
 
 /// What all the replicas on one lane share.
 #[derive(Clone)]
@@ -14,6 +14,8 @@ pub struct Host {
     pub node: NodeId,
     /// The lane's disk.
     pub disk: Rc<dyn Disk>,
+    /// What they draw on together.
+    pub budget: Rc<Budget>,
     /// Intervals and bounds.
     pub settings: Settings,
 }
@@ -47,7 +49,7 @@ pub struct Settings {
     pub message_bytes: usize,
     /// The most that is sent to one follower and not yet acknowledged.
     pub window_bytes: usize,
-    /// The pace of one snapshot.
+    /// The pace at which a lane sends snapshots and old entries, to all the followers that nothing waits for.
     pub snapshot_bytes_per_second: usize,
     /// The pace at which segments are read only to check them.
     pub scrub_bytes_per_second: usize,

@@ -18,9 +18,9 @@ use conduct::ConductLog;
 const GRACE: Duration = Duration::from_secs(10);
 /// The same once the shard can't lose another replica, and for a new replica that stops answering.
 const SHORT_GRACE: Duration = Duration::from_secs(6);
-/// How long a node must have been well before it is given a replica or the lead.
+/// How long a node must have been up before it is given a replica of another's shard.
 const PROBATION: Duration = Duration::from_secs(3);
-/// A preferred leader's probation doubles with each strike after the first, up to this many.
+/// A preferred leader has no probation until its second strike. It then doubles with each, up to this many.
 const MAX_STRIKES: u8 = 4;
 /// A preferred leader that has led this long is forgiven its strikes.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
@@ -59,6 +59,8 @@ pub struct ReplicaPlacer {
     last_handover: Moment,
     /// Until then an operator waits for the preferred leader to lead.
     probation_waived_until: Moment,
+    /// The preferred leader's new replicas that were given up on since the last report.
+    unreported_strikes: u8,
     conduct: ConductLog,
     zone_limit: ZoneLimit,
 }
@@ -80,6 +82,7 @@ impl ReplicaPlacer {
             next_recovery: now,
             last_handover: now,
             probation_waived_until: now,
+            unreported_strikes: 0,
             conduct,
             zone_limit,
         }
@@ -89,6 +92,7 @@ impl ReplicaPlacer {
     pub fn report(&mut self, now: Moment, view: &View, directory: &Directory, load: Load) -> Option<ShardRecord> {
         self.conduct.update(now, view, directory);
         let mut record = self.record.clone();
+        record.strikes = record.strikes.saturating_add(std::mem::take(&mut self.unreported_strikes)).min(MAX_STRIKES);
         record.members.clone_from(&view.members.voters);
         record.learner = view.members.learner;
         record.healthy = record.members.iter().filter_map(|&node| Some((node, self.conduct.vouch(node)?))).collect();
@@ -122,6 +126,11 @@ impl ReplicaPlacer {
         self.record = ShardRecord { counter: record.counter + 1, load, ..record };
         self.reported = now;
         Some(self.record.clone())
+    }
+
+    /// The node that is to lead the shard. Bringing its replica up to date relieves the lane that leads in its place.
+    pub fn preferred_leader(&self) -> NodeId {
+        self.record.preferred_leader
     }
 
     /// An operator wants to move something to the preferred leader, which is spared the rest of its probation.
@@ -159,13 +168,20 @@ impl ReplicaPlacer {
             return Some(Step::HandOver(better));
         }
         if let Some(learner) = view.members.learner {
-            let is_gone = self.conduct.is_gone(now, learner, SHORT_GRACE, directory);
-            return is_gone.then(|| {
+            let is_preferred = learner == self.record.preferred_leader;
+            if self.conduct.is_gone(now, learner, SHORT_GRACE, directory) {
                 self.conduct.shun(now, learner);
-                Step::Remove(learner)
-            });
+                self.unreported_strikes = u8::from(is_preferred);
+                return Some(Step::Remove(learner));
+            }
+            // There is one learner at a time. A node that flaps must not keep calling a repair off.
+            let makes_way = !is_preferred && self.record.strikes <= 1 && self.take_back(now, directory).is_some();
+            return if makes_way { Some(Step::Remove(learner)) } else { None };
         }
-        match if view.changing { None } else { self.next_change(now, directory) }? {
+        if view.changing {
+            return None;
+        }
+        match self.take_back(now, directory).or_else(|| self.next_change(now, directory))? {
             // A lone replica needs a fellow before it can hand over.
             Step::Replace { new, .. } if self.record.members == [me] => Some(Step::Add(new)),
             Step::Replace { old, .. } | Step::Remove(old) if old == me => {
@@ -175,15 +191,39 @@ impl ReplicaPlacer {
         }
     }
 
+    /// How long the preferred leader must have been well before it gets a replica, and again before it gets the lead.
+    fn probation(&self) -> Duration {
+        if self.record.strikes <= 1 { Duration::ZERO } else { PROBATION * (1 << (self.record.strikes - 1)) }
+    }
+
+    /// The step that gives a replica to a preferred leader which is back and has none. It waits for no other replica to be
+    /// well, since the lane that leads in its place may be overloaded until then.
+    fn take_back(&mut self, now: Moment, directory: &Directory) -> Option<Step> {
+        let (new, members) = (self.record.preferred_leader, &self.record.members);
+        let node = directory.node(new).filter(|node| node.takes_work() && !members.contains(&new))?;
+        let replicas = directory.config()?.replicas();
+        if members.len() > replicas || self.conduct.shuns(new) || now - directory.steady_since(new)? < self.probation()
+        {
+            return None;
+        }
+        let spread = Spread::remembering(directory, replicas, &mut self.zone_limit);
+        if spread.admits(members.iter().copied(), node) {
+            return Some(Step::Add(new));
+        }
+        let makes_way = |&old: &NodeId| spread.admits(members.iter().copied().filter(|&id| id != old), node);
+        let rank = |&old: &NodeId| (self.conduct.vouch(old).is_some(), old == self.record.leader);
+        members.iter().copied().filter(makes_way).min_by_key(rank).map(|old| Step::Replace { old, new })
+    }
+
     /// The preferred leader once it has proved steady, or else a replica whose lane leads clearly less than ours.
     fn better_leader(&self, now: Moment, directory: &Directory) -> Option<NodeId> {
-        let ShardRecord { leader, preferred_leader, strikes, .. } = self.record;
+        let ShardRecord { leader, preferred_leader, .. } = self.record;
         if leader == preferred_leader {
             return None;
         } else if let Some(well_for) = self.conduct.healthy_for(now, preferred_leader)
             && directory.node(preferred_leader).is_some_and(NodeRecord::takes_work)
         {
-            let has_proved_steady = well_for >= PROBATION * (1 << strikes.saturating_sub(1));
+            let has_proved_steady = well_for >= self.probation();
             return (has_proved_steady || now < self.probation_waived_until).then_some(preferred_leader);
         }
         let other = self.successor(directory, false)?;
@@ -230,7 +270,8 @@ impl ReplicaPlacer {
         });
         let mut unwanted: Vec<_> = members.iter().copied().filter(|id| !wanted.contains(id)).collect();
         // A working replica goes only while all the others work, and the leader's goes last.
-        unwanted.retain(|&id| missing == 0 || self.conduct.vouch(id).is_none());
+        let all_work = missing == 0 && healthy.len() == members.len();
+        unwanted.retain(|&id| all_work || self.conduct.vouch(id).is_none());
         unwanted.sort_by_key(|&id| (self.conduct.vouch(id).is_some(), id == self.record.leader));
         if members.len() > replicas {
             return unwanted.first().copied().map(Step::Remove);

@@ -210,7 +210,24 @@ fn a_flapping_preferred_leader_waits_longer_each_time_for_the_lead() {
         }));
         group.run(1);
     }
-    assert_eq!(waits, [Some(5), Some(8), Some(14)]);
+    assert_eq!(waits, [Some(2), Some(8), Some(14)]);
+}
+
+#[test]
+fn a_preferred_leader_whose_replica_was_replaced_gets_one_beside_the_five_and_the_lead_at_once() {
+    let mut group = Group::plain(8);
+    group.kill(0);
+    group.run(12);
+    assert_eq!(group.places(), (1..6).collect());
+    group.kill(3);
+    group.restart(0);
+    group.run(1);
+    assert_eq!((group.leader, group.places()), (group.ring[0], (0..6).collect()));
+    group.run(3);
+    assert_eq!(group.places(), (0..6).collect(), "no working replica goes while another is away");
+    group.restart(3);
+    group.run(3);
+    assert_eq!(group.places(), (0..5).collect());
 }
 
 #[test]

@@ -161,6 +161,7 @@ impl Lane {
                 {
                     membership.publish_shard(now, record);
                 }
+                replica.prefer(shard_control.placer.preferred_leader());
                 if let Some(step) = shard_control.placer.next_step(now, &view, membership.directory(), *stopping) {
                     take_step(now, step, replica, membership.directory());
                 }

@@ -83,7 +83,7 @@ impl Disorder {
         let entries = if seed.is_multiple_of(4) { None } else { Some(RefCell::default()) };
         let disk = Rc::new(ForgetfulDisk { entries, ..ForgetfulDisk::default() });
         let settings = Settings { checkpoint_log_bytes: 200, retained_log_bytes: 200, ..Settings::default() };
-        let host = Host { node: VOTERS[0], disk: disk.clone(), settings };
+        let host = Host { node: VOTERS[0], disk: disk.clone(), budget: Rc::default(), settings };
         let replica = Replica::found(Moment(0), host, SHARD, &VOTERS, seed);
         Self { replica, disk, random: Random(!seed), now: Moment(0) }
     }

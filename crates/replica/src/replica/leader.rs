@@ -31,6 +31,8 @@ pub(super) struct Lead {
     /// Removed replicas that have not been told.
     pub(super) dismissed: Vec<NodeId>,
     pub(super) transfer: Option<Transfer>,
+    /// See [`Replica::prefer`].
+    pub(super) preferred: Option<NodeId>,
     /// What was committed at the last tick but one, and at the last. A follower that holds the former keeps up.
     pub(super) recent_commits: [LogIndex; 2],
     pub(super) snapshots_begun: u64,
@@ -78,6 +80,7 @@ impl Replica {
             change_index: LogIndex::NONE,
             dismissed: Vec::new(),
             transfer: None,
+            preferred: None,
             recent_commits: [first_index; 2],
             snapshots_begun: 0,
             healthy: 0,
@@ -131,7 +134,7 @@ impl Replica {
     }
 
     pub(super) fn handle_mismatch(&mut self, now: Moment, from: NodeId, previous: LogIndex, hint: Position) {
-        let is_shorter_by_snapshot = hint.index == LogIndex::NONE && self.store.saved().covers.index > LogIndex::NONE;
+        let is_shorter_by_snapshot = self.is_shorter_by_snapshot(from, hint.index);
         let log = self.consensus.log();
         let peer = self.lead.as_mut().and_then(|lead| lead.peer_mut(from));
         // A fenced replica must not count as answering, or a leader that can let nobody rejoin would never make way.
@@ -217,7 +220,7 @@ impl Replica {
     }
 
     fn tick(&mut self, now: Moment) {
-        self.review_snapshots(now);
+        self.review_urgency(now);
         let tick_at = self.next_tick(now);
         let committed = self.committed();
         let timeout = self.host.settings.election_timeout;
@@ -281,23 +284,42 @@ impl Replica {
                 due = due.min(release);
                 break;
             }
+            let is_from_disk = peer.next < self.log().first_cached();
+            if is_from_disk && peer.next <= self.committed() && peer.is_paced(now) {
+                due = due.min(peer.paced_until);
+                break;
+            }
             let entries = self.log().read(peer.next, last_index, message_bytes)?;
             let bytes = entries.iter().map(|entry| entry.data.len() + ENTRY_OVERHEAD_BYTES).sum();
-            if peer.next < self.log().first_cached() {
-                self.counters.repair_bytes_read += bytes as u64;
-                self.counters.repair_bytes_sent += bytes as u64;
-            }
             let sent_index = peer.next.previous() + entries.len() as u64;
             self.send_append(peer, entries, succession);
             peer.note_sent(sent_index, bytes);
+            if is_from_disk {
+                self.note_old_entries(now, peer, bytes as u64);
+                // The rest is read in later turns, between the lane's other work.
+                due = now;
+                break;
+            }
         }
         if peer.next > last_index {
+            peer.paced_log_bytes = None;
             peer.waiting_since = None;
         }
         if peer.owes_heartbeat {
             self.send_append(peer, Vec::new(), succession);
         }
         Ok(due)
+    }
+
+    /// Only what a follower gains on the log is paced, so it catches up however busy the shard is.
+    fn note_old_entries(&mut self, now: Moment, peer: &mut Peer, bytes: u64) {
+        self.counters.repair_bytes_read += bytes;
+        self.counters.repair_bytes_sent += bytes;
+        let log_bytes = self.store.applied_bytes();
+        let matched_growth = peer.paced_log_bytes.get_or_insert(log_bytes);
+        let free = bytes.min(log_bytes - *matched_growth);
+        *matched_growth += free;
+        self.pace(now, peer, bytes - free);
     }
 
     fn send_append(&mut self, peer: &mut Peer, entries: Vec<LogEntry>, succession: Succession) {

@@ -19,6 +19,14 @@ pub(super) struct Peer {
     pub(super) snapshot: Option<Outgoing>,
     /// How much of its latest snapshot it was sent, until it has caught up with the log that follows that.
     pub(super) snapshot_bytes: Option<u64>,
+    /// Whether commits wait for it to catch up, or it is to be handed the lead. The pace, which is there to spare events, is
+    /// then off.
+    pub(super) is_urgent: bool,
+    /// When the pace allows the next chunk, or the next entries from the disk.
+    pub(super) paced_until: Moment,
+    /// While it is sent entries from the disk: the size of the applied log up to which the log's growth has excused them from
+    /// the pace.
+    pub(super) paced_log_bytes: Option<u64>,
     /// When it last answered in this term. That shows the link to work both ways.
     pub(super) answered: Moment,
     pub(super) members_version: LogIndex,
@@ -52,16 +60,11 @@ pub(super) enum Rejoin {
 pub(super) struct Outgoing {
     pub(super) id: u64,
     pub(super) base: Manifest,
-    /// The number of the chunk that is in flight, or is to be read next.
+    /// The number of the chunk that is to be read next.
     pub(super) number: u64,
-    pub(super) in_flight: Option<Chunk>,
+    pub(super) in_flight: VecDeque<Chunk>,
     /// Where the next read starts: a place among the segments of `base`, and an offset in that one.
     pub(super) cursor: (usize, u64),
-    /// When the pace allows the next chunk.
-    pub(super) next_at: Moment,
-    /// Whether the shard can commit nothing until a snapshot ends. The pace, which is there to spare events, is then
-    /// off.
-    pub(super) is_urgent: bool,
     pub(super) resend_at: Moment,
 }
 
@@ -75,6 +78,9 @@ impl Peer {
             rejoin: Rejoin::Unneeded,
             snapshot: None,
             snapshot_bytes: None,
+            is_urgent: false,
+            paced_until: now,
+            paced_log_bytes: None,
             answered: now,
             members_version: LogIndex::NONE,
             owes_heartbeat: false,
@@ -105,6 +111,11 @@ impl Peer {
 
     pub(super) fn is_fenced(&self) -> bool {
         matches!(self.rejoin, Rejoin::Fenced(_))
+    }
+
+    /// Whether it must wait for the pace before it is sent more from the disk.
+    pub(super) fn is_paced(&self, now: Moment) -> bool {
+        !self.is_urgent && now < self.paced_until
     }
 
     pub(super) fn takes_entries(&self, window_bytes: usize) -> bool {

@@ -6,6 +6,8 @@
 //! three disks that committed that entry hold all that this replica gives up; and it goes on voting as if it held that
 //! entry.
 
+use std::collections::BTreeMap;
+
 use loom_units::{GenerationId, Moment, NodeId, Term};
 
 use super::follower::Following;
@@ -28,6 +30,8 @@ pub(super) struct Incoming {
     has_last: bool,
     /// What they hold, until the disk is ready for it.
     waiting: Vec<SegmentPart>,
+    /// The chunks that have overtaken another, by number: each one's part, and whether it is the last.
+    early: BTreeMap<u64, (Option<SegmentPart>, bool)>,
     step: Step,
 }
 
@@ -119,16 +123,27 @@ impl Replica {
             _ => {
                 self.least_candidate = self.least_candidate.max(base);
                 self.clear(now);
-                let (base, waiting) = (chunk.base, Vec::new());
-                self.incoming =
-                    Some(Incoming { id, base, received: 0, has_last: false, waiting, step: Step::Clearing });
+                self.incoming = Some(Incoming {
+                    id,
+                    base: chunk.base,
+                    received: 0,
+                    has_last: false,
+                    waiting: Vec::new(),
+                    early: BTreeMap::new(),
+                    step: Step::Clearing,
+                });
             }
         }
         let incoming = self.incoming.as_mut().expect("the chunk belongs to it");
-        if chunk.number == incoming.received && !incoming.has_last {
+        if chunk.number >= incoming.received {
+            incoming.early.insert(chunk.number, (chunk.part, chunk.is_last));
+        }
+        while !incoming.has_last
+            && let Some((part, is_last)) = incoming.early.remove(&incoming.received)
+        {
             incoming.received += 1;
-            incoming.has_last = chunk.is_last;
-            incoming.waiting.extend(chunk.part);
+            incoming.has_last = is_last;
+            incoming.waiting.extend(part);
         }
         self.advance_snapshot();
     }

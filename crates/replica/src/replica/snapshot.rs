@@ -1,9 +1,9 @@
 //! Sending the page store to a follower that is empty, or that needs entries which have been trimmed.
 //!
 //! A snapshot is the saved manifest and its segments, copied as they are. The leader keeps those, and the log that follows,
-//! until it ends. One chunk is in flight at a time.
+//! until it ends.
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use loom_units::{LogIndex, Moment, NodeId};
 
@@ -25,30 +25,47 @@ impl Replica {
         peer.probe(base.covers.index);
         peer.matched = LogIndex::NONE;
         peer.snapshot_bytes = Some(0);
-        peer.snapshot = Some(Outgoing {
-            id,
-            base,
-            number: 0,
-            in_flight: None,
-            cursor: (0, 0),
-            next_at: now,
-            is_urgent: false,
-            resend_at: now,
-        });
+        peer.snapshot =
+            Some(Outgoing { id, base, number: 0, in_flight: VecDeque::new(), cursor: (0, 0), resend_at: now });
     }
 
-    /// Finds the snapshots that commits wait for: a recovery election's, and voters' while too few others take entries.
-    pub(super) fn review_snapshots(&mut self, now: Moment) {
-        let lead = self.lead.as_mut().expect("only a leader sends snapshots");
+    /// Whether the segments are far less to send than the log that they stand for, to a follower whose own ends at `last`.
+    pub(super) fn is_shorter_by_snapshot(&self, to: NodeId, last: LogIndex) -> bool {
+        let saved = self.store.saved();
+        if last == LogIndex::NONE || last >= saved.covers.index {
+            return last < saved.covers.index;
+        }
+        // One that has just had a snapshot goes on with the log, or a busy shard might send it nothing else.
+        let has_had_one = self.lead.as_ref().and_then(|lead| lead.peer(to)?.snapshot_bytes).is_some();
+        let covered = self.store.bytes_after(last.max(self.log().compaction_index()))
+            - self.store.bytes_after(saved.covers.index);
+        let segments: u64 = saved.segments.iter().map(|file| file.bytes).sum();
+        !has_had_one && covered > segments.saturating_add(self.host.settings.checkpoint_log_bytes as u64)
+    }
+
+    /// Names the replica that this leader is to hand over to once it is current. It catches up at full speed.
+    pub fn prefer(&mut self, node: NodeId) {
+        if let Some(lead) = &mut self.lead {
+            lead.preferred = Some(node);
+        }
+    }
+
+    /// Finds the followers that something waits for: the preferred leader, those of a recovery election, and voters while too
+    /// few others keep up.
+    pub(super) fn review_urgency(&mut self, now: Moment) {
+        let first_cached = self.log().first_cached();
+        let lead = self.lead.as_mut().expect("only a leader has followers");
         let voters = &self.members.voters;
         let timeout = self.host.settings.election_timeout;
-        let follows = |peer: &Peer| peer.snapshot.is_none() && !peer.is_fenced() && now - peer.answered < timeout;
+        let follows = |peer: &Peer| {
+            peer.snapshot.is_none() && peer.next >= first_cached && !peer.is_fenced() && now - peer.answered < timeout
+        };
         let following = voters.iter().filter(|&&node| lead.peer(node).is_none_or(follows)).count();
         let lacks_quorum = following < self.members.quorum();
         for peer in &mut lead.peers {
-            if let Some(snapshot) = &mut peer.snapshot {
-                snapshot.is_urgent = lead.named.contains(&peer.node) || lacks_quorum && voters.contains(&peer.node);
-            }
+            peer.is_urgent = lead.preferred == Some(peer.node)
+                || lead.named.contains(&peer.node)
+                || lacks_quorum && voters.contains(&peer.node);
         }
     }
 
@@ -58,49 +75,76 @@ impl Replica {
         let Some(snapshot) = peer.snapshot.as_mut().filter(|snapshot| snapshot.id == id) else { return };
         peer.answered = now;
         if number == 0 {
-            self.begin_snapshot(now, from);
-        } else if number == snapshot.number + 1 && snapshot.in_flight.take_if(|chunk| !chunk.is_last).is_some() {
-            snapshot.number = number;
+            return self.begin_snapshot(now, from);
+        }
+        // The last stays until an acknowledgement says that the snapshot is installed.
+        while snapshot.in_flight.pop_front_if(|chunk| chunk.number < number && !chunk.is_last).is_some() {
+            snapshot.resend_at = now + self.host.settings.election_timeout;
         }
     }
 
     /// Sends this follower a chunk if one is due, and returns when the next will be.
     pub(super) fn send_chunk(&mut self, now: Moment, peer: &mut Peer) -> Result<Moment, DiskError> {
+        let (is_paced, window_bytes) = (peer.is_paced(now), self.host.settings.window_bytes);
         let Some(snapshot) = &mut peer.snapshot else { return Ok(Moment::NEVER) };
-        let settings = &self.host.settings;
-        let chunk = match &snapshot.in_flight {
-            Some(_) if now < snapshot.resend_at => return Ok(snapshot.resend_at),
-            Some(_) if now - peer.answered > settings.election_timeout => return Ok(Moment::NEVER),
-            Some(chunk) => chunk.clone(),
-            None if now < snapshot.next_at && !snapshot.is_urgent => return Ok(snapshot.next_at),
-            None => {
-                let (place, offset) = snapshot.cursor;
-                let mut part = None;
-                if let Some(file) = snapshot.base.segments.get(place) {
-                    // Damage here must not be copied.
-                    let data = read_checked(&*self.host.disk, self.shard, file, offset, settings.message_bytes)?;
-                    let bytes = data.len() as u64;
-                    snapshot.cursor =
-                        if offset + bytes < file.bytes { (place, offset + bytes) } else { (place + 1, 0) };
-                    let seconds = bytes as f64 / settings.snapshot_bytes_per_second.max(1) as f64;
-                    snapshot.next_at = now + Duration::from_secs_f64(seconds);
-                    self.counters.repair_bytes_read += bytes;
-                    *peer.snapshot_bytes.get_or_insert(0) += bytes;
-                    part = Some(SegmentPart { segment: file.id, offset, pages: 0, data: data.into() });
-                }
-                let chunk = Chunk {
-                    snapshot: snapshot.id,
-                    number: snapshot.number,
-                    base: snapshot.base.clone(),
-                    part,
-                    is_last: snapshot.cursor.0 == snapshot.base.segments.len(),
-                };
-                snapshot.in_flight.insert(chunk).clone()
+        let timeout = self.host.settings.election_timeout;
+        if !snapshot.in_flight.is_empty() && now >= snapshot.resend_at {
+            if now - peer.answered > timeout {
+                return Ok(Moment::NEVER);
             }
-        };
-        snapshot.resend_at = now + settings.election_timeout;
-        self.counters.repair_bytes_sent += chunk.part.as_ref().map_or(0, |part| part.data.len() as u64);
-        self.send(peer.node, Body::Chunk(Box::new(chunk)));
-        Ok(snapshot.resend_at)
+            snapshot.resend_at = now + timeout;
+            for chunk in &snapshot.in_flight {
+                self.transmit_chunk(peer.node, chunk.clone());
+            }
+        }
+        let resend_at = if snapshot.in_flight.is_empty() { Moment::NEVER } else { snapshot.resend_at };
+        // The first goes alone, since a follower asks for a fresh start if another overtakes it.
+        let must_wait = snapshot.in_flight.back().is_some_and(|chunk| chunk.number == 0 || chunk.is_last);
+        if must_wait || snapshot.in_flight.iter().map(Chunk::bytes).sum::<usize>() >= window_bytes {
+            return Ok(resend_at);
+        } else if is_paced {
+            return Ok(resend_at.min(peer.paced_until));
+        }
+        let chunk = self.read_chunk(snapshot)?;
+        let bytes = chunk.bytes() as u64;
+        snapshot.resend_at = resend_at.min(now + timeout);
+        snapshot.in_flight.push_back(chunk.clone());
+        self.counters.repair_bytes_read += bytes;
+        *peer.snapshot_bytes.get_or_insert(0) += bytes;
+        self.pace(now, peer, bytes);
+        self.transmit_chunk(peer.node, chunk);
+        Ok(now)
+    }
+
+    fn read_chunk(&self, snapshot: &mut Outgoing) -> Result<Chunk, DiskError> {
+        let (place, offset) = snapshot.cursor;
+        let mut part = None;
+        if let Some(file) = snapshot.base.segments.get(place) {
+            // Damage here must not be copied.
+            let data = read_checked(&*self.host.disk, self.shard, file, offset, self.host.settings.message_bytes)?;
+            let end = offset + data.len() as u64;
+            snapshot.cursor = if end < file.bytes { (place, end) } else { (place + 1, 0) };
+            part = Some(SegmentPart { segment: file.id, offset, pages: 0, data: data.into() });
+        }
+        snapshot.number += 1;
+        Ok(Chunk {
+            snapshot: snapshot.id,
+            number: snapshot.number - 1,
+            base: snapshot.base.clone(),
+            part,
+            is_last: snapshot.cursor.0 == snapshot.base.segments.len(),
+        })
+    }
+
+    fn transmit_chunk(&mut self, to: NodeId, chunk: Chunk) {
+        self.counters.repair_bytes_sent += chunk.bytes() as u64;
+        self.send(to, Body::Chunk(Box::new(chunk)));
+    }
+
+    /// Charges the lane's pace for what a follower was sent to catch up.
+    pub(super) fn pace(&self, now: Moment, peer: &mut Peer, bytes: u64) {
+        if !peer.is_urgent && bytes > 0 {
+            peer.paced_until = self.host.budget.pace(now, bytes, self.host.settings.snapshot_bytes_per_second);
+        }
     }
 }

@@ -84,7 +84,7 @@ impl Store {
         self.applied_bytes() - self.bytes_through[index.entries_since(self.first_measured) as usize]
     }
 
-    fn applied_bytes(&self) -> u64 {
+    pub(super) fn applied_bytes(&self) -> u64 {
         self.bytes_through[self.bytes_through.len() - 1]
     }
 

@@ -61,7 +61,7 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let disk = Rc::new(CountingDisk::default());
-        let host = Host { node: NodeId(1), disk: disk.clone(), settings: Settings::default() };
+        let host = Host { node: NodeId(1), disk: disk.clone(), budget: Rc::default(), settings: Settings::default() };
         let mut bench = Self {
             replica: Replica::found(Moment(0), host, SHARD, &[1, 2, 3, 4, 5].map(NodeId), 1),
             disk,
@@ -271,6 +271,6 @@ fn a_failed_read_at_the_start_is_no_damage() {
         segments: Default::default(),
         guarded_mark: None,
     };
-    let host = Host { node: NodeId(1), disk: Rc::new(BusyDisk), settings: Settings::default() };
+    let host = Host { node: NodeId(1), disk: Rc::new(BusyDisk), budget: Rc::default(), settings: Settings::default() };
     assert!(matches!(Replica::open(Moment(0), host, saved, 1), Err(DiskError::Unavailable(_))));
 }

@@ -133,6 +133,47 @@ fn a_snapshot_keeps_its_pace_only_while_the_shard_can_commit_without_it() {
     assert!(world.now - began < Duration::from_secs(2), "{:?}", world.now - began);
 }
 
+/// No checkpoint is made, so a follower can only be sent the log.
+fn without_checkpoints() -> Settings {
+    Settings { checkpoint_log_bytes: 1 << 30, checkpoint_age: Duration::from_secs(3600), ..small_settings() }
+}
+
+#[test]
+fn a_follower_far_behind_is_sent_segments_although_the_log_was_kept() {
+    let mut world = World::five_with(Settings { retained_log_bytes: usize::MAX / 8, ..small_settings() });
+    world.cut(&[4]);
+    world.write(1000);
+    world.cut(&[]);
+    world.settle();
+    assert_eq!(world.view(4).counters.snapshots_installed, 1);
+}
+
+#[test]
+fn the_preferred_leader_catches_up_at_full_speed_and_another_follower_at_the_pace() {
+    for settings in [small_settings(), without_checkpoints()] {
+        let mut world = World::five_with(Settings { snapshot_bytes_per_second: 100, ..settings });
+        world.cut(&[3, 4]);
+        world.write(500);
+        world.run(5000);
+        world.cut(&[]);
+        world.replica(0).prefer(id(4));
+        world.run(2000);
+        let healthy: Vec<_> = world.view(0).replicas.iter().map(|replica| replica.healthy).collect();
+        assert_eq!(healthy, [true, true, true, false, true]);
+    }
+}
+
+#[test]
+fn a_follower_catches_up_with_a_log_that_grows_faster_than_the_pace() {
+    let settings = Settings { snapshot_bytes_per_second: 20_000, ..without_checkpoints() };
+    let mut world = World::five_with(settings);
+    world.cut(&[4]);
+    world.write(200);
+    world.cut(&[]);
+    world.write(3000);
+    assert!(world.view(0).replicas[4].lag < 50, "{:?}", world.view(0));
+}
+
 #[test]
 fn a_snapshot_does_not_wait_for_the_disk_after_each_chunk() {
     let mut world = with_history();

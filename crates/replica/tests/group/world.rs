@@ -137,7 +137,11 @@ impl World {
 
     /// Five voters, led by node 0, all of which hold some confirmed writes.
     pub(crate) fn five() -> Self {
-        let mut world = Self::founding(1, 5, small_settings());
+        Self::five_with(small_settings())
+    }
+
+    pub(crate) fn five_with(settings: Settings) -> Self {
+        let mut world = Self::founding(1, 5, settings);
         world.settle();
         world.write(10);
         world.settle();
@@ -146,7 +150,12 @@ impl World {
     }
 
     pub(crate) fn host(&self, node: usize) -> Host {
-        Host { node: id(node), disk: self.nodes[node].disk.clone(), settings: self.settings.clone() }
+        Host {
+            node: id(node),
+            disk: self.nodes[node].disk.clone(),
+            budget: Rc::default(),
+            settings: self.settings.clone(),
+        }
     }
 
     /// The replica, to be given a command.
