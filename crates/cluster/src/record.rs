@@ -153,8 +153,8 @@ pub struct ShardRecord {
     pub preferred_leader: NodeId,
     /// Whether the preferred leader has been away so long that another node may adopt the shard.
     pub orphaned: bool,
-    /// How often in a row the preferred leader has lost the lead soon after taking it. Each time doubles
-    /// its wait for the next.
+    /// How often in a row the preferred leader has lost the lead soon after taking it, or a new replica before it caught up.
+    /// From the second on, each time doubles its wait for the next.
     pub strikes: u8,
     /// The members that vote and keep up, each with its node's generation. A member that has since restarted no longer
     /// matches, so a stale record can't vouch for it.

@@ -23,6 +23,7 @@ pub(crate) struct Core {
     pub(crate) term: Term,
     pub(crate) retry_window: Duration,
     pub(crate) timeouts: Timeouts,
+    pub(crate) memory: MemoryLimits,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) routes: Rc<RefCell<Routes>>,
 
@@ -42,6 +43,22 @@ pub(crate) struct Core {
     pub(crate) released: Vec<Blocker>,
     #[cfg(feature = "planted")]
     pub(crate) opening_clock: u64,
+}
+
+/// An engine's share of its lane's memory.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryLimits {
+    /// For resident pages.
+    pub resident_bytes: usize,
+    /// For calls that have not started. Long queues turn calls away at two thirds of it, and short ones at all of it.
+    pub queued_bytes: usize,
+    /// For what snapshot reads have had to copy. Beyond it, the one that has copied most is given up.
+    pub snapshot_bytes: usize,
+}
+
+impl MemoryLimits {
+    /// For an engine that has no lane.
+    pub const NONE: Self = Self { resident_bytes: usize::MAX, queued_bytes: usize::MAX, snapshot_bytes: usize::MAX };
 }
 
 /// How far the true time may be from the time that an engine is given, when the cluster's clocks disagree.

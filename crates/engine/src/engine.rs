@@ -10,7 +10,7 @@ use loom_units::{Moment, Now, Random, ShardId, Term};
 
 use crate::background::{DeadLetterId, DeadLetterListing, TaskListing};
 use crate::commit_latency::CommitLatency;
-use crate::core::{Core, Counts, Uncertainty};
+use crate::core::{Core, Counts, MemoryLimits, Uncertainty};
 use crate::executor::Executor;
 use crate::heat::Sample;
 use crate::intake::Intake;
@@ -45,7 +45,6 @@ pub struct Engine {
     pub(crate) parts: Parts,
     pub(crate) executor: Executor,
     pub(crate) intake: Intake,
-    max_resident_bytes: usize,
     next_tick: Moment,
 }
 
@@ -71,8 +70,8 @@ pub struct Settings {
     pub retry_window: Duration,
     /// How much may be remembered.
     pub records: RecordLimits,
-    /// How much memory resident pages may take.
-    pub resident_bytes: usize,
+    /// How much memory it may take, until [`Engine::handle_memory_limits`] says otherwise.
+    pub memory: MemoryLimits,
     /// Seeds every random choice.
     pub seed: u64,
 }
@@ -92,6 +91,7 @@ impl Engine {
             term: settings.term,
             retry_window: settings.retry_window,
             timeouts: settings.timeouts,
+            memory: settings.memory,
             stopwatch: settings.stopwatch,
             routes: settings.routes,
             now,
@@ -111,9 +111,13 @@ impl Engine {
             executor: Executor::new(&mut core, settings.application.clone(), settings.probe),
             intake: Intake::new(settings.application.clone(), settings.stopwatch, settings.assumed_cost),
             parts: Parts::load(core, settings.application)?,
-            max_resident_bytes: settings.resident_bytes,
             next_tick: now.moment,
         })
+    }
+
+    /// The lane's other engines have come to need more of its memory, or less.
+    pub fn handle_memory_limits(&mut self, memory: MemoryLimits) {
+        self.parts.core.memory = memory;
     }
 
     /// Takes in one message. Calls are run in small groups, and the last of them in [`Self::work`].
@@ -294,7 +298,7 @@ impl Engine {
         snapshot_reads.time_out(core);
         outgoing_moves.time_out(core);
         incoming_moves.query_sources(core);
-        core.state.evict(self.max_resident_bytes, EVICTION_EFFORT);
+        core.state.evict(core.memory.resident_bytes, EVICTION_EFFORT);
         let is_sweeping = background.tick(core);
         self.next_tick = core.now.moment + if is_sweeping { 5 * TICK } else { IDLE_TICK };
     }
@@ -369,7 +373,7 @@ impl Engine {
 
     /// Whether resident pages take too much memory. Those that the engine keeps can leave only after a checkpoint.
     pub fn is_short_of_memory(&self) -> bool {
-        self.resident_bytes() > self.max_resident_bytes
+        self.resident_bytes() > self.parts.core.memory.resident_bytes
     }
 
     /// The oldest sealed batch is committed, and can be read from the committed pages.

@@ -403,7 +403,7 @@ impl Standalone {
                 routes: self.routes.clone(),
                 retry_window: RETRY_WINDOW,
                 records: Default::default(),
-                resident_bytes: usize::MAX,
+                memory: crate::MemoryLimits::NONE,
                 seed: shard.0,
             };
             self.busy.insert(self.shards.len());

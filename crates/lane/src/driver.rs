@@ -100,6 +100,12 @@ pub struct NodeSettings {
     pub tuning: Tuning,
 }
 
+impl NodeSettings {
+    pub(crate) fn memory_shares(&self) -> crate::MemoryShares {
+        crate::MemoryShares { resident: self.tuning.resident_bytes / self.identity.lanes, ..self.tuning.memory }
+    }
+}
+
 /// Intervals and bounds. The simulator shrinks them, to reach in seconds what takes a real cluster hours.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -109,6 +115,8 @@ pub struct Tuning {
     pub records: loom_engine::RecordLimits,
     /// How much memory the node's resident contexts may take.
     pub resident_bytes: usize,
+    /// Each lane's other bounds on memory. Set them with [`Self::divide_memory`].
+    pub memory: crate::MemoryShares,
     /// Lets engines end their turns in time, however slow the handlers.
     pub stopwatch: loom_engine::Stopwatch,
     /// Without a stopwatch, how long each call counts as taking. It lets a simulated shard be overloaded.
@@ -125,12 +133,23 @@ pub struct Tuning {
     pub replicas: loom_replica::Settings,
 }
 
+impl Tuning {
+    /// Derives every bound on memory from the budget of a node with so many lanes.
+    pub fn divide_memory(&mut self, budget_bytes: usize, lanes: usize) {
+        self.memory = crate::MemoryShares::of(budget_bytes / lanes);
+        self.resident_bytes = self.memory.resident * lanes;
+        self.replicas.memory_bytes = self.memory.replicas;
+        self.replicas.tail_bytes = self.memory.tails;
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
             retry_window: Duration::from_secs(600),
             records: Default::default(),
             resident_bytes: 1 << 30,
+            memory: Default::default(),
             stopwatch: None,
             assumed_cost: Duration::ZERO,
             timeouts: Timeouts::STANDARD,
@@ -151,6 +170,8 @@ pub struct Gauges {
     pub has_caught_up: bool,
     /// Whether the node is giving up its work. Told by the first lane only.
     pub draining: bool,
+    /// Whether the disk has room only for checkpoints.
+    pub is_disk_full: bool,
     /// Shards that this lane leads now.
     pub shards_led: u64,
     /// Replicas that this lane holds now.

@@ -10,6 +10,7 @@ mod driver;
 mod gateway;
 mod hosted_shard;
 mod inputs;
+mod memory;
 mod outbox;
 mod packet;
 mod router;
@@ -33,6 +34,7 @@ pub use crate::driver::*;
 pub use crate::gateway::{ConnectionState, Start};
 use crate::gateway::{DirectResponse, Gateway, Uplink, direct_number};
 use crate::hosted_shard::{HostedShard, Leading};
+pub use crate::memory::MemoryShares;
 use crate::outbox::Outbox;
 use crate::packet::{Envelope, Peer};
 pub use crate::packet::{PeerMessage, read_packet};
@@ -170,6 +172,7 @@ impl Lane {
     fn begin_turn(&mut self, own_time: Now) -> Now {
         self.timing.begin_turn(own_time.moment);
         self.revise_clocks(own_time);
+        self.share_budget(own_time.moment);
         let now = self.clocks.agreed(own_time);
         self.router.set_root(self.control.directory().root_shard());
         self.poll_shards(now);
@@ -266,6 +269,7 @@ impl Lane {
             serving: self.control.directory().root_shard().is_some()
                 && self.control.membership.has_passed_schema_check()
                 && self.counted.serving,
+            is_disk_full: self.host.budget.is_disk_full(),
             shards_led: engines().count() as u64,
             replicas: self.hosted.len() as u64,
             contexts: engines().map(Engine::contexts).sum(),
@@ -284,6 +288,21 @@ impl Lane {
     /// Zero until the node belongs to a cluster.
     fn cluster_id(&self) -> u64 {
         self.control.directory().root_shard().map_or(0, |root| root.0)
+    }
+
+    /// Divides the lane's memory and disk among the replicas and the engines that it has now.
+    fn share_budget(&mut self, now: Moment) {
+        let (mut engines, mut resident) = (0, 0);
+        for engine in self.hosted.values_mut().filter_map(HostedShard::engine) {
+            engines += 1;
+            resident += engine.resident_bytes();
+        }
+        let shares = self.node.memory_shares();
+        for engine in self.hosted.values_mut().filter_map(HostedShard::engine) {
+            engine.handle_memory_limits(shares.for_engine(engines, engine.resident_bytes(), resident));
+        }
+        let log_bytes = self.replicas().map(Replica::log_bytes).sum();
+        self.host.budget.review(now, &*self.host.disk, &self.host.settings, self.hosted.len(), engines, log_bytes);
     }
 
     fn revise_clocks(&mut self, own_time: Now) {
@@ -344,7 +363,7 @@ impl Lane {
                 routes: self.router.share_routes(),
                 retry_window: self.node.tuning.retry_window,
                 records: self.node.tuning.records,
-                resident_bytes: self.node.tuning.resident_bytes / self.node.identity.lanes,
+                memory: self.node.memory_shares().for_engine(1, 0, 0),
                 seed: self.random.next_u64(),
             };
             // An engine must know whether it is the root's, which a node that lost its metadata learns by gossip.

@@ -87,7 +87,8 @@ pub struct NodeArgs {
     /// How much memory one player's WebSockets may take, in MiB [default: 64]
     #[arg(long, env = "LOOM_PLAYER_MIB", value_name = "MIB")]
     pub player_mib: Option<usize>,
-    /// How much memory one server's or operator's WebSockets may take, in MiB [default: 1024 for each core]
+    /// How much memory one server's or operator's WebSockets may take, in MiB [default: a quarter of --memory-mib, and at
+    /// most 1024 for each core]
     #[arg(long, env = "LOOM_SERVER_MIB", value_name = "MIB")]
     pub server_mib: Option<usize>,
     /// After how long a handler is taken never to return, in ms [default: 2000]
@@ -99,7 +100,14 @@ pub struct NodeArgs {
     /// Moves no contexts for load from the shards that this node leads. Give it to every node.
     #[arg(long, env = "LOOM_NO_BALANCING", value_parser = BoolishValueParser::new())]
     pub no_balancing: bool,
-    /// How much memory resident contexts may take, in MiB [default: 1024 for each core]
+    /// The budget from which all the node's bounds on memory are derived, in MiB [default: three quarters of what its
+    /// control group or its machine has]
+    #[arg(long, env = "LOOM_MEMORY_MIB", value_name = "MIB")]
+    pub memory_mib: Option<NonZeroUsize>,
+    /// How much the log and the page stores may take together, in MiB [default: what they take and what the disk has free]
+    #[arg(long, env = "LOOM_DISK_MIB", value_name = "MIB")]
+    pub disk_mib: Option<NonZeroU64>,
+    /// How much memory resident contexts may take, in MiB [default: what the other bounds leave of --memory-mib]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
     /// How much a shard may write between two checkpoints, in MiB. Less costs more CPU, and more a slower failover [default: 64]
@@ -163,6 +171,8 @@ impl NodeArgs {
             handler_limit_ms: self.handler_limit_ms.or(file.handler_limit_ms),
             eager_replication: self.eager_replication || file.eager_replication,
             no_balancing: self.no_balancing || file.no_balancing,
+            memory_mib: self.memory_mib.or(file.memory_mib),
+            disk_mib: self.disk_mib.or(file.disk_mib),
             resident_mib: self.resident_mib.or(file.resident_mib),
             pending_mib: self.pending_mib.or(file.pending_mib),
             retry_window: self.retry_window.or(file.retry_window),

@@ -16,8 +16,8 @@ use loom_units::GenerationId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use crate::NodeArgs;
 use crate::limits::{Limits, Quota};
+use crate::{NodeArgs, memory_limit};
 
 /// A lane is selected by one byte.
 const MAX_LANES: usize = 256;
@@ -30,6 +30,8 @@ const RESERVED_DESCRIPTORS: usize = 2048;
 pub(crate) struct Config {
     pub(crate) settings: Arc<NodeSettings>,
     pub(crate) data: PathBuf,
+    pub(crate) memory_bytes: usize,
+    pub(crate) disk_bytes: u64,
     /// Absent on an insecure node.
     pub(crate) keys: Option<Keys>,
     /// Only on an insecure node.
@@ -62,8 +64,9 @@ impl Config {
         let available = std::thread::available_parallelism().map_or(1, usize::from);
         let lanes = args.cores.unwrap_or(available.min(MAX_LANES));
         ensure!((1..=MAX_LANES).contains(&lanes), "--cores must be from 1 to {MAX_LANES}");
-        let tuning = tuning(&args, lanes);
-        let limits = limits(&args, lanes);
+        let memory_bytes = memory_budget(&args, lanes);
+        let tuning = tuning(&args, lanes, memory_bytes);
+        let limits = limits(&args, lanes, memory_bytes);
         for seed in &args.seeds {
             let port = seed.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
             ensure!(port.is_some(), "the seed `{seed}` is not HOST:PORT");
@@ -97,6 +100,8 @@ impl Config {
         let config = Self {
             settings: Arc::new(NodeSettings { identity, tuning }),
             data,
+            memory_bytes,
+            disk_bytes: args.disk_mib.map_or(u64::MAX, |mib| mib.get().saturating_mul(1 << 20)),
             keys,
             believes_tokens: args.believe_tokens,
             drain_on_stop: Duration::from_secs(args.drain_on_stop.unwrap_or(0).into()),
@@ -137,7 +142,17 @@ fn keys(args: &NodeArgs) -> anyhow::Result<Option<Keys>> {
     Ok(Some(Keys { tls: Tls::load(folder)?, tokens: TokenChecker::load(folder, &rules)? }))
 }
 
-fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
+/// The rest of what the system allows is for the allocator's waste, for what no bound counts, and for the cache of files.
+fn memory_budget(args: &NodeArgs, lanes: usize) -> usize {
+    const MIB_PER_LANE_IF_UNKNOWN: usize = 2048;
+    match (args.memory_mib, memory_limit::find()) {
+        (Some(mib), _) => mib.get().saturating_mul(1 << 20),
+        (None, Some(limit)) => usize::try_from(limit / 4 * 3).unwrap_or(usize::MAX),
+        (None, None) => (MIB_PER_LANE_IF_UNKNOWN * lanes).saturating_mul(1 << 20),
+    }
+}
+
+fn tuning(args: &NodeArgs, lanes: usize, memory_bytes: usize) -> Tuning {
     let mut tuning = Tuning {
         stopwatch: Some(crate::clock::moment),
         is_balancing_off: args.no_balancing,
@@ -151,7 +166,10 @@ fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
     if let Some(mib) = args.server_records_mib {
         tuning.records.server_bytes = mib.get().saturating_mul(1 << 20);
     }
-    tuning.resident_bytes = args.resident_mib.unwrap_or(1024 * lanes).saturating_mul(1 << 20);
+    tuning.divide_memory(memory_bytes, lanes);
+    if let Some(mib) = args.resident_mib {
+        tuning.resident_bytes = mib.saturating_mul(1 << 20);
+    }
     if let Some(mib) = args.pending_mib {
         tuning.replicas.checkpoint_log_bytes = mib.get().saturating_mul(1 << 20);
     }
@@ -161,7 +179,8 @@ fn tuning(args: &NodeArgs, lanes: usize) -> Tuning {
     tuning
 }
 
-fn limits(args: &NodeArgs, lanes: usize) -> Limits {
+fn limits(args: &NodeArgs, lanes: usize, memory_bytes: usize) -> Limits {
+    let server_mib = args.server_mib.unwrap_or((memory_bytes >> 20).div_ceil(4).min(1024 * lanes));
     let bytes = |mib: usize| mib.saturating_mul(1 << 20);
     let descriptors = raise_descriptor_limit();
     let reserved = RESERVED_DESCRIPTORS.min(descriptors / 2);
@@ -178,7 +197,7 @@ fn limits(args: &NodeArgs, lanes: usize) -> Limits {
             rate: NonZeroU32::new(args.player_rate.unwrap_or(500)),
             memory_bytes: bytes(args.player_mib.unwrap_or(64)),
         },
-        server: Quota { memory_bytes: bytes(args.server_mib.unwrap_or(1024 * lanes)), ..Quota::UNLIMITED },
+        server: Quota { memory_bytes: bytes(server_mib), ..Quota::UNLIMITED },
         player_calls: args.player_calls.unwrap_or(256),
         player_subscriptions: args.player_subscriptions.unwrap_or(64),
     }

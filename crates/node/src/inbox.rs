@@ -16,10 +16,6 @@ use tokio::sync::oneshot;
 use crate::limits::Permit;
 use crate::socket::Socket;
 
-/// How much may wait as packets; further ones are dropped. All other input is bounded by its senders: each item
-/// stands for an open connection, a dial, a disk job or a try of a task.
-const MAX_PACKET_BYTES: usize = 128 << 20;
-
 pub(crate) enum Input {
     /// A packet for this lane.
     Inbound(Packet),
@@ -107,6 +103,9 @@ pub(crate) struct NewWebSocket {
 pub(crate) struct Inbox {
     state: Mutex<State>,
     waker: Waker,
+    /// How much may wait as packets; further ones are dropped. All other input is bounded by its senders: each item
+    /// stands for an open connection, a dial, a disk job or a try of a task.
+    max_packet_bytes: usize,
 }
 
 #[derive(Default)]
@@ -117,8 +116,8 @@ struct State {
 }
 
 impl Inbox {
-    pub(crate) fn new(waker: Waker) -> Self {
-        Self { state: Mutex::default(), waker }
+    pub(crate) fn new(waker: Waker, max_packet_bytes: usize) -> Self {
+        Self { state: Mutex::default(), waker, max_packet_bytes }
     }
 
     pub(crate) fn push(&self, input: Input) {
@@ -131,7 +130,7 @@ impl Inbox {
         let mut state = self.state.lock();
         for input in inputs {
             if let Input::Inbound(packet) | Input::Outbound(packet) = &input {
-                if state.packet_bytes >= MAX_PACKET_BYTES {
+                if state.packet_bytes >= self.max_packet_bytes {
                     dropped += 1;
                     continue;
                 }

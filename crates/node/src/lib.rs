@@ -24,6 +24,7 @@ mod inbox;
 mod kernel;
 mod limits;
 mod logging;
+mod memory_limit;
 mod metrics;
 mod node;
 mod peers;

@@ -45,7 +45,10 @@ pub fn run(args: NodeArgs, application: Arc<dyn Application>) -> anyhow::Result<
 
     let acceptor = start_acceptor(lanes).context(LIMITS_ADVICE)?;
     let polls = (0..lanes).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>().context(LIMITS_ADVICE)?;
-    let inboxes = polls.iter().map(|poll| Ok(Arc::new(Inbox::new(Waker::new(poll.registry(), Source::Inbox.into())?))));
+    let inbox_bytes = config.settings.tuning.memory.inbox;
+    let inboxes = polls
+        .iter()
+        .map(|poll| Ok(Arc::new(Inbox::new(Waker::new(poll.registry(), Source::Inbox.into())?, inbox_bytes))));
     let inboxes = inboxes.collect::<std::io::Result<Vec<_>>>().context(LIMITS_ADVICE)?;
     let storage = open_storage(&config, inboxes.clone())?;
     let (notify, notices) = mpsc::channel();
@@ -88,6 +91,7 @@ fn log_start(config: &Config) {
         clients = identity.client_address,
         peers = identity.peer_address,
         lanes = identity.lanes,
+        memory_mib = config.memory_bytes >> 20,
         secure = config.keys.is_some(),
         version = env!("CARGO_PKG_VERSION"),
         "started"
@@ -95,8 +99,9 @@ fn log_start(config: &Config) {
 }
 
 fn open_storage(config: &Config, inboxes: Vec<Arc<Inbox>>) -> anyhow::Result<Arc<Storage>> {
-    let options =
-        loom_storage::Options::new(&config.data, &config.settings.identity.name, config.settings.identity.lanes);
+    let identity = &config.settings.identity;
+    let options = loom_storage::Options::new(&config.data, &identity.name, identity.lanes);
+    let options = loom_storage::Options { budget_bytes: config.disk_bytes, ..options };
     let timer = Arc::new(Mutex::new(FlushTimer::default()));
     let flushes = timer.clone();
     let report = move |lane: usize, done: Vec<_>| {

@@ -1,22 +1,142 @@
-//! What the replicas of one lane share.
+//! What the replicas of one lane share: its part of the node's memory and disk, and a pace for catching up.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use loom_units::Moment;
 
-/// The account that all of a lane's replicas draw on.
+use crate::{Disk, Settings, Space};
+
+/// How old the knowledge of the disk's space may get.
+const MEASURE_INTERVAL: Duration = Duration::from_millis(20);
+/// A leader's tail takes up to so many periods of its checkpoints.
+const PERIODS_IN_TAIL: usize = 4;
+
+/// The account that all of a lane's replicas draw on. Each has an equal share, so no other thread need be asked.
 #[derive(Default)]
 pub struct Budget {
+    replicas: Cell<usize>,
+    leaders: Cell<usize>,
+    space: Cell<Option<Space>>,
+    measure_at: Cell<Moment>,
+    is_disk_full: Cell<bool>,
     /// Until when the lane's pace for catching up has been spent.
     paced_until: Cell<Moment>,
 }
 
 impl Budget {
+    /// Call it before the replicas are polled, with how many there are and how many of them lead, and the sum of their
+    /// [`crate::Replica::log_bytes`].
+    pub fn review(
+        &self,
+        now: Moment,
+        disk: &dyn Disk,
+        settings: &Settings,
+        replicas: usize,
+        leaders: usize,
+        live_bytes: u64,
+    ) {
+        self.replicas.set(replicas);
+        self.leaders.set(leaders);
+        if now < self.measure_at.get() {
+            return;
+        }
+        self.measure_at.set(now + MEASURE_INTERVAL);
+        // To give back the room of trimmed entries, the log may first have to copy all the others.
+        self.space
+            .set(disk.space().map(|space| Space { free_bytes: space.free_bytes.saturating_sub(live_bytes), ..space }));
+        let is_full = self.space.get().is_some_and(|space| {
+            space.free_bytes < self.reserve(space, settings)
+                || space.log_bytes > space.bytes / 8 * 3
+                || space.log_bytes + live_bytes > space.bytes / 16 * 7
+        });
+        if is_full || self.space.get().is_some_and(|space| space.log_bytes > space.bytes / 4) {
+            disk.reclaim_log();
+        }
+        if self.is_disk_full.replace(is_full) != is_full {
+            let space = self.space.get();
+            if is_full {
+                tracing::warn!(?space, "the disk is full: it takes no more events until there is room");
+            } else {
+                tracing::info!(?space, "the disk has room again");
+            }
+        }
+    }
+
+    /// Whether the room that is left is only for checkpoints, which give back the log's, and for elections.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full.get()
+    }
+
+    /// Counts a write until the disk is next measured, so that its room is not promised again meanwhile.
+    pub(crate) fn note_write(&self, bytes: u64, is_to_log: bool) {
+        if let Some(mut space) = self.space.get() {
+            space.free_bytes = space.free_bytes.saturating_sub(bytes);
+            space.log_bytes += if is_to_log { bytes } else { 0 };
+            self.space.set(Some(space));
+        }
+    }
+
+    /// Whether a leader may keep log that only a lagging follower needs.
+    pub(crate) fn may_retain_log(&self) -> bool {
+        !self.is_disk_full() && self.space.get().is_none_or(|space| space.log_bytes <= space.bytes / 16 * 5)
+    }
+
+    /// How much of that each may keep.
+    pub(crate) fn retained_log_bytes(&self, settings: &Settings) -> u64 {
+        let share = self.space.get().map_or(u64::MAX, |space| space.bytes / 8 / self.leaders() as u64);
+        share.min(settings.retained_log_bytes as u64)
+    }
+
+    /// How many more bytes a replica takes. It has `unwritten_bytes` of images or chunks that wait for its disk, and
+    /// `unapplied_bytes` of entries, which may hold more.
+    pub(crate) fn credit(&self, settings: &Settings, unwritten_bytes: usize, unapplied_bytes: usize) -> usize {
+        let memory = self.unwritten_bytes(settings).saturating_sub(unwritten_bytes);
+        let Some(space) = self.space.get() else { return memory };
+        let free = space
+            .free_bytes
+            .saturating_sub(self.reserve(space, settings) / 4 + (unwritten_bytes + unapplied_bytes) as u64);
+        let room = free.min((space.bytes / 2).saturating_sub(space.log_bytes));
+        // An image is written twice: to the log, and to its segment.
+        (room / 2 / self.replicas() as u64).min(memory as u64) as usize
+    }
+
+    /// How much may wait for each replica's disk.
+    pub(crate) fn unwritten_bytes(&self, settings: &Settings) -> usize {
+        (settings.memory_bytes / self.replicas() / 2).max(1)
+    }
+
+    /// How much a leader may have that is uncommitted, and how much each replica keeps of entries that are flushed.
+    pub(crate) fn backlog_bytes(&self, settings: &Settings) -> usize {
+        (settings.memory_bytes / self.replicas() / 8).max(1)
+    }
+
+    /// The most that is written between two checkpoints. It shrinks as the disk fills, so that the last one still fits.
+    pub(crate) fn longest_period(&self, settings: &Settings) -> usize {
+        let memory = settings.tail_bytes / self.leaders() / PERIODS_IN_TAIL;
+        let room = |space: Space| space.free_bytes.max(self.reserve(space, settings)) / 8 / self.replicas() as u64;
+        let disk = self.space.get().map_or(u64::MAX, room);
+        disk.min(memory.min(settings.checkpoint_log_bytes) as u64).max(1) as usize
+    }
+
     /// Spends the time that `bytes` take at the lane's pace, and returns when their sender may go on. Senders thus take turns.
     pub(crate) fn pace(&self, now: Moment, bytes: u64, bytes_per_second: usize) -> Moment {
         let time = Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64);
         self.paced_until.set(self.paced_until.get().max(now) + time);
         self.paced_until.get()
+    }
+
+    /// The free space below which the disk counts as full.
+    fn reserve(&self, space: Space, settings: &Settings) -> u64 {
+        let tails = settings.checkpoint_log_bytes.max(settings.message_bytes) as u64;
+        (space.bytes / 8).min(tails.saturating_mul((PERIODS_IN_TAIL * self.replicas()) as u64))
+    }
+
+    fn replicas(&self) -> usize {
+        self.replicas.get().max(1)
+    }
+
+    fn leaders(&self) -> usize {
+        self.leaders.get().max(1)
     }
 }

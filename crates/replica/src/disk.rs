@@ -44,6 +44,12 @@ pub trait Disk: Reader {
     fn read_cached(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Option<Vec<u8>>, DiskError> {
         self.read_segment(shard, segment, range).map(Some)
     }
+    /// This lane's share of the node's disk. It does not block. A disk that can't tell takes writes until they fail.
+    fn space(&self) -> Option<Space> {
+        None
+    }
+    /// Asks that the room of trimmed entries be given back soon, even if others must be copied for that. Nothing follows.
+    fn reclaim_log(&self) {}
     /// The shard's replica has found damage. Its page store is to be set aside when it is cleared, even after a restart.
     fn mark_damaged(&self, _shard: ShardId) {}
     /// An item of node metadata: a small named value that belongs to the node as a whole.
@@ -56,6 +62,17 @@ pub trait Disk: Reader {
     }
     /// Queues the removal of one of those. Nothing follows, and asking twice does no harm.
     fn discard(&self, _item: SetAside) {}
+}
+
+/// How much a disk may hold, and how much of that is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// The budget: what the node's data takes, and what it may still take.
+    pub bytes: u64,
+    /// What it may still take.
+    pub free_bytes: u64,
+    /// What the log takes, with the trimmed entries whose room has not been given back.
+    pub log_bytes: u64,
 }
 
 /// The one item of node metadata that outlives damage to the log, which takes the others with it. Writing it is slow.

@@ -106,6 +106,8 @@ pub(crate) enum Body {
     WantChunk {
         snapshot: u64,
         number: u64,
+        /// How many bytes of later ones the follower takes.
+        credit: u64,
     },
     /// The committed membership with this version leaves the receiver out.
     Removed {
@@ -167,6 +169,10 @@ pub(crate) struct Ack {
     pub(crate) members_version: LogIndex,
     /// Whether it could serve almost at once.
     pub(crate) is_ready_to_lead: bool,
+    /// How many bytes it takes beyond `flushed`.
+    pub(crate) credit: u64,
+    /// Whether that credit is only meant for checkpoints and elections.
+    pub(crate) is_disk_full: bool,
 }
 
 /// A replica's account of itself: a request to rejoin, and what a recovery election is planned from.

@@ -29,26 +29,23 @@ pub struct Settings {
     pub election_timeout: Duration,
     /// When followers are sent new entries.
     pub replication: Replication,
+    /// The memory of all the lane's replicas together, for entries and images on their way to the disk or to followers.
+    pub memory_bytes: usize,
+    /// The memory of all the lane's leaders together, for what has been written since their last checkpoints.
+    pub tail_bytes: usize,
     /// A checkpoint starts when at most this much has been written since the last one began, counted before compression.
-    /// A small shard's start after a quarter of it. It is also the size at which a segment is closed.
+    /// A small shard's start after a quarter of it. It is also the size at which a segment is closed. A lane that is
+    /// short of memory or disk starts them sooner.
     pub checkpoint_log_bytes: usize,
     /// Or when the oldest of those writes is about this old.
     pub checkpoint_age: Duration,
     /// The pace of a checkpoint while nothing else is written, counted before compression. Writes make it faster.
     pub image_bytes_per_second: usize,
-    /// A replica acknowledges no more, and a leader has no room, while this much of images waits for its page store.
-    pub unwritten_image_bytes: usize,
     /// The most checkpointed log that a leader keeps for a lagging follower; for one that is sent a snapshot, four
-    /// times the sum of this and the snapshot.
+    /// times the sum of this and the snapshot. A small disk keeps less.
     pub retained_log_bytes: usize,
-    /// [`crate::Replica::has_room`] is false while this much is uncommitted, or not yet on the leader's own disk.
-    pub backlog_bytes: usize,
-    /// The most that a leader keeps in memory of entries that only lagging followers still need.
-    pub cache_bytes: usize,
     /// The size at which a message of entries, or a chunk of a snapshot, is closed. An entry of images is half of it.
     pub message_bytes: usize,
-    /// The most that is sent to one follower and not yet acknowledged.
-    pub window_bytes: usize,
     /// The pace at which a lane sends snapshots and old entries, to all the followers that nothing waits for.
     pub snapshot_bytes_per_second: usize,
     /// The pace at which segments are read only to check them.
@@ -59,21 +56,26 @@ pub struct Settings {
     pub empty_replica_timeout: Duration,
 }
 
+impl Settings {
+    /// What a follower with enough credit may be sent at once, however little it has lately acknowledged.
+    pub(crate) fn least_window(&self) -> usize {
+        4 * self.message_bytes
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(500),
             replication: Replication::THRIFTY,
+            memory_bytes: 256 << 20,
+            tail_bytes: 512 << 20,
             checkpoint_log_bytes: 64 << 20,
             checkpoint_age: Duration::from_secs(60),
             image_bytes_per_second: 32 << 20,
-            unwritten_image_bytes: 32 << 20,
             retained_log_bytes: 1 << 30,
-            backlog_bytes: 8 << 20,
-            cache_bytes: 8 << 20,
             message_bytes: 256 << 10,
-            window_bytes: 2 << 20,
             snapshot_bytes_per_second: 32 << 20,
             scrub_bytes_per_second: 32 << 10,
             scrub_rest: Duration::from_secs(3600),

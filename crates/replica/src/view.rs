@@ -82,7 +82,7 @@ pub struct ReplicaView {
     pub healthy: bool,
     /// How many committed entries it is not known to hold.
     pub lag: u64,
-    /// Whether it is being sent a snapshot.
+    /// Whether it is being sent a snapshot, and has room for more of it.
     pub receiving_snapshot: bool,
 }
 

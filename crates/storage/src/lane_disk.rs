@@ -3,10 +3,12 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
 
 use loom_replica::{
-    CLUSTER_ID_METADATA, Disk, DiskError, LogEntry, LogJob, PageJob, Reader, SavedReplica, SegmentId, SetAside, SideJob,
+    CLUSTER_ID_METADATA, Disk, DiskError, LogEntry, LogJob, PageJob, Reader, SavedReplica, SegmentId, SetAside,
+    SideJob, Space,
 };
 use loom_units::{LogIndex, ShardId};
 
@@ -27,6 +29,7 @@ pub struct LaneDisk {
     gathered: RefCell<Vec<Job>>,
     to_log: Sender<Vec<Job>>,
     to_pages: Sender<Request>,
+    to_purges: Sender<Request>,
     side_jobs: Arc<SideJobs>,
 }
 
@@ -37,10 +40,11 @@ impl LaneDisk {
         saved: Vec<SavedReplica>,
         to_log: Sender<Vec<Job>>,
         to_pages: Sender<Request>,
+        to_purges: Sender<Request>,
         side_jobs: Arc<SideJobs>,
     ) -> Self {
         let submitted = RefCell::new(SubmittedLogs::new(&saved));
-        Self { shared, lane, saved, submitted, gathered: RefCell::default(), to_log, to_pages, side_jobs }
+        Self { shared, lane, saved, submitted, gathered: RefCell::default(), to_log, to_pages, to_purges, side_jobs }
     }
 
     /// Hands the log jobs and metadata submitted so far to the log's thread. Were each handed over at once, the first
@@ -86,6 +90,19 @@ impl Disk for LaneDisk {
     #[cfg(target_os = "linux")]
     fn read_cached(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Option<Vec<u8>>, DiskError> {
         self.shared.stores.read_cached(shard, segment, range)
+    }
+
+    fn space(&self) -> Option<Space> {
+        let (Space { bytes, free_bytes, log_bytes }, lanes) = (self.shared.usage.space()?, self.shared.lanes as u64);
+        Some(Space { bytes: bytes / lanes, free_bytes: free_bytes / lanes, log_bytes: log_bytes / lanes })
+    }
+
+    fn reclaim_log(&self) {
+        if !self.shared.is_reclaim_asked.swap(true, Ordering::Relaxed)
+            && self.to_purges.send(Request::ReclaimLog).is_err()
+        {
+            assert!(self.shared.is_stopping(), "the page stores' thread has died");
+        }
     }
 
     fn mark_damaged(&self, shard: ShardId) {

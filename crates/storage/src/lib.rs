@@ -25,6 +25,7 @@ mod side_jobs;
 mod store;
 mod store_writer;
 mod submitted;
+mod usage;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,7 +33,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use loom_replica::{Completion, DiskError, SavedReplica};
+use loom_replica::{Completion, DiskError, SavedReplica, Space};
 use loom_units::NodeId;
 
 pub use data_directory::OpenError;
@@ -48,9 +49,14 @@ use crate::shared::Shared;
 use crate::side_jobs::SideJobs;
 use crate::store::Stores;
 use crate::store_writer::StoreWriter;
+use crate::usage::Usage;
 
 /// Side jobs mostly wait for the disk, and one that a new leader waits for must not queue behind a checkpoint's.
 const SIDE_JOB_THREADS_PER_LANE: usize = 4;
+
+/// The files that the log keeps even when it is empty must be a small part of the budget.
+const UNPURGED_LOGS_IN_BUDGET: u64 = 8;
+const SMALLEST_LOG_FILE_BYTES: u64 = 64 << 10;
 
 /// Where and how a node keeps its data.
 #[derive(Clone, Debug)]
@@ -63,7 +69,9 @@ pub struct Options {
     pub lanes: usize,
     /// Where the rollback guard is kept. It must not be saved or restored along with the data directory.
     pub rollback_guard_directory: PathBuf,
-    /// The size of one file of the log.
+    /// The most that the log and the page stores may take together, if the file system has that much.
+    pub budget_bytes: u64,
+    /// The size of one file of the log. With a small budget they are smaller.
     pub log_file_bytes: u64,
     /// The log is purged once it has so many files for each lane. Half as many again are kept to be written over, which
     /// costs much less than writing new ones. That works only if this is well over what the log's live entries take.
@@ -81,6 +89,7 @@ impl Options {
             node: node.to_owned(),
             lanes,
             rollback_guard_directory,
+            budget_bytes: u64::MAX,
             log_file_bytes: 32 << 20,
             log_files_per_lane: 16,
             purge_spacing: Duration::from_secs(5),
@@ -110,9 +119,12 @@ impl Storage {
         let directory = DataDirectory::claim(&options.directory, &options.node)?;
         let set_aside =
             SetAsideDirectory::open(directory.path().join("set-aside")).map_err(|error| refused(error.to_string()))?;
+        let files = options.log_files_per_lane * options.lanes as u64;
+        let usage = Usage::new(directory.path(), options.budget_bytes, files * 3 / 2 + 2);
+        let fitting = usage.space().map_or(u64::MAX, |space| space.bytes / UNPURGED_LOGS_IN_BUDGET / files);
         let log = Log::open(
             &directory.path().join("log"),
-            options.log_file_bytes,
+            options.log_file_bytes.min(fitting.max(SMALLEST_LOG_FILE_BYTES)),
             options.log_files_per_lane,
             options.lanes,
             &set_aside,
@@ -144,6 +156,8 @@ impl Storage {
             log,
             stores,
             set_aside,
+            usage,
+            is_reclaim_asked: AtomicBool::new(false),
             lanes: options.lanes,
             report: Box::new(report),
             flush_observer: OnceLock::new(),
@@ -173,14 +187,27 @@ impl Storage {
     /// The handle for the lane with this index.
     pub fn disk(&self, lane: usize) -> LaneDisk {
         let saved = self.saved.iter().filter(|replica| self.shared.lane_of(replica.shard) == lane).cloned().collect();
-        let to_pages = self.to_pages[lane].clone();
-        LaneDisk::new(self.shared.clone(), lane, saved, self.to_log.clone(), to_pages, self.side_jobs.clone())
+        let (to_pages, to_purges) = (self.to_pages[lane].clone(), self.to_pages[self.shared.lanes].clone());
+        LaneDisk::new(
+            self.shared.clone(),
+            lane,
+            saved,
+            self.to_log.clone(),
+            to_pages,
+            to_purges,
+            self.side_jobs.clone(),
+        )
     }
 
     /// Has `observer` told how long each flush of the log took. It is called on the log's thread, just before the flush's
     /// jobs are reported done, and must not block. Only the first observer counts.
     pub fn observe_flushes(&self, observer: impl Fn(Duration) + Send + Sync + 'static) {
         self.shared.flush_observer.get_or_init(|| Box::new(observer));
+    }
+
+    /// The whole node's budget, and how much of it is taken.
+    pub fn space(&self) -> Option<Space> {
+        self.shared.usage.space()
     }
 
     /// Figures for the node's metrics.

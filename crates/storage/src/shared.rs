@@ -12,6 +12,7 @@ use crate::data_directory::DataDirectory;
 use crate::log::Log;
 use crate::set_aside::SetAsideDirectory;
 use crate::store::Stores;
+use crate::usage::Usage;
 
 /// How long a failed write waits before it is tried again.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +39,9 @@ pub(crate) struct Shared {
     pub(crate) log: Log,
     pub(crate) stores: Stores,
     pub(crate) set_aside: SetAsideDirectory,
+    pub(crate) usage: Usage,
+    /// Whether some lane's request to reclaim the log's room is waiting, or being carried out.
+    pub(crate) is_reclaim_asked: AtomicBool,
     pub(crate) lanes: usize,
     pub(crate) report: Box<dyn Fn(usize, Vec<Completion>) + Send + Sync>,
     pub(crate) flush_observer: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,

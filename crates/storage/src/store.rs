@@ -188,7 +188,7 @@ impl Stores {
         }
     }
 
-    fn path(&self, shard: ShardId) -> PathBuf {
+    pub(crate) fn path(&self, shard: ShardId) -> PathBuf {
         self.directory.join(format!("{:016x}", shard.0))
     }
 

@@ -15,6 +15,8 @@ use crate::store::Unflushed;
 pub(crate) enum Request {
     Pages(ShardId, PageJob),
     PurgeLog,
+    /// A purge that does not wait for its turn.
+    ReclaimLog,
     Discard(SetAside),
 }
 
@@ -26,6 +28,7 @@ pub(crate) struct StoreWriter {
     purge_spacing: Duration,
     /// A purge that is asked for before this is skipped. The log asks again as it grows.
     next_purge: Instant,
+    next_reclaim: Instant,
 }
 
 /// One shard's open jobs.
@@ -37,7 +40,14 @@ struct Queue {
 
 impl StoreWriter {
     pub(crate) fn new(shared: Arc<Shared>, purge_spacing: Duration) -> Self {
-        Self { shared, queues: VecDeque::new(), unflushed: HashMap::new(), purge_spacing, next_purge: Instant::now() }
+        Self {
+            shared,
+            queues: VecDeque::new(),
+            unflushed: HashMap::new(),
+            purge_spacing,
+            next_purge: Instant::now(),
+            next_reclaim: Instant::now(),
+        }
     }
 
     pub(crate) fn run(mut self, inbox: &Receiver<Request>) {
@@ -69,13 +79,24 @@ impl StoreWriter {
                 }
             }
             Request::PurgeLog if Instant::now() < self.next_purge => {}
-            Request::PurgeLog => {
-                if let Err(error) = self.shared.log.purge() {
-                    tracing::warn!(%error, "old files of the log were not recycled this time");
+            Request::PurgeLog => self.purge_log(),
+            Request::ReclaimLog => {
+                // One that fails, as on a disk with no room at all, is not tried again at once.
+                if Instant::now() >= self.next_reclaim {
+                    self.purge_log();
                 }
-                self.next_purge = Instant::now() + self.purge_spacing;
+                self.shared.is_reclaim_asked.store(false, Ordering::Relaxed);
             }
         }
+    }
+
+    fn purge_log(&mut self) {
+        if let Err(error) = self.shared.log.purge() {
+            tracing::warn!(%error, "old files of the log were not recycled this time");
+            self.next_reclaim = Instant::now() + RETRY_INTERVAL;
+        }
+        self.shared.usage.measure_log();
+        self.next_purge = Instant::now() + self.purge_spacing;
     }
 
     fn take_turn(&mut self, place: usize) {
@@ -98,12 +119,13 @@ impl StoreWriter {
     }
 
     fn do_job(&mut self, shard: ShardId, job: &mut PageJob) -> std::io::Result<()> {
-        let Shared { stores, set_aside, counters, .. } = &*self.shared;
-        match job {
+        let Shared { stores, set_aside, counters, usage, .. } = &*self.shared;
+        let done = match job {
             PageJob::Write { parts, record } => {
                 for part in &*parts {
                     counters.pages_written.fetch_add(part.pages.into(), Ordering::Relaxed);
                     counters.segment_bytes.fetch_add(part.data.len() as u64, Ordering::Relaxed);
+                    usage.add_to_store(shard, part.data.len() as u64);
                 }
                 stores.write(shard, self.unflushed.entry(shard).or_default(), parts, record.as_deref())
             }
@@ -112,6 +134,10 @@ impl StoreWriter {
                 self.unflushed.remove(&shard);
                 stores.clear(shard, set_aside)
             }
+        };
+        if !matches!(job, PageJob::Write { record: None, .. }) {
+            usage.measure_store(shard, &stores.path(shard));
         }
+        done
     }
 }

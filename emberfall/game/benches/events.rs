@@ -119,7 +119,7 @@ impl Bench {
             routes: Rc::new(routes.into()),
             retry_window: Duration::from_secs(600),
             records: RecordLimits::default(),
-            resident_bytes: usize::MAX,
+            memory: loom_engine::MemoryLimits::NONE,
             seed: 1,
             timeouts: Timeouts::STANDARD,
             assumed_cost: Duration::ZERO,

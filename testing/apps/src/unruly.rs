@@ -62,6 +62,18 @@ impl Yard {
         self.vaults.get_or_create(&name).hoard(bytes);
     }
 
+    /// The same, with bytes that don't compress.
+    #[event]
+    fn stuff(&self, name: Name, bytes: u32, seed: u32) {
+        self.vaults.get_or_create(&name).hoard_noise(bytes, seed);
+    }
+
+    /// How many bytes a vault holds.
+    #[event(read_only)]
+    fn weigh(&self, name: Name) -> u32 {
+        self.vaults.get(&name).map_or(0, |vault| vault.weight())
+    }
+
     /// Empties a vault, if it exists, and counts the visit.
     #[event]
     fn visit(&self, name: Name) {
@@ -154,5 +166,20 @@ impl Vault {
     #[internal]
     fn hoard(&self, bytes: u32) {
         self.hoard.set("a".repeat(bytes as usize));
+    }
+
+    #[internal]
+    fn hoard_noise(&self, bytes: u32, seed: u32) {
+        let mut state = u64::from(seed);
+        let noise = (0..bytes).map(|_| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            char::from(b'0' + (state >> 58) as u8)
+        });
+        self.hoard.set(noise.collect::<String>());
+    }
+
+    #[internal]
+    fn weight(&self) -> u32 {
+        self.hoard.get().len() as u32
     }
 }

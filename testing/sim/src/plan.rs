@@ -53,13 +53,13 @@ impl Shape {
         replicas.checkpoint_age = ms(random.pick(&[300, 3000, 60_000]));
         replicas.scrub_rest = replicas.checkpoint_age;
         replicas.retained_log_bytes = random.pick(&[500, 8 << 10, 1 << 20]);
-        replicas.backlog_bytes = random.pick(&[2 << 10, 1 << 20]);
-        replicas.cache_bytes = random.pick(&[200, 1 << 20]);
+        // Five replicas share it. With 80 KiB, each has a backlog of 2 KiB, and gives credit for 8.
+        replicas.memory_bytes = random.pick(&[80 << 10, 40 << 20]);
+        replicas.tail_bytes = random.pick(&[4 << 10, 512 << 20]);
         replicas.message_bytes = random.pick(&[300, 4 << 10, 256 << 10]);
-        replicas.window_bytes = replicas.message_bytes * random.pick(&[2, 8]);
+        replicas.memory_bytes /= random.pick(&[4, 1]);
         replicas.snapshot_bytes_per_second = random.pick(&[50 << 10, 32 << 20]);
         replicas.image_bytes_per_second = replicas.snapshot_bytes_per_second;
-        replicas.unwritten_image_bytes = replicas.window_bytes * 8;
         if random.one_in(3) {
             replicas.replication = loom_replica::Replication::Eager;
         }

@@ -39,8 +39,6 @@ const GROUP_TIME: Duration = Duration::from_micros(250);
 /// Pauses are so long that declined clients come back no closer together than this. Declining one takes a few
 /// microseconds, so that work stays within about a twentieth of the lane.
 pub const TIME_FOR_EACH_REFUSAL: Duration = Duration::from_micros(50);
-/// Long queues turn calls away once all together take two thirds of this, and short ones at all of it.
-const MAX_QUEUED_BYTES: usize = 96 << 20;
 const MAX_WAITING_AT_HOME: u32 = 32_768;
 const MAX_WAITING: usize = 131_072;
 /// Real attempts across shards, under way from one home.
@@ -192,8 +190,11 @@ impl Intake {
             .queue
             .place_for(&arrival.request, |home| unit_of(home.as_str(), |kind| self.application.placement(kind)));
         let cost = self.meter.expected_cost(&arrival.request.call.event);
-        let max_bytes =
-            if self.queue.calls_ahead(&place) > GROUP { MAX_QUEUED_BYTES / 3 * 2 } else { MAX_QUEUED_BYTES };
+        let max_bytes = if self.queue.calls_ahead(&place) > GROUP {
+            core.memory.queued_bytes / 3 * 2
+        } else {
+            core.memory.queued_bytes
+        };
         // One that has waited elsewhere passes much of the queue.
         let age = Duration::from_millis(core.now.unix_ms.saturating_sub(arrival.request.arrived_ms));
         let is_too_slow = arrival.request.number.is_some()

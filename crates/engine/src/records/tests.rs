@@ -291,7 +291,7 @@ fn open(now: Now, term: Term, records: RecordLimits, retry_window: Duration, sto
         routes: Rc::new(RefCell::new(routes)),
         retry_window,
         records,
-        resident_bytes: 4 << 20,
+        memory: crate::MemoryLimits { resident_bytes: 4 << 20, ..crate::MemoryLimits::NONE },
         seed: term.0,
     };
     Engine::open(now, settings, Box::new(store.clone())).unwrap()

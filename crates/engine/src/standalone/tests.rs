@@ -295,7 +295,7 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
                 routes: old.routes.clone(),
                 retry_window: window,
                 records: crate::RecordLimits::default(),
-                resident_bytes: usize::MAX,
+                memory: crate::MemoryLimits::NONE,
                 seed: 0,
             };
             world.shards[0].engine =

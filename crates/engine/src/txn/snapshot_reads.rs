@@ -25,8 +25,6 @@ use crate::state::{Barrier, Stops, Subtree};
 const USUAL_BARRIER: Duration = Duration::from_millis(200);
 const LONGEST_BARRIER: Duration = Duration::from_millis(1600);
 const QUERY_AFTER: Duration = Duration::from_millis(250);
-/// A snapshot that has had to copy more than this is given up.
-const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
 
 /// A read that runs out of time although its dry runs get through has shards that are alive and slow, as on a link that
 /// loses packets. It would starve unless it were given longer. A silent shard never lets a dry run through.
@@ -299,8 +297,10 @@ impl SnapshotReads {
 
     pub(crate) fn time_out(&mut self, core: &mut Core) {
         let now = core.now.moment;
-        let too_big = core.state.snapshots.iter().filter(|snapshot| snapshot.bytes > MAX_SNAPSHOT_BYTES);
-        let mut lapsed: Vec<_> = too_big.map(|snapshot| snapshot.attempt).collect();
+        let mut lapsed = Vec::new();
+        if core.state.snapshots.iter().map(|snapshot| snapshot.bytes).sum::<usize>() > core.memory.snapshot_bytes {
+            lapsed.extend(core.state.snapshots.iter().max_by_key(|snapshot| snapshot.bytes).map(|it| it.attempt));
+        }
         for (&attempt, read) in &mut self.reads {
             let limit = match &mut read.phase {
                 Phase::Waiting(Step::DryRun) => IDLE_PATIENCE,

@@ -65,9 +65,9 @@ pub(super) struct Calls {
 }
 
 impl Calls {
-    pub(super) fn new(seed: u64, slow_call: Duration, timeouts: Timeouts, windows: Windows) -> Self {
+    pub(super) fn new(seed: u64, max_bytes: usize, slow_call: Duration, timeouts: Timeouts, windows: Windows) -> Self {
         Self {
-            open: OpenCalls::new(seed),
+            open: OpenCalls::new(seed, max_bytes),
             direct: DirectCalls::default(),
             answered_direct: 0,
             pipelines: HashMap::default(),

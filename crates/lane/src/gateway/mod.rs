@@ -58,7 +58,7 @@ impl Gateway {
             // Its seed is not drawn, so that the lane's other choices are the same whether or not anything is mirrored.
             mirrors: Mirrors::new(application.views(), !random.0),
             application,
-            calls: Calls::new(random.next_u64(), tuning.slow_call, tuning.timeouts, windows),
+            calls: Calls::new(random.next_u64(), tuning.memory.open_calls, tuning.slow_call, tuning.timeouts, windows),
             subscriptions: Subscriptions::new(random.next_u64()),
             clients: ClientOutbox::default(),
         }

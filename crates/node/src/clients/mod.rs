@@ -49,8 +49,6 @@ const FLOOD_FACTOR: usize = 4;
 /// How much is written to one connection, and to all together, in one turn.
 const CONNECTION_WRITTEN_BYTES_PER_TURN: usize = 512 << 10;
 const WRITTEN_BYTES_PER_TURN: usize = 1 << 20;
-/// When a lane's connections hold more than this in buffers, those with more than their share are dropped.
-const MAX_HELD_BYTES: usize = 512 << 20;
 /// A connection's id is a serial number, with its slot in the slab in the low bits.
 const SLOT_BITS: u32 = 24;
 /// The slot that stands for an HTTP call.
@@ -285,7 +283,9 @@ impl Clients {
         }
         self.rounds.part += 1;
         if self.rounds.part == TICKS_PER_SECOND {
-            let share = (self.rounds.held > MAX_HELD_BYTES).then(|| MAX_HELD_BYTES / self.rounds.holders);
+            // When a lane's connections hold too much in buffers, those with more than their share are dropped.
+            let most = cx.node.config.settings.tuning.memory.connections;
+            let share = (self.rounds.held > most).then(|| most / self.rounds.holders);
             self.rounds = Rounds { share, ..Rounds::default() };
             for (id, _) in self.http_calls.extract_if(|_, (_, answer)| answer.is_closed()) {
                 cx.lane.handle_close(id);

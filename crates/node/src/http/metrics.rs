@@ -98,6 +98,7 @@ impl Snapshot {
         let lanes = node.metrics();
         let sum = |part: &Part| lanes.iter().map(part).sum::<u64>();
         let serving = lanes.iter().all(|lane| lane.gauges.serving);
+        let is_disk_full = lanes.iter().any(|lane| lane.gauges.is_disk_full);
         let memory = memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem);
         let hung = poisoned::load(&node.config).len();
         let connections = node.config.limits.client_connections;
@@ -106,6 +107,8 @@ impl Snapshot {
             ("loom_serving", "1 if the node is in a founded cluster and its disk works.", u64::from(serving)),
             ("loom_connection_limit", "Clients' connections that the open-file limit allows.", connections as u64),
             ("loom_hung_calls", "Calls whose handlers never returned here, within the retry window.", hung as u64),
+            ("loom_disk_full", "1 if the disk has room only for checkpoints.", u64::from(is_disk_full)),
+            ("loom_memory_budget_bytes", "What all bounds on memory add up to.", node.config.memory_bytes as u64),
             ("process_resident_memory_bytes", "The memory of the process.", memory as u64),
         ];
         gauges.extend(GAUGES.iter().map(|(name, help, part)| (*name, *help, sum(part))));
@@ -120,6 +123,13 @@ impl Snapshot {
             ("loom_cores_others_seconds", "What other processes used of it.", machine.others.as_secs_f64()),
         ]);
         if let Some(storage) = node.storage.upgrade() {
+            if let Some(space) = storage.space() {
+                gauges.extend([
+                    ("loom_disk_budget_bytes", "What the log and the page stores may take.", space.bytes),
+                    ("loom_disk_budget_left_bytes", "What they may still take.", space.free_bytes),
+                    ("loom_disk_log_bytes", "What the log takes.", space.log_bytes),
+                ]);
+            }
             let (disk, read) = (storage.counters(), |count: &AtomicU64| count.load(Relaxed) as f64);
             counters.extend([
                 ("loom_log_flushes", "Flushes of the log.", read(&disk.log_flushes)),

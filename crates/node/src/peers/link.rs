@@ -4,8 +4,10 @@
 //! only a pulse, so a sender that hears nothing for seconds knows. Time is counted in the lane's ticks, so a pause of
 //! this process is not held against the other.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
+use std::rc::Rc;
 use std::time::Duration;
 
 use loom_lane::PacketClass;
@@ -20,8 +22,6 @@ use crate::socket::{Carry, READ_BYTES, Scratch, Socket};
 const PULSE_AFTER_TICKS: u32 = 2;
 const DEAD_AFTER_TICKS: u32 = 12;
 const IDLE_AFTER_TICKS: u32 = 240;
-/// How much of each class may wait for a peer. Further packets are dropped.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// How much is framed ahead of the socket, and so how far back a vital packet can be stuck.
 const FRAMED_BYTES: usize = 256 << 10;
 /// How many full reads one link gets in one turn.
@@ -166,30 +166,50 @@ impl Link {
     }
 }
 
+/// The memory that all of a lane's queues share.
+#[derive(Clone, Default)]
+pub(super) struct Pool {
+    bytes: usize,
+    taken: Rc<Cell<usize>>,
+}
+
+impl Pool {
+    pub(super) fn new(bytes: usize) -> Self {
+        Self { bytes, taken: Rc::default() }
+    }
+}
+
 /// The packets that wait for one peer. Each class has its own bound, and vital ones leave first.
 #[derive(Default)]
 pub(super) struct Queue {
     classes: [(VecDeque<Packet>, usize); 2],
+    /// That of its packets.
+    pool: Option<Pool>,
     /// Whether the oldest found no link, or no room in its socket.
     pub(super) has_waited_for_link: bool,
 }
 
 impl Queue {
-    /// False if the packet was dropped.
-    pub(super) fn push(&mut self, packet: Packet) -> bool {
+    /// False if the packet was dropped. A class may grow only while it is smaller than what the pool has left, so neither a
+    /// dead peer nor a flood of ordinary packets can take all of that.
+    pub(super) fn push(&mut self, packet: Packet, pool: &Pool) -> bool {
+        let pool = self.pool.get_or_insert_with(|| pool.clone());
         let (packets, bytes) = &mut self.classes[usize::from(packet.class == PacketClass::Ordinary)];
-        let fits = *bytes < MAX_QUEUED_BYTES && packet.bytes.len() <= MAX_PACKET_BYTES;
+        let fits = (*bytes == 0 || *bytes + pool.taken.get() < pool.bytes) && packet.bytes.len() <= MAX_PACKET_BYTES;
         if fits {
             *bytes += packet.weight();
+            pool.taken.update(|taken| taken + packet.weight());
             packets.push_back(packet);
         }
         fits
     }
 
     fn pop(&mut self) -> Option<Packet> {
-        self.classes
-            .iter_mut()
-            .find_map(|(packets, bytes)| packets.pop_front().inspect(|packet| *bytes -= packet.weight()))
+        let (packets, bytes) = self.classes.iter_mut().find(|(packets, _)| !packets.is_empty())?;
+        let packet = packets.pop_front()?;
+        *bytes -= packet.weight();
+        self.pool.as_ref()?.taken.update(|taken| taken - packet.weight());
+        Some(packet)
     }
 
     pub(super) fn len(&self) -> usize {
@@ -198,6 +218,12 @@ impl Queue {
 
     pub(super) fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        while self.pop().is_some() {}
     }
 }
 
@@ -225,7 +251,10 @@ mod tests {
 
     fn send_one(link: &mut Link) {
         let mut queue = Queue::default();
-        queue.push(Packet::new(NodeId(1), LaneKey::FIRST, PacketClass::Vital, vec![7], clock::moment()));
+        queue.push(
+            Packet::new(NodeId(1), LaneKey::FIRST, PacketClass::Vital, vec![7], clock::moment()),
+            &Pool::default(),
+        );
         link.write(Some(&mut queue), &mut Traffic::default()).unwrap();
     }
 
@@ -256,9 +285,26 @@ mod tests {
     fn a_flood_of_ordinary_packets_neither_delays_nor_drops_a_vital_one() {
         let packet = |class| Packet::new(NodeId(1), LaneKey::FIRST, class, vec![0; 1 << 20], clock::moment());
         let mut queue = Queue::default();
-        while queue.push(packet(PacketClass::Ordinary)) {}
-        assert_eq!(queue.len(), MAX_QUEUED_BYTES >> 20);
-        assert!(queue.push(packet(PacketClass::Vital)));
+        let pool = Pool::new(64 << 20);
+        while queue.push(packet(PacketClass::Ordinary), &pool) {}
+        assert_eq!(queue.len(), 32);
+        assert!(queue.push(packet(PacketClass::Vital), &pool));
         assert_eq!(queue.pop().unwrap().class, PacketClass::Vital);
+    }
+
+    #[test]
+    fn the_queues_of_dead_peers_together_keep_to_the_pool_and_give_it_back() {
+        let packet = || Packet::new(NodeId(1), LaneKey::FIRST, PacketClass::Vital, vec![0; 1 << 10], clock::moment());
+        let pool = Pool::new(1 << 20);
+        let fill = || {
+            let mut queue = Queue::default();
+            while queue.push(packet(), &pool) {}
+            queue
+        };
+        let queues = [(); 5].map(|()| fill());
+        let lengths = queues.each_ref().map(Queue::len);
+        assert!(lengths.iter().sum::<usize>() < 1024 && lengths[4] > 10, "{lengths:?}");
+        drop(queues);
+        assert_eq!(fill().len(), lengths[0]);
     }
 }

@@ -19,7 +19,7 @@ use mio::event::Event;
 use slab::Slab;
 
 use super::dialling;
-use super::link::{Health, Link, Queue};
+use super::link::{Health, Link, Pool, Queue};
 use crate::clock;
 use crate::faults::Faults;
 use crate::inbox::{Channel, DialFailure, Established, Input, Packet};
@@ -40,6 +40,7 @@ pub(crate) struct Links {
     node: Arc<Node>,
     links: Slab<Link>,
     peers: HashMap<Channel, Peer>,
+    pool: Pool,
     /// Links with bytes to read.
     readable: Vec<usize>,
     /// Peers with packets that were queued, or can leave, since the last flush.
@@ -64,6 +65,7 @@ struct Peer {
 impl Links {
     pub(crate) fn new(node: Arc<Node>) -> Self {
         Self {
+            pool: Pool::new(node.config.settings.tuning.memory.links),
             node,
             links: Slab::new(),
             peers: HashMap::default(),
@@ -91,7 +93,8 @@ impl Links {
     }
 
     fn enqueue(&mut self, id: Channel, packet: Packet) {
-        self.traffic.dropped += u64::from(!self.attend(id).queue.push(packet));
+        let pool = self.pool.clone();
+        self.traffic.dropped += u64::from(!self.attend(id).queue.push(packet, &pool));
     }
 
     /// Has the next flush look at a peer.

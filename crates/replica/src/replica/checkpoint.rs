@@ -16,12 +16,12 @@ use crate::log::Position;
 use crate::saved::Manifest;
 use crate::side_job::{self, Pending};
 use crate::store::{Builder, Built, Kind, Place, Rewriter, SegmentIds, Segments, Sieve, Sizes, Tail};
-use crate::{CommandError, DiskError, Members, Reader, payload};
+use crate::{CommandError, DiskError, Host, Members, Reader, payload};
 
 /// A checkpoint waits for so many bytes of writes for each that the last one took from the engine.
 const WRITES_PER_KEPT_BYTE: usize = 8;
 /// That period goes down to this share of the longest. A shard whose engine is short
-/// of memory waits for that share of the shortest.
+/// of memory, or whose disks are full, waits for that share of the shortest.
 const SHORTEST_PERIOD_SHARE: usize = 4;
 /// Such a shard also waits only for this share of the usual age.
 const SHORT_OF_MEMORY_AGE_SHARE: u32 = 60;
@@ -147,8 +147,9 @@ impl Replica {
             return Moment::NEVER;
         }
         let (mut period, mut age) = (self.checkpoint_period(checkpoints), self.host.settings.checkpoint_age);
-        if is_short_of_memory {
-            period = self.host.settings.checkpoint_log_bytes / SHORTEST_PERIOD_SHARE / SHORTEST_PERIOD_SHARE;
+        if is_short_of_memory || self.lacks_disk() {
+            period =
+                self.host.budget.longest_period(&self.host.settings) / SHORTEST_PERIOD_SHARE / SHORTEST_PERIOD_SHARE;
             age /= SHORT_OF_MEMORY_AGE_SHARE;
         }
         if checkpoints.logged_bytes > period.saturating_mul(checkpoints.percent as usize) / 100 {
@@ -182,7 +183,9 @@ impl Replica {
         let Some(checkpoints) = self.checkpoints().filter(|_| !self.is_transferring()) else { return Moment::NEVER };
         let (logged_bytes, period) = (checkpoints.logged_bytes, self.checkpoint_period(checkpoints));
         let price = (2 * checkpoints.imaged_bytes).div_ceil(period).clamp(2, MOST_IMAGES_PER_WRITE);
-        let has_room = self.has_room_in_log() && !self.is_page_store_behind();
+        // A leader's own images need room, as its followers' do.
+        let own_room = self.credit();
+        let has_room = self.has_room_in_log() && own_room > 0;
         let (sizes, pace) = (Sizes::of(&self.host.settings), self.host.settings.image_bytes_per_second as f64);
         let running = self.lead.as_mut().and_then(|lead| lead.checkpoints.as_mut()?.running.as_mut());
         let Some(Running { stage: Stage::Imaging(imaging), credit, credited_at, credited_bytes, .. }) = running else {
@@ -192,7 +195,7 @@ impl Replica {
         let earned = price * (logged_bytes - std::mem::replace(credited_bytes, logged_bytes));
         let accrued = (now - std::mem::replace(credited_at, now)).as_secs_f64() * pace;
         *credit = (*credit + accrued as i64).min((PARTS_PER_SIDE_JOB * sizes.piece) as i64) + earned as i64;
-        let (allowed, mut spent) = (earned.max(usize::from(has_room)), 0);
+        let (allowed, mut spent) = (earned.min(own_room).max(usize::from(has_room)), 0);
         while *credit > 0 && spent < allowed {
             let Some(built) = imaging.next_part(pages, sizes) else { return self.propose_manifest_if_done() };
             self.consensus.append_own(payload::encode_images(&built.part));
@@ -200,7 +203,7 @@ impl Replica {
             imaging.bytes += built.weight;
             spent += built.weight;
         }
-        // Without room, a commit or a flush will wake the lane.
+        // Without room, a commit, a flush or a heartbeat will wake the lane.
         if has_room { now + Duration::from_secs_f64((1 - *credit).max(0) as f64 / pace) } else { Moment::NEVER }
     }
 
@@ -334,15 +337,15 @@ impl Replica {
 
     /// Whether so much has been written during one checkpoint that the next leader would be slow to serve.
     pub(super) fn is_checkpoint_behind(&self) -> bool {
-        let settings = &self.host.settings;
-        let most = settings.checkpoint_log_bytes.max(settings.unwritten_image_bytes).saturating_mul(LONGEST_TAIL);
+        let Host { budget, settings, .. } = &self.host;
+        let most = budget.longest_period(settings).max(budget.unwritten_bytes(settings)).saturating_mul(LONGEST_TAIL);
         self.checkpoints().is_some_and(|checkpoints| checkpoints.running.is_some() && checkpoints.logged_bytes > most)
     }
 
     /// How many bytes of writes there are to each checkpoint. A longer period saves only the images of the engine's pages,
     /// since the others grow with it. So it follows those, and a small shard has a short tail.
     fn checkpoint_period(&self, checkpoints: &Checkpoints) -> usize {
-        let longest = self.host.settings.checkpoint_log_bytes.max(1);
+        let longest = self.host.budget.longest_period(&self.host.settings);
         (WRITES_PER_KEPT_BYTE * checkpoints.kept_bytes).clamp(longest.div_ceil(SHORTEST_PERIOD_SHARE), longest)
     }
 

@@ -153,10 +153,12 @@ impl Disorder {
             5 => Body::TimeoutNow { generations: Vec::new() },
             6 if self.one_in(30) => Body::Removed { version: self.index() },
             6..=8 => Body::Mismatch { previous: self.index(), hint: last },
-            9 | 10 => Body::WantChunk { snapshot: self.random.below(3), number: self.random.below(3) },
+            9 | 10 => Body::WantChunk { snapshot: self.random.below(3), number: self.random.below(3), credit: 1 << 20 },
             11..=18 => Body::Vote { pre: self.one_in(2), granted: !self.one_in(5) },
             19..=23 => Body::RecoveryVote,
             24..=33 => Body::Ack(Ack {
+                credit: 1 << 20,
+                is_disk_full: false,
                 agreed: self.index(),
                 flushed: self.index(),
                 members_version: self.index(),

@@ -23,6 +23,8 @@ pub(super) struct Following {
     acknowledged: LogIndex,
     acknowledged_at: Moment,
     was_ready_to_lead: bool,
+    /// Whether its last acknowledgement gave no credit, so that the leader waits for the next.
+    has_refused_credit: bool,
 }
 
 impl Following {
@@ -36,6 +38,7 @@ impl Following {
             acknowledged: LogIndex::NONE,
             acknowledged_at: Moment(0),
             was_ready_to_lead: false,
+            has_refused_credit: false,
         }
     }
 }
@@ -72,6 +75,7 @@ impl Replica {
             self.take_entries(now, from, append);
         } else if append.previous.index > LogIndex::NONE {
             self.send(from, Body::Mismatch { previous: append.previous.index, hint: Position::default() });
+            self.renew_snapshot_credit();
         } else if self.incoming.is_some() {
             // This leader still has the whole log, and will send that in place of the rest of a snapshot.
             self.clear(now);
@@ -118,10 +122,9 @@ impl Replica {
     pub(super) fn poll_follower(&mut self, now: Moment) {
         let Some(leader) = self.leader().filter(|_| self.lead.is_none()) else { return };
         let agreed = self.following.agreed;
-        let mut flushed = agreed.min(self.writer.flushed);
-        if self.is_page_store_behind() {
-            flushed = flushed.min(self.following.acknowledged);
-        }
+        let flushed = agreed.min(self.writer.flushed);
+        let credit = self.credit() as u64;
+        self.following.owes_ack |= self.following.has_refused_credit && credit > 0;
         #[cfg(feature = "planted")]
         let flushed = if crate::planted::is_planted(crate::planted::Bug::SkippedFlush) { agreed } else { flushed };
         let is_ready_to_lead = self.promotion.as_ref().is_some_and(Promotion::is_ready);
@@ -130,11 +133,19 @@ impl Replica {
         if self.following.owes_ack || flushed > self.following.acknowledged || has_got_ready && self.may_acknowledge() {
             self.following.was_ready_to_lead = is_ready_to_lead;
             self.following.owes_ack = false;
+            self.following.has_refused_credit = credit == 0;
             self.following.acknowledged = flushed;
             self.following.acknowledged_at = now;
             self.send(
                 leader,
-                Body::Ack(Ack { agreed, flushed, members_version: self.members.version, is_ready_to_lead }),
+                Body::Ack(Ack {
+                    agreed,
+                    flushed,
+                    members_version: self.members.version,
+                    is_ready_to_lead,
+                    credit,
+                    is_disk_full: self.host.budget.is_disk_full(),
+                }),
             );
         }
     }

@@ -38,6 +38,8 @@ pub(super) struct Lead {
     pub(super) snapshots_begun: u64,
     /// How many replicas were healthy at the last tick.
     pub(super) healthy: usize,
+    /// Whether, at the last tick, no commit could be made without a voter whose disk is full.
+    pub(super) needs_full_disk: bool,
     thrifty: Thrifty,
     tick_at: Moment,
 }
@@ -84,6 +86,7 @@ impl Replica {
             recent_commits: [first_index; 2],
             snapshots_begun: 0,
             healthy: 0,
+            needs_full_disk: false,
             thrifty: Thrifty::new(first_index),
             tick_at: self.next_tick(now),
         });
@@ -221,6 +224,7 @@ impl Replica {
 
     fn tick(&mut self, now: Moment) {
         self.review_urgency(now);
+        self.review_disks(now);
         let tick_at = self.next_tick(now);
         let committed = self.committed();
         let timeout = self.host.settings.election_timeout;
@@ -231,6 +235,7 @@ impl Replica {
         lead.healthy = healthy;
         lead.recent_commits = [lead.recent_commits[1], committed];
         for peer in &mut lead.peers {
+            peer.window.tick();
             peer.is_successor = Some(peer.node) == successor;
             peer.owes_heartbeat |= !std::mem::take(&mut peer.was_fed);
             if peer.matched >= lead.recent_commits[0] && !peer.is_probing {
@@ -247,7 +252,26 @@ impl Replica {
             && self.transfer_leadership(now, None).is_ok()
         {
             tracing::warn!(shard = ?self.shard, "handing over, because this disk is far slower than the others");
+        } else if self.host.budget.is_disk_full()
+            && !self.is_healthy(now, self.host.node)
+            && self.transfer_leadership(now, None).is_ok()
+        {
+            tracing::warn!(shard = ?self.shard, "handing over, because this disk is full and enough others are not");
         }
+    }
+
+    fn review_disks(&mut self, now: Moment) {
+        let lead = self.lead.as_mut().expect("only a leader ticks");
+        let (mut full, mut with_room) = (0, 0);
+        for &node in &self.members.voters {
+            let peer = lead.peer(node);
+            if peer.map_or(self.host.budget.is_disk_full(), |peer| peer.is_disk_full) {
+                full += 1;
+            } else if peer.is_none_or(|peer| now - peer.answered < self.host.settings.election_timeout) {
+                with_room += 1;
+            }
+        }
+        lead.needs_full_disk = full > 0 && with_room < self.members.quorum();
     }
 
     /// One of the followers that are sent entries at once, since the others' logs are too short to win an election.
@@ -276,8 +300,8 @@ impl Replica {
         }
         let mut due = self.send_chunk(now, peer)?;
         let last_index = self.log().last().index;
-        let (window_bytes, message_bytes) = (self.host.settings.window_bytes, self.host.settings.message_bytes);
-        while peer.next <= last_index && peer.takes_entries(window_bytes) {
+        let (least_window, message_bytes) = (self.host.settings.least_window(), self.host.settings.message_bytes);
+        while peer.next <= last_index && peer.takes_entries(least_window) {
             let release = *peer.waiting_since.get_or_insert(now) + delay;
             let fills_message = self.log().bytes_after(peer.next.previous()).is_none_or(|bytes| bytes >= message_bytes);
             if !(peer.is_eager || peer.owes_heartbeat || fills_message || now >= release) {
@@ -289,7 +313,7 @@ impl Replica {
                 due = due.min(peer.paced_until);
                 break;
             }
-            let entries = self.log().read(peer.next, last_index, message_bytes)?;
+            let entries = self.log().read(peer.next, last_index, message_bytes.min(peer.credit_left()))?;
             let bytes = entries.iter().map(|entry| entry.data.len() + ENTRY_OVERHEAD_BYTES).sum();
             let sent_index = peer.next.previous() + entries.len() as u64;
             self.send_append(peer, entries, succession);

@@ -23,6 +23,7 @@ mod storing;
 mod tests;
 mod thrifty;
 mod transfer;
+mod window;
 mod writer;
 
 use std::time::Duration;
@@ -128,7 +129,7 @@ impl Replica {
             _ if term != self.term() => {}
             Body::Ack(ack) => self.handle_ack(now, from, ack),
             Body::Mismatch { previous, hint } => self.handle_mismatch(now, from, previous, hint),
-            Body::WantChunk { snapshot, number } => self.handle_want_chunk(now, from, snapshot, number),
+            Body::WantChunk { snapshot, number, credit } => self.handle_want_chunk(now, from, snapshot, number, credit),
             Body::RecoveryVote => self.handle_recovery_vote(now, from),
             Body::TimeoutNow { generations } => self.handle_timeout_now(now, &generations),
         }
@@ -180,12 +181,17 @@ impl Replica {
 
     /// Whether a leader's backlog is within its bounds. A proposal is taken even if not.
     pub fn has_room(&self) -> bool {
-        self.has_room_in_log() && !self.is_page_store_behind() && !self.is_checkpoint_behind()
+        self.has_room_in_log() && !self.is_page_store_behind() && !self.is_checkpoint_behind() && !self.lacks_disk()
+    }
+
+    /// Whether this leader's disk is full, or so many others' that a commit would need one of them.
+    fn lacks_disk(&self) -> bool {
+        self.host.budget.is_disk_full() || self.lead.as_ref().is_some_and(|lead| lead.needs_full_disk)
     }
 
     fn has_room_in_log(&self) -> bool {
         let backlog = self.log().bytes_after(self.applied().min(self.writer.flushed));
-        backlog.is_some_and(|bytes| bytes < self.host.settings.backlog_bytes)
+        backlog.is_some_and(|bytes| bytes < self.host.budget.backlog_bytes(&self.host.settings))
     }
 
     /// The term, if this replica leads, has applied an entry of that term, and can read its pages. Once it ends, a term

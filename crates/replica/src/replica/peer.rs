@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use loom_units::{LogIndex, Moment, NodeId};
 
+use super::window::Window;
 use crate::message::{Ack, Chunk};
 use crate::saved::Manifest;
 
@@ -41,6 +42,9 @@ pub(super) struct Peer {
     pub(super) is_ready_to_lead: bool,
     /// Since when it has had entries waiting to be sent.
     pub(super) waiting_since: Option<Moment>,
+    pub(super) window: Window,
+    /// As of its last acknowledgement.
+    pub(super) is_disk_full: bool,
     /// The last index and the size of each message that is not yet flushed there.
     in_flight: VecDeque<(LogIndex, usize)>,
     in_flight_bytes: usize,
@@ -89,6 +93,8 @@ impl Peer {
             is_successor: false,
             is_ready_to_lead: false,
             waiting_since: None,
+            window: Window::new(),
+            is_disk_full: false,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
         }
@@ -118,8 +124,12 @@ impl Peer {
         !self.is_urgent && now < self.paced_until
     }
 
-    pub(super) fn takes_entries(&self, window_bytes: usize) -> bool {
-        !self.is_probing && !self.is_fenced() && self.in_flight_bytes < window_bytes
+    pub(super) fn takes_entries(&self, least_window: usize) -> bool {
+        !self.is_probing && !self.is_fenced() && self.window.admits(self.in_flight_bytes, least_window)
+    }
+
+    pub(super) fn credit_left(&self) -> usize {
+        self.window.credit_left(self.in_flight_bytes)
     }
 
     pub(super) fn note_sent(&mut self, last_index: LogIndex, bytes: usize) {
@@ -135,6 +145,8 @@ impl Peer {
         self.matched = self.matched.max(ack.flushed.min(ack.agreed));
         self.members_version = self.members_version.max(ack.members_version);
         self.is_ready_to_lead = ack.is_ready_to_lead;
+        self.is_disk_full = ack.is_disk_full;
+        self.window.note_credit(ack.credit);
         if ack.agreed.next() >= self.next {
             self.next = ack.agreed.next();
             self.is_probing = false;
@@ -142,6 +154,7 @@ impl Peer {
         }
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(last_index, _)| *last_index <= self.matched) {
             self.in_flight_bytes -= bytes;
+            self.window.note_acknowledged(bytes);
         }
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Incoming {
     waiting: Vec<SegmentPart>,
     /// The chunks that have overtaken another, by number: each one's part, and whether it is the last.
     early: BTreeMap<u64, (Option<SegmentPart>, bool)>,
+    /// Whether it has refused credit since the last new chunk, so that the leader may be waiting for more.
+    has_refused_credit: bool,
     step: Step,
 }
 
@@ -119,7 +121,9 @@ impl Replica {
             // A late chunk of an earlier snapshot.
             Some(incoming) if incoming.id > id => return,
             Some(incoming) if incoming.id == id => {}
-            _ if chunk.number > 0 => return self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: 0 }),
+            _ if chunk.number > 0 => {
+                return self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: 0, credit: 0 });
+            }
             _ => {
                 self.least_candidate = self.least_candidate.max(base);
                 self.clear(now);
@@ -130,6 +134,7 @@ impl Replica {
                     has_last: false,
                     waiting: Vec::new(),
                     early: BTreeMap::new(),
+                    has_refused_credit: false,
                     step: Step::Clearing,
                 });
             }
@@ -142,13 +147,14 @@ impl Replica {
             && let Some((part, is_last)) = incoming.early.remove(&incoming.received)
         {
             incoming.received += 1;
+            incoming.has_refused_credit = false;
             incoming.has_last = is_last;
             incoming.waiting.extend(part);
         }
         self.advance_snapshot();
     }
 
-    /// Submits the chunks that have gathered, and asks for the next without waiting for the disk, unless that is far behind.
+    /// Submits the chunks that have gathered, and asks for more without waiting for the disk.
     fn advance_snapshot(&mut self) {
         let incoming = self.incoming.as_mut().expect("a snapshot is being received");
         let mut job = None;
@@ -157,14 +163,27 @@ impl Replica {
             let record = if incoming.has_last { Some(saved::encode(&incoming.base)) } else { None };
             job = Some(PageJob::Write { parts: std::mem::take(&mut incoming.waiting), record });
         }
-        let waiting_bytes: usize = incoming.waiting.iter().map(|part| part.data.len()).sum();
-        let wants_more = !incoming.has_last && waiting_bytes <= self.host.settings.unwritten_image_bytes;
-        let ((term, snapshot), number) = (incoming.id, incoming.received);
-        if let Some(leader) = self.leader().filter(|_| wants_more && term == self.term()) {
-            self.send(leader, Body::WantChunk { snapshot, number });
-        }
+        self.ask_for_chunks();
         if let Some(job) = job {
             self.submit_pages(job, OpenPageJob::Chunks);
+        }
+    }
+
+    /// A heartbeat has come. Nothing else would tell the leader that the disk has room again.
+    pub(super) fn renew_snapshot_credit(&mut self) {
+        if self.incoming.as_ref().is_some_and(|incoming| incoming.has_refused_credit) {
+            self.ask_for_chunks();
+        }
+    }
+
+    fn ask_for_chunks(&mut self) {
+        let Some(incoming) = self.incoming.as_mut().filter(|incoming| !incoming.has_last) else { return };
+        let waiting_bytes = incoming.waiting.iter().map(|part| part.data.len()).sum();
+        let credit = self.host.budget.credit(&self.host.settings, waiting_bytes, 0) as u64;
+        incoming.has_refused_credit |= credit == 0;
+        let ((term, snapshot), number) = (incoming.id, incoming.received);
+        if let Some(leader) = self.leader().filter(|_| term == self.term()) {
+            self.send(leader, Body::WantChunk { snapshot, number, credit });
         }
     }
 

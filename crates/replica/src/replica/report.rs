@@ -43,13 +43,17 @@ impl Replica {
     }
 
     fn replica_view(&self, now: Moment, node: NodeId) -> ReplicaView {
+        // A full disk counts against a replica only while the others can do without it.
+        let may_avoid_full_disks = self.lead.as_ref().is_some_and(|lead| !lead.needs_full_disk);
         if node == self.host.node {
             return ReplicaView {
                 node,
                 generation: self.outbox.generation,
                 recovery_status: Some(self.durable_recovery_status()),
                 reachable: true,
-                healthy: self.durable_recovery_status() == RecoveryStatus::Trusted && self.writer.trouble().is_none(),
+                healthy: self.durable_recovery_status() == RecoveryStatus::Trusted
+                    && self.writer.trouble().is_none()
+                    && !(may_avoid_full_disks && self.host.budget.is_disk_full()),
                 lag: self.committed().entries_since(self.writer.flushed),
                 receiving_snapshot: self.incoming.is_some(),
             };
@@ -61,6 +65,7 @@ impl Replica {
         let keeps_up = self.lead.as_ref().zip(peer).is_none_or(|(lead, peer)| {
             now - peer.answered < self.host.settings.heartbeat.mul_f32(HEARTBEATS_MISSED)
                 && peer.snapshot.is_none()
+                && !(may_avoid_full_disks && peer.is_disk_full)
                 && peer.matched >= lead.recent_commits[0]
         });
         ReplicaView {
@@ -70,7 +75,7 @@ impl Replica {
             reachable,
             healthy: reachable && recovery_status == Some(RecoveryStatus::Trusted) && keeps_up,
             lag: peer.map_or(0, |peer| self.committed().entries_since(peer.matched)),
-            receiving_snapshot: peer.is_some_and(|peer| peer.snapshot.is_some()),
+            receiving_snapshot: peer.is_some_and(|peer| peer.snapshot.is_some() && peer.window.has_credit()),
         }
     }
 }

@@ -69,7 +69,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_want_chunk(&mut self, now: Moment, from: NodeId, id: u64, number: u64) {
+    pub(super) fn handle_want_chunk(&mut self, now: Moment, from: NodeId, id: u64, number: u64, credit: u64) {
         // It may come after this replica has resigned, or after that snapshot has ended.
         let Some(peer) = self.lead.as_mut().and_then(|lead| lead.peer_mut(from)) else { return };
         let Some(snapshot) = peer.snapshot.as_mut().filter(|snapshot| snapshot.id == id) else { return };
@@ -77,15 +77,20 @@ impl Replica {
         if number == 0 {
             return self.begin_snapshot(now, from);
         }
+        // A refusal that has been overtaken would never be lifted.
+        if number >= snapshot.in_flight.front().map_or(snapshot.number, |chunk| chunk.number) {
+            peer.window.note_credit(credit);
+        }
         // The last stays until an acknowledgement says that the snapshot is installed.
-        while snapshot.in_flight.pop_front_if(|chunk| chunk.number < number && !chunk.is_last).is_some() {
+        while let Some(chunk) = snapshot.in_flight.pop_front_if(|chunk| chunk.number < number && !chunk.is_last) {
+            peer.window.note_acknowledged(chunk.bytes());
             snapshot.resend_at = now + self.host.settings.election_timeout;
         }
     }
 
     /// Sends this follower a chunk if one is due, and returns when the next will be.
     pub(super) fn send_chunk(&mut self, now: Moment, peer: &mut Peer) -> Result<Moment, DiskError> {
-        let (is_paced, window_bytes) = (peer.is_paced(now), self.host.settings.window_bytes);
+        let (is_paced, least_window) = (peer.is_paced(now), self.host.settings.least_window());
         let Some(snapshot) = &mut peer.snapshot else { return Ok(Moment::NEVER) };
         let timeout = self.host.settings.election_timeout;
         if !snapshot.in_flight.is_empty() && now >= snapshot.resend_at {
@@ -100,7 +105,10 @@ impl Replica {
         let resend_at = if snapshot.in_flight.is_empty() { Moment::NEVER } else { snapshot.resend_at };
         // The first goes alone, since a follower asks for a fresh start if another overtakes it.
         let must_wait = snapshot.in_flight.back().is_some_and(|chunk| chunk.number == 0 || chunk.is_last);
-        if must_wait || snapshot.in_flight.iter().map(Chunk::bytes).sum::<usize>() >= window_bytes {
+        // The first needs no credit, since it makes the follower give up what it has.
+        let has_room =
+            snapshot.number == 0 || peer.window.admits(snapshot.in_flight.iter().map(Chunk::bytes).sum(), least_window);
+        if must_wait || !has_room {
             return Ok(resend_at);
         } else if is_paced {
             return Ok(resend_at.min(peer.paced_until));

@@ -189,9 +189,21 @@ impl Replica {
         self.note_own_commit(entry.index)
     }
 
-    /// Whether too many images wait for the disk. A follower then acknowledges no more, and a leader has no room.
+    /// The size of the applied entries that its log still has.
+    pub fn log_bytes(&self) -> u64 {
+        self.store.bytes_after(self.store.first_measured)
+    }
+
+    /// How many more bytes of entries this replica has room for.
+    pub(super) fn credit(&self) -> usize {
+        let in_memory = self.applied().max(self.log().first_cached().previous());
+        let unapplied = self.log().bytes_after(in_memory).expect("these entries are in memory");
+        self.host.budget.credit(&self.host.settings, self.store.unwritten_bytes, unapplied)
+    }
+
+    /// Whether too many images wait for the disk. A follower then gives no credit, and a leader has no room.
     pub(super) fn is_page_store_behind(&self) -> bool {
-        self.store.unwritten_bytes > self.host.settings.unwritten_image_bytes
+        self.store.unwritten_bytes > self.host.budget.unwritten_bytes(&self.host.settings)
     }
 
     pub(super) fn poll_store(&mut self, now: Moment) {
@@ -200,7 +212,7 @@ impl Replica {
         self.trim(now);
         let peers = self.lead.iter().flat_map(|lead| &lead.peers);
         let unwanted = peers.map(|peer| peer.matched).fold(self.applied(), LogIndex::min);
-        let most = self.host.settings.cache_bytes.max(self.host.settings.backlog_bytes);
+        let most = self.host.budget.backlog_bytes(&self.host.settings);
         self.consensus.evict(self.writer.flushed, unwanted, most);
     }
 
@@ -257,7 +269,7 @@ impl Replica {
         let mut compaction_index = None;
         while let (Some(&index), Some(&newest)) = (store.untrimmed.front(), store.untrimmed.back()) {
             let retained = store.bytes_after(store.first_measured) - store.bytes_after(newest);
-            let allowed = self.host.settings.retained_log_bytes as u64;
+            let allowed = self.host.budget.retained_log_bytes(&self.host.settings);
             let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
                 let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base.covers.index);
                 holds < index
@@ -266,7 +278,9 @@ impl Replica {
                             .snapshot_bytes
                             .map_or(allowed, |sent| allowed.saturating_add(sent).saturating_mul(SNAPSHOT_RETENTION))
             });
-            if is_wanted || self.promotion.as_ref().is_some_and(|promotion| promotion.needs_entry(index)) {
+            if is_wanted && self.host.budget.may_retain_log()
+                || self.promotion.as_ref().is_some_and(|promotion| promotion.needs_entry(index))
+            {
                 break;
             }
             store.untrimmed.pop_front();

@@ -48,7 +48,7 @@ impl Replica {
         let chosen = fit.filter(|peer| to.is_none_or(|node| node == peer.node)).max_by_key(|peer| peer.matched);
         let to = chosen.ok_or(CommandError::Unhealthy)?.node;
         let is_draining =
-            self.store.bytes_after(self.store.saved().covers.index) <= self.host.settings.window_bytes as u64;
+            self.store.bytes_after(self.store.saved().covers.index) <= self.host.settings.least_window() as u64;
         let deadline = now + self.host.settings.election_timeout * if is_draining { 1 } else { TIMEOUTS_TO_GET_READY };
         let lead = self.lead.as_mut().expect("it was just found to serve");
         lead.transfer = Some(Transfer { to, is_draining, deadline });

@@ -242,7 +242,9 @@ impl Replica {
             }
             LogJob::Clear => assert_eq!(self.log().last().index, self.log().compaction_index(), "the log is in use"),
             LogJob::Remove => assert_eq!(self.lifecycle, Lifecycle::Destroying, "the replica is in use"),
-            LogJob::Append { .. } => {}
+            LogJob::Append { ref entries, .. } => {
+                self.host.budget.note_write(entries.iter().map(|entry| entry.data.len() as u64).sum(), true)
+            }
         }
         self.writer.log_jobs.push_back((now, open_job));
         self.host.disk.submit_log(self.shard, job);
@@ -256,6 +258,9 @@ impl Replica {
             Contents::Partial
         };
         assert_eq!(self.contents, expected, "the job does not suit the page store's contents");
+        if let PageJob::Write { parts, .. } = &job {
+            self.host.budget.note_write(parts.iter().map(|part| part.data.len() as u64).sum(), false);
+        }
         self.writer.page_jobs.push_back(open_job);
         self.host.disk.submit_pages(self.shard, job);
     }

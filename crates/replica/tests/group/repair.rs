@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use loom_pages::{Batch, Write};
-use loom_replica::{CommandError, RecoveryStatus, Settings};
+use loom_replica::{CommandError, LogJob, RecoveryStatus, Settings};
 use loom_units::LogIndex;
 
 use crate::world::{World, id, small_settings};
@@ -292,4 +292,26 @@ fn a_new_replica_is_sent_segments_rather_than_a_long_log_that_was_never_trimmed(
         world.view(leader).replicas.iter().any(|replica| replica.receiving_snapshot)
     });
     world.settle();
+}
+
+#[test]
+fn a_follower_whose_flush_hangs_is_sent_no_more_than_its_credit_and_later_a_snapshot() {
+    // That is credit for less than the least window.
+    let mut world = World::five_with(Settings { memory_bytes: 2000, ..small_settings() });
+    world.nodes[4].flush_steps = 40_000;
+    let mut most = 0;
+    for _ in 0..500 {
+        world.write(1);
+        let mut bytes = 0;
+        for job in world.nodes[4].disk.log_jobs.borrow().iter() {
+            if let LogJob::Append { entries, .. } = job {
+                bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+            }
+        }
+        most = most.max(bytes);
+    }
+    assert!((500..2000).contains(&most), "{most} bytes waited for its disk");
+    world.nodes[4].flush_steps = 2;
+    world.settle();
+    assert_eq!(world.view(4).counters.snapshots_installed, 1);
 }

@@ -76,13 +76,10 @@ pub(crate) struct World {
 pub(crate) fn small_settings() -> Settings {
     Settings {
         checkpoint_log_bytes: 8000,
-        unwritten_image_bytes: 32_000,
+        memory_bytes: 64_000,
         checkpoint_age: Duration::from_secs(3),
         retained_log_bytes: 8000,
-        backlog_bytes: 8000,
-        cache_bytes: 8000,
         message_bytes: 1000,
-        window_bytes: 4000,
         snapshot_bytes_per_second: 200_000,
         scrub_rest: Duration::from_secs(10),
         empty_replica_timeout: Duration::from_secs(5),

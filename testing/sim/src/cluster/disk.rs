@@ -9,7 +9,7 @@ use bytes::Bytes;
 use loom_replica::audit::Audit;
 use loom_replica::{
     Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Reader, SavedReplica, SegmentId,
-    SegmentPart, SideJob,
+    SegmentPart, SideJob, Space,
 };
 use loom_units::{HashMap, LogIndex, Random, ShardId};
 
@@ -92,12 +92,23 @@ pub(crate) struct Platter {
     pub(crate) wrong_checkpoint: Option<String>,
     pub(crate) is_full: bool,
     pub(crate) fails_reads: bool,
+    /// What the node is told that it may use. Nothing stops it from using more.
+    pub(crate) budget_bytes: Option<u64>,
 }
 
 /// A completion, and the lane that asked for it if it is for node metadata.
 pub(crate) type Report = (usize, Completion);
 
 impl Platter {
+    pub(crate) fn log_bytes(&self) -> u64 {
+        self.image.logs.values().flat_map(|log| &log.entries).map(|entry| entry.data.len() as u64).sum()
+    }
+
+    pub(crate) fn used_bytes(&self) -> u64 {
+        let files = self.image.stores.values().flat_map(|store| store.segments.values());
+        self.log_bytes() + files.map(|file| file.bytes.len() as u64).sum::<u64>()
+    }
+
     /// Takes all waiting jobs into one flush, unless one is under way or there are none.
     pub(crate) fn begin_flush(&mut self) -> bool {
         let begins = self.flushing.is_empty() && !self.waiting.is_empty();
@@ -409,6 +420,13 @@ impl Disk for LaneDisk {
     fn read_cached(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Option<Vec<u8>>, DiskError> {
         let is_cached = self.platter.borrow().cached.borrow().contains(&(shard, segment, range.start));
         if is_cached { self.read_segment(shard, segment, range).map(Some) } else { Ok(None) }
+    }
+
+    fn space(&self) -> Option<Space> {
+        let (platter, lanes) = (self.platter.borrow(), self.lanes as u64);
+        let bytes = platter.budget_bytes?;
+        let free_bytes = bytes.saturating_sub(platter.used_bytes());
+        Some(Space { bytes: bytes / lanes, free_bytes: free_bytes / lanes, log_bytes: platter.log_bytes() / lanes })
     }
 
     fn submit_side_job(&self, shard: ShardId, side_job: SideJob) {

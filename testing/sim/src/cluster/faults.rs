@@ -92,6 +92,11 @@ impl Cluster {
         self.machines[node].disk.borrow_mut().is_full = is_full;
     }
 
+    /// Gives the node a budget for its disk, or with `None` takes that away.
+    pub fn limit_disk(&mut self, node: usize, bytes: Option<u64>) {
+        self.machines[node].disk.borrow_mut().budget_bytes = bytes;
+    }
+
     /// Makes every read of a segment fail, or succeed again.
     pub fn fail_reads(&mut self, node: usize, fails: bool) {
         trace!("n{node}'s reads {}", if fails { "fail" } else { "succeed" });
@@ -186,6 +191,7 @@ impl Cluster {
         for node in 0..self.size() {
             let machine = &mut self.machines[node];
             (machine.flush_time, machine.skew_ms, machine.disk.borrow_mut().is_full) = (USUAL_FLUSH_TIME, 0, false);
+            machine.disk.borrow_mut().budget_bytes = None;
             self.set_paused(node, false);
             self.feign_old_build(node, false);
             self.hang_once(node, None);

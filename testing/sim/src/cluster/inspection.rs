@@ -35,6 +35,11 @@ impl Cluster {
         lanes.map(|core| core.lane.gauges().direct_calls).sum()
     }
 
+    /// What the node's entries and segments take.
+    pub fn disk_bytes(&self, node: usize) -> u64 {
+        self.machines[node].disk.borrow().used_bytes()
+    }
+
     /// How often the node has been started.
     pub(crate) fn generation(&self, node: usize) -> u32 {
         self.machines[node].generation

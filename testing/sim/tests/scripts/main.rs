@@ -4,6 +4,7 @@
 
 mod backups;
 mod belfry;
+mod budgets;
 mod clocks;
 mod deploys;
 mod direct_calls;

@@ -39,6 +39,8 @@ fn lists(list: &Value, wanted: &Value) -> bool {
 #[test]
 fn two_lost_machines_are_made_up_for_and_newcomers_adopt_their_shards() -> Verdict {
     let mut stage = roomy_stage(8)?;
+    // A record from amid the stage's moves could pass for news of the loss.
+    await_status(&mut stage, |status| status["tolerates"] == 2)?;
     stage.destroy(FIRST);
     stage.destroy(SECOND);
     await_status(&mut stage, |status| status["tolerates"] != 2)?;

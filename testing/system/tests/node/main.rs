@@ -2,6 +2,7 @@
 
 mod attacks;
 mod bad_input;
+mod budgets;
 mod damage;
 mod extremes;
 mod handlers;

@@ -40,7 +40,7 @@ impl Mishaps {
         Self::start_with(Options { nodes, flags: vec!["--pending-mib=1".into()], ..Options::new(PROGRAM) })
     }
 
-    fn start_with(mut options: Options) -> Self {
+    pub(crate) fn start_with(mut options: Options) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let library = folder.path().join("mishaps.so");
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/mishaps.c");

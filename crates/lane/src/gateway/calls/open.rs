@@ -19,7 +19,6 @@ use crate::gateway::uplink::Uplink;
 use crate::timing::{CallClock, CallTimes, Timing};
 
 pub(super) const MAX_OPEN: usize = request_id::SLOTS;
-const MAX_OPEN_BYTES: usize = 256 << 20;
 /// Redirects that are followed at once; later ones wait for the next look at the open calls.
 const MAX_HOPS: u8 = 12;
 
@@ -27,6 +26,7 @@ pub(super) struct OpenCalls {
     slots: Slab<OpenCall>,
     /// The size of their arguments.
     bytes: usize,
+    max_bytes: usize,
     serial: u64,
     /// That of the last numbered sending.
     last_sending: u64,
@@ -50,8 +50,8 @@ pub(super) struct OpenCall {
 }
 
 impl OpenCalls {
-    pub(super) fn new(seed: u64) -> Self {
-        Self { slots: Slab::new(), bytes: 0, serial: seed, last_sending: 0 }
+    pub(super) fn new(seed: u64, max_bytes: usize) -> Self {
+        Self { slots: Slab::new(), bytes: 0, max_bytes, serial: seed, last_sending: 0 }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -64,7 +64,7 @@ impl OpenCalls {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.slots.len() >= MAX_OPEN || self.bytes >= MAX_OPEN_BYTES
+        self.slots.len() >= MAX_OPEN || self.bytes >= self.max_bytes
     }
 
     /// A number that starts at random, and changes with every call.

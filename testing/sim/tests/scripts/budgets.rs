@@ -1,0 +1,98 @@
+//! Followers' credit, and the budget of disk that it comes from.
+
+use loom_protocol::Path;
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{EventHandle, Shape, Simulation, Violation};
+
+use crate::stage::*;
+
+const BUDGET_BYTES: u64 = 200 << 10;
+
+/// Five nodes, of which `FIRST` leads a branch.
+fn grove() -> Result<(Simulation<Grove>, Path), Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.replicas.checkpoint_log_bytes = 16 << 10;
+    shape.tuning.replicas.message_bytes = 4 << 10;
+    shape.tuning.replicas.memory_bytes = 80 << 10;
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    grove.place(&branch, FIRST)?;
+    Ok((grove, branch))
+}
+
+/// Sends events that each leave a retry record for good, and returns the first that is not answered within two seconds.
+fn grow(
+    grove: &mut Simulation<Grove>,
+    branch: &Path,
+    limited: &[usize],
+    most: usize,
+) -> Result<Option<EventHandle>, Violation> {
+    for _ in 0..most / 10 {
+        let mut handles = Vec::new();
+        for _ in 0..10 {
+            let client = grove.add_client(Some(SPARE));
+            handles.push(grove.submit(client, GroveEvent::Run(branch.clone(), vec![Step::Add(1)])));
+        }
+        let deadline = grove.cluster.time() + ms(2000);
+        let open = |grove: &Simulation<Grove>| handles.iter().copied().find(|&handle| grove.outcome(handle).is_none());
+        grove.run_until("replies", |grove| open(grove).is_none() || grove.cluster.time() > deadline)?;
+        for &node in limited {
+            assert!(grove.cluster.disk_bytes(node) <= BUDGET_BYTES, "n{node} has {}", grove.cluster.disk_bytes(node));
+        }
+        if open(grove).is_some() {
+            return Ok(open(grove));
+        }
+    }
+    Ok(None)
+}
+
+#[test]
+fn full_disks_refuse_events_lose_nothing_and_recover_by_themselves() -> Verdict {
+    // With the second, the leader's own disk has room.
+    for limited in [&[0, 1, 2, 3, 4][..], &[0, 2, 3]] {
+        let (mut grove, branch) = grove()?;
+        for &node in limited {
+            grove.cluster.limit_disk(node, Some(BUDGET_BYTES));
+        }
+        let refused = grow(&mut grove, &branch, limited, 20_000)?.expect("the disks fill");
+        grove.run_for(ms(5000))?;
+        for &node in limited {
+            assert!((BUDGET_BYTES / 2..=BUDGET_BYTES).contains(&grove.cluster.disk_bytes(node)));
+            grove.cluster.limit_disk(node, Some(2 * BUDGET_BYTES));
+        }
+        assert!(committed(&grove.reply(refused)?));
+        grove.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_disk_alone_is_full_hands_over_falls_behind_and_catches_up_once_there_is_room() -> Verdict {
+    let (mut grove, branch) = grove()?;
+    let shard = grove.shard_of(GroveEvent::Run(branch.clone(), vec![Step::Add(1)]))?;
+    grove.cluster.limit_disk(FIRST, Some(BUDGET_BYTES));
+    while grove.cluster.disk_bytes(SECOND) < BUDGET_BYTES * 3 / 2 {
+        assert!(grow(&mut grove, &branch, &[FIRST], 100)?.is_none());
+    }
+    grove.run_for(ms(3000))?;
+    assert_ne!(grove.cluster.leader(shard), Some(FIRST));
+    grove.cluster.limit_disk(FIRST, None);
+    grove.run_until("the lead returns", |grove| grove.cluster.leader(shard) == Some(FIRST))?;
+    grove.finish()
+}
+
+#[test]
+fn a_slow_follower_holds_nobody_up_and_a_slow_quorum_only_slows_commits() -> Verdict {
+    let (mut grove, branch) = grove()?;
+    grove.cluster.slow_disk(SECOND, Some(ms(1000)));
+    let began = grove.cluster.time();
+    assert!(grow(&mut grove, &branch, &[], 500)?.is_none());
+    assert!(grove.cluster.time() - began < ms(1000));
+    for node in [REGION, WORLD] {
+        grove.cluster.slow_disk(node, Some(ms(200)));
+    }
+    assert!(grow(&mut grove, &branch, &[], 100)?.is_none());
+    for node in [REGION, SECOND, WORLD] {
+        grove.cluster.slow_disk(node, None);
+    }
+    grove.finish()
+}
