@@ -80,6 +80,8 @@ Entries tell what was known when they were written, so their figures are of that
 - [Bugs that the simulator found](simulator-bugs.md): each one's story, and the test that now guards against it.
 - [What four readings found](review-findings.md): input that the simulator never makes.
 - [Windows, and one queue](windows.md): why refusing calls could not end an overload, and a queue that hid in the sockets.
+- [Credit, and one budget of each kind](credit.md): bounds that add up, and a disk that must not fill before its checkpoint.
+- [A returning node gets its own shards back first](own-shards-first.md): a sixth replica, and what has no pace.
 - [Declining a call for good](declining-for-good.md): saying that a call will never be applied, when packets may come twice.
 - [An account of all time](account-of-time.md): explaining every slow call without reading the clock for any, and what an overload hid.
 - [Checking at scale](checking-at-scale.md): 240 million events in 22 GB, parts that check themselves, and a runner that knows its limits.
