@@ -71,7 +71,7 @@ pub struct Record {
     pub event: Event,
     /// The name of the node that it was first sent to. Without it, any failure may excuse a wait of a second or so.
     pub node: Option<Name>,
-    /// Read just before it was first sent, not counting copies that were declined.
+    /// Read before it was first sent. A client under overload may leave out the copies that were declined.
     pub sent: Time,
     /// Read just after the final reply came, or when the client gave up.
     pub ended: Time,
@@ -165,7 +165,7 @@ pub struct Move {
 }
 
 /// "No wait passes 10 s."
-pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(10);
+pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 impl History {
     /// An empty history. All that will be merged need the same focus.

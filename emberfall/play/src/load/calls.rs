@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
-use emberfall_check::{Event, Time};
+use emberfall_check::{Event, LONGEST_WAIT, Time};
 use loom_protocol::timing::Cause;
 use loom_protocol::{Call, CallError, ErrorCode, Outcome, Payload, Reply};
 use loom_units::HashMap;
@@ -20,7 +20,7 @@ use super::network::{LinkId, Network, NodeIndex, Route};
 use super::routes::{Routes, home_of};
 use super::timing::CallClock;
 use crate::clock;
-use crate::scenario::{Clients, Kind};
+use crate::scenario::{Kind, Scenario};
 
 /// The wait when no node can be reached.
 const USUAL_WAIT: Duration = Duration::from_millis(50);
@@ -58,8 +58,10 @@ pub(super) struct Open {
     pub purpose: Purpose,
     /// When it was handed to its client.
     pub made: Time,
-    /// When the first copy was sent that has not been declined.
+    /// When the wait began that the checker judges: as a rule, with the first copy that has not been declined.
     pub sent: Time,
+    /// Whether `sent` stays as it is, though the event is held back or declined.
+    keeps_sent: bool,
     /// The node that it was first sent to.
     pub node: Option<NodeIndex>,
     pub clock: CallClock,
@@ -132,6 +134,8 @@ pub(super) struct Calls {
     /// For how long a player holds an event back. Clients from `players` on are servers, which have no deadline.
     deadline: Option<Duration>,
     players: u32,
+    /// Whether a wait counts from when its event was made, so that no window or decline can hide a stall.
+    judges_whole_waits: bool,
     clients: HashMap<u32, Client>,
     open: Slab<Open>,
     retries: BinaryHeap<Reverse<(Time, u32)>>,
@@ -146,13 +150,15 @@ pub(super) struct Calls {
 }
 
 impl Calls {
-    pub(super) fn new(prefix: &str, clients: &Clients, players: u32) -> Self {
+    pub(super) fn new(prefix: &str, scenario: &Scenario, players: u32) -> Self {
+        let clients = &scenario.clients;
         Self {
             prefix: prefix.into(),
             buffers: Buffers::default(),
             shares: Shares::of(clients),
             deadline: clients.deadline(),
             players,
+            judges_whole_waits: !scenario.happenings.is_empty() && !clients.expect_overload(),
             clients: HashMap::default(),
             open: Slab::new(),
             retries: BinaryHeap::new(),
@@ -219,6 +225,7 @@ impl Calls {
             purpose,
             made: now,
             sent: now,
+            keeps_sent: self.judges_whole_waits,
             node: None,
             clock: CallClock::new(now, cause),
             at: 0,
@@ -251,6 +258,9 @@ impl Calls {
                 return self.resend(number, now, false, network);
             }
             let link = client.link;
+            // A node that fails may also hold up the calls that wait for its window.
+            let call = &mut self.open[client.next_to_send as usize];
+            call.node = call.node.or_else(|| network.node_of(link));
             let others_wait = turn.take() != Some(link) && !self.turns.is_empty() && self.turns.contains_key(&link);
             if !client.habits.ignores_windows && (others_wait || network.is_window_full(link)) {
                 let is_in_line = client.waits_at.replace(link) == Some(link);
@@ -269,7 +279,7 @@ impl Calls {
                 call.at = network.cluster_ms(now);
                 client.next_seq += 1;
             }
-            if call.copies == 0 {
+            if call.copies == 0 && !call.keeps_sent {
                 call.sent = now;
                 call.node = network.node_of(link);
             }
@@ -359,6 +369,8 @@ impl Calls {
         if let Some(error) = retryable.filter(|_| is_current) {
             let call = &mut self.open[key as usize];
             call.copies = call.copies.saturating_sub(error.is_declined.into());
+            // A decline that comes too late must not wipe out the wait for it.
+            call.keeps_sent |= error.is_declined && now.since(call.sent) > LONGEST_WAIT;
             call.clock.note_retryable_error(now, reply, before != NONE, network);
             self.back_off(key, error, now, network);
         }

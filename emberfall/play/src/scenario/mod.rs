@@ -148,6 +148,11 @@ impl Clients {
         self.ignore_window.as_ref().map_or(0.0, |share| *share.get_ref())
     }
 
+    /// Whether the scenario says what its clients do under overload.
+    pub(crate) fn expect_overload(&self) -> bool {
+        self.ignore_window() > 0.0 || self.give_up() > 0.0 || self.deadline_ms.is_some()
+    }
+
     /// The share of clients that give an event up when it is declined.
     pub(crate) fn give_up(&self) -> f64 {
         self.give_up.as_ref().map_or(0.0, |share| *share.get_ref())

@@ -74,7 +74,7 @@ impl Worker {
             notices,
             network: Network::new(settings.dialer.clone(), &settings.addresses, routing)?,
             inbox: Vec::new(),
-            calls: Calls::new(&shared.client_prefix, &plan.scenario.clients, plan.players),
+            calls: Calls::new(&shared.client_prefix, &plan.scenario, plan.players),
             players: Players::new(plan.clone()),
             servers: Servers::new(plan.players, thread),
             watchers: Watchers::default(),
