@@ -11,6 +11,7 @@ mod prefetch;
 mod waiting;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use loom_protocol::{CallError, Caller, Encoding, Path, Payload, Role};
 use loom_units::{HashMap, Moment};
@@ -164,6 +165,8 @@ impl Executor {
             self.jobs.create(&mut parts.core, origin, facts, call.to.clone(), call.event.clone(), call.args.clone());
         job.home.clone_from(home);
         job.expires = expires;
+        let age = Duration::from_millis(parts.core.now.unix_ms.saturating_sub(request.arrived_ms));
+        job.backdate(age.min(parts.core.timeouts.overdue()));
         parts.heat.note_call(job.home(), job.facts.seed);
         self.advance(parts, job);
         true

@@ -29,6 +29,16 @@ impl Job {
         self.attempt.as_mut().expect("a job that calls other shards has an attempt")
     }
 
+    /// Gives the event the priority of one that came `age` ago. A call whose home keeps moving starts anew at each shard, and
+    /// would otherwise lose every conflict.
+    #[inline]
+    pub(crate) fn backdate(&mut self, age: Duration) {
+        // Priorities must differ, so they may not all sink to zero in a cluster's first seconds.
+        if let Some(clock) = self.priority.clock.checked_sub(age.as_nanos() as u64) {
+            self.priority.clock = clock;
+        }
+    }
+
     /// Notes that the event calls many contexts on other shards at once.
     pub(crate) fn widen(&mut self, breadth: Breadth) {
         assert!(breadth != Breadth::Narrow, "an event keeps its head start");

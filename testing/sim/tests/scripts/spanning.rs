@@ -66,6 +66,27 @@ fn a_rerun_does_not_commit_the_first_attempts_intent() -> Verdict {
     stage.finish()
 }
 
+/// So it is when its home has moved, and its gateway has sent it on.
+#[test]
+fn an_event_that_reaches_its_shard_late_keeps_the_priority_of_its_arrival() -> Verdict {
+    let mut stage = stage()?;
+    let grant = || Event::Grant { room: room(0), player: name(0), gold: 7 };
+    hold_all!(stage, FromGateway::Request(_));
+    let older = stage.send(grant());
+    stage.await_held()?;
+    stage.run_for(ms(100))?;
+    let delayed = stage.cluster.stop_holding();
+
+    hold_all!(stage, BetweenShards::Answer(_));
+    let younger = stage.send(grant());
+    stage.await_held()?;
+    stage.cluster.release(delayed);
+    stage.run_for(ms(50))?;
+    stage.release_all();
+    assert!(stamp(&stage.reply(older)?) < stamp(&stage.reply(younger)?));
+    stage.finish()
+}
+
 #[test]
 fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     let mut stage = stage()?;
