@@ -179,13 +179,14 @@ impl Replica {
     /// each proposal and each disk completion, but only while `pages` has no write that has not been proposed.
     ///
     /// Writes pay in proportion to their bytes, so that a checkpoint can't fall behind them, and time pays for the rest.
+    /// An event commits only after the images before it, so those that time pays for wait until the log has nearly run dry.
     pub fn advance_checkpoint(&mut self, now: Moment, pages: &dyn KeptPages) -> Moment {
         let Some(checkpoints) = self.checkpoints().filter(|_| !self.is_transferring()) else { return Moment::NEVER };
         let (logged_bytes, period) = (checkpoints.logged_bytes, self.checkpoint_period(checkpoints));
         let price = (2 * checkpoints.imaged_bytes).div_ceil(period).clamp(2, MOST_IMAGES_PER_WRITE);
         // A leader's own images need room, as its followers' do.
         let own_room = self.credit();
-        let has_room = self.has_room_in_log() && own_room > 0;
+        let has_room = self.is_log_idle() && own_room > 0;
         let (sizes, pace) = (Sizes::of(&self.host.settings), self.host.settings.image_bytes_per_second as f64);
         let running = self.lead.as_mut().and_then(|lead| lead.checkpoints.as_mut()?.running.as_mut());
         let Some(Running { stage: Stage::Imaging(imaging), credit, credited_at, credited_bytes, .. }) = running else {

@@ -194,6 +194,12 @@ impl Replica {
         backlog.is_some_and(|bytes| bytes < self.host.budget.backlog_bytes(&self.host.settings))
     }
 
+    /// Whether there is room, and less than one message's worth of entries has yet to commit.
+    fn is_log_idle(&self) -> bool {
+        let uncommitted = self.log().bytes_after(self.applied());
+        self.has_room_in_log() && uncommitted.is_some_and(|bytes| bytes < self.host.settings.message_bytes)
+    }
+
     /// The term, if this replica leads, has applied an entry of that term, and can read its pages. Once it ends, a term
     /// never serves again.
     pub fn serving_term(&self) -> Option<Term> {
