@@ -135,9 +135,11 @@ impl Lane {
     /// [`Self::follow_engines`].
     pub(super) fn review_shards(&mut self, now: Now) -> Moment {
         let Control { membership, led, failovers, stopping, .. } = &mut self.control;
-        let resident: usize =
-            self.hosted.values_mut().filter_map(HostedShard::engine).map(|it| it.resident_bytes()).sum();
-        let memory = resident as f32 / (self.node.tuning.resident_bytes / self.node.identity.lanes).max(1) as f32;
+        // What an engine holds beyond the limit is on its way out, and only waits for a checkpoint.
+        let limit = self.node.tuning.resident_bytes / self.node.identity.lanes;
+        let engines = self.hosted.values_mut().filter_map(HostedShard::engine);
+        let resident: usize = engines.map(|engine| engine.resident_bytes().min(limit)).sum();
+        let memory = resident as f32 / limit.max(1) as f32;
         let (now, mut due) = (now.moment, Moment::NEVER);
         for (&shard, shard_control) in led {
             let Some(HostedShard { replica, leading: Some(leading), .. }) = self.hosted.get_mut(&shard) else {
