@@ -90,6 +90,11 @@ impl Timeouts {
         per_mille(self.answer, 2000)
     }
 
+    /// The shortest pause that comes with a call that a shard declines.
+    pub fn shortest_pause(self) -> Duration {
+        self.queue_limit() / 4
+    }
+
     /// The longest pause that comes with a declined call.
     pub const fn longest_pause(self) -> Duration {
         self.answer

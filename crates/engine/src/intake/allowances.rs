@@ -9,7 +9,6 @@ use std::time::Duration;
 use loom_protocol::{Path, Timeouts};
 use loom_units::Moment;
 
-use super::meter::Meter;
 use super::queue::{Backlog, Queue};
 use crate::message::{Allowance, Allowances};
 
@@ -45,23 +44,24 @@ impl Regulator {
         self.shard.allowance == Allowance::WIDEST && self.units.is_empty()
     }
 
-    /// Returns what gateways should be told, unless that is still only that all is wide open.
+    /// Returns what gateways should be told, unless that is still only that all is wide open. `wait_for` says how long so
+    /// much queued work is taken to wait.
     pub(super) fn review(
         &mut self,
         now: Moment,
         timeouts: Timeouts,
         queue: &Queue,
-        meter: &Meter,
+        wait_for: impl Fn(Duration) -> Duration,
     ) -> Option<Allowances> {
         let was_at_rest = self.is_at_rest();
         let mut rest = queue.total();
-        if meter.time_for(rest.work) > timeouts.queue_target() {
+        if wait_for(rest.work) > timeouts.queue_target() {
             for (path, backlog, is_blocked) in queue.units() {
                 if is_blocked {
                     rest.subtract(backlog);
                 }
                 if (is_blocked || backlog.work > queue.total().work / FLOODED_PART)
-                    && meter.time_for(backlog.work) > timeouts.queue_target()
+                    && wait_for(backlog.work) > timeouts.queue_target()
                     && self.units.len() < MAX_FLOODED
                     && self.units.iter().all(|(other, _)| other != path)
                 {
@@ -74,12 +74,12 @@ impl Regulator {
             if !is_blocked {
                 rest.subtract(backlog);
             }
-            control.review(now, timeouts, backlog, meter.time_for(backlog.work));
+            control.review(now, timeouts, backlog, wait_for(backlog.work));
             // Connections' windows don't narrow for one unit, and a client's can't be under one call.
             control.allowance = control.allowance.max(Allowance::ONE);
             control.allowance < Allowance::WIDEST
         });
-        self.shard.review(now, timeouts, rest, meter.time_for(rest.work));
+        self.shard.review(now, timeouts, rest, wait_for(rest.work));
         if was_at_rest && self.is_at_rest() {
             return None;
         }

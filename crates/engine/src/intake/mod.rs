@@ -8,6 +8,7 @@ mod allowances;
 mod gateways;
 mod meter;
 mod queue;
+mod warm_up;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -22,6 +23,7 @@ use self::allowances::Regulator;
 use self::gateways::Gateways;
 use self::meter::Meter;
 use self::queue::{Arrival, Queue, Queued, UnitId};
+use self::warm_up::WarmUp;
 use crate::core::Core;
 use crate::executor::Executor;
 use crate::heat::unit_of;
@@ -79,6 +81,7 @@ impl Fresh {
 pub(crate) struct Intake {
     application: Arc<dyn Application>,
     queue: Queue,
+    warm_up: WarmUp,
     meter: Meter,
     regulator: Regulator,
     gateways: Gateways,
@@ -101,6 +104,7 @@ impl Intake {
         Self {
             application,
             queue: Queue::default(),
+            warm_up: WarmUp::default(),
             meter: Meter::new(stopwatch, assumed_cost),
             regulator: Regulator::default(),
             gateways: Gateways::default(),
@@ -186,6 +190,10 @@ impl Intake {
 
     /// Queues a call, or turns it away if it would wait too long.
     fn enqueue(&mut self, core: &mut Core, arrival: Arrival) {
+        self.warm_up.follow(core);
+        if self.queue.is_empty() {
+            self.warm_up.note_queue_begun(core.now.moment);
+        }
         let place = self
             .queue
             .place_for(&arrival.request, |home| unit_of(home.as_str(), |kind| self.application.placement(kind)));
@@ -198,6 +206,7 @@ impl Intake {
         // One that has waited elsewhere passes much of the queue.
         let age = Duration::from_millis(core.now.unix_ms.saturating_sub(arrival.request.arrived_ms));
         let is_too_slow = arrival.request.number.is_some()
+            && self.warm_up.longest_proven_wait(core.now.moment) >= core.timeouts.shortest_pause()
             && !place.is_repeat()
             && age < core.timeouts.queue_limit() / 2
             && self.meter.time_for(self.queue.work_ahead(&place, cost)) > core.timeouts.queue_limit();
@@ -219,7 +228,7 @@ impl Intake {
         let (now, timeouts) = (core.now.moment, core.timeouts);
         self.pauses_end = (self.pauses_end.max(now) + TIME_FOR_EACH_REFUSAL).min(now + timeouts.longest_pause());
         // The jitter keeps clients that were declined together from coming back together.
-        let half = (self.pauses_end - now).max(timeouts.queue_limit() / 2) / 2;
+        let half = ((self.pauses_end - now) / 2).max(timeouts.shortest_pause());
         let pause = half + Duration::from_nanos(core.random.below(half.as_nanos() as u64));
         let response = match arrival.request.number {
             Some(_) => Response::Declined(pause),
@@ -316,6 +325,7 @@ impl Intake {
     pub(crate) fn end_turn(&mut self, core: &mut Core, log_has_room: bool) -> Moment {
         let now = core.now.moment;
         self.log_has_room = log_has_room;
+        self.warm_up.follow(core);
         let is_behind = log_has_room && self.has_queued_calls() && !self.meter.has_time(now);
         let has_time_at = self.meter.end_turn(now, is_behind);
         if now >= self.next_review {
@@ -332,7 +342,8 @@ impl Intake {
             }
         }
         self.queue.forget_idle_units();
-        if let Some(allowances) = self.regulator.review(now, timeouts, &self.queue, &self.meter) {
+        let wait_for = |work| self.meter.time_for(work).min(self.warm_up.longest_proven_wait(now));
+        if let Some(allowances) = self.regulator.review(now, timeouts, &self.queue, wait_for) {
             self.gateways.tell(core, &allowances);
         }
         let is_at_rest = self.queue.is_empty() && self.regulator.is_at_rest();

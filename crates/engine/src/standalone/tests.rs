@@ -435,6 +435,22 @@ fn a_crowd_that_meets_a_short_stall_is_not_sent_away_for_long() {
 }
 
 #[test]
+fn a_shard_that_is_reading_pages_declines_nothing_until_its_queue_has_stood() {
+    let mut swamp = Swamp::new();
+    swamp.world.shards[0].engine.parts.core.state.evict(0, 1000);
+    let is_declined = |(_, response): &(_, Response)| matches!(response, Response::Declined(_));
+    for client in 1..2000 {
+        swamp.offer(client, 0);
+    }
+    swamp.run_for(200);
+    assert!(!swamp.responses.iter().any(is_declined));
+    swamp.run_for(100);
+    swamp.offer(2000, 0);
+    swamp.run_for(10);
+    assert!(swamp.responses.iter().any(is_declined));
+}
+
+#[test]
 fn every_sending_of_a_call_that_waits_is_answered() {
     let mut swamp = Swamp::new();
     for client in 1..100 {

@@ -119,6 +119,7 @@ pub(crate) struct State {
     /// Once set, nothing more is sealed, so nothing that rests on a misread page is ever shown.
     pub(crate) damaged: bool,
     pub(crate) resident_bytes: usize,
+    pages_read: u64,
     /// Only in a standalone world.
     pub(crate) handovers: Option<Handovers>,
     probe: Arc<HandlerProbe>,
@@ -245,6 +246,7 @@ impl State {
             committed,
             damaged: false,
             resident_bytes: 0,
+            pages_read: 0,
             handovers: None,
             probe,
             index: Index::default(),
@@ -410,7 +412,14 @@ impl State {
         self.admit_page(path, OWN_PAGE, cells)
     }
 
+    /// How many pages have come from the store with something in them.
+    #[inline]
+    pub(crate) fn pages_read(&self) -> u64 {
+        self.pages_read
+    }
+
     fn admit_page(&mut self, path: &Path, number: u64, cells: Cells) -> Slot {
+        self.pages_read += u64::from(!cells.is_empty());
         let (counted_bytes, map_version) = (cells.bytes() + PAGE_OVERHEAD, self.map.version);
         self.resident_bytes += counted_bytes;
         let (locks, recently_used) = (Locks::default(), true);
