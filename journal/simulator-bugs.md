@@ -135,6 +135,16 @@ fail every move of a context that always has such events. So a move now waits, w
 ready, and for no later ones. A job that it does leave behind is sent on at once. Events of one round, as all of Emberfall's are, delay no move.
 Test: `a_long_sequence_ends_though_its_callers_are_moved_again_and_again`.
 
+**20. A move made an event young again** (`waits`; seed 200195). An event's priority was drawn when its job began, and a job begins anew wherever its home has moved
+to. With a move every 0.3 s it lost every conflict. The priority now counts from the call's arrival at its gateway.
+Test: `an_event_that_reaches_its_shard_late_keeps_the_priority_of_its_arrival`.
+
+**21. Images crowd events off a narrow link** (`waits`; **not mended**). Five of 40,000 seeds left an event across shards unanswered for 10 s. All had messages of 300 bytes,
+which gives a shard 100 to 400 KB/s, and 70 to 85% of their logs were page images. Commits then took longer than an attempt waits for a participant, and attempts
+started over. The first guess was that the images which time pays for came in bursts. They now wait until the log has nearly run dry. That and the mended priority made the five seeds pass,
+**which proved nothing: five others of the same 40,000 then failed** (202349, 240313, 252023, 262245 and 264191, with those two changes). Most images are paid for by writes, at up
+to eight bytes for one, and one chunk of a move buys two seconds of such a link. They can't simply wait too, since a busy log would then starve its checkpoints.
+
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
 ## Bugs in the simulator
