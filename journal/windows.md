@@ -68,6 +68,22 @@ capacity, so the floods were of 600,000 events/s, and their latencies include se
 | `lose-two` at 105,000/s, for 20 s | 61,000 to 87,000 | 17% | p99 of 1.6 to 2.9 s in the outage, and no wait over 5.1 s. Next to nothing was given up from 17 s after the return, but p99 was still over 500 ms. Only `bystanders` failed. |
 | `hot-room`, with an earlier build | 24,000 in the room | 90% of the flood | None of the neighbours' events was given up. Their p99 was 91 to 102 ms, while that of all other play was 59 to 81. |
 
+## A failover that looked like an overload
+
+With windows in, the kill of one node in `failures` cost up to 1.1 s instead of 60 ms, although the new leader served after 21 ms. The report showed calls declined with
+`too many calls are waiting`, and their clients sitting out pauses. A new leader's first calls read their pages from the store. Their cost was then expected of every call in a
+short backlog, and so the shard forecast over a second of work.
+
+| option | why not |
+| --- | --- |
+| Keep the measured costs for the lane, across terms | A node that has just restarted has none, and takes its shard back. |
+| Never believe more than the time for which the queue has stood | It was built first. A warm shard then no longer declines a burst of slow events at once, and three tests said so. |
+| The same, but only while pages are being read | Chosen. |
+
+The longest wait after the kill, with seven nodes on one rented machine of eight cores, was 1,111, 256, 543 and 62 ms before, with calls declined in the first and third run. It was 234, 319 and 263 after,
+and 188 and 174 with the second option, and no call was declined. **What is left is still over the goal of 150 ms.** It is the new leader reading a crowded room's 2,000 players one by one.
+Nothing warms a successor's pages yet.
+
 ## Not done
 
 - **A lane's own shard does not come before one that it has taken over.** They share the core, so events that need no dead node wait too, and `bystanders` fails in `lose-two`.

@@ -437,10 +437,12 @@ fn a_crowd_that_meets_a_short_stall_is_not_sent_away_for_long() {
 #[test]
 fn a_shard_that_is_reading_pages_declines_nothing_until_its_queue_has_stood() {
     let mut swamp = Swamp::new();
+    _ = swamp.world.call(&player(), &Path::root(), "emit", args(&0));
     let state = &mut swamp.world.shards[0].engine.parts.core.state;
     let committed = state.log.open() - 1;
     state.note_checkpoint(committed);
     state.evict(0, 1000);
+    state.open(&Path::root());
     let is_declined = |(_, response): &(_, Response)| matches!(response, Response::Declined(_));
     for client in 1..2000 {
         swamp.offer(client, 0);
