@@ -31,6 +31,10 @@ has another copy, an `ack` that passes an open call, a pause that a new connecti
 believes an error from a connection that it has left, and a script now has that. While this was written, the Rust client gained a rule (a call in doubt goes first),
 and it was noticed only by reading the history. A new rule belongs in these scripts, where it fails every client that lacks it.
 
+The mirror transcripts were written from the protocol alone, and then met the Rust and TypeScript clients. They found one fault, in both: after its token's subject had
+changed, a client resumed from the other subject's copy, and so could keep what was private to that one. Two transcripts bind only the ports, since the protocol does
+not ask for them: following `via` on an update, and starting afresh after an update that does not fit.
+
 ## C#: the game's thread
 
 | option | against |
@@ -42,6 +46,9 @@ and it was noticed only by reading the history. A new rule belongs in these scri
 Only sockets and parsing are elsewhere. A game that stalls misses its beats, so it does not blame the node, and on its return it holds calls until it has a fresh
 token. There is no JSON library in .NET Standard 2.0, and Unity's and Godot's differ and use reflection. So the client has a small one, and `loom generate` writes
 each type's reader and writer. All 117 types that the assembly used were among those that `netstandard.dll` 2.0 forwards.
+
+At first `Poll` brought every mirror up to date and then ran all callbacks. On real nodes a reply and its update came in one frame, so code that awaited the call saw the new view
+before the listeners had, which is before the game had made objects for it. Now replies are delivered first, and each mirror changes just before its own listeners run. A script has that case.
 
 **A wrong guess about TLS.** The first version took the cluster's `ca.pem`, like the other clients, and checked the chain with `X509Chain`. Against a real node it failed:
 Mono can't decode an elliptic-curve key there, and has no `ECDsa`. The choices were to verify the signature with code of our own, to change every cluster's keys to RSA,
@@ -65,7 +72,7 @@ These are single runs against a stand-in for a node, on a busy machine, with Mon
 
 ## Bindings
 
-One command reads the schema into one model, and has a writer for each language, so no user needs Node for Python's types. TypeScript needs only types. Python gets
+One command reads the schema into one model, and has a writer for each language, so no user needs Node for Python's types. It replaces the TypeScript client's own generator. TypeScript needs only types. Python gets
 `TypedDict`s over plain JSON and not dataclasses, so that typed and untyped code mix and a mirror needs no conversion; a tuple loses its places' types by that. C# gets a class for
 each variant of an enum, and `Unrecognized` for one that a later build adds, since a shipped game outlives the schema that it was built with. The test is an application of
 awkward types: what serde writes must satisfy `tsc` and `mypy`, and come back unchanged through the C# types.

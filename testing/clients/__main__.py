@@ -41,11 +41,11 @@ async def main(languages, pattern):
         async with turns:
             return await passes(title, lambda: scripted.play(script, language))
 
-    plays = {f"{script.title} ({name})": (script, name) for script in scripted.scripts() for name in languages}
-    # The Rust and TypeScript clients have no mirrors yet.
-    plays = {
-        title: it for title, it in plays.items() if not title.startswith("mirrors") or it[1] in ("python", "csharp")
-    }
+    plays = {}
+    for script in scripted.scripts():
+        for language in languages:
+            if language in script.options.get("clients", DRIVERS):
+                plays[f"{script.title} ({language})"] = (script, language)
     results = await asyncio.gather(*(play(title, *it) for title, it in plays.items() if pattern in title))
     for title, test in {
         "bindings: awkward types compile, and fit what serde writes": bindings.for_awkward_types,

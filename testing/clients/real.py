@@ -1,6 +1,7 @@
 """The clients against real nodes of Emberfall."""
 
 import asyncio
+import bisect
 import contextlib
 import json
 import os
@@ -58,6 +59,8 @@ async def fail_under_play(languages, nodes, fault):
             await player.ask("call", to=room, event="spawn", args={"player": name, "gold": 0, "items": {}})
             player.do("subscribe", "news", to=room)
             expect(await player.report("news") == {"first": 1}, f"{name} could not subscribe")
+            player.do("mirror", "room", to=room)
+            expect(await player.report("room") == {"mirrored": True}, f"{name} could not mirror")
         host = host_of(room, next(iter(nodes)))
 
         try:
@@ -65,6 +68,7 @@ async def fail_under_play(languages, nodes, fault):
                 for name, player in players.items():
                     player.do("call", f"walk{turn}", to=f"{room}/player:{name}", event="walk", args={"x": turn, "y": 0})
                     player.do("call", f"say{turn}", to=room, event="say", args={"player": name, "text": str(turn)})
+                    player.do("look", "looks", at="room")
                 if turn == TURNS // 2:
                     os.kill(nodes[host], fault)
                 await asyncio.sleep(0.005)
@@ -77,10 +81,12 @@ async def fail_under_play(languages, nodes, fault):
 
 async def check_play(players):
     said = {}
+    walks = {name: [] for name in players}
     for name, player in players.items():
         for turn in range(1, TURNS + 1):
             walk = await player.report(f"walk{turn}")
             expect(walk.get("ok", {}).get("steps") == turn, f"step {turn} of {name} gave {walk}")
+            walks[name].append(walk["stamp"])
             say = await player.report(f"say{turn}")
             expect("ok" in say, f"line {turn} of {name} gave {say}")
             said[say["stamp"]] = {"said": {"player": name, "text": str(turn)}}
@@ -88,6 +94,17 @@ async def check_play(players):
         heard = [await player.report("news") for _ in said]
         expect([output.get("n") for output in heard] == [*range(1, len(said) + 1)], f"{name} missed an output")
         expect({output["stamp"]: output["data"] for output in heard} == said, f"{name} heard what was not said")
+        looks = [await player.report("looks") for _ in range(TURNS)] + [await player.ask("sync", at="room")]
+        stamps = [look["stamp"] for look in looks]
+        expect(stamps == sorted(stamps), f"the mirror of {name} went back")
+        expect(stamps[-1] >= max(walked[-1] for walked in walks.values()), f"the mirror of {name} is stale")
+        for look in looks:
+            for walker, shown in look["view"]["players"].items():
+                steps = bisect.bisect_right(walks[walker], look["stamp"])
+                expect(
+                    shown["position"] == [steps, 0, steps], f"{walker} had made {steps} steps, but {name} saw {look}"
+                )
+        expect(looks[-1]["view"]["players"].keys() == players.keys(), f"the mirror of {name} lacks a player")
 
 
 async def through_faults(languages):

@@ -47,10 +47,9 @@ namespace Loom
             callbacks.CheckThread();
             // What is left from the last poll speaks of the mirrors as they still are.
             callbacks.Run();
-            if (closed != null) return;
-            pool.Poll();
+            if (closed == null) pool.Poll();
             Review();
-            callbacks.Run();
+            Deliver();
         }
 
         /// <summary>A new sender of events, with an order of its own. It costs no message, and needs no closing.</summary>
@@ -99,7 +98,7 @@ namespace Loom
             foreach (var watch in watches.Values) watch.Subscription.End(closed);
             foreach (var feed in feeds.Live) feed.End(closed);
             Review();
-            callbacks.Run();
+            Deliver();
         }
 
         internal void Push(Outbox outbox, OpenCall call)
@@ -145,14 +144,22 @@ namespace Loom
             foreach (var watch in watches)
                 if (!watch.Value.Review()) finished.Add(watch.Key);
             RemoveFinished(watches);
-            foreach (var feed in feeds.Live)
-            {
-                feed.Review();
-                feed.Publish();
-            }
-            feeds.Live.RemoveAll(feed => feed.Error != null);
+            foreach (var feed in feeds.Live) feed.Review();
             if (connecting != null && (pool.Primary != null || closed != null || pool.Faults() != null)) FinishConnecting();
             if (pool.IsResponsive(pool.Primary) != IsConnected) AnnounceConnection(!IsConnected);
+        }
+
+        /// <summary>Each mirror changes just before its listeners run, so no other code sees a view that they have not heard of.</summary>
+        void Deliver()
+        {
+            callbacks.Run();
+            for (var index = 0; index < feeds.Live.Count; index++)
+            {
+                var feed = feeds.Live[index];
+                feed.Publish();
+                if (feed.Error != null) feeds.Live.RemoveAt(index--);
+                callbacks.Run();
+            }
         }
 
         void RemoveFinished<T>(Dictionary<string, T> table)

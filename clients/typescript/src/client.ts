@@ -13,7 +13,7 @@ import { Reader, type Subscription, Watch } from "./subscription.js";
  * Connections to a cluster, shared by any number of sessions and subscriptions. It reconnects, sends unanswered calls
  * again in order and resumes subscriptions, so a failing node costs its user time and nothing else.
  *
- * `A` is the interface that `loom-types` generates.
+ * `A` is the interface that `loom generate typescript` writes.
  */
 export class Client<A extends Application<A> = AnyApplication> {
   private readonly pool: Pool;

@@ -58,11 +58,20 @@ export class Tokens {
   }
 }
 
+/** Equal for two tokens only if they have the same subject and role. */
+export function callerOf(token: string): string {
+  const { sub, role } = claimsOf(token);
+  return sub === undefined ? token : `${role}:${sub}`;
+}
+
 function expiryOf(token: string): number {
+  return (claimsOf(token).exp ?? 0) * 1000 || Infinity;
+}
+
+function claimsOf(token: string): { sub?: string; role?: string; exp?: number } {
   try {
-    const claims = token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/");
-    return JSON.parse(atob(claims)).exp * 1000 || Infinity;
+    return JSON.parse(atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/"))) ?? {};
   } catch {
-    return Infinity;
+    return {};
   }
 }

@@ -1,6 +1,6 @@
 // One WebSocket to one node. It moves frames, presents tokens and notices silence; others decide all else.
 
-import type { Clock, Tokens } from "./credentials.js";
+import { type Clock, type Tokens, callerOf } from "./credentials.js";
 import type { Options } from "./options.js";
 import type { NodeMessage } from "./protocol.js";
 
@@ -48,6 +48,8 @@ export class Link {
   usedAt = performance.now();
   /** For how many times the allowed silence nothing has come. */
   silences = 0;
+  /** The subject and role of the token that was presented last. */
+  caller = "";
   private socket?: Socket;
   private frame = "";
   private presented?: string;
@@ -182,6 +184,7 @@ export class Link {
 
   private present(token: string): void {
     this.presented = token;
+    this.caller = callerOf(token);
     this.append(JSON.stringify({ op: "auth", token }));
   }
 

@@ -108,9 +108,9 @@ class Copy<View> implements Mirror<View> {
   readonly ended: Promise<LoomError | undefined>;
   private announceEnd!: (error?: LoomError) => void;
   private error?: LoomError;
-  /** The stamp to resume from. A copy from another path is of no use for that. */
-  private from?: string;
-  private request?: { link: Link; id: number; unansweredSince?: number; unfinished: Change[] };
+  /** The stamp to resume from. A copy from another path, or another caller's, is of no use for that. */
+  private from?: { stamp: string; caller: string };
+  private request?: { link: Link; id: number; caller: string; unansweredSince?: number; unfinished: Change[] };
   private notBefore = 0;
   private lastSync = 0;
   private synced = 0;
@@ -173,8 +173,10 @@ class Copy<View> implements Mirror<View> {
     }
     if (this.request || this.error || !pool.home || performance.now() < this.notBefore) return;
     const id = this.owner.newId(this);
-    this.request = { link: pool.home, id, unansweredSince: performance.now(), unfinished: [] };
-    pool.home.send(JSON.stringify({ op: "mirror", id, context: this.context, from: this.from }));
+    const { caller } = pool.home;
+    const from = this.from?.caller === caller ? this.from.stamp : undefined;
+    this.request = { link: pool.home, id, caller, unansweredSince: performance.now(), unfinished: [] };
+    pool.home.send(JSON.stringify({ op: "mirror", id, context: this.context, from }));
     if (this.synced < this.lastSync) this.sendSync();
   }
 
@@ -184,7 +186,9 @@ class Copy<View> implements Mirror<View> {
     if (message.op === "update") {
       request.unansweredSince = undefined;
       for (const change of message.changes) request.unfinished.push(change);
-      if (message.stamp) this.apply(request.unfinished.splice(0), message.stamp, message.synced ?? 0);
+      if (!message.stamp) return;
+      this.from = request.caller === link.caller ? { stamp: message.stamp, caller: link.caller } : undefined;
+      this.apply(request.unfinished.splice(0), message.stamp, message.synced ?? 0);
       return;
     }
     this.owner.forgetId(request.id);
@@ -205,7 +209,7 @@ class Copy<View> implements Mirror<View> {
   private apply(changes: Change[], stamp: string, synced: number): void {
     const before = this.view;
     this.view = changed(before, changes) as View;
-    this.stamp = this.from = stamp;
+    this.stamp = stamp;
     this.synced = Math.max(this.synced, synced);
     for (const waiter of this.waiters) {
       if (waiter.sync > this.synced && (waiter.stamp === undefined || waiter.stamp > stamp)) continue;

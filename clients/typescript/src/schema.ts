@@ -1,4 +1,4 @@
-// Types that look up an event's arguments and result from a path, in what `loom-types` generates.
+// Types that look up an event's arguments and result from a path, in what `loom generate typescript` writes.
 
 interface Context {
   events: object;

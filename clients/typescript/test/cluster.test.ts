@@ -8,7 +8,7 @@ import type { AddressInfo } from "node:net";
 import { chromium } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
 import { Client } from "../src/node.js";
-import { type Cluster, startCluster } from "./cluster.js";
+import { type Cluster, build, startCluster } from "./cluster.js";
 import { type Played, play } from "./play.js";
 
 /** Long enough to build the nodes first. */
@@ -95,7 +95,7 @@ test("a mirror of a room stays exact when its node is killed", SLOW, async () =>
 });
 
 test("the types generated from a running node accept right calls and refuse wrong ones", SLOW, async () => {
-  const source = `http://${(await cluster()).nodes[0]!.address}`;
-  execFileSync("node", ["dist/loom-types.js", source, "--name", "Emberfall", "--out", "test/typed/emberfall.ts"]);
+  const flags = ["--address", (await cluster()).nodes[0]!.address, "--name", "Emberfall"];
+  execFileSync(build("loom"), ["generate", "typescript", ...flags, "--out", "test/typed/emberfall.ts"]);
   execFileSync("npx", ["tsc", "-p", "test/typed"], { stdio: "inherit" });
 });

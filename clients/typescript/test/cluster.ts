@@ -26,7 +26,7 @@ export async function startCluster(application = "emberfall"): Promise<Cluster> 
   return { nodes, stop: () => (dev.kill("SIGINT"), exited) };
 }
 
-function build(application: string): string {
+export function build(application: string): string {
   const command = ["build", "--quiet", "--bin", application, "--message-format", "json"];
   const lines = execFileSync("cargo", command, { encoding: "utf8", maxBuffer: 1 << 26 })
     .trim()

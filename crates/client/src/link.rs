@@ -15,6 +15,7 @@ use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use crate::silence::{Action, BEATS_PER_SILENCE, Vigil};
+use crate::token::caller_of;
 use crate::transport::{ByteStream, Fault, Transport};
 
 /// From dialling to `hello`. The hub does not wait this long before it tries another node as well.
@@ -51,6 +52,8 @@ impl Handle {
 
 /// What a link tells the hub. `Closed` is always its last word.
 pub(crate) enum News {
+    /// The subject and role of a token that has been presented. The first comes before `Opened`.
+    Caller(Arc<str>),
     Opened(Handle),
     Messages(Vec<NodeMessage>),
     /// Nothing has come for so many times the allowed silence.
@@ -95,6 +98,9 @@ impl Link {
         let (sink, stream) = socket.split();
         let (handle, queued_frames, left) = Handle::new();
         let (urgent, queued_urgent) = mpsc::channel(2);
+        if let Some(token) = &token {
+            self.tell(News::Caller(caller_of(token))).await?;
+        }
         self.tell(News::Opened(handle)).await?;
         tokio::select! {
             _ = left => Err(LEFT.into()),
@@ -178,6 +184,7 @@ impl Link {
                 self.encoding().append_client_message(&ClientMessage::Auth(token.clone()), &mut frame);
                 self.encoding().close_frame(start, &mut frame);
                 urgent.send(self.wrap(frame)?).await?;
+                self.tell(News::Caller(caller_of(&token))).await?;
                 presented = token;
             }
         }

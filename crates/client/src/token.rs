@@ -51,8 +51,18 @@ impl Tokens {
     }
 }
 
+/// Equal for two tokens only if they have the same subject and role.
+pub(crate) fn caller_of(token: &str) -> Arc<str> {
+    match claims_of(token).filter(|claims| !claims["sub"].is_null()) {
+        Some(claims) => format!("{}:{}", claims["role"], claims["sub"]).into(),
+        None => token.into(),
+    }
+}
+
 fn expiry_ms(token: &str) -> Option<u64> {
-    let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
-    let claims: serde_json::Value = serde_json::from_slice(&claims).ok()?;
-    Some((claims["exp"].as_f64()? * 1000.0) as u64)
+    Some((claims_of(token)?["exp"].as_f64()? * 1000.0) as u64)
+}
+
+fn claims_of(token: &str) -> Option<serde_json::Value> {
+    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?).ok()
 }

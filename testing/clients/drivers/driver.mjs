@@ -45,6 +45,23 @@ const commands = {
     report(label, { first: outputs.first });
     for await (const update of outputs) report(label, update.op === "gap" ? { gap: update.next } : update);
   },
+  async mirror({ as: label, to, changes }) {
+    const mirror = await client.mirror(to);
+    open.set(label, mirror);
+    report(label, { mirrored: true });
+    if (changes) mirror.onChange(changes, (now, before, keys) => report("changes", { keys, now, before }));
+    const error = await mirror.ended;
+    if (error) throw error;
+  },
+  look: async ({ at }) => ({ view: open.get(at).view, stamp: open.get(at).stamp }),
+  async sync(command) {
+    await open.get(command.at).sync();
+    return commands.look(command);
+  },
+  async reflect(command) {
+    await open.get(command.at).reflect(session(command).call(command.to, command.event, {}));
+    return commands.look(command);
+  },
   close: async (command) => void open.get(command.as).close(),
 };
 

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use loom_client::{Client, Committed, Encoding, Error, Path, Session, Settings, Update, name_of_subject};
+use loom_client::{
+    Client, Committed, Encoding, Error, Mirror, Path, Session, Settings, Stamp, Update, name_of_subject,
+};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -14,6 +16,14 @@ struct Driver {
     client: Client,
     sessions: HashMap<String, Session>,
     tasks: HashMap<String, JoinHandle<()>>,
+    mirrors: HashMap<String, mpsc::UnboundedSender<(String, Wish)>>,
+}
+
+/// What to wait for before reporting a mirror's view.
+enum Wish {
+    Nothing,
+    Sync,
+    Event(Stamp),
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -29,7 +39,7 @@ async fn main() -> Result<()> {
     report("client", Ok(json!({"connected": true})));
     let (sender, mut lines) = mpsc::unbounded_channel();
     std::thread::spawn(move || std::io::stdin().lines().try_for_each(|line| sender.send(line)));
-    let mut driver = Driver { client, sessions: HashMap::new(), tasks: HashMap::new() };
+    let mut driver = Driver { client, sessions: HashMap::new(), tasks: HashMap::new(), mirrors: HashMap::new() };
     while let Some(line) = lines.recv().await {
         driver.obey(&serde_json::from_str(&line?)?).await?;
     }
@@ -80,6 +90,18 @@ impl Driver {
             }
             "name" => report(&label, Ok(json!({"name": name_of_subject(&text("subject"))}))),
             "subscribe" => self.spawn(label.clone(), listen(client, label, to, command["from"].as_u64())),
+            "mirror" => {
+                let (sender, wishes) = mpsc::unbounded_channel();
+                let pattern = serde_json::from_value(command["changes"].clone())?;
+                self.mirrors.insert(label.clone(), sender);
+                self.spawn(label.clone(), keep_mirror(client, label, to, pattern, wishes));
+            }
+            "look" => self.mirrors[&text("at")].send((label, Wish::Nothing))?,
+            "sync" => self.mirrors[&text("at")].send((label, Wish::Sync))?,
+            "reflect" => {
+                let stamp = session.call::<Value>(&to, &event, &args).await?.stamp;
+                self.mirrors[&text("at")].send((label, Wish::Event(stamp)))?;
+            }
             "close" => {
                 let task = self.tasks.remove(&label).context("nothing to close")?;
                 task.abort();
@@ -107,6 +129,47 @@ async fn listen(client: Client, label: String, context: Path, from: Option<u64>)
         };
         report(&label, Ok(line));
     }
+}
+
+/// A mirror has one reader, so wishes are granted one at a time.
+async fn keep_mirror(
+    client: Client,
+    label: String,
+    context: Path,
+    pattern: Option<Vec<String>>,
+    mut wishes: mpsc::UnboundedReceiver<(String, Wish)>,
+) -> Result<Value, Error> {
+    let mut mirror = client.mirror(&context).await?;
+    report(&label, Ok(json!({"mirrored": true})));
+    if let Some(pattern) = pattern {
+        mirror.on_change::<Value>(&pattern.iter().map(String::as_str).collect::<Vec<_>>(), |keys, now, before| {
+            report("changes", Ok(json!({"keys": keys, "now": now, "before": before})));
+        });
+    }
+    let mut has_ended = false;
+    loop {
+        let outcome = tokio::select! {
+            outcome = mirror.next(), if !has_ended => outcome.map(drop),
+            Some((asker, wish)) = wishes.recv() => {
+                let outcome = grant(&mut mirror, wish).await;
+                report(&asker, outcome.clone());
+                outcome.map(drop)
+            }
+        };
+        if let Err(error) = outcome {
+            has_ended = true;
+            report(&label, Err(error));
+        }
+    }
+}
+
+async fn grant(mirror: &mut Mirror, wish: Wish) -> Result<Value, Error> {
+    match wish {
+        Wish::Nothing => {}
+        Wish::Event(stamp) if mirror.stamp() >= stamp => {}
+        Wish::Event(_) | Wish::Sync => _ = mirror.sync().await?,
+    }
+    Ok(json!({"view": mirror.view(), "stamp": mirror.stamp().to_string()}))
 }
 
 fn committed(outcome: Committed<Value>, path: &Path) -> Value {

@@ -3,6 +3,7 @@
 using System;
 using System.Collections.Concurrent;
 using System.Collections.Generic;
+using System.Runtime.CompilerServices;
 using System.Threading;
 using System.Threading.Tasks;
 using Emberfall;
@@ -40,8 +41,13 @@ sealed class Play : SynchronizationContext
         await room.Spawn("ada", 10, new Dictionary<string, uint> { { "sword", 1 } });
         var heard = new TaskCompletionSource<News>();
         await room.Subscribe(client, output => heard.SetResult(output.Data)).Confirmed;
+        var mirror = room.Mirror(client);
+        var positions = new List<int>();
+        mirror.OnChange(new[] { "players", "*" }, PlayerView.FromJson, (now, before, keys) => positions.Add(now.Position.Item2));
+        await mirror.Ready;
 
-        Check((await room.Player("ada").Walk(x: 3, y: -4)).Value.Steps == 1);
+        Check((await mirror.Reflect(room.Player("ada").Walk(x: 3, y: -4))).Value.Steps == 1);
+        Check(string.Join(" ", positions) == "0 -4" && mirror.View.Players["ada"].Items["sword"] == 1);
         await room.Say("ada", "héllo");
         Check(((News.Said)await heard.Task).Text == "héllo");
         try
@@ -59,8 +65,8 @@ sealed class Play : SynchronizationContext
         Check(elsewhere.Exception?.InnerException is InvalidOperationException);
     }
 
-    static void Check(bool isTrue)
+    static void Check(bool isTrue, [CallerLineNumber] int line = 0)
     {
-        if (!isTrue) throw new InvalidOperationException("a check failed");
+        if (!isTrue) throw new InvalidOperationException($"the check in line {line} failed");
     }
 }

@@ -16,8 +16,10 @@ async def main() -> None:
         room = world.region("python").room("0")
         await room.spawn(player="ada", gold=10, items={"sword": 1})
         news = await room.subscribe(client)
+        mirror = await room.mirror(client)
 
-        walked = await room.player("ada").walk(x=3, y=-4)
+        walked = await mirror.reflect(room.player("ada").walk(x=3, y=-4))
+        assert assert_type(mirror.view["players"]["ada"]["position"], list[int]) == [3, -4, 1]
         assert assert_type(walked.value["steps"], int) == 1
         await room.say(player="ada", text="héllo")
         heard = await anext(news)

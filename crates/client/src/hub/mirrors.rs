@@ -36,6 +36,8 @@ pub(super) struct Mirrors {
     /// By the names that their handles know them by.
     mirrors: HashMap<u64, Mirror>,
     names: HashMap<(NodeIndex, u32), u64>,
+    /// The subject and role at each connection that has a token.
+    callers: HashMap<NodeIndex, Arc<str>>,
     last_id: u32,
 }
 
@@ -43,6 +45,8 @@ struct Mirror {
     end: MirrorEnd,
     /// That of the last update that the reader was given at this path.
     stamp: Option<Stamp>,
+    /// Who asked last. Another caller can't resume from that one's copy.
+    caller: Option<Arc<str>>,
     has_begun: bool,
     /// The reader's latest `sync`, until it has been answered.
     sync: Option<u64>,
@@ -59,7 +63,8 @@ struct Request {
 
 impl Mirrors {
     pub(super) fn add(&mut self, now: Moment, name: u64, end: MirrorEnd, nodes: &mut Nodes) {
-        let mirror = Mirror { end, stamp: None, has_begun: false, sync: None, request: None, not_before: now };
+        let mirror =
+            Mirror { end, stamp: None, caller: None, has_begun: false, sync: None, request: None, not_before: now };
         self.mirrors.insert(name, mirror);
         self.ask_if_due(now, name, nodes);
     }
@@ -72,6 +77,10 @@ impl Mirrors {
         }
     }
 
+    pub(super) fn handle_caller(&mut self, node: NodeIndex, caller: Arc<str>) {
+        self.callers.insert(node, caller);
+    }
+
     pub(super) fn handle_update(&mut self, node: NodeIndex, message: MirrorUpdate, nodes: &mut Nodes) {
         let Some(&name) = self.names.get(&(node, message.id)) else { return };
         let mirror = self.mirrors.get_mut(&name).expect("a request has its mirror");
@@ -82,7 +91,7 @@ impl Mirrors {
         let (changes, synced) = (std::mem::take(&mut request.unfinished), message.synced.unwrap_or(0));
         let update = WholeUpdate { context: mirror.end.context.clone(), changes, stamp, synced };
         if mirror.end.updates.capacity() > 1 && mirror.end.updates.try_send(Ok(update)).is_ok() {
-            mirror.stamp = Some(stamp);
+            mirror.stamp = Some(stamp).filter(|_| mirror.caller.as_ref() == self.callers.get(&node));
             mirror.has_begun = true;
             mirror.sync.take_if(|n| *n <= synced);
         } else {
@@ -140,6 +149,10 @@ impl Mirrors {
         let has_room = mirror.end.updates.capacity() > mirror.end.updates.max_capacity() / 2;
         let is_due = mirror.request.is_none() && has_room && now >= mirror.not_before;
         let Some(node) = nodes.primary().filter(|_| is_due) else { return };
+        if mirror.caller.as_ref() != self.callers.get(&node) {
+            mirror.caller = self.callers.get(&node).cloned();
+            mirror.stamp = None;
+        }
         self.last_id = self.last_id % MAX_MIRROR_ID + 1;
         let (id, context) = (self.last_id, mirror.end.context.to_string());
         nodes.send(node, &ClientMessage::Mirror { id, context, from: mirror.stamp });
