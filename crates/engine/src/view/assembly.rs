@@ -105,14 +105,25 @@ impl Assembly {
                 let error = CallError::new(ErrorCode::NoSuchContext, format!("there is no context {context}"));
                 Err(CallError { moved_to: moved_to.clone().map(Box::new), ..error })
             }
-            Standing::TooLarge => {
-                let why = format!("what is marked in the view of {context} takes over {MAX_VIEW_BYTES} bytes");
-                Err(CallError::new(ErrorCode::TooLarge, why))
-            }
+            Standing::TooLarge => Err(self.too_large()),
             Standing::TooNew => {
                 Err(CallError::new(ErrorCode::Unavailable, format!("a newer build has upgraded the view of {context}")))
             }
         }
+    }
+
+    /// Why it has given up, if it has. It is then of no more use.
+    pub fn failure(&self) -> Option<CallError> {
+        self.is_too_large().then(|| self.too_large())
+    }
+
+    fn is_too_large(&self) -> bool {
+        matches!(self.standing, Some(Standing::TooLarge))
+    }
+
+    fn too_large(&self) -> CallError {
+        let why = format!("what is marked in the view of {} takes over {MAX_VIEW_BYTES} bytes", self.context);
+        CallError::new(ErrorCode::TooLarge, why)
     }
 
     /// Has the shards asked for a barrier. Once [`Self::answered`] reaches the number that this returns, the view reflects
@@ -193,8 +204,7 @@ impl Assembly {
             self.restart(&top, now);
         }
         let mut deadline = Moment::NEVER;
-        let is_too_large = matches!(self.standing, Some(Standing::TooLarge));
-        if is_too_large || self.parts.values().map(Part::bytes).sum::<usize>() > MAX_VIEW_BYTES {
+        if self.is_too_large() || self.parts.values().map(Part::bytes).sum::<usize>() > MAX_VIEW_BYTES {
             self.standing = Some(Standing::TooLarge);
             self.answered = self.wanted;
         } else if let Some(clock) = self.next_clock() {

@@ -3,6 +3,8 @@
 //! The view is kept flat, as one entry for each member at any depth. A mirror needs no state of its own but the stamp of
 //! its copy, and one operation serves a keen client, a slow one and one that returns: what has changed since that stamp?
 
+use std::cell::RefCell;
+use std::collections::vec_deque::Iter;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -21,6 +23,8 @@ const MAX_HISTORY_BYTES: usize = 4 << 20;
 const ENTRY_BYTES: usize = 256;
 /// An object that is new to a copy is sent as one value if it is no larger than this, and otherwise member by member.
 const MAX_FOLDED_BYTES: usize = 16 << 10;
+/// For how many different stamps the differences are kept.
+const MAX_DIFFERENCES: usize = 16;
 const EMPTY_MAP: u8 = 0x80;
 
 pub(super) type Keys = Arc<[CompactString]>;
@@ -90,6 +94,13 @@ struct Step {
     bytes: usize,
 }
 
+/// An entry that some steps have changed.
+struct Difference {
+    keys: Keys,
+    before: Option<Entry>,
+    now: Option<Entry>,
+}
+
 /// All that is marked in a context and its visible children, at one stamp.
 #[derive(Default)]
 pub struct ViewCache {
@@ -99,6 +110,8 @@ pub struct ViewCache {
     /// The last has the stamp of the entries.
     steps: VecDeque<Step>,
     history_bytes: usize,
+    /// What the last so many steps have changed, worked out once for all the copies that have missed those.
+    differences: RefCell<BTreeMap<usize, Vec<Difference>>>,
     /// What has been touched since the last step, as it was then.
     touched: BTreeMap<Keys, Option<Entry>>,
     touched_seats: BTreeMap<CompactString, Option<Groups>>,
@@ -132,24 +145,33 @@ impl ViewCache {
             }
             return picker.finish();
         }
-        if missed.len() == 1 && seat_before.is_none() {
-            for (keys, before) in missed.flat_map(|step| &step.before) {
-                picker.consider(keys, before.as_ref(), self.entries.get(keys));
+        let Some(seat_before) = seat_before else {
+            let mut worked_out = self.differences.borrow_mut();
+            if worked_out.len() >= MAX_DIFFERENCES && !worked_out.contains_key(&missed.len()) {
+                worked_out.pop_last();
+            }
+            let differences = worked_out.entry(missed.len()).or_insert_with(|| self.differences(missed));
+            for Difference { keys, before, now } in differences.iter() {
+                picker.consider(keys, before.as_ref(), now.as_ref());
             }
             return picker.finish();
-        }
-        let mut candidates = BTreeMap::new();
-        if let Some(seat_before) = seat_before {
-            picker.seat_before = seat_before.as_deref().unwrap_or_default();
-            candidates = self.entries.iter().map(|(keys, entry)| (keys, Some(entry))).collect();
-        }
-        for (keys, before) in missed.rev().flat_map(|step| &step.before) {
-            candidates.insert(keys, before.as_ref());
-        }
+        };
+        picker.seat_before = seat_before.as_deref().unwrap_or_default();
+        let mut candidates: BTreeMap<_, _> = self.entries.iter().map(|(keys, entry)| (keys, Some(entry))).collect();
+        candidates.extend(as_they_were(missed));
         for (keys, before) in candidates {
             picker.consider(keys, before, self.entries.get(keys));
         }
         picker.finish()
+    }
+
+    fn differences(&self, missed: Iter<'_, Step>) -> Vec<Difference> {
+        let difference = |(keys, before): (&Keys, Option<&Entry>)| Difference {
+            keys: keys.clone(),
+            before: before.cloned(),
+            now: self.entries.get(keys).cloned(),
+        };
+        as_they_were(missed).into_iter().map(difference).collect()
     }
 
     fn seat_of(&self, viewer: &Viewer) -> Option<&Groups> {
@@ -200,6 +222,7 @@ impl ViewCache {
     /// The entries are now the view at `stamp`.
     pub(super) fn publish(&mut self, now: Moment, stamp: Stamp) {
         assert!(self.stamp().is_none_or(|last| last < stamp), "a view's stamps rise");
+        self.differences.get_mut().clear();
         let touched = std::mem::take(&mut self.touched).into_iter();
         let before: Vec<_> = touched.filter(|(keys, before)| before.as_ref() != self.entries.get(keys)).collect();
         let mut seats_before = std::mem::take(&mut self.touched_seats);
@@ -216,6 +239,15 @@ impl ViewCache {
         self.history_bytes -= std::mem::take(&mut oldest.bytes);
         oldest.before = Vec::new();
     }
+}
+
+/// The entries that these steps changed, as they were before the first.
+fn as_they_were(steps: Iter<'_, Step>) -> BTreeMap<&Keys, Option<&Entry>> {
+    let mut entries = BTreeMap::new();
+    for (keys, before) in steps.flat_map(|step| &step.before) {
+        entries.entry(keys).or_insert(before.as_ref());
+    }
+    entries
 }
 
 /// Picks one viewer's changes. It is shown entries in the order of their keys, so an object comes before its members.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use loom_engine::{Assembly, FromGateway, ViewAsk, ViewFeed, Viewer, Views};
 use loom_protocol::{CallError, Change, ErrorCode, MirrorUpdate, NodeMessage, Path, Stamp};
-use loom_units::{HashMap, HashSet, Moment, Random, ShardId};
+use loom_units::{HashMap, Moment, Random, ShardId};
 
 use super::client_outbox::ClientOutbox;
 use super::uplink::Uplink;
@@ -34,7 +34,8 @@ pub(super) struct Mirrors {
     views: Arc<Views>,
     topics: HashMap<Path, Topic>,
     by_connection: HashMap<ConnectionId, BTreeMap<u32, Path>>,
-    congested: HashSet<ConnectionId>,
+    /// Each with the mirrors whose turns have come meanwhile, in that order, so that none of them starves.
+    congested: HashMap<ConnectionId, Vec<MirrorId>>,
     /// Has each topic at its `due`.
     agenda: BTreeSet<(Moment, Path)>,
     /// The mirrors that may have something to be sent, in the order of their turns.
@@ -64,6 +65,7 @@ struct Mirror {
     /// The open requests to `sync`, as questions with the client's numbers. Those for one question are merged.
     syncs: VecDeque<(u64, u64)>,
     unsent: VecDeque<(MirrorUpdate, usize)>,
+    /// It is in the queue, or waits for its connection.
     is_queued: bool,
 }
 
@@ -79,7 +81,7 @@ impl Mirrors {
             views,
             topics: HashMap::default(),
             by_connection: HashMap::default(),
-            congested: HashSet::default(),
+            congested: HashMap::default(),
             agenda: BTreeSet::new(),
             queue: VecDeque::new(),
             stops: Vec::new(),
@@ -188,7 +190,7 @@ impl Mirrors {
         for id in self.ids_of(connection) {
             mirrors.extend(self.remove(id).map(|(context, mirror)| (id.1, context, mirror)));
         }
-        Released { mirrors, is_congested: self.congested.remove(&connection) }
+        Released { mirrors, is_congested: self.congested.remove(&connection).is_some() }
     }
 
     /// An update that was begun is finished. The next is a snapshot, unless this lane has published the same stamp.
@@ -201,12 +203,10 @@ impl Mirrors {
 
     pub(super) fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
         if congested {
-            self.congested.insert(connection);
-        } else if self.congested.remove(&connection) {
-            for (&id, context) in self.by_connection.get(&connection).into_iter().flatten() {
-                let topic = self.topics.get_mut(context).expect("a mirror has a topic");
-                let mirror = topic.mirrors.get_mut(&(connection, id)).expect("a listed mirror is in its topic");
-                mirror.join_queue((connection, id), &mut self.queue);
+            self.congested.entry(connection).or_default();
+        } else {
+            for id in self.congested.remove(&connection).into_iter().flatten().rev() {
+                self.queue.push_front(id);
             }
         }
     }
@@ -269,11 +269,13 @@ impl Mirrors {
             }
         }
         let is_answered = latest.1 >= topic.probe.0;
-        if is_answered || now < topic.probe.1 + MAX_SILENCE {
+        let failure = topic.assembly.failure();
+        if failure.is_none() && (is_answered || now < topic.probe.1 + MAX_SILENCE) {
             let probe_at = topic.probe.1 + if is_answered { PROBE_EVERY } else { MAX_SILENCE };
             return topic.schedule(deadline.min(probe_at), context, &mut self.agenda);
         }
-        let error = CallError::new(ErrorCode::Unavailable, format!("the view of {context} is not getting on"));
+        let is_stuck = || CallError::new(ErrorCode::Unavailable, format!("the view of {context} is not getting on"));
+        let error = failure.unwrap_or_else(is_stuck);
         for id in topic.mirrors.keys().copied().collect::<Vec<_>>() {
             self.end(clients, id, error.clone());
         }
@@ -285,7 +287,6 @@ impl Mirrors {
         let Some(context) = self.by_connection.get(&id.0).and_then(|all| all.get(&id.1)) else { return 0 };
         let topic = self.topics.get_mut(context).expect("a mirror has a topic");
         let mirror = topic.mirrors.get_mut(&id).expect("a listed mirror is in its topic");
-        mirror.is_queued = false;
         let is_due = topic.assembly.answered() >= mirror.awaits;
         let incarnation = match is_due.then(|| topic.assembly.check(&mirror.viewer, mirror.incarnation)).transpose() {
             Ok(incarnation) => incarnation,
@@ -294,9 +295,11 @@ impl Mirrors {
                 return 0;
             }
         };
-        if self.congested.contains(&id.0) {
+        if let Some(waiting) = self.congested.get_mut(&id.0) {
+            waiting.push(id);
             return 0;
         }
+        mirror.is_queued = false;
         let was_sending = !mirror.unsent.is_empty();
         if let Some(incarnation) = incarnation.filter(|_| !was_sending) {
             mirror.begin_update(id.1, &topic.assembly, incarnation);
