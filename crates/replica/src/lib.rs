@@ -9,6 +9,7 @@ mod consensus;
 mod disk;
 #[doc(hidden)]
 pub mod fuzzing;
+mod host;
 mod log;
 mod message;
 mod outbox;
@@ -27,8 +28,9 @@ pub use disk::{
     CLUSTER_ID_METADATA, Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Reader,
     SavedReplica, SegmentId, SegmentPart, SetAside, SideJob, Space,
 };
+pub use host::Host;
 pub use message::{Append, Message};
 pub use replica::{KeptPages, Replica};
-pub use settings::{Host, Replication, Settings};
+pub use settings::{Replication, Settings};
 pub use store::{PUBLIC_PAGE, Pages};
 pub use view::{CommandError, Counters, Members, RecoveryElectionView, RecoveryStatus, ReplicaView, View};

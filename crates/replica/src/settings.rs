@@ -1,24 +1,6 @@
-//! A replica's intervals and bounds, and what it is given by its lane.
+//! A replica's intervals and bounds.
 
-use std::rc::Rc;
 use std::time::Duration;
-
-use loom_units::NodeId;
-
-use crate::{Budget, Disk};
-
-/// What all the replicas on one lane share.
-#[derive(Clone)]
-pub struct Host {
-    /// The node that they are on.
-    pub node: NodeId,
-    /// The lane's disk.
-    pub disk: Rc<dyn Disk>,
-    /// What they draw on together.
-    pub budget: Rc<Budget>,
-    /// Intervals and bounds.
-    pub settings: Settings,
-}
 
 /// Intervals and bounds. The simulator shrinks the sizes, to reach checkpoints and snapshots quickly.
 #[derive(Clone, Debug)]
