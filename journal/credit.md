@@ -18,6 +18,9 @@ space was an input to nothing. A full disk was met only as a failed write, and s
 
 [Budgets and credit](../docs/budgets.md) has the result.
 
+A lone node on a file system of 200 MiB, which it shared with a file of 90, refused writes with 13 MB free. It took them again 26 ms after that file was removed. Another program then filled
+the disk to the last byte, with the same result. No write failed, and all 482 confirmed ones were there.
+
 ## What we got wrong
 
 - **The first credit overran a simulated disk of 200 KiB by 8%.** There were four causes, and we found them one by one. Each acknowledgement promised the same
@@ -34,5 +37,6 @@ space was an input to nothing. A full disk was met only as a failed write, and s
 ## Not done
 
 - The shares are not held against the size of the process, and the constants that count items, not bytes, are still there.
+- In one run of about 35, the test of a slow quorum saw no small window among its first 20 replies. We have not found out why.
 - Events that would free space are refused like all others.
 - Random seeds fail writes, but give no node a budget. Only scripts do. Once, 1,000 seeds ran with a budget in place of each failing disk, and passed.

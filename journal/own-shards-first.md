@@ -18,6 +18,25 @@ When two of six nodes are lost, two survivors each lead a second shard on a full
 | How fast does a chunk follow the last? | larger chunks; several in flight | Several, within the follower's [credit](credit.md). Larger ones would make the lane's steps longer. |
 | What is paced? | each follower; the lane | The lane, whose time the pace is there to spare. What the log grows by is not counted, or a busy shard would outrun the pace. |
 
+## What it does
+
+`lose-two` ran once with each build, at 116,000 events/s. That was 70% of a capacity which the runner's two cores limited. Each node had a core of its own, but the machine
+had a load of 10 to 24 on 32 cores, and the runner lagged in 39 and 76 of the 85 seconds. **p99 was about a second before anything was killed, so the latencies say little.**
+
+| | before | after |
+| --- | --- | --- |
+| from the nodes' start until they serve their shards, s | 6.3 and 8.0 | 2.0 and 2.2 |
+| events given up after the return | 520,000 | 311,000 |
+| given up in the whole run | 14% | 17% |
+| longest wait, s | 17.6 | 23.8 |
+| events that waited over 10 s | 628 | 4,607 |
+| p99 under 100 ms again | never | never |
+
+The second run was worse during the outage, and also before it. One pair can't tell whether the build or the machine did that. In both the checker found too long waits and delayed
+bystanders, and no wrong answer. The longest waits began around the kill. A measurement on a quiet machine is still owed.
+
+Replicas of other shards still move back to a returned node after 3 s, at the pace, whether or not the cluster is calm.
+
 ## What we got wrong
 
 - **Pacing the log made repair too slow.** One seed in a thousand, with a pace of 50 KiB/s, was still replaying old entries 30 s after all had healed. The waste had been there all along:
