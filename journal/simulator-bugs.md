@@ -145,6 +145,14 @@ started over. The first guess was that the images which time pays for came in bu
 **which proved nothing: five others of the same 40,000 then failed** (202349, 240313, 252023, 262245 and 264191, with those two changes). Most images are paid for by writes, at up
 to eight bytes for one, and one chunk of a move buys two seconds of such a link. They can't simply wait too, since a busy log would then starve its checkpoints.
 
+**22. Follow-ups were crowded out by their own duplicates** (`follow_ups`; seed 4500054377). It looked like a lost report, but the reports were only late: one in two
+seconds, where a call took 120 ms. At each timeout or refusal a queue sent its whole window again, and the receiver spent its turns on the duplicates. A queue that times
+out now begins again with one follow-up, and each outcome allows one more. With 30 s to deliver two follow-ups for each letter at 120 ms a call, 40 letters passed before and
+50 did not. Now 60 pass and 80 do not, though they are only 19 s of work, so some is still wasted.
+Test: `follow_ups_to_a_slow_receiver_are_not_crowded_out_by_their_own_duplicates`.
+Of the 300 seeds from 7,000,000,000, seed 7000000038 fails `leftovers` with and without this change, and 7000000030 only with it (**not mended**). In both, messages are
+of 300 bytes and a replica is still thousands of entries behind, long after the last follow-up was sent.
+
 The very first run also failed every `travel`, on a `RefCell` borrowed twice. The game's own tests found that too.
 
 ## Bugs in the simulator

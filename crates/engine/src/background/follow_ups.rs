@@ -30,8 +30,8 @@ use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, Requ
 use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, join, read_counter, write_counter};
 use crate::state::{Slot, State};
 
-/// Follow-ups in flight from one queue.
-const WINDOW: usize = 128;
+/// The most follow-ups in flight from one queue.
+const MAX_WINDOW: usize = 128;
 const RESEND_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
@@ -81,6 +81,32 @@ struct Queue {
     is_reporting: bool,
     /// When to start over, for want of an answer.
     deadline: Moment,
+    window: Window,
+}
+
+/// How many of a queue's follow-ups may be in flight. As in TCP's slow start, a queue that has timed out begins again
+/// with one, and each outcome allows one more. A receiver that is behind would otherwise get the whole window again at
+/// each timeout, and spend its time on those duplicates.
+struct Window(usize);
+
+impl Default for Window {
+    fn default() -> Self {
+        Self(MAX_WINDOW)
+    }
+}
+
+impl Window {
+    fn size(&self) -> usize {
+        self.0
+    }
+
+    fn note_outcome(&mut self) {
+        self.0 = MAX_WINDOW.min(self.0 + 1);
+    }
+
+    fn note_timeout(&mut self) {
+        self.0 = 1;
+    }
 }
 
 struct Sent {
@@ -337,7 +363,8 @@ impl FollowUps {
         };
         let sent_through = queue.sent.back().map(|sent| sent.seq);
         let mut undecodable = None;
-        let cells = core.state.pages[slot].cells.scan(&id.key).take(WINDOW).map(|(key, cell)| (split_key(key).1, cell));
+        let cells = core.state.pages[slot].cells.scan(&id.key).take(queue.window.size());
+        let cells = cells.map(|(key, cell)| (split_key(key).1, cell));
         for (seq, cell) in cells.filter(|&(seq, _)| Some(seq) > sent_through) {
             let Ok(pending) = Pending::decode(cell) else {
                 undecodable = Some((id.cell(seq), Undelivered::unreadable(sender, cell)));
@@ -395,6 +422,7 @@ impl FollowUps {
                 // The event that reports a rejection is stamped after it.
                 core.state.advance_clock(stamp.clock);
                 sent.outcome = Some(outcome);
+                queue.window.note_outcome();
                 queue.deadline = now + RESEND_AFTER;
                 self.active.push(id);
             }
@@ -457,6 +485,10 @@ impl FollowUps {
 
     pub(super) fn time_out(&mut self, now: Moment) {
         for (id, queue) in self.queues.iter_mut().filter(|(_, queue)| now >= queue.deadline) {
+            // A queue that is hurried or redirected has no deadline, and has learnt nothing about its receiver's load.
+            if queue.deadline != Moment::default() {
+                queue.window.note_timeout();
+            }
             queue.forget_sent(&mut self.in_flight);
             self.active.push(id.clone());
         }

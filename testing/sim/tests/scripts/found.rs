@@ -1,6 +1,7 @@
 //! Bugs that a seed found, each reduced to a script. `journal/simulator-bugs.md` tells their stories.
 
 use loom_cluster::{Record, ShardRecord};
+use loom_protocol::Timeouts;
 use loom_replica::Append;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Harm, Packet, Shape, Simulation, Violation, node_name};
@@ -253,5 +254,16 @@ fn a_snapshot_that_takes_longer_than_the_log_is_usually_kept_still_ends() -> Ver
         grove.run_for(ms(20))?;
     }
     assert!(grove.cluster.has_caught_up(SECOND));
+    grove.finish()
+}
+
+#[test]
+fn follow_ups_to_a_slow_receiver_are_not_crowded_out_by_their_own_duplicates() -> Verdict {
+    let mut shape = Shape::of(5);
+    shape.tuning.timeouts = Timeouts::new(ms(1500), ms(500));
+    shape.tuning.assumed_cost = ms(120);
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    // Each letter makes two follow-ups, so this is about fifteen seconds of work.
+    grove.call(GroveEvent::Run(path("/branch:a"), (1..=60).map(|id| Step::Send(id, 0)).collect()))?;
     grove.finish()
 }
