@@ -29,6 +29,7 @@ def parse():
     add("--seed", type=int, default=1)
     add("--cluster", help="HOST:PORT,... of every node of a founded cluster, which is insecure but for --caravan")
     add("--shared-world", action="store_true", help="other regions are being played, with constant totals")
+    add("--mirrors", action="store_true", help="also mirror every third room, twice")
     add("--caravan", action="store_true", help="play the caravan on secure nodes, instead of Emberfall")
     add("--keys", type=pathlib.Path, help="the folder of keys, for `record --caravan`")
     add("--only", help="the one drill to make, such as a_zone_is_lost")

@@ -2,7 +2,7 @@
 
 import copy
 
-from . import caravan_checks, safety, timing
+from . import caravan_checks, mirrors, safety, timing
 from .verdict import Event, Verdict
 
 
@@ -31,6 +31,7 @@ def check(record):
         safety.outcomes(record, events),
         safety.retries(record, events),
         safety.outputs(record, serial),
+        *(mirrors.check(record, serial) if record["mirror"] else []),
         manners,
         timing.answers(record, events),
         timing.waits(record, events),

@@ -5,7 +5,7 @@ import multiprocessing
 import random
 import time
 
-from . import traffic
+from . import mirrors, traffic
 from .clients import Caller, Client, Link, repeat_answered, subscribe
 from .operator import Operator
 from .probes import probe
@@ -43,12 +43,15 @@ async def _conduct(options, nodes, disturb):
     print(f"playing from {start:.0f} until {end:.0f}", flush=True)
     spawner = multiprocessing.get_context("spawn")
     finished = spawner.Event()
-    listener = spawner.Process(target=_run, args=(_listen, options, nodes, finished), daemon=True)
+    listeners = [
+        spawner.Process(target=_run, args=(work, options, nodes, finished), daemon=True)
+        for work in ([_listen, _mirror] if options.mirrors else [_listen])
+    ]
     players = [
         spawner.Process(target=_run, args=(_play_share, options, nodes, index, end), daemon=True)
         for index in range(options.processes)
     ]
-    for process in [listener, *players]:
+    for process in listeners + players:
         process.start()
     watching = asyncio.gather(
         operator.watch_status(), operator.watch_placement(), operator.keep_moving(options.move_every)
@@ -60,9 +63,10 @@ async def _conduct(options, nodes, disturb):
     await _finish(caller, layout.closing_reads())
     await asyncio.sleep(6)  # The restless subscriber may be away for 3 s.
     finished.set()
-    await asyncio.to_thread(listener.join)
+    for process in listeners:
+        await asyncio.to_thread(process.join)
     await stop(watching)
-    if any(process.exitcode for process in [listener, *players]):
+    if any(process.exitcode for process in listeners + players):
         raise SystemExit("one of the checker's processes failed, so the record is not whole")
 
 
@@ -95,6 +99,17 @@ async def _listen(options, nodes, finished):
     )
     await asyncio.to_thread(finished.wait)
     await stop(reading)
+
+
+async def _mirror(options, nodes, finished):
+    rooms, recorder = traffic.Layout(options.regions, options.rooms).rooms[::3], Recorder(options.record, "mirrors")
+    addresses = list(nodes.values())
+    watching = asyncio.gather(
+        mirrors.watch("steady", rooms, addresses, recorder, False),
+        mirrors.watch("restless", rooms, addresses, recorder, True),
+    )
+    await asyncio.to_thread(finished.wait)
+    await stop(watching)
 
 
 async def _play_share(options, nodes, index, end):

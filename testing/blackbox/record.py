@@ -7,6 +7,7 @@
 | `again` | the answer to a call that was repeated after its final reply |
 | `silence` | a call that a node left unanswered for a long time while it answered pings |
 | `stream` | a subscription, or what it brought |
+| `mirror` | a mirror's stamp and a digest of its view after one update, or the error that ended it |
 | `status`, `placement`, `move` | what the operator's calls said |
 | `fault` | what was done to which nodes, from when until when; each time may really be up to `slack` later |
 | `probe` | a single question, the answer that the documents give, and the one that came |
@@ -21,7 +22,7 @@ import pathlib
 
 from .wire import encode
 
-KINDS = "run event again silence stream status placement move fault probe subscription hoard closing machine"
+KINDS = "run event again silence stream mirror status placement move fault probe subscription hoard closing machine"
 
 
 class Recorder:

@@ -17,7 +17,7 @@ ORDERLY = {"drain", "join", "restart"}  # Clients must not notice these, so they
 STILL_A_COPY = ORDERLY | {"slow disk", "full disk", "lossy", "clock ahead", "clock behind"}
 
 
-def _faults_during(record, since, until, after=COMING_BACK):
+def faults_during(record, since, until, after=COMING_BACK):
     return [
         fault
         for fault in record["fault"]
@@ -44,7 +44,7 @@ def waits(record, events):
     verdict, longest = Verdict("waits under 10 s"), collections.defaultdict(float)
     for event in events:
         since = event.sent
-        for fault in _faults_during(record, event.sent, event.done) if event.done - event.sent > WAITED else []:
+        for fault in faults_during(record, event.sent, event.done) if event.done - event.sent > WAITED else []:
             longest[_title(record, fault)] = max(longest[_title(record, fault)], event.done - event.sent)
             if len(fault["nodes"]) > TOLERANCE or "clock" in fault["what"] and event.copies[0][1] in fault["nodes"]:
                 since = max(since, fault["until"] + fault["slack"])
@@ -90,12 +90,12 @@ def bystanders(record, events):
     verdict, world, excused, by_fault = Verdict("a failure stays local"), Map(record), [], collections.Counter()
     suspects = []
     for event in events:
-        faults = _faults_during(record, event.sent, event.done, WAIT_LIMIT)
+        faults = faults_during(record, event.sent, event.done, WAIT_LIMIT)
         if any(len(fault["nodes"]) > TOLERANCE for fault in faults) or not faults:
             continue
         verdict.examined += 1
         if event.done - event.sent > WAITED / 2:
-            recent = _faults_during(record, event.sent, event.done)
+            recent = faults_during(record, event.sent, event.done)
             failed = {node for fault in recent if fault["what"] not in ORDERLY for node in fault["nodes"]}
             needs = world.needs(event.call)
             if failed & (world.hosts(needs, event.sent, event.done) | {node for _, node in event.copies}):
@@ -135,7 +135,7 @@ def moves(record, events):
             unhindered.add(event)
         last_done[event.client] = max(event.done, last_done.get(event.client, 0))
     for move in done:
-        if _faults_during(record, move["since"], move["until"] + 1, WAIT_LIMIT):
+        if faults_during(record, move["since"], move["until"] + 1, WAIT_LIMIT):
             continue
         felt.append(0)
         for event in unhindered.intersection(
