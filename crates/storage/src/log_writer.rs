@@ -27,7 +27,9 @@ pub(crate) struct LogWriter {
 impl LogWriter {
     pub(crate) fn new(shared: Arc<Shared>, rollback_guard: RollbackGuard, to_store_writer: Sender<Request>) -> Self {
         let serial = shared.log.last_batch().expect("the log was just opened");
-        Self { shared, rollback_guard, to_store_writer, serial, unpurged_bytes: 0 }
+        // The first write asks for a purge. A node that restarts often might otherwise never write enough for one.
+        let unpurged_bytes = shared.log.purge_interval_bytes();
+        Self { shared, rollback_guard, to_store_writer, serial, unpurged_bytes }
     }
 
     pub(crate) fn run(mut self, inbox: &Receiver<Vec<Job>>) {
