@@ -13,7 +13,7 @@ indirect calls are not profiled, which was not measured.
   of them, and bounds the open calls.
 - Rust 1.95 crashed in its thin link-time optimization, on a dangling global, each time with that profile. Turning off several
   optimizations did not help, and the cause was not found. Fat optimization worked, in 354 s, and so did leaving the thin one to `lld`, in 77 s,
-  which the command now does on x86-64 Linux. That was tried by running the last step of the compiler by hand.
+  but `lld` then crashed on the next profile. So the command uses fat optimization.
 
 **Measured**, once each, for 8 s on a virtual machine of 8 cores. Five nodes at 200,000 trades/s, with the check passing, took 19.5 µs an
 event without the profile and 18.9 with it. That is far from full, where the prototype gained 11 to 16%; the gain when full is not measured.

@@ -15,8 +15,6 @@ use serde_json::{Value, json};
 use crate::screen::Screen;
 
 const NO_VALUE_PROFILE: &str = "-Cllvm-args=-disable-vp";
-/// Where Rust links with its own `lld` by default.
-const LINKED_BY_LLD: &str = "x86_64-unknown-linux-gnu";
 
 #[derive(clap::Args)]
 pub(crate) struct BuildArgs {
@@ -46,10 +44,12 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
         .join("profile-guided");
     let counts = folder.join("counts");
     let profile = folder.join("merged.profdata");
-    let compile_with = |name: &str, flags: &[String]| {
+    let compile_with = |name: &str, lto: &str, flags: &[String]| {
         let mut command = cargo_build(args);
         // With a target named, the flags spare build scripts and macros.
         command.args(["--target", &compiler.host, "--target-dir"]).arg(folder.join(name));
+        // The thin link-time optimization of Rust 1.95, and that of its linker, crash on some profiles.
+        command.env("CARGO_PROFILE_RELEASE_LTO", lto);
         add_compiler_flags(&mut command, flags);
         compile(&mut command)
     };
@@ -60,7 +60,7 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
         "-Cllvm-args=-runtime-counter-relocation".into(),
         NO_VALUE_PROFILE.into(),
     ];
-    let programs = compile_with("counting", &counting)?;
+    let programs = compile_with("counting", "off", &counting)?;
 
     eprintln!("2 of 3: training");
     let files = train(&args.training, &programs[0], &counts)?;
@@ -68,12 +68,7 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
     output_of(Command::new(merger).args(["merge", "--failure-mode=all", "-o"]).arg(&profile).args(files))?;
 
     eprintln!("3 of 3: building for the profile");
-    let mut optimizing = vec![format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()];
-    if compiler.host == LINKED_BY_LLD {
-        // The thin link-time optimization of Rust 1.95 crashes on some profiles, and that of its linker does not.
-        optimizing.push("-Clinker-plugin-lto".into());
-    }
-    compile_with("optimized", &optimizing)
+    compile_with("optimized", "fat", &[format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()])
 }
 
 /// Runs the training, and returns the files of counts that it left.
