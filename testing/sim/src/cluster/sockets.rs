@@ -2,7 +2,7 @@
 
 use loom_lane::{Affinity, ConnectionId, ConnectionState, Lane};
 use loom_protocol::{ClientMessage, Reply};
-use loom_units::{HashMap, Moment};
+use loom_units::{HashMap, HashSet, Moment};
 
 /// How many of its clients' messages a lane reads in one turn. It is few, so that some are often left.
 const MESSAGES_PER_TURN: usize = 64;
@@ -28,6 +28,8 @@ pub(crate) struct Sockets {
     affinities: HashMap<ConnectionId, Affinity>,
     /// These are not read. Each has its new lane, and the time at which that is given up.
     leaving: HashMap<ConnectionId, (usize, Moment)>,
+    /// The lane may still answer the calls that came on these, but a node has no socket left to hand over.
+    closed: HashSet<ConnectionId>,
 }
 
 impl Sockets {
@@ -40,7 +42,14 @@ impl Sockets {
     }
 
     pub(super) fn read(&mut self) -> Vec<(ConnectionId, FromClient)> {
-        self.unread.extract_if(.., |(id, _)| !self.leaving.contains_key(id)).take(MESSAGES_PER_TURN).collect()
+        let read: Vec<_> =
+            self.unread.extract_if(.., |(id, _)| !self.leaving.contains_key(id)).take(MESSAGES_PER_TURN).collect();
+        for (id, input) in &read {
+            if matches!(input, FromClient::Close) {
+                self.closed.insert(*id);
+            }
+        }
+        read
     }
 
     pub(super) fn note_reply(&mut self, lane: &Lane, now: Moment, id: ConnectionId, reply: &Reply) {
@@ -50,6 +59,9 @@ impl Sockets {
     }
 
     pub(super) fn begin_handover(&mut self, lane: &Lane, now: Moment, id: ConnectionId, to: usize) {
+        if self.closed.contains(&id) {
+            return;
+        }
         self.leaving.entry(id).or_insert_with(|| (to, lane.handover_deadline(now, id)));
     }
 
