@@ -158,6 +158,11 @@ impl Workload for Realm {
                     owners.insert(name, at);
                     "ok"
                 }
+                // The closing reads may be repeated, and must then find the name taken.
+                RealmEvent::LastSignUp(name) => {
+                    owners.insert(name, 0);
+                    "ok"
+                }
                 RealmEvent::Close(name, _) => {
                     owners.remove(&name);
                     closed.insert(name);
