@@ -111,9 +111,14 @@ impl Budget {
         (settings.memory_bytes / self.replicas() / 8).max(1)
     }
 
+    /// The longest period whose tail fits a leader's share of the memory.
+    pub(crate) fn longest_period_in_memory(&self, settings: &Settings) -> usize {
+        settings.tail_bytes / self.leaders() / PERIODS_IN_TAIL
+    }
+
     /// The most that is written between two checkpoints. It shrinks as the disk fills, so that the last one still fits.
     pub(crate) fn longest_period(&self, settings: &Settings) -> usize {
-        let memory = settings.tail_bytes / self.leaders() / PERIODS_IN_TAIL;
+        let memory = self.longest_period_in_memory(settings);
         let room = |space: Space| space.free_bytes.max(self.reserve(space, settings)) / 8 / self.replicas() as u64;
         let disk = self.space.get().map_or(u64::MAX, room);
         disk.min(memory.min(settings.checkpoint_log_bytes) as u64).max(1) as usize

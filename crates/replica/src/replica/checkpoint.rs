@@ -185,7 +185,7 @@ impl Replica {
         let (logged_bytes, period) = (checkpoints.logged_bytes, self.checkpoint_period(checkpoints));
         let price = (2 * checkpoints.imaged_bytes).div_ceil(period).clamp(2, MOST_IMAGES_PER_WRITE);
         // A leader's own images need room, as its followers' do.
-        let own_room = self.credit();
+        let own_room = self.credit().min(self.followers_room_for_images());
         let has_room = self.is_log_idle() && own_room > 0;
         let (sizes, pace) = (Sizes::of(&self.host.settings), self.host.settings.image_bytes_per_second as f64);
         let running = self.lead.as_mut().and_then(|lead| lead.checkpoints.as_mut()?.running.as_mut());
@@ -206,6 +206,28 @@ impl Replica {
         }
         // Without room, a commit, a flush or a heartbeat will wake the lane.
         if has_room { now + Duration::from_secs_f64((1 - *credit).max(0) as f64 / pace) } else { Moment::NEVER }
+    }
+
+    /// How many bytes of images a quorum can take, and still have credit for events. The log is in order, so an image that
+    /// waits for a follower's page store would hold up every event behind it. When events must wait for the checkpoint anyway,
+    /// nothing is kept back for them.
+    fn followers_room_for_images(&self) -> usize {
+        let Some(lead) = &self.lead else { return 0 };
+        let needed = self.members.quorum() - 1;
+        if needed == 0 || self.lacks_disk() || self.is_checkpoint_behind() {
+            return usize::MAX;
+        }
+        let mut credits = Vec::new();
+        for peer in &lead.peers {
+            if self.members.voters.contains(&peer.node) && peer.matched >= self.applied() {
+                credits.push(peer.window.credit_left(0));
+            }
+        }
+        credits.sort_unstable_by_key(|&credit| std::cmp::Reverse(credit));
+        let Host { budget, settings, .. } = &self.host;
+        let for_events = (2 * settings.message_bytes).min(budget.unwritten_bytes(settings) / 2);
+        let uncommitted = self.log().bytes_after(self.applied()).unwrap_or(usize::MAX);
+        credits.get(needed - 1).map_or(0, |credit| credit.saturating_sub(uncommitted).saturating_sub(for_events))
     }
 
     fn propose_manifest_if_done(&mut self) -> Moment {
@@ -336,11 +358,17 @@ impl Replica {
         }
     }
 
-    /// Whether so much has been written during one checkpoint that the next leader would be slow to serve.
+    /// Whether so much has been written during one checkpoint that the next leader would be slow to serve. A checkpoint that
+    /// is larger than the period may have a tail to match, as far as memory allows. Else each would stop the writes.
     pub(super) fn is_checkpoint_behind(&self) -> bool {
+        let Some(Checkpoints { running: Some(running), logged_bytes, imaged_bytes, .. }) = self.checkpoints() else {
+            return false;
+        };
         let Host { budget, settings, .. } = &self.host;
-        let most = budget.longest_period(settings).max(budget.unwritten_bytes(settings)).saturating_mul(LONGEST_TAIL);
-        self.checkpoints().is_some_and(|checkpoints| checkpoints.running.is_some() && checkpoints.logged_bytes > most)
+        let imaged_so_far = if let Stage::Imaging(imaging) = &running.stage { imaging.bytes } else { 0 };
+        let for_size = imaged_so_far.max(*imaged_bytes).min(budget.longest_period_in_memory(settings));
+        let period = budget.longest_period(settings).max(budget.unwritten_bytes(settings)).max(for_size);
+        *logged_bytes > period.saturating_mul(LONGEST_TAIL)
     }
 
     /// How many bytes of writes there are to each checkpoint. A longer period saves only the images of the engine's pages,
