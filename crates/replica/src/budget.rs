@@ -22,6 +22,9 @@ pub struct Budget {
     is_disk_full: Cell<bool>,
     /// Until when the lane's pace for catching up has been spent.
     paced_until: Cell<Moment>,
+    /// Whether a leader has proposed a batch since the last review, and the last review that found so.
+    has_proposed: Cell<bool>,
+    proposed_at: Cell<Moment>,
 }
 
 impl Budget {
@@ -38,6 +41,9 @@ impl Budget {
     ) {
         self.replicas.set(replicas);
         self.leaders.set(leaders);
+        if self.has_proposed.take() {
+            self.proposed_at.set(now);
+        }
         if now < self.measure_at.get() {
             return;
         }
@@ -122,6 +128,15 @@ impl Budget {
         let room = |space: Space| space.free_bytes.max(self.reserve(space, settings)) / 8 / self.replicas() as u64;
         let disk = self.space.get().map_or(u64::MAX, room);
         disk.min(memory.min(settings.checkpoint_log_bytes) as u64).max(1) as usize
+    }
+
+    pub(crate) fn note_proposal(&self) {
+        self.has_proposed.set(true);
+    }
+
+    /// Whether none of the lane's leaders has lately had an event to commit.
+    pub(crate) fn is_idle(&self, now: Moment, settings: &Settings) -> bool {
+        !self.has_proposed.get() && now - self.proposed_at.get() > settings.election_timeout
     }
 
     /// Spends the time that `bytes` take at the lane's pace, and returns when their sender may go on. Senders thus take turns.

@@ -133,6 +133,7 @@ impl Replica {
         }
         let sifted = checkpoints.sieve.sift(batch).expect("a leader proposes well-formed batches");
         let index = self.consensus.append_own(payload::encode_writes(batch, &sifted.public_run, &mut self.scratch));
+        self.host.budget.note_proposal();
         checkpoints.logged_bytes += batch.len();
         checkpoints.uncommitted.push_back((index, sifted.batch));
         Ok(index)

@@ -343,7 +343,10 @@ impl Replica {
         let matched_growth = peer.paced_log_bytes.get_or_insert(log_bytes);
         let free = bytes.min(log_bytes - *matched_growth);
         *matched_growth += free;
-        self.pace(now, peer, bytes - free);
+        // Old entries hold every image since, and may be many times the shard's size. The pace spares events, if there are any.
+        if !self.host.budget.is_idle(now, &self.host.settings) {
+            self.pace(now, peer, bytes - free);
+        }
     }
 
     fn send_append(&mut self, peer: &mut Peer, entries: Vec<LogEntry>, succession: Succession) {
