@@ -139,11 +139,21 @@ Test: `a_long_sequence_ends_though_its_callers_are_moved_again_and_again`.
 to. With a move every 0.3 s it lost every conflict. The priority now counts from the call's arrival at its gateway.
 Test: `an_event_that_reaches_its_shard_late_keeps_the_priority_of_its_arrival`.
 
-**21. Images crowd events off a narrow link** (`waits`; **not mended**). Five of 40,000 seeds left an event across shards unanswered for 10 s. All had messages of 300 bytes,
-which gives a shard 100 to 400 KB/s, and 70 to 85% of their logs were page images. Commits then took longer than an attempt waits for a participant, and attempts
-started over. The first guess was that the images which time pays for came in bursts. They now wait until the log has nearly run dry. That and the mended priority made the five seeds pass,
-**which proved nothing: five others of the same 40,000 then failed** (202349, 240313, 252023, 262245 and 264191, with those two changes). Most images are paid for by writes, at up
-to eight bytes for one, and one chunk of a move buys two seconds of such a link. They can't simply wait too, since a busy log would then starve its checkpoints.
+**21. Checkpoints held up events** (`waits`; **partly mended**). Five of 40,000 seeds left an event across shards unanswered for 10 s. Once followers gave credit, so did one in a
+hundred of the caravan's. All had small budgets, and 70 to 85% of their logs were page images. These were tried in turn:
+
+| change | failures |
+| --- | --- |
+| Images that time pays for wait until the log has nearly run dry | The five seeds passed, **which proved nothing: five others of the same 40,000 failed.** It was kept. |
+| No image queues behind a full window | 15 of about 1,600 caravan seeds, as before. It was dropped. |
+| A leader proposes images only while a quorum would still have credit for events | Commits took 44 ms instead of 155 at the 90th percentile, but 11 of about 1,500 failed. |
+| That, and a checkpoint that is larger than the period may have a tail to match | 5 of 1,600. Both were kept. With only the second, failures came as often as before, and that run was ended. |
+
+The guess that the link was too narrow was wrong. Followers had no credit, because images waited for their page stores, and the log is in order. And a leader stopped all writes
+once its tail was three periods long, which a checkpoint of many periods' size always reached. One of the seeds that still fail has memory for a tail of only 4 KB. The others were not traced.
+
+**22. Followers caught up for longer than 30 s** (`leftovers`; seeds 7000000024 and 7000000030, with backups). The log now holds every image, so a shard of 25 KB had a megabyte
+of it, and several followers shared one lane's pace. Old entries are now paced only while the lane has events to commit. Sending a snapshot whenever that is smaller would be better, and is not built.
 
 **22. Follow-ups were crowded out by their own duplicates** (`follow_ups`; seed 4500054377). It looked like a lost report, but the reports were only late: one in two
 seconds, where a call took 120 ms. At each timeout or refusal a queue sent its whole window again, and the receiver spent its turns on the duplicates. A queue that times
