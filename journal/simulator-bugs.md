@@ -153,9 +153,9 @@ The guess that the link was too narrow was wrong. Followers had no credit, becau
 once its tail was three periods long, which a checkpoint of many periods' size always reached. One of the seeds that still fail has memory for a tail of only 4 KB. The others were not traced.
 
 **22. Followers caught up for longer than 30 s** (`leftovers`; seeds 7000000024 and 7000000030, with backups). The log now holds every image, so a shard of 25 KB had a megabyte
-of it, and several followers shared one lane's pace. Old entries are now paced only while the lane has events to commit. Sending a snapshot whenever that is smaller would be better, and is not built.
+of it, and several followers shared one lane's pace. Old entries are now paced only while the lane has events to commit. Sending a snapshot whenever that is smaller would be better, and is not built. With both stories mended so far, 7 of 1,600 caravan seeds still fail `waits`, among them 7000051136 and 7000051480.
 
-**22. Follow-ups were crowded out by their own duplicates** (`follow_ups`; seed 4500054377). It looked like a lost report, but the reports were only late: one in two
+**23. Follow-ups were crowded out by their own duplicates** (`follow_ups`; seed 4500054377). It looked like a lost report, but the reports were only late: one in two
 seconds, where a call took 120 ms. At each timeout or refusal a queue sent its whole window again, and the receiver spent its turns on the duplicates. A queue that times
 out now begins again with one follow-up, and each outcome allows one more. With 30 s to deliver two follow-ups for each letter at 120 ms a call, 40 letters passed before and
 50 did not. Now 60 pass and 80 do not, though they are only 19 s of work, so some is still wasted.
