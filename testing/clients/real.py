@@ -32,7 +32,8 @@ async def cluster():
                 nodes[found[1]] = int(found[2])
         yield nodes
     finally:
-        dev.send_signal(signal.SIGINT)
+        # Not SIGINT, which is ignored when the suite is started in the background.
+        dev.terminate()
         await dev.communicate()
 
 
