@@ -29,7 +29,7 @@ Five one-core nodes on four processors of a rented machine, with 200,000 trades 
 | the same with direct calls | 200,000 | 17.4 |
 
 ## What was guessed wrong
-- **The gain is 1 µs, where 3 were expected.** What is left is spread thin: the largest single function has under 4% of the time.
+- **The gain is 1 µs, where 3 were expected.** What is left is spread thin: no function of Loom's own has over 2% of the time, while writing the log has 15% and copying memory 6%.
 - A client that always has a call open never came back to the direct path after one unusual call, since each new call had to follow an open one.
   A direct call may now follow an open call that went to the same shard in an earlier turn.
 - The plain list let a call that had already waited at another node wait again behind fresh ones. A script about waits caught it. Such a

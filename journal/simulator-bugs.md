@@ -136,7 +136,7 @@ ready, and for no later ones. A job that it does leave behind is sent on at once
 Test: `a_long_sequence_ends_though_its_callers_are_moved_again_and_again`.
 
 **20. A move made an event young again** (`waits`; seed 200195). An event's priority was drawn when its job began, and a job begins anew wherever its home has moved
-to. With a move every 0.3 s it lost every conflict. The priority now counts from the call's arrival at its gateway.
+to. With a move every 0.3 s it lost every conflict. The priority now counts from the call's arrival at its gateway. That alone did not make the seed pass: see the next story.
 Test: `an_event_that_reaches_its_shard_late_keeps_the_priority_of_its_arrival`.
 
 **21. Checkpoints held up events** (`waits`; **partly mended**). Five of 40,000 seeds left an event across shards unanswered for 10 s. Once followers gave credit, so did one in a
