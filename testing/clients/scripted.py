@@ -18,6 +18,8 @@ from .driving import HERE, LONGEST_WAIT, Failure, driver, expect
 CLOCK_OFFSET = 86_400
 # A client may send these when it likes, so they count only where a script waits for one.
 OPTIONAL = ("auth", "sync", "unsubscribe", "unmirror")
+# A node closes the connection at a larger frame, until it has had a token.
+ANONYMOUS_FRAME_BYTES = 64 << 10
 # Unless a script is about silence, a busy machine must not look like a silent node.
 LONG_SILENCE_MS = 60_000
 
@@ -61,6 +63,7 @@ def token(subject, life):
 class Stage:
     def __init__(self):
         self.driver = None
+        self.wants_token = False
         self.variables = {}
         # Each connection has the name that the script gave it at its first message.
         self.connections = {}
@@ -79,6 +82,8 @@ class Stage:
         with contextlib.suppress(ConnectionClosed):
             await hello()
             async for frame in socket:
+                if self.wants_token and not presented and len(frame.encode()) > ANONYMOUS_FRAME_BYTES:
+                    return
                 parsed = json.loads(frame)
                 for message in parsed if isinstance(parsed, list) else [parsed]:
                     if message["op"] == "ping":
@@ -202,6 +207,7 @@ async def play(script, language):
     spare, *options["addresses"] = ("%s:%d" % server.sockets[0].getsockname() for server in servers)
     stage.variables = {"$spare": spare, "$huge": "x" * (1 << 20), "$large": "é" * 200_000}
     if "tokens" in options:
+        stage.wants_token = True
         options["tokens"] = [token(*claims) for claims in options["tokens"]]
         stage.variables |= {f"$token{number}": text for number, text in enumerate(options["tokens"], 1)}
     place = "the start"

@@ -186,6 +186,8 @@ export class Link {
     this.presented = token;
     this.caller = callerOf(token);
     this.append(JSON.stringify({ op: "auth", token }));
+    // Until it has read a token, a node closes the connection at a frame of over 64 KiB.
+    this.flush();
   }
 
   private append(message: string): void {
