@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::json::Tree;
 use crate::{Encoding, Payload, VALUE_DEPTH, transcode};
 
 /// A value that can't be encoded, or bytes that are not the value wanted.
@@ -66,11 +67,12 @@ impl Payload {
         }
     }
 
-    /// The value as a JSON client sees it. Unlike [`Payload::to_value`], this copes with keys that are not strings.
+    /// The value as a JSON client sees it. Unlike [`Payload::to_value`], this copes with keys that are not strings,
+    /// and with the one that `serde_json` reserves.
     pub fn to_json(&self) -> Result<serde_json::Value, BadPayload> {
         let mut text = Self { encoding: Encoding::Json, bytes: Vec::new() };
         self.write_as(Encoding::Json, &mut text.bytes)?;
-        text.to_value()
+        text.to_value().map(|Tree(value)| value)
     }
 
     /// Appends the value in `encoding`, converting it only if it is in the other. On failure `out` is unchanged.
@@ -80,8 +82,8 @@ impl Payload {
             (Encoding::Binary, Encoding::Json) => transcode::write_as_json(&self.bytes, out)
                 .ok_or_else(|| BadPayload("not one MessagePack value that JSON can express".into())),
             (Encoding::Json, Encoding::Binary) => self
-                .to_value::<serde_json::Value>()
-                .and_then(|value| rmp_serde::encode::write(out, &value).map_err(BadPayload::from_error)),
+                .to_value()
+                .and_then(|Tree(value)| rmp_serde::encode::write(out, &value).map_err(BadPayload::from_error)),
             _ => {
                 out.extend_from_slice(&self.bytes);
                 Ok(())

@@ -209,3 +209,32 @@ fn values_that_json_lacks_are_written_as_serde_json_writes_them() {
     Payload::from_value(Encoding::Binary, &value).unwrap().write_as(Encoding::Json, &mut text).unwrap();
     assert_eq!(text, serde_json::to_vec(&value).unwrap());
 }
+
+/// Valid JSON, in which `serde_json` would see a marker of its own.
+const RESERVED: &str = r#"{"$serde_json::private::RawValue":"5"}"#;
+
+#[test]
+fn the_key_that_serde_json_reserves_does_not_break_a_frame() {
+    let call =
+        |seq| format!(r#"{{"op":"call","client":"c","seq":{seq},"at":1,"to":"/","event":"e","args":{RESERVED}}}"#);
+    assert_eq!(verdicts(&call(1)), "ok");
+    assert_eq!(verdicts(&format!("[{},{RESERVED},{}]", call(1), call(2))), "ok bad_request ok");
+    assert_eq!(decode_http_call(call(1).as_bytes(), || unreachable!()).unwrap().args.bytes, RESERVED.as_bytes());
+}
+
+#[test]
+fn the_key_that_serde_json_reserves_reaches_a_mirror_as_it_is() {
+    let value = Payload { encoding: Encoding::Json, bytes: RESERVED.into() };
+    let frame = format!(r#"{{"op":"update","id":1,"changes":[[[],{RESERVED}]]}}"#);
+    let mut sent = Vec::new();
+    Encoding::Json.decode_node_frame(frame.as_bytes(), |message| sent.push(message)).unwrap();
+    for encoding in [Encoding::Json, Encoding::Binary] {
+        let mut view = json!(null);
+        let apply = |message| {
+            let NodeMessage::Update(update) = message else { panic!("{message:?}") };
+            update.changes[0].apply(&mut view).unwrap();
+        };
+        encoding.decode_node_frame(&alone(encoding, &sent[0]), apply).unwrap();
+        assert_eq!(view.to_string().as_bytes(), value.bytes);
+    }
+}

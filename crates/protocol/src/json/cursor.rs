@@ -1,6 +1,7 @@
-//! Steps through the brackets and commas of a client's frame, and leaves each message to `serde_json`.
+//! Steps through the brackets and commas of a client's frame, one message at a time.
 
-use super::fields::{Fields, not_json};
+use super::fields::{Fields, read_message};
+use super::scanner::{Scanner, not_json};
 use crate::{BadFrame, FrameStep};
 
 /// The most white space that one step skips.
@@ -39,25 +40,21 @@ impl Cursor {
                 (Expects::Comma, Some(b',')) => Expects::Message,
                 (Expects::End, None) => Expects::Nothing,
                 (Expects::Frame, _) => {
-                    let fields: Fields = serde_json::from_slice(&frame[self.at..]).map_err(not_json)?;
+                    let fields = read_message(&frame[self.at..])?;
                     self.expects = Expects::Nothing;
                     return Ok(FrameStep { bytes: frame.len() - start, message: Some(fields.into_client_message()) });
                 }
                 (Expects::FirstMessage | Expects::Message, Some(_)) => {
-                    let mut values = serde_json::Deserializer::from_slice(&frame[self.at..]).into_iter::<Fields>();
-                    let fields = values.next().ok_or_else(broken_array)?.map_err(not_json)?;
-                    self.at += values.byte_offset();
+                    let mut scanner = Scanner::new(&frame[self.at..]);
+                    let fields = Fields::scan(&mut scanner)?;
+                    self.at += scanner.offset();
                     self.expects = if frame[self.at..] == *b"]" { Expects::Nothing } else { Expects::Comma };
                     return Ok(FrameStep { bytes: self.at - start, message: Some(fields.into_client_message()) });
                 }
-                _ => return Err(broken_array()),
+                _ => return Err(not_json("an array is `[`, messages with commas between them, and `]`")),
             };
             self.at += 1;
         }
         Ok(FrameStep { bytes: self.at - start, message: None })
     }
-}
-
-fn broken_array() -> BadFrame {
-    BadFrame("not JSON: an array is `[`, messages with commas between them, and `]`".into())
 }

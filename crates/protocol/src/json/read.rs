@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use compact_str::CompactString;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 
 use super::fields::Fields;
+use super::scanner::Scanner;
 use crate::message::{mirror_id, window_of};
 use crate::refusal::{checked_call, malformed};
 use crate::timing::{Cause, Span, Stage, Stages};
@@ -162,11 +162,10 @@ fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {
 
 /// Each span is an array, to which later versions may add.
 fn stages(name: &str, raw: Option<&str>) -> Result<Arc<Stages>, Fault> {
-    let spans: Vec<Vec<&RawValue>> =
-        serde_json::from_str(raw.unwrap_or("null")).map_err(|error| format!("`{name}`: {error}"))?;
     let mut stages = Stages::default();
-    for items in spans {
-        let item = |at: usize| items.get(at).map(|item| item.get());
+    for span in items(name, raw)? {
+        let items = items(name, Some(span))?;
+        let item = |at: usize| items.get(at).copied();
         let (stage, cause) = (Stage::from_name(&string(name, item(0))?), Cause::from_name(&string(name, item(1))?));
         let span = Span::new(stage, cause, string(name, item(2))?.into(), number(name, item(3))?);
         stages.push(match optional(name, item(4), string)? {
@@ -178,15 +177,21 @@ fn stages(name: &str, raw: Option<&str>) -> Result<Arc<Stages>, Fault> {
 }
 
 fn changes(name: &str, raw: Option<&str>) -> Result<Vec<Arc<Change>>, Fault> {
-    let fault = |error| format!("`{name}`: {error}");
-    let lists: Vec<Vec<&RawValue>> = serde_json::from_str(raw.unwrap_or("null")).map_err(fault)?;
     let mut changes = Vec::new();
-    for items in lists {
+    for change in items(name, raw)? {
+        let items = items(name, Some(change))?;
         let keys: Vec<CompactString> =
-            serde_json::from_str(items.first().map_or("null", |keys| keys.get())).map_err(fault)?;
-        changes.push(Arc::new(Change::new(keys.into(), items.get(1).map(|value| payload(value.get())))));
+            serde_json::from_str(items.first().unwrap_or(&"null")).map_err(|error| format!("`{name}`: {error}"))?;
+        changes.push(Arc::new(Change::new(keys.into(), items.get(1).copied().map(payload))));
     }
     Ok(changes)
+}
+
+/// The texts of an array's items.
+fn items<'a>(name: &str, raw: Option<&'a str>) -> Result<Vec<&'a str>, Fault> {
+    let mut items = Vec::new();
+    let scanned = Scanner::new(raw.unwrap_or("null").as_bytes()).items(|it| it.value().map(|item| items.push(item)));
+    scanned.map(|()| items).map_err(|_| format!("`{name}` must be an array of arrays"))
 }
 
 /// Many JSON libraries write an absent field as `null`.
@@ -202,7 +207,7 @@ fn optional<'a, T>(
     is_given(raw).then(|| read(name, raw)).transpose()
 }
 
-fn string<'a>(name: &str, raw: Option<&'a str>) -> Result<Cow<'a, str>, Fault> {
+pub(super) fn string<'a>(name: &str, raw: Option<&'a str>) -> Result<Cow<'a, str>, Fault> {
     let unquote = |raw: &'a str| match raw.strip_prefix('"')?.strip_suffix('"')? {
         plain if !plain.as_bytes().contains(&b'\\') => Some(Cow::Borrowed(plain)),
         _ => serde_json::from_str(raw).ok().map(Cow::Owned),

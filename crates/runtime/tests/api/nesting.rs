@@ -49,6 +49,7 @@ struct Wall {
     posts: Recent<Json, 4>,
     heap: Value<Json>,
     news: Outputs<Json>,
+    tags: Map<String, u8>,
 }
 
 #[loom::events]
@@ -80,6 +81,17 @@ impl Wall {
     #[event]
     fn label(&self, key: String) {
         self.heap.set(Json::from_iter([(key, 1)]));
+    }
+
+    #[event]
+    fn tag(&self, key: String, to: String) -> Json {
+        match &*to {
+            "insert" => drop(self.tags.insert(&key, 1)),
+            "update" => self.tags.update(&key, |count| *count += 1),
+            "emit" => self.news.emit(Json::from_iter([(key, "5")])),
+            _ => return Json::from_iter([(key, "5")]),
+        }
+        Json::Null
     }
 
     #[event]
@@ -246,6 +258,16 @@ fn results_outputs_and_follow_ups_have_one_limit() {
         assert!(wall.call("/", "make", json!({"levels": 600, "to": to})).is_ok());
         let declined = wall.call("/", "make", json!({"levels": 601, "to": to})).unwrap_err();
         assert!(declined.code == "handler_failed" && declined.message.contains("VALUE_DEPTH"), "{declined}");
+    }
+}
+
+/// A client that reads a `serde_json::Value` would get the number 5 in place of the object.
+#[test]
+fn the_key_that_serde_json_reserves_is_never_shown_to_a_client() {
+    let wall = Sandbox::<Wall>::new();
+    for to in ["insert", "update", "emit", "return"] {
+        assert!(wall.call("/", "tag", json!({"key": "colour", "to": to})).is_ok());
+        assert_eq!(wall.call("/", "tag", json!({"key": RAW_JSON, "to": to})).unwrap_err().code, "handler_failed");
     }
 }
 

@@ -100,6 +100,20 @@ fn a_bad_frame_harms_no_other_connection() {
     assert_eq!(region.steps(), 0);
 }
 
+/// Otherwise the calls of the next frame would overtake those that were dropped with the rest of this one.
+#[test]
+fn no_call_is_served_after_a_frame_that_could_not_be_read_to_its_end() {
+    let mut region = Region::open(shared());
+    let [dropped, later] = [(); 2].map(|()| region.caller.walk(&region.player));
+    let mut socket = Socket::open(&shared().address(0));
+    socket.raw.write(Message::text(format!("[{{,{dropped}]"))).unwrap();
+    socket.send(&later);
+    assert_eq!(socket.receive()["error"]["code"], "bad_request");
+    let next = socket.raw.read();
+    assert!(matches!(next, Ok(Message::Close(_))), "{next:?}");
+    assert_eq!(region.steps(), 0);
+}
+
 #[test]
 fn stamps_are_unique_and_replay_the_replies_of_many_clients() {
     let region = Region::spread(shared());

@@ -1,0 +1,100 @@
+//! Splits JSON text into the texts of its members and items, and leaves the syntax of each to `serde_json`.
+//!
+//! Its `RawValue` can't do this. That refuses any value with an object whose first key is the one that `serde_json`
+//! reserves for itself, and such a value is valid JSON, which any player can supply.
+
+use serde::de::IgnoredAny;
+
+use crate::BadFrame;
+
+pub(crate) struct Scanner<'a> {
+    text: &'a [u8],
+    at: usize,
+}
+
+impl<'a> Scanner<'a> {
+    pub(crate) fn new(text: &'a [u8]) -> Self {
+        Self { text, at: 0 }
+    }
+
+    /// How many bytes it has gone over.
+    pub(crate) fn offset(&self) -> usize {
+        self.at
+    }
+
+    /// The next byte that is not white space.
+    #[inline]
+    pub(crate) fn peek(&mut self) -> Option<u8> {
+        while matches!(self.text.get(self.at), Some(b' ' | b'\t' | b'\n' | b'\r')) {
+            self.at += 1;
+        }
+        self.text.get(self.at).copied()
+    }
+
+    /// The text of the next value.
+    #[inline]
+    pub(crate) fn value(&mut self) -> Result<&'a str, BadFrame> {
+        self.peek();
+        let rest = &self.text[self.at..];
+        let mut values = serde_json::Deserializer::from_slice(rest).into_iter::<IgnoredAny>();
+        values.next().ok_or_else(|| not_json("a value is missing"))?.map_err(not_json)?;
+        self.at += values.byte_offset();
+        str::from_utf8(&rest[..values.byte_offset()]).map_err(|_| not_json("the text is not UTF-8"))
+    }
+
+    /// Goes over an array. `each` must take one item.
+    #[inline]
+    pub(crate) fn items(&mut self, each: impl FnMut(&mut Self) -> Result<(), BadFrame>) -> Result<(), BadFrame> {
+        self.list(b'[', b']', each)
+    }
+
+    /// Goes over an object, and passes on the texts of each key, with its quotes, and of its value.
+    #[inline]
+    pub(crate) fn members(&mut self, mut each: impl FnMut(&'a str, &'a str)) -> Result<(), BadFrame> {
+        self.list(b'{', b'}', |scanner| {
+            if scanner.peek() != Some(b'"') {
+                return Err(not_json("a key must be a string"));
+            }
+            let key = scanner.value()?;
+            scanner.expect(b':')?;
+            each(key, scanner.value()?);
+            Ok(())
+        })
+    }
+
+    pub(crate) fn end(&mut self) -> Result<(), BadFrame> {
+        self.peek().map_or(Ok(()), |_| Err(not_json("something follows the value")))
+    }
+
+    #[inline]
+    fn list(
+        &mut self,
+        open: u8,
+        close: u8,
+        mut each: impl FnMut(&mut Self) -> Result<(), BadFrame>,
+    ) -> Result<(), BadFrame> {
+        self.expect(open)?;
+        if self.peek() != Some(close) {
+            each(self)?;
+            while self.peek() == Some(b',') {
+                self.at += 1;
+                each(self)?;
+            }
+        }
+        self.expect(close)
+    }
+
+    #[inline]
+    fn expect(&mut self, byte: u8) -> Result<(), BadFrame> {
+        if self.peek() != Some(byte) {
+            return Err(not_json(format_args!("expected `{}`", char::from(byte))));
+        }
+        self.at += 1;
+        Ok(())
+    }
+}
+
+#[cold]
+pub(super) fn not_json(why: impl std::fmt::Display) -> BadFrame {
+    BadFrame(format!("not JSON: {why}"))
+}
