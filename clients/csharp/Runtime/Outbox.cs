@@ -29,6 +29,7 @@ namespace Loom
         const int MaxOpenCalls = 4096;
         /// <summary>A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent.</summary>
         const int WidestWindow = 256;
+        const string OtherCaller = "the token is now another caller's, and an earlier copy of the call may have taken effect";
 
         readonly Pool pool;
         readonly Callbacks callbacks;
@@ -47,6 +48,8 @@ namespace Loom
         bool isPaused;
         long window = WidestWindow;
         Link link;
+        /// <summary>The subject and role under which it last sent. Its event ids are that caller's.</summary>
+        string caller;
         /// <summary>When it last sent a call while it had none in flight.</summary>
         double sentAt;
         /// <summary>When it last had an outcome, became busy or changed connection.</summary>
@@ -116,6 +119,13 @@ namespace Loom
             if (link == null || link.IsClosed) Use(pool.Primary);
             while (link != null && waitUntil == null && inFlight < Math.Min(open.Count, window))
             {
+                // Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
+                if (caller != link.Caller && open.Exists(other => other.Copies > 0))
+                {
+                    Abandon(new RefusedException("unauthorized", OtherCaller));
+                    return;
+                }
+                caller = link.Caller;
                 if (!link.HasRoom(this, open[inFlight].Copies > 0)) return;
                 // The time for which a window has held it back is not the node's silence.
                 if (inFlight == 0) sentAt = now;

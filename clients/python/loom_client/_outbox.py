@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from time import monotonic
 
-from ._errors import LoomError
+from ._errors import LoomError, Refused
 from ._link import Link, Message
 from ._pool import OVERDUE, PATIENCE, Pool, backoff
 
@@ -19,6 +19,7 @@ from ._pool import OVERDUE, PATIENCE, Pool, backoff
 MAX_OPEN_CALLS = 4096
 # A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent.
 WIDEST_WINDOW = 256
+OTHER_CALLER = "the token is now another caller's, and an earlier copy of the call may have taken effect"
 
 
 @dataclass(slots=True, eq=False)
@@ -57,6 +58,8 @@ class Outbox:
         self._is_paused = False
         self._window = WIDEST_WINDOW
         self._link: Link | None = None
+        # The subject and role under which it last sent. Its event ids are that caller's.
+        self._caller = ""
         # When it last sent a call while it had none in flight.
         self._sent_at = 0.0
         # When it last had an outcome, became busy or changed connection.
@@ -169,6 +172,11 @@ class Outbox:
         if not self._link or self._link.is_closed:
             self._use(self._pool.primary)
         while self._link and self._wait_until is None and (self._due or self._unsent):
+            # Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
+            if self._caller != self._link.caller and any(call.copies for call in self._numbered.values()):
+                self.abandon(Refused("unauthorized", OTHER_CALLER))
+                return
+            self._caller = self._link.caller
             is_in_doubt = bool(self._due) and next(iter(self._due.values())).copies > 0
             if self._in_flight() >= self._window or not self._link.has_room(self._send, is_in_doubt):
                 return

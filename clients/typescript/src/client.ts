@@ -94,7 +94,6 @@ export class Client<A extends Application<A> = AnyApplication> {
     for (const outbox of this.busy.values()) outbox.abandon(this.closed);
     for (const { reader } of this.watches.values()) if (!reader.isClosed) reader.fail(this.closed);
     this.mirrors.close(this.closed);
-    this.busy.clear();
     this.watches.clear();
   }
 

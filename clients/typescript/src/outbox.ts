@@ -1,7 +1,7 @@
 // The client's half of the protocol's rules on order and overload: one session's unanswered calls, and their connection.
 // It changes connection in two cases only: it has nothing in flight, or it sends everything unanswered again.
 
-import { LoomError } from "./errors.js";
+import { LoomError, Refused } from "./errors.js";
 import type { Link } from "./link.js";
 import type { Pool } from "./pool.js";
 import type { CallError, Reply } from "./protocol.js";
@@ -51,6 +51,8 @@ export class Outbox {
   private pausedUntil = 0;
   private window = WIDEST_WINDOW;
   private link?: Link;
+  /** The subject and role under which it last sent. Its event ids are that caller's. */
+  private caller?: string;
   /** When it last sent a call while it had none in flight. */
   private sentAt = 0;
   private readonly resume = () => this.send();
@@ -105,6 +107,7 @@ export class Outbox {
 
   abandon(error: Error): void {
     this.use(undefined);
+    this.busy.delete(this.name);
     for (const call of this.open.splice(0)) {
       clearTimeout(call.timer);
       call.reject(error);
@@ -173,6 +176,16 @@ export class Outbox {
       this.resendLater(this.link, Math.ceil(this.pausedUntil - now), "overloaded");
     }
     while (this.link && !this.wait && this.sent < Math.min(this.open.length, this.window)) {
+      // Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
+      if (this.caller !== this.link.caller && this.open.some((call) => call.copies > 0)) {
+        return this.abandon(
+          new Refused(
+            "unauthorized",
+            "the token is now another caller's, and an earlier copy of the call may have taken effect",
+          ),
+        );
+      }
+      this.caller = this.link.caller;
       if (!this.link.hasRoom(this.resume, this.open[this.sent]!.copies > 0)) return;
       if (this.sent === 0) this.sentAt = now;
       const call = this.open[this.sent++]!;

@@ -128,6 +128,15 @@ impl<T> Outbox<T> {
         self.open.get(self.in_flight()).is_some_and(|entry| entry.copies > 0)
     }
 
+    /// Removes and returns all events if any of them may have been applied, for a client that can't send them again.
+    pub fn abandon_if_in_doubt(&mut self) -> Vec<T> {
+        if self.open.iter().all(|entry| entry.copies == 0) {
+            return Vec::new();
+        }
+        self.handle_new_connection();
+        self.open.drain(..).map(|entry| entry.call).collect()
+    }
+
     /// The next call to send, lowest first.
     pub fn poll_send(&mut self, now: Moment) -> Option<Sending<'_, T>> {
         if !self.can_send(now) {

@@ -6,11 +6,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use compact_str::{CompactString, format_compact};
-use loom_protocol::{Call, ErrorCode, Outcome, Path, Payload, Reply};
+use loom_protocol::{Call, CallError, ErrorCode, Outcome, Path, Payload, Reply};
 use loom_units::Moment;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -49,6 +50,8 @@ struct OpenCall {
 struct SessionState {
     outbox: Outbox<OpenCall>,
     node: Option<NodeIndex>,
+    /// The subject and role under which it last sent. Its event ids are that caller's.
+    caller: Option<Arc<str>>,
     /// When it last had an outcome, became busy or changed connection.
     progress_at: Moment,
     /// When it last sent a call while it had none in flight.
@@ -96,6 +99,9 @@ impl SessionState {
 
     fn send_one(&mut self, now: Moment, unix_ms: u64, node: NodeIndex, nodes: &mut Nodes) {
         self.give_up_late(now);
+        if self.caller.as_ref() != nodes.caller(node) {
+            self.change_caller(nodes.caller(node).cloned());
+        }
         let is_idle = self.outbox.in_flight() == 0;
         let Some(sending) = self.outbox.poll_send(now) else { return };
         let call = &mut sending.call.call;
@@ -108,6 +114,16 @@ impl SessionState {
         // The time for which a window has held it back is not the node's silence.
         if is_idle {
             self.sent_at = now;
+        }
+    }
+
+    /// Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
+    fn change_caller(&mut self, caller: Option<Arc<str>>) {
+        const WHY: &str = "the token is now another caller's, and an earlier copy of the call may have taken effect";
+        self.caller = caller;
+        for OpenCall { waiter, permit, .. } in self.outbox.abandon_if_in_doubt() {
+            drop(permit);
+            let _ = waiter.send(Ok(CallError::new(ErrorCode::Unauthorized, WHY).into()));
         }
     }
 

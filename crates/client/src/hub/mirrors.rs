@@ -36,8 +36,6 @@ pub(super) struct Mirrors {
     /// By the names that their handles know them by.
     mirrors: HashMap<u64, Mirror>,
     names: HashMap<(NodeIndex, u32), u64>,
-    /// The subject and role at each connection that has a token.
-    callers: HashMap<NodeIndex, Arc<str>>,
     last_id: u32,
 }
 
@@ -77,10 +75,6 @@ impl Mirrors {
         }
     }
 
-    pub(super) fn handle_caller(&mut self, node: NodeIndex, caller: Arc<str>) {
-        self.callers.insert(node, caller);
-    }
-
     pub(super) fn handle_update(&mut self, node: NodeIndex, message: MirrorUpdate, nodes: &mut Nodes) {
         let Some(&name) = self.names.get(&(node, message.id)) else { return };
         let mirror = self.mirrors.get_mut(&name).expect("a request has its mirror");
@@ -91,7 +85,7 @@ impl Mirrors {
         let (changes, synced) = (std::mem::take(&mut request.unfinished), message.synced.unwrap_or(0));
         let update = WholeUpdate { context: mirror.end.context.clone(), changes, stamp, synced };
         if mirror.end.updates.capacity() > 1 && mirror.end.updates.try_send(Ok(update)).is_ok() {
-            mirror.stamp = Some(stamp).filter(|_| mirror.caller.as_ref() == self.callers.get(&node));
+            mirror.stamp = Some(stamp).filter(|_| mirror.caller.as_ref() == nodes.caller(node));
             mirror.has_begun = true;
             mirror.sync.take_if(|n| *n <= synced);
         } else {
@@ -149,8 +143,8 @@ impl Mirrors {
         let has_room = mirror.end.updates.capacity() > mirror.end.updates.max_capacity() / 2;
         let is_due = mirror.request.is_none() && has_room && now >= mirror.not_before;
         let Some(node) = nodes.primary().filter(|_| is_due) else { return };
-        if mirror.caller.as_ref() != self.callers.get(&node) {
-            mirror.caller = self.callers.get(&node).cloned();
+        if mirror.caller.as_ref() != nodes.caller(node) {
+            mirror.caller = nodes.caller(node).cloned();
             mirror.stamp = None;
         }
         self.last_id = self.last_id % MAX_MIRROR_ID + 1;

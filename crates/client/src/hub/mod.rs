@@ -123,7 +123,7 @@ impl Hub {
     fn handle_news(&mut self, node: NodeIndex, news: News) {
         let now = self.transport.clock.moment();
         match news {
-            News::Caller(caller) => self.mirrors.handle_caller(node, caller),
+            News::Caller(caller) => self.nodes.handle_caller(node, caller),
             News::Opened(link) => self.nodes.handle_opened(now, node, link),
             News::Silent(times) => self.nodes.handle_silence(now, node, times),
             News::HeardAgain => self.nodes.handle_late_answer(now, node),

@@ -69,6 +69,8 @@ struct Node {
     /// The entries for its lanes.
     lanes: Vec<(u8, NodeIndex)>,
     state: State,
+    /// The subject and role of the token that its connection presented last.
+    caller: Option<Arc<str>>,
     frame: Vec<u8>,
     calls_in_frame: u32,
     /// The calls on this connection that have had no reply. A node answers each copy once.
@@ -233,6 +235,14 @@ impl Nodes {
             self.nodes[index].suspect_until = now + SUSPICION;
         }
         self.choose_primary(now);
+    }
+
+    pub(super) fn caller(&self, node: NodeIndex) -> Option<&Arc<str>> {
+        self.nodes[node].caller.as_ref()
+    }
+
+    pub(super) fn handle_caller(&mut self, node: NodeIndex, caller: Arc<str>) {
+        self.nodes[node].caller = Some(caller);
     }
 
     pub(super) fn handle_opened(&mut self, now: Moment, node: NodeIndex, link: Handle) {
