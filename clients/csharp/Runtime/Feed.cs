@@ -19,6 +19,8 @@ namespace Loom
     {
         /// <summary>A node gives a first update, or answers <c>sync</c>, within 10 s. After this long the request is taken as lost.</summary>
         const double Overdue = 11;
+        /// <summary>A mirror ends after so many <c>moved_to</c> without an update. They may be a namesake's, and lead in a circle.</summary>
+        const int MaxHops = 32;
 
         readonly Pool pool;
         readonly Feeds feeds;
@@ -28,6 +30,9 @@ namespace Loom
         string askedBy;
         /// <summary>The caller whose view this is, if a node may resume from its stamp.</summary>
         string resumableBy;
+        /// <summary>Known from the first update. It keeps the mirror from passing to another context that has come to the path.</summary>
+        Json identity;
+        int hops;
         bool isFlowing;
         long wantedSync;
         KnownNode via;
@@ -107,7 +112,7 @@ namespace Loom
             feeds.ById[id] = this;
             askedBy = link.Caller;
             heardAt = Clock.Now;
-            var request = new JsonObject { { "op", "mirror" }, { "id", id }, { "context", Context } };
+            var request = new JsonObject { { "op", "mirror" }, { "id", id }, { "context", Context }, { "identity", identity } };
             if (resumableBy == askedBy) request.Add("from", Stamp);
             link.Send(request);
             if (Synced < wantedSync) SendSync();
@@ -129,6 +134,8 @@ namespace Loom
             unfinished.Clear();
             View = view;
             Stamp = last["stamp"].TextOrNull;
+            identity = identity ?? last.Find("identity");
+            hops = 0;
             Synced = Math.Max(Synced, last["synced"].IntegerOrZero);
             resumableBy = askedBy == link.Caller ? askedBy : null;
             isFlowing = true;
@@ -155,8 +162,9 @@ namespace Loom
             {
                 BackOff(error);
             }
-            else if (error["moved_to"].TextOrNull != null && View != null)
+            else if (error["moved_to"].TextOrNull != null && View != null && hops < MaxHops)
             {
+                hops++;
                 Context = error["moved_to"].TextOrNull;
                 resumableBy = null;
             }

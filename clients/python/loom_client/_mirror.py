@@ -16,6 +16,8 @@ from ._session import Committed
 OVERDUE = 11.0
 # An event that changes the view usually shows within this time. One that changes nothing never does, and needs `sync`.
 WAIT_BEFORE_SYNC = 0.05
+# A mirror ends after so many `moved_to` without an update. They may be a namesake's, and lead in a circle.
+MAX_HOPS = 32
 
 View = TypeVar("View", covariant=True)
 Result = TypeVar("Result")
@@ -132,6 +134,9 @@ class Feed:
         self._caller = ""
         # The caller whose view this is, if a node may resume from its stamp.
         self._resumable_by: str | None = None
+        # Known from the first update. It keeps the mirror from passing to another context that has come to the path.
+        self._identity: int | None = None
+        self._hops = 0
         self._unfinished: list[Any] = []
         self._is_flowing = False
         self._wanted_sync = 0
@@ -199,7 +204,7 @@ class Feed:
         self._caller = link.caller
         self._heard_at = monotonic()
         stamp = self.stamp if self._resumable_by == link.caller else None
-        link.send({"op": "mirror", "id": self._id, "context": self.context, "from": stamp})
+        link.send({"op": "mirror", "id": self._id, "context": self.context, "from": stamp, "identity": self._identity})
         if self.synced < self._wanted_sync:
             link.send({"op": "sync", "id": self._id, "n": self._wanted_sync})
 
@@ -215,6 +220,8 @@ class Feed:
             return
         self._unfinished = []
         self.stamp = last["stamp"]
+        self._identity = last.get("identity", self._identity)
+        self._hops = 0
         self.synced = max(self.synced, last.get("synced") or 0)
         self._resumable_by = self._caller if self._caller == link.caller else None
         self._is_flowing = True
@@ -233,7 +240,8 @@ class Feed:
         self._via = None
         if error.get("retry"):
             self._back_off(link, error)
-        elif error.get("moved_to") and self.view is not None:
+        elif error.get("moved_to") and self.view is not None and self._hops < MAX_HOPS:
+            self._hops += 1
             self.context = error["moved_to"]
             self._resumable_by = None
         else:

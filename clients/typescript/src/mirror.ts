@@ -11,6 +11,8 @@ const OVERDUE_MS = 10_000;
 /** An event that has not shown in the copy by then may have changed nothing that it has. */
 const SYNC_AFTER_MS = 50;
 const MAX_ID = 2 ** 31 - 1;
+/** A mirror ends after so many `moved_to` without an update. They may be a namesake's, and lead in a circle. */
+const MAX_HOPS = 32;
 
 /** The member of a view that `Keys` lead to, where `"*"` stands for any key. */
 export type MemberAt<View, Keys> = Keys extends readonly [infer Key, ...infer Rest]
@@ -111,6 +113,9 @@ class Copy<View> implements Mirror<View> {
   /** The stamp to resume from. A copy from another path, or another caller's, is of no use for that. */
   private from?: { stamp: string; caller: string };
   private request?: { link: Link; id: number; caller: string; unansweredSince?: number; unfinished: Change[] };
+  /** Known from the first update. It keeps the mirror from passing to another context that has come to the path. */
+  private identity?: number;
+  private hops = 0;
   private notBefore = 0;
   private lastSync = 0;
   private synced = 0;
@@ -176,7 +181,7 @@ class Copy<View> implements Mirror<View> {
     const { caller } = pool.home;
     const from = this.from?.caller === caller ? this.from.stamp : undefined;
     this.request = { link: pool.home, id, caller, unansweredSince: performance.now(), unfinished: [] };
-    pool.home.send(JSON.stringify({ op: "mirror", id, context: this.context, from }));
+    pool.home.send(JSON.stringify({ op: "mirror", id, context: this.context, from, identity: this.identity }));
     if (this.synced < this.lastSync) this.sendSync();
   }
 
@@ -187,6 +192,8 @@ class Copy<View> implements Mirror<View> {
       request.unansweredSince = undefined;
       for (const change of message.changes) request.unfinished.push(change);
       if (!message.stamp) return;
+      this.identity ??= message.identity;
+      this.hops = 0;
       this.from = request.caller === link.caller ? { stamp: message.stamp, caller: link.caller } : undefined;
       this.apply(request.unfinished.splice(0), message.stamp, message.synced ?? 0);
       return;
@@ -197,7 +204,8 @@ class Copy<View> implements Mirror<View> {
     if (retry) {
       this.notBefore = performance.now() + (after_ms ?? 0);
       this.owner.pool.suspect(link);
-    } else if (moved_to && this.stamp) {
+    } else if (moved_to && this.stamp && this.hops < MAX_HOPS) {
+      this.hops++;
       this.context = moved_to;
       this.from = undefined;
       this.review();

@@ -34,7 +34,7 @@ export type SubscriptionMessage =
 export type Change = [keys: string[], value?: unknown];
 
 export type MirrorMessage =
-  | { op: "update"; id: number; changes: Change[]; stamp?: string; synced?: number }
+  | { op: "update"; id: number; changes: Change[]; stamp?: string; synced?: number; identity?: number }
   | { op: "error"; id: number; error: CallError };
 
 export type NodeMessage =

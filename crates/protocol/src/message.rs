@@ -50,6 +50,8 @@ pub enum ClientMessage {
         context: String,
         /// The stamp of the copy that the client has already.
         from: Option<Stamp>,
+        /// To resume or follow a mirror: the [identity](MirrorUpdate::identity) of the context that it shows.
+        identity: Option<u64>,
     },
     /// Asks for an update that reflects every event which has been answered.
     Sync {
@@ -471,7 +473,8 @@ pub const MAX_MIRROR_ID: u32 = (1 << 31) - 1;
 /// ```
 /// use loom_protocol::{MirrorUpdate, Stamp};
 ///
-/// let empty = MirrorUpdate { id: 1, changes: Vec::new(), stamp: Some(Stamp::default()), synced: Some(4) };
+/// let stamp = Some(Stamp::default());
+/// let empty = MirrorUpdate { id: 1, changes: Vec::new(), stamp, synced: None, identity: None };
 /// ```
 #[derive(Clone, Debug, PartialEq)]
 pub struct MirrorUpdate {
@@ -483,6 +486,8 @@ pub struct MirrorUpdate {
     pub stamp: Option<Stamp>,
     /// Answers every `sync` up to this number.
     pub synced: Option<u64>,
+    /// With the stamp of a mirror's first update: tells its context from others of its name, wherever they go.
+    pub identity: Option<u64>,
 }
 
 /// Replaces, adds or removes one member of a view.

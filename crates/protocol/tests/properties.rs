@@ -87,11 +87,8 @@ fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
         }),
         path().prop_map(ClientMessage::Unsubscribe),
         ".*".prop_map(ClientMessage::Auth),
-        (1..=MAX_MIRROR_ID, ".*", option::of(stamp())).prop_map(|(id, context, from)| ClientMessage::Mirror {
-            id,
-            context,
-            from
-        }),
+        (1..=MAX_MIRROR_ID, ".*", option::of(stamp()), any::<Option<u64>>())
+            .prop_map(|(id, context, from, identity)| ClientMessage::Mirror { identity, id, context, from }),
         (1..=MAX_MIRROR_ID, any::<u64>()).prop_map(|(id, n)| ClientMessage::Sync { id, n }),
         (1..=MAX_MIRROR_ID).prop_map(ClientMessage::Unmirror),
         Just(ClientMessage::Ping),
@@ -122,8 +119,8 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         .prop_map(|(context, n, stamp, data)| Arc::new(Output { context, n, stamp, data }));
     let change = (vec(".*", 0..4), option::of(payload(encoding)))
         .prop_map(|(keys, value)| Arc::new(Change::new(keys.into_iter().map(Into::into).collect(), value)));
-    let update = (1..=MAX_MIRROR_ID, vec(change, 0..4), option::of(stamp()), any::<Option<u64>>())
-        .prop_map(|(id, changes, stamp, synced)| MirrorUpdate { id, changes, stamp, synced });
+    let update = (1..=MAX_MIRROR_ID, vec(change, 0..4), option::of(stamp()), any::<[Option<u64>; 2]>())
+        .prop_map(|(id, changes, stamp, [synced, identity])| MirrorUpdate { id, changes, stamp, synced, identity });
     prop_oneof![
         1 => update.prop_map(NodeMessage::Update),
         1 => (1..=MAX_MIRROR_ID, error()).prop_map(|(id, error)| NodeMessage::MirrorError { id, error }),

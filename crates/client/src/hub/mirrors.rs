@@ -15,6 +15,8 @@ use crate::link::NodeIndex;
 
 /// A node says something about a new mirror within this time.
 const OVERDUE: Duration = Duration::from_secs(10);
+/// A mirror ends after so many `moved_to` without an update. They may be the tracks of a namesake, and lead in a circle.
+const MAX_HOPS: u32 = 32;
 
 /// The hub's end of a [`Mirror`](crate::Mirror).
 pub(crate) struct MirrorEnd {
@@ -45,6 +47,9 @@ struct Mirror {
     stamp: Option<Stamp>,
     /// Who asked last. Another caller can't resume from that one's copy.
     caller: Option<Arc<str>>,
+    /// Known from the first update. It keeps the mirror from passing to another context that has come to the path.
+    identity: Option<u64>,
+    hops: u32,
     has_begun: bool,
     /// The reader's latest `sync`, until it has been answered.
     sync: Option<u64>,
@@ -61,8 +66,17 @@ struct Request {
 
 impl Mirrors {
     pub(super) fn add(&mut self, now: Moment, name: u64, end: MirrorEnd, nodes: &mut Nodes) {
-        let mirror =
-            Mirror { end, stamp: None, caller: None, has_begun: false, sync: None, request: None, not_before: now };
+        let mirror = Mirror {
+            end,
+            stamp: None,
+            caller: None,
+            identity: None,
+            hops: 0,
+            has_begun: false,
+            sync: None,
+            request: None,
+            not_before: now,
+        };
         self.mirrors.insert(name, mirror);
         self.ask_if_due(now, name, nodes);
     }
@@ -86,6 +100,8 @@ impl Mirrors {
         let update = WholeUpdate { context: mirror.end.context.clone(), changes, stamp, synced };
         if mirror.end.updates.capacity() > 1 && mirror.end.updates.try_send(Ok(update)).is_ok() {
             mirror.stamp = Some(stamp).filter(|_| mirror.caller.as_ref() == nodes.caller(node));
+            mirror.identity = mirror.identity.or(message.identity);
+            mirror.hops = 0;
             mirror.has_begun = true;
             mirror.sync.take_if(|n| *n <= synced);
         } else {
@@ -100,7 +116,9 @@ impl Mirrors {
         if error.code.is_retryable() {
             mirror.not_before = now + Duration::from_millis(error.after_ms.unwrap_or(0).into());
             nodes.suspect(now, node);
-        } else if let Some(moved_to) = error.moved_to.as_deref().filter(|_| mirror.has_begun) {
+        } else if let Some(moved_to) = error.moved_to.as_deref().filter(|_| mirror.has_begun && mirror.hops < MAX_HOPS)
+        {
+            mirror.hops += 1;
             mirror.end.context = moved_to.clone();
             mirror.stamp = None;
             self.ask_if_due(now, name, nodes);
@@ -149,7 +167,7 @@ impl Mirrors {
         }
         self.last_id = self.last_id % MAX_MIRROR_ID + 1;
         let (id, context) = (self.last_id, mirror.end.context.to_string());
-        nodes.send(node, &ClientMessage::Mirror { id, context, from: mirror.stamp });
+        nodes.send(node, &ClientMessage::Mirror { id, context, from: mirror.stamp, identity: mirror.identity });
         if let Some(n) = mirror.sync {
             nodes.send(node, &ClientMessage::Sync { id, n });
         }

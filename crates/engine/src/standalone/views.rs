@@ -42,7 +42,7 @@ impl Standalone {
                 format!("some state in the view of {context} can't be upgraded"),
             ))
         } else {
-            assembly.check(&viewer, None).map(|_| snapshot(&assembly, &viewer))
+            assembly.check(&viewer, None, None).map(|_| snapshot(&assembly, &viewer))
         };
         self.ask_all(assembly.close().collect());
         view

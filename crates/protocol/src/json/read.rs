@@ -29,11 +29,14 @@ impl Fields<'_> {
                 Ok(ClientMessage::Subscribe { context, from: optional("from", self.from, number)?, incarnation })
             }),
             Ok("unsubscribe") => path("context", self.context).map(ClientMessage::Unsubscribe),
-            Ok("mirror") => self.id().map(|id| ClientMessage::Mirror {
-                id,
-                context: string("context", self.context).unwrap_or_default().into(),
-                // A stamp that this node can't read is one that it can't resume from.
-                from: string("from", self.from).ok().and_then(|from| from.parse().ok()),
+            Ok("mirror") => self.id().and_then(|id| {
+                Ok(ClientMessage::Mirror {
+                    id,
+                    context: string("context", self.context).unwrap_or_default().into(),
+                    // A stamp that this node can't read is one that it can't resume from.
+                    from: string("from", self.from).ok().and_then(|from| from.parse().ok()),
+                    identity: optional("identity", self.identity, number)?,
+                })
             }),
             Ok("sync") => self.id().and_then(|id| Ok(ClientMessage::Sync { id, n: number("n", self.n)? })),
             Ok("unmirror") => self.id().map(ClientMessage::Unmirror),
@@ -98,6 +101,7 @@ impl Fields<'_> {
                 changes: optional("changes", self.changes, changes)?.unwrap_or_default(),
                 stamp: optional("stamp", self.stamp, |_, _| self.stamp())?,
                 synced: optional("synced", self.synced, number)?,
+                identity: optional("identity", self.identity, number)?,
             }),
             "error" if is_given(self.id) => NodeMessage::MirrorError { id: self.id()?, error: self.error()? },
             "error" if self.ended == Some("true") => NodeMessage::Ended { context: context()?, error: self.error()? },

@@ -19,11 +19,14 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
             }
         }
         ClientMessage::Unsubscribe(context) => text.path(r#"{"op":"unsubscribe","context":"#, context),
-        ClientMessage::Mirror { id, context, from } => {
+        ClientMessage::Mirror { id, context, from, identity } => {
             text.number(r#"{"op":"mirror","id":"#, (*id).into());
             text.string(r#","context":"#, context);
             if let Some(from) = from {
                 text.string(r#","from":"#, &from.to_string());
+            }
+            if let Some(identity) = identity {
+                text.number(r#","identity":"#, *identity);
             }
         }
         ClientMessage::Sync { id, n } => {
@@ -232,6 +235,9 @@ impl Text<'_> {
         }
         if let Some(synced) = update.synced {
             self.number(r#","synced":"#, synced);
+        }
+        if let Some(identity) = update.identity {
+            self.number(r#","identity":"#, identity);
         }
     }
 

@@ -140,8 +140,12 @@ impl Mirrors {
                 continue;
             };
             self.last_id += 1;
-            let message =
-                ClientMessage::Mirror { id: self.last_id, context: mirror.room.to_string(), from: mirror.stamp };
+            let message = ClientMessage::Mirror {
+                id: self.last_id,
+                context: mirror.room.to_string(),
+                from: mirror.stamp,
+                identity: None,
+            };
             mirror.asked = Some(clock::now());
             mirror.request = Some((link, self.last_id));
             self.players.insert((link, self.last_id), player);

@@ -213,12 +213,12 @@ impl Core {
                         lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation })
                     }
                     ClientMessage::Unsubscribe(context) => lane.handle_unsubscribe(connection, &context),
-                    ClientMessage::Mirror { id, context, from } => {
+                    ClientMessage::Mirror { id, context, from, identity } => {
                         let caller = match id % VIEWERS {
                             0 => caller.clone(),
                             player => Caller { subject: viewer_name(player).into(), role: Role::Player },
                         };
-                        lane.handle_mirror(now, (connection, id), &caller, &context, from);
+                        lane.handle_mirror(now, (connection, id), &caller, &context, from, identity);
                     }
                     ClientMessage::Sync { id, n } => lane.handle_sync(now, connection, id, n),
                     ClientMessage::Unmirror(id) => lane.handle_unmirror(connection, id),

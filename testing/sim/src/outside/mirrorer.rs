@@ -103,7 +103,7 @@ impl Mirrorer {
         self.mirrors_made += 1;
         let id = self.mirrors_made * VIEWERS + self.sights.viewer;
         let (context, from) = (self.sights.context.to_string(), self.sights.updates.last().map(|last| last.stamp));
-        cluster.send(connection, ClientMessage::Mirror { id, context, from });
+        cluster.send(connection, ClientMessage::Mirror { id, context, from, identity: None });
         self.open = Some((id, Some(cluster.time())));
         self.unfinished.clear();
     }

@@ -3,6 +3,7 @@
 
 mod calls;
 mod http;
+mod mirrors;
 mod operator;
 mod order;
 mod outputs;

@@ -78,7 +78,7 @@ impl Spy {
     /// Opens a new mirror, from the copy that it has, and then ends the one before.
     fn resume(&mut self) {
         self.id += 1;
-        self.send(&ClientMessage::Mirror { id: self.id, context: ARENA.into(), from: self.stamp });
+        self.send(&ClientMessage::Mirror { id: self.id, context: ARENA.into(), from: self.stamp, identity: None });
         if std::mem::replace(&mut self.is_open, true) {
             self.send(&ClientMessage::Unmirror(self.id - 1));
         }
