@@ -51,6 +51,8 @@ namespace Loom
         internal long? Wanted { get; private set; }
         /// <summary>Known once confirmed. It keeps a resumption from passing to a context that has since come to the same path.</summary>
         internal long? Incarnation { get; private set; }
+        /// <summary>Known once confirmed. It keeps a resumption from passing to another cluster, as after a restore.</summary>
+        internal long Cluster { get; private set; }
         internal bool IsClosed { get; private set; }
 
         public void Dispose()
@@ -60,11 +62,12 @@ namespace Loom
             End(new LoomException("closed", "the subscription is closed"));
         }
 
-        internal void Confirm(long next, long incarnation)
+        internal void Confirm(long next, long incarnation, long cluster)
         {
             var first = Wanted ?? next;
             Wanted = first;
             Incarnation = incarnation;
+            Cluster = cluster;
             callbacks.Add(() => confirmed.TrySetResult(first));
             SkipTo(next);
         }
@@ -164,7 +167,7 @@ namespace Loom
             else if (op == "subscribed" && state == State.Asked)
             {
                 state = State.Flowing;
-                Subscription.Confirm(message["next"].IntegerOrZero, message["incarnation"].IntegerOrZero);
+                Subscription.Confirm(message["next"].IntegerOrZero, message["incarnation"].IntegerOrZero, message["cluster"].IntegerOrZero);
             }
             else if (op == "gap" && state == State.Flowing)
             {
@@ -182,7 +185,7 @@ namespace Loom
             state = State.Asked;
             link = pool.Primary;
             askedAt = Clock.Now;
-            var request = new JsonObject { { "op", "subscribe" }, { "context", context } };
+            var request = new JsonObject { { "op", "subscribe" }, { "context", context }, { "cluster", Subscription.Cluster } };
             if (Subscription.Wanted != null) request.Add("from", Subscription.Wanted.Value);
             if (Subscription.Incarnation != null) request.Add("incarnation", Subscription.Incarnation.Value);
             link.Send(request);

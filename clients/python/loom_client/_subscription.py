@@ -41,6 +41,8 @@ class Reader:
         self.first: int | None = None
         # Known once confirmed. It keeps a resumption from passing to a context that has since come to the same path.
         self.incarnation: int | None = None
+        # Known once confirmed. It keeps a resumption from passing to another cluster, as after a restore.
+        self.cluster = 0
         self.unread: deque[Output[Any] | Gap] = deque()
         self.is_closed = False
         self.error: LoomError | None = None
@@ -134,7 +136,7 @@ class Watch:
             self._state = "asked"
             self._link = primary
             self._asked_at = monotonic()
-            place = {"from": reader.wanted, "incarnation": reader.incarnation}
+            place = {"from": reader.wanted, "incarnation": reader.incarnation, "cluster": reader.cluster}
             primary.send({"op": "subscribe", "context": self._context, **place})
         return not reader.is_closed or self._state != "unasked"
 
@@ -157,6 +159,7 @@ class Watch:
         elif op == "subscribed" and self._state == "asked":
             self._state = "flowing"
             reader.incarnation = message.get("incarnation") or 0
+            reader.cluster = message.get("cluster") or 0
             reader.wanted = reader.wanted or message["next"]
             reader.first = reader.first or reader.wanted
             reader.wake()

@@ -25,7 +25,7 @@ export interface Reply {
 }
 
 export type SubscriptionMessage =
-  | { op: "subscribed"; context: string; next: number; incarnation?: number }
+  | { op: "subscribed"; context: string; next: number; incarnation?: number; cluster?: number }
   | { op: "gap"; context: string; next: number }
   | { op: "output"; context: string; n: number; stamp: string; data: unknown }
   | { op: "error"; context?: string; error: CallError; ended?: boolean };

@@ -29,6 +29,8 @@ export class Reader<Data> implements Subscription<Data> {
   first = 0;
   /** Known once confirmed. It keeps a resumption from passing to a context that has since come to the same path. */
   incarnation?: number;
+  /** Known once confirmed. It keeps a resumption from passing to another cluster, as after a restore. */
+  cluster = 0;
   isClosed = false;
   readonly unread: Update<Data>[] = [];
   /** Settles when a node first answers. */
@@ -111,8 +113,8 @@ export class Watch {
     }
     if (this.state === "unasked" && !reader.isClosed && pool.home && reader.unread.length < UNREAD_UPDATES / 2) {
       [this.state, this.link, this.askedAt] = ["asked", pool.home, performance.now()];
-      const { wanted: from, incarnation } = reader;
-      pool.home.send(JSON.stringify({ op: "subscribe", context: this.context, from, incarnation }));
+      const { wanted: from, incarnation, cluster } = reader;
+      pool.home.send(JSON.stringify({ op: "subscribe", context: this.context, from, incarnation, cluster }));
     }
     return !reader.isClosed || this.state !== "unasked";
   }
@@ -131,6 +133,7 @@ export class Watch {
     } else if (message.op === "subscribed" && state === "asked") {
       this.state = "flowing";
       reader.incarnation = message.incarnation ?? 0;
+      reader.cluster = message.cluster ?? 0;
       reader.wanted ??= message.next;
       reader.first ||= reader.wanted;
       reader.confirm();

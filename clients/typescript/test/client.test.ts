@@ -78,7 +78,7 @@ async function start(options: Partial<Options> = {}) {
 
 async function subscribe(client: Client, node: Connection, next: number) {
   const subscribing = client.subscribe("/");
-  expect(await node.take()).toEqual([{ op: "subscribe", context: "/" }]);
+  expect(await node.take()).toEqual([{ op: "subscribe", context: "/", cluster: 0 }]);
   node.tell({ op: "subscribed", context: "/", next });
   return subscribing;
 }
@@ -197,7 +197,7 @@ test("a subscription resumes where it stopped", async () => {
   node.drop();
   await node.take();
   const next = connections[1]!;
-  expect(await next.take()).toEqual([{ op: "subscribe", context: "/", from: 43, incarnation: 0 }]);
+  expect(await next.take()).toEqual([{ op: "subscribe", context: "/", from: 43, incarnation: 0, cluster: 0 }]);
   next.tell({ op: "subscribed", context: "/", next: 43 }, { op: "gap", context: "/", next: 97 });
   next.emit(97, 97);
   const seen = [];

@@ -39,6 +39,8 @@ pub enum ClientMessage {
         from: Option<u64>,
         /// To resume a subscription: the incarnation that it was confirmed with.
         incarnation: Option<u64>,
+        /// To resume a subscription: the cluster that it was confirmed by. A new one gives 0, to be told which that is.
+        cluster: Option<u64>,
     },
     /// Ends a subscription.
     Unsubscribe(Path),
@@ -100,6 +102,8 @@ pub enum NodeMessage {
         next: u64,
         /// Tells this context from others that have lived at its path, or will.
         incarnation: u64,
+        /// If the client has asked: tells this cluster from one that replaces it, and numbers its outputs afresh.
+        cluster: Option<u64>,
     },
     /// Something that an event emitted. Shared, since many subscribers get the same one.
     Output(Arc<Output>),

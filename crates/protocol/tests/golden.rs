@@ -147,7 +147,7 @@ fn the_end_of_a_subscription_is_as_documented() {
 fn a_binary_subscription_may_leave_out_its_incarnation() {
     let mut frame = b"\x01\x02\x04\x01/\x01\x07".to_vec();
     frame.extend(crc32fast::hash(&frame).to_le_bytes());
-    let expected = ClientMessage::Subscribe { context: Path::root(), from: Some(7), incarnation: None };
+    let expected = ClientMessage::Subscribe { context: Path::root(), from: Some(7), incarnation: None, cluster: None };
     assert!(matches!(&decode(Encoding::Binary, frame)[..], [Ok(message)] if *message == expected));
 }
 

@@ -80,10 +80,8 @@ fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
     );
     prop_oneof![
         call.prop_map(ClientMessage::Call),
-        (path(), any::<[Option<u64>; 2]>()).prop_map(|(context, [from, incarnation])| ClientMessage::Subscribe {
-            context,
-            from,
-            incarnation
+        (path(), any::<[Option<u64>; 3]>()).prop_map(|(context, [from, incarnation, cluster])| {
+            ClientMessage::Subscribe { cluster, context, from, incarnation }
         }),
         path().prop_map(ClientMessage::Unsubscribe),
         ".*".prop_map(ClientMessage::Auth),
@@ -128,8 +126,9 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         1 => any::<NonZeroU32>().prop_map(NodeMessage::Window),
         1 => output.prop_map(NodeMessage::Output),
         1 => (".*", any::<u64>()).prop_map(|(node, time)| NodeMessage::Hello { node, time }),
-        1 => (path(), any::<[u64; 2]>())
-            .prop_map(|(context, [next, incarnation])| NodeMessage::Subscribed { context, next, incarnation }),
+        1 => (path(), any::<[u64; 2]>(), any::<Option<u64>>()).prop_map(|(context, [next, incarnation], cluster)| {
+            NodeMessage::Subscribed { context, next, incarnation, cluster }
+        }),
         1 => (path(), any::<u64>()).prop_map(|(context, next)| NodeMessage::Gap { context, next }),
         1 => (path(), subscription_error()).prop_map(|(context, error)| NodeMessage::Ended { context, error }),
         1 => (option::of(path()), subscription_error())

@@ -83,7 +83,7 @@ fn echo(stream: TcpStream) -> Result<()> {
                 }));
             }
             Ok(ClientMessage::Subscribe { context, .. }) => {
-                answers.push(NodeMessage::Subscribed { context, next: 1, incarnation: 0 })
+                answers.push(NodeMessage::Subscribed { context, next: 1, incarnation: 0, cluster: None })
             }
             _ => {}
         });

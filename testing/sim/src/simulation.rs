@@ -152,9 +152,15 @@ impl<W: Workload> Simulation<W> {
     }
 
     /// Subscribes on a new connection to a running node, and never again. Only the script judges what comes of it.
-    pub fn subscribe(&mut self, node: usize, context: &Path, Start { from, incarnation }: Start) -> ConnectionId {
+    pub fn subscribe(
+        &mut self,
+        node: usize,
+        context: &Path,
+        Start { from, incarnation, cluster }: Start,
+    ) -> ConnectionId {
         let connection = self.cluster.connect(node).expect("the node runs");
-        self.cluster.send(connection, ClientMessage::Subscribe { context: context.clone(), from, incarnation });
+        self.cluster
+            .send(connection, ClientMessage::Subscribe { context: context.clone(), from, incarnation, cluster });
         self.listeners.insert(connection.0, Vec::new());
         connection
     }

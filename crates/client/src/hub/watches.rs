@@ -56,6 +56,8 @@ struct Watch {
     subscriber: Subscriber,
     /// Known once confirmed. It keeps a resumption from passing to a context that has since come to the same path.
     incarnation: Option<u64>,
+    /// Known once confirmed. It keeps a resumption from passing to another cluster, as after a restore.
+    cluster: Option<u64>,
     state: State,
 }
 
@@ -89,7 +91,7 @@ impl State {
 
 impl Watches {
     pub(super) fn add(&mut self, now: Moment, context: Path, subscriber: Subscriber, nodes: &mut Nodes) {
-        let mut watch = Watch { subscriber, incarnation: None, state: State::Unasked };
+        let mut watch = Watch { subscriber, incarnation: None, cluster: None, state: State::Unasked };
         match self.0.get_mut(&context) {
             Some(old) if !old.subscriber.updates.is_closed() => return watch.fail(Error::AlreadySubscribed(context)),
             Some(Watch { state: State::Asked { node, at } | State::Superseded { node, at }, .. }) => {
@@ -125,9 +127,10 @@ impl Watches {
                 watch.fail(Error::Ended(error.clone()));
                 self.0.remove(context);
             }
-            (&NodeMessage::Subscribed { next, incarnation, .. }, State::Asked { .. }) => {
+            (&NodeMessage::Subscribed { next, incarnation, cluster, .. }, State::Asked { .. }) => {
                 watch.state = State::Flowing { node };
                 watch.incarnation = Some(incarnation);
+                watch.cluster = cluster;
                 let first = *watch.subscriber.next.get_or_insert(next);
                 watch.skip_to(next, context, nodes);
                 watch.subscriber.confirmed.take().map(|confirmed| confirmed.send(first));
@@ -177,8 +180,8 @@ impl Watch {
         let updates = &self.subscriber.updates;
         let is_due = self.state == State::Unasked && updates.capacity() > updates.max_capacity() / 2;
         if let Some(node) = nodes.primary().filter(|_| is_due) {
-            let (from, incarnation) = (self.subscriber.next, self.incarnation);
-            nodes.send(node, &ClientMessage::Subscribe { context: context.clone(), from, incarnation });
+            let (from, incarnation, cluster) = (self.subscriber.next, self.incarnation, self.cluster.or(Some(0)));
+            nodes.send(node, &ClientMessage::Subscribe { context: context.clone(), from, incarnation, cluster });
             self.state = State::Asked { node, at: now };
         }
     }

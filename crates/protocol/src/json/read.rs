@@ -26,7 +26,9 @@ impl Fields<'_> {
             Ok("call") => return self.call().map(ClientMessage::Call),
             Ok("subscribe") => path("context", self.context).and_then(|context| {
                 let incarnation = optional("incarnation", self.incarnation, number)?;
-                Ok(ClientMessage::Subscribe { context, from: optional("from", self.from, number)?, incarnation })
+                let (from, cluster) =
+                    (optional("from", self.from, number)?, optional("cluster", self.cluster, number)?);
+                Ok(ClientMessage::Subscribe { context, from, incarnation, cluster })
             }),
             Ok("unsubscribe") => path("context", self.context).map(ClientMessage::Unsubscribe),
             Ok("mirror") => self.id().and_then(|id| {
@@ -94,6 +96,7 @@ impl Fields<'_> {
                 context: context()?,
                 next: number("next", self.next)?,
                 incarnation: optional("incarnation", self.incarnation, number)?.unwrap_or(0),
+                cluster: optional("cluster", self.cluster, number)?,
             },
             "gap" => NodeMessage::Gap { context: context()?, next: number("next", self.next)? },
             "update" => NodeMessage::Update(MirrorUpdate {

@@ -9,13 +9,16 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
     let mut text = Text(out);
     match message {
         ClientMessage::Call(call) => return write_call(call, out),
-        ClientMessage::Subscribe { context, from, incarnation } => {
+        ClientMessage::Subscribe { context, from, incarnation, cluster } => {
             text.path(r#"{"op":"subscribe","context":"#, context);
             if let Some(from) = from {
                 text.number(r#","from":"#, *from);
             }
             if let Some(incarnation) = incarnation {
                 text.number(r#","incarnation":"#, *incarnation);
+            }
+            if let Some(cluster) = cluster {
+                text.number(r#","cluster":"#, *cluster);
             }
         }
         ClientMessage::Unsubscribe(context) => text.path(r#"{"op":"unsubscribe","context":"#, context),
@@ -63,11 +66,14 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             text.number(r#","time":"#, *time);
         }
         NodeMessage::Window(calls) => text.number(r#"{"op":"window","calls":"#, calls.get().into()),
-        NodeMessage::Subscribed { context, next, incarnation } => {
+        NodeMessage::Subscribed { context, next, incarnation, cluster } => {
             text.path(r#"{"op":"subscribed","context":"#, context);
             text.number(r#","next":"#, *next);
             if *incarnation > 0 {
                 text.number(r#","incarnation":"#, *incarnation);
+            }
+            if let Some(cluster) = cluster {
+                text.number(r#","cluster":"#, *cluster);
             }
         }
         NodeMessage::Output(output) => {

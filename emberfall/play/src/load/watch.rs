@@ -148,7 +148,7 @@ impl Watchers {
     fn subscribe(&mut self, link: LinkId, room: Room, watcher: Watcher, network: &mut Network) {
         let context: Path = room.to_string().parse().expect("the runner's names are numbers");
         // A room is never deleted and never changes owner, so it has only one incarnation.
-        let message = ClientMessage::Subscribe { context, from: watcher.next, incarnation: None };
+        let message = ClientMessage::Subscribe { context, from: watcher.next, incarnation: None, cluster: None };
         network.send(link, |encoding, frame| encoding.append_client_message(&message, frame));
         self.linked.insert((link, room), Watcher { confirmed: false, ..watcher });
     }

@@ -209,8 +209,8 @@ impl Core {
                         let caller = Caller { subject: call.client.clone(), ..caller };
                         lane.handle_call(now, connection, &caller, call)
                     }
-                    ClientMessage::Subscribe { context, from, incarnation } => {
-                        lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation })
+                    ClientMessage::Subscribe { context, from, incarnation, cluster } => {
+                        lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation, cluster })
                     }
                     ClientMessage::Unsubscribe(context) => lane.handle_unsubscribe(connection, &context),
                     ClientMessage::Mirror { id, context, from, identity } => {

@@ -85,7 +85,10 @@ impl Subscriber {
     fn subscribe(&self, cluster: &mut Cluster) {
         if let Some(connection) = self.uplink.connection {
             let (context, from) = (self.feed.context.clone(), Some(self.next()));
-            cluster.send(connection, ClientMessage::Subscribe { context, from, incarnation: Some(self.incarnation()) });
+            cluster.send(
+                connection,
+                ClientMessage::Subscribe { context, from, incarnation: Some(self.incarnation()), cluster: None },
+            );
         }
     }
 

@@ -100,6 +100,21 @@ fn a_subscription_ends_when_its_context_changes_owner_even_if_it_comes_back_at_o
     assert_eq!(again, json!({"op": "subscribed", "context": old, "next": 1, "incarnation": 1}));
 }
 
+/// A restored cluster has the same contexts as the one before, and numbers their outputs from 1 again.
+#[test]
+fn a_subscription_resumes_at_any_node_of_its_cluster_and_ends_at_another_cluster() {
+    let other = LocalCluster::start(loom_local::Options { nodes: 1, ..options() }).unwrap();
+    let first = Socket::open(&shared().address(0)).ask(&json!({"op": "subscribe", "context": "/", "cluster": 0}));
+    let resume = json!({"op": "subscribe", "context": "/", "from": 21, "incarnation": 0, "cluster": first["cluster"]});
+
+    let [mut own, mut foreign] = [shared().address(1), other.address(0)].map(|address| Socket::open(&address));
+    assert_eq!(own.ask(&resume)["op"], "subscribed");
+    assert_eq!(own.ask(&json!({"op": "ping"}))["op"], "hello");
+    assert_eq!(foreign.ask(&resume)["op"], "subscribed");
+    let end = foreign.ask(&json!({"op": "ping"}));
+    assert_eq!((&end["ended"], &end["error"]["code"]), (&json!(true), &json!("no_such_context")));
+}
+
 #[test]
 fn a_subscriber_misses_nothing_through_moves_and_failover() {
     let mut cluster = LocalCluster::start(options()).unwrap();

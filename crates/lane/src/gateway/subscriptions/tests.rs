@@ -33,7 +33,7 @@ impl Bench {
             Moment(0),
             connection,
             Path::root(),
-            Start { from: Some(from), incarnation: None },
+            Start { from: Some(from), ..Start::default() },
         );
         connection
     }
@@ -52,7 +52,7 @@ impl Bench {
             let incarnation = Incarnation { number: 0, first: 0, end: None };
             let feed =
                 Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
-            self.subscriptions.handle_feed(Moment(0), clients, feed);
+            self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
         }
         for (connection, message) in clients.messages() {
             if let NodeMessage::Output(output) = message {

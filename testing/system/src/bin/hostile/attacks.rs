@@ -97,7 +97,12 @@ impl Attack {
             // Two in a row, so that some are still there when the node's turn ends.
             Self::Subscriptions => self.fill(frame_bytes, |n| match n % 3 {
                 0 => ClientMessage::Unsubscribe(args.to.clone()),
-                _ => ClientMessage::Subscribe { context: args.to.clone(), from: Some(1), incarnation: None },
+                _ => ClientMessage::Subscribe {
+                    context: args.to.clone(),
+                    from: Some(1),
+                    incarnation: None,
+                    cluster: None,
+                },
             }),
             Self::UnreadReplies => self.fill(frame_bytes, |n| call(&name, n, &args.event)),
             Self::HttpCalls => {
