@@ -5,7 +5,10 @@ import base64
 import contextlib
 import json
 import logging
+import math
+import random
 import re
+import struct
 import time
 from dataclasses import dataclass, field
 
@@ -58,6 +61,18 @@ def cluster_time():
 def token(subject, life):
     claims = json.dumps({"sub": subject, "role": "player", "exp": round(cluster_time() + life)})
     return f"e30.{base64.urlsafe_b64encode(claims.encode()).decode().rstrip('=')}.x"
+
+
+def floats():
+    """Doubles of full precision: the extremes, some of everyday size, and some with any bits."""
+    draw = random.Random(1)
+    anything = filter(math.isfinite, struct.unpack("<2000d", draw.randbytes(16_000)))
+    extremes = [5e-324, 2.2250738585072014e-308, 1.7976931348623157e308, 1e23, 3466.246124470523]
+    # A whole one may be written as an integer, with only as many digits as tell it from its neighbours.
+    return extremes + [draw.uniform(-5000, 5000) for _ in range(8000)] + [it for it in anything if not 1e15 < abs(it) < 1e21]
+
+
+FLOATS = floats()
 
 
 class Stage:
@@ -205,7 +220,7 @@ async def play(script, language):
         for _ in range(options["nodes"] + 1)
     ]
     spare, *options["addresses"] = ("%s:%d" % server.sockets[0].getsockname() for server in servers)
-    stage.variables = {"$spare": spare, "$huge": "x" * (1 << 20), "$large": "é" * 200_000}
+    stage.variables = {"$spare": spare, "$huge": "x" * (1 << 20), "$large": "é" * 200_000, "$floats": FLOATS}
     if "tokens" in options:
         stage.wants_token = True
         options["tokens"] = [token(*claims) for claims in options["tokens"]]

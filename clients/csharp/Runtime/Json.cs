@@ -108,7 +108,7 @@ namespace Loom
         {
             if (ContentOf(JsonKind.Number) == null) return bits;
             if (content == Real) return BitConverter.Int64BitsToDouble(bits);
-            return double.Parse((string)content, CultureInfo.InvariantCulture);
+            return Doubles.Parse((string)content);
         }
 
         public List<T> AsList<T>(Func<Json, T> read)

@@ -47,7 +47,7 @@ namespace Loom
             if (double.IsNaN(value) || double.IsInfinity(value)) throw new FormatException($"JSON has no {value}");
             // The short form does not always lead back to the same number on older runtimes.
             var digits = value.ToString("R", CultureInfo.InvariantCulture);
-            var isExact = double.Parse(digits, CultureInfo.InvariantCulture) == value;
+            var isExact = Doubles.Parse(digits) == value;
             return isExact ? digits : value.ToString("G17", CultureInfo.InvariantCulture);
         }
 
@@ -125,11 +125,9 @@ namespace Loom
             if (isWhole && at - firstDigit <= 18) return isNegative ? -magnitude : magnitude;
             var digits = text.Substring(start, at - start);
             long whole;
-            double real;
             if (isWhole)
                 return long.TryParse(digits, NumberStyles.Integer, CultureInfo.InvariantCulture, out whole) ? whole : Json.OfDigits(digits);
-            if (!double.TryParse(digits, NumberStyles.Float, CultureInfo.InvariantCulture, out real)) throw Fault();
-            return real;
+            return Doubles.Parse(digits);
         }
 
         bool Take(string word)
