@@ -1,6 +1,7 @@
 // One WebSocket to one node. It moves frames, presents tokens and notices silence; others decide all else.
 
 import { type Clock, type Tokens, callerOf } from "./credentials.js";
+import { parse } from "./json.js";
 import type { Options } from "./options.js";
 import type { NodeMessage } from "./protocol.js";
 
@@ -125,7 +126,7 @@ export class Link {
     [this.silences, this.beatsSinceHeard, this.pingedAt] = [0, 0, undefined];
     let messages: NodeMessage[];
     try {
-      messages = [JSON.parse(frame)].flat();
+      messages = [parse(frame)].flat() as NodeMessage[];
     } catch {
       return this.close("a frame is not JSON");
     }

@@ -1,4 +1,5 @@
 import { Refused, Rejected } from "./errors.js";
+import { stringify } from "./json.js";
 import { MAX_CALL_BYTES, type Reply, isPath } from "./protocol.js";
 import type { AnyApplication, ArgsOf, EventName, ResultOf } from "./schema.js";
 
@@ -43,7 +44,12 @@ export class Session<A> {
     event: Name,
     args: ArgsOf<A, Path, Name>,
   ): Promise<Committed<ResultOf<A, Path, Name>>> {
-    const fields = JSON.stringify({ event, args }).slice(1, -1);
+    let fields: string;
+    try {
+      fields = stringify({ event, args }).slice(1, -1);
+    } catch (fault) {
+      throw new Refused("bad_request", `the arguments can't be encoded: ${fault}`);
+    }
     if (!isPath(to)) throw new Refused("bad_request", `${JSON.stringify(to)} is not a path`);
     // A node may close the connection over a huge frame, and then the call would be repeated for ever.
     if (fields.length * 3 > MAX_CALL_BYTES && new TextEncoder().encode(fields).length > MAX_CALL_BYTES) {

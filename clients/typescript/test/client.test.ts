@@ -264,6 +264,16 @@ test("what can never be sent fails at once, and closing leaves nothing running",
   expect(vi.getTimerCount()).toBe(0);
 });
 
+test("a large integer is sent with all its digits, and a number that JSON lacks is refused", async () => {
+  const { session, node } = await start();
+  const send = vi.spyOn(node, "send");
+  await expect(session.call("/", "e", { x: [NaN] })).rejects.toMatchObject({ code: "bad_request" });
+  await expect(session.call("/", "e", { x: -Infinity })).rejects.toMatchObject({ code: "bad_request" });
+  void session.call("/", "e", { id: 2n ** 53n + 1n });
+  expect(await node.take()).toMatchObject([{ seq: 1 }]);
+  expect(send.mock.lastCall![0]).toContain('"args":{"id":9007199254740993}');
+});
+
 test.each(["session", "connection"])("calls beyond the %s's window are held until their deadline", async (whose) => {
   const { session, node } = await start();
   void session.call("/", "e", {});

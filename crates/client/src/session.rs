@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::{CallError, Encoding, ErrorCode, MAX_CALL_BYTES, Outcome, Path, Payload, Stamp};
+use loom_protocol::message_pack::{Token, Tokens};
+use loom_protocol::{BadPayload, CallError, Encoding, ErrorCode, MAX_CALL_BYTES, Outcome, Path, Payload, Stamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, oneshot};
@@ -87,7 +88,7 @@ impl Session {
         event: &str,
         args: &(impl Serialize + ?Sized),
     ) -> Answer<R> {
-        let args = Payload::from_value(self.shared.encoding, args).map_err(Error::BadArguments);
+        let args = self.encode(args);
         let sent = args.map(|args| self.send(to, event, args));
         Box::pin(async move { typed(sent?.await?) })
     }
@@ -100,7 +101,7 @@ impl Session {
         event: &str,
         args: &(impl Serialize + ?Sized),
     ) -> Result<Committed<R>, Error> {
-        let args = Payload::from_value(self.shared.encoding, args).map_err(Error::BadArguments)?;
+        let args = self.encode(args)?;
         let mut outcome = self.send(to, event, args.clone()).await?;
         for _ in 0..MAX_HOPS {
             let Outcome::Rejected(_, rejection) = &outcome else { break };
@@ -129,10 +130,23 @@ impl Session {
         }
     }
 
+    fn encode(&self, args: &(impl Serialize + ?Sized)) -> Result<Payload, Error> {
+        let encode = |encoding| Payload::from_value(encoding, args).map_err(Error::BadArguments);
+        let encoded = encode(self.shared.encoding)?;
+        // `serde_json` writes a float that is not finite as `null`, and only the other encoding tells the two apart.
+        if encoded.encoding == Encoding::Json && encoded.bytes.windows(4).any(|word| word == b"null") {
+            check_finite(&encode(Encoding::Binary)?)?;
+        }
+        Ok(encoded)
+    }
+
     /// Catches what would make a node close the connection, for then the call would be repeated for ever.
     fn sendable(&self, event: &str, mut args: Payload) -> Result<Payload, Error> {
         let encoding = self.shared.encoding;
         if args.encoding != encoding {
+            if encoding == Encoding::Json {
+                check_finite(&args)?;
+            }
             let mut bytes = Vec::new();
             args.write_as(encoding, &mut bytes).map_err(Error::BadArguments)?;
             args = Payload { encoding, bytes };
@@ -144,6 +158,17 @@ impl Session {
         }
         Ok(args)
     }
+}
+
+/// Refuses binary arguments with a float that JSON would turn into `null`.
+fn check_finite(args: &Payload) -> Result<(), Error> {
+    let mut tokens = Tokens::new(&args.bytes);
+    while let Some(token) = tokens.read() {
+        if matches!(token, Token::F32(it) if !it.is_finite()) || matches!(token, Token::F64(it) if !it.is_finite()) {
+            return Err(Error::BadArguments(BadPayload("JSON has no NaN and no infinity".into())));
+        }
+    }
+    Ok(())
 }
 
 impl Drop for Shared {

@@ -2,8 +2,9 @@
 
 import { createInterface } from "node:readline";
 import { Client, LoomError, nameOfSubject } from "../../../clients/typescript/dist/node.js";
+import { stringify } from "../../../clients/typescript/dist/json.js";
 
-const report = (label, line) => console.log(JSON.stringify({ of: label, ...line }));
+const report = (label, line) => console.log(stringify({ of: label, ...line }));
 
 function failure(error) {
   if (!(error instanceof LoomError)) throw error;
