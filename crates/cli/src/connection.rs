@@ -37,7 +37,7 @@ impl Connection {
     fn settings(&self) -> Result<Settings> {
         let mut settings = Settings::new(&self.address);
         if let Some(player) = &self.player {
-            settings = settings.token(format!("player:{player}"));
+            settings = settings.token(format!("player:{player}")).without_tls();
         }
         if let Some(token) = &self.token {
             settings = settings.token(token.trim()).system_authorities();

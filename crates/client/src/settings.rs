@@ -25,6 +25,7 @@ use crate::token::TokenSource;
 pub struct Settings {
     pub(crate) addresses: Vec<String>,
     pub(crate) encoding: Encoding,
+    /// Absent until the user has chosen. A token then turns TLS on.
     pub(crate) trust: Option<Trust>,
     pub(crate) token_source: Option<TokenSource>,
     pub(crate) silence: Duration,
@@ -36,6 +37,8 @@ pub struct Settings {
 pub(crate) enum Trust {
     Authority(Vec<u8>),
     System,
+    /// No TLS.
+    Anybody,
 }
 
 impl Settings {
@@ -66,13 +69,18 @@ impl Settings {
         Self { trust: Some(Trust::System), ..self }
     }
 
-    /// Presents this token for as long as the client runs.
+    /// Uses no TLS even with a token, as under `dev`. Anybody on the way can then read the token.
+    pub fn without_tls(self) -> Self {
+        Self { trust: Some(Trust::Anybody), ..self }
+    }
+
+    /// Presents this token for as long as the client runs. A token turns TLS on, by default with the system's authorities.
     pub fn token(self, token: impl Into<String>) -> Self {
         let token = token.into();
         self.token_source(move || std::future::ready(Ok::<_, String>(token.clone())))
     }
 
-    /// Gets tokens from `fetch`: at first, and whenever half of a token's life has passed.
+    /// Gets tokens from `fetch`: at first, and whenever half of a token's life has passed. This turns TLS on too.
     pub fn token_source<F, E>(self, fetch: impl Fn() -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Result<String, E>> + Send + 'static,

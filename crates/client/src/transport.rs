@@ -39,7 +39,8 @@ impl Transport {
         if let Some(bad) = settings.addresses.iter().find(|address| host_of(address).is_none()) {
             return Err(Error::BadSettings(format!("`{bad}` is not `host:port`")));
         }
-        let tls = settings.trust.as_ref().map(connector).transpose();
+        let default_trust = if settings.token_source.is_some() { Trust::System } else { Trust::Anybody };
+        let tls = connector(settings.trust.as_ref().unwrap_or(&default_trust));
         let tls = tls.map_err(|fault| Error::BadSettings(format!("the certificate authority: {fault}")))?;
         let tokens = settings.token_source.clone().map(Tokens::new);
         Ok(Arc::new(Self { settings, clock: Clock::new(), patience: 1.into(), tokens, tls }))
@@ -65,10 +66,11 @@ fn host_of(address: &str) -> Option<&str> {
     (port.parse::<u16>().is_ok() && !host.contains('/')).then(|| host.trim_matches(['[', ']']))
 }
 
-fn connector(trust: &Trust) -> Result<TlsConnector, Fault> {
+fn connector(trust: &Trust) -> Result<Option<TlsConnector>, Fault> {
     let certificates = match trust {
         Trust::Authority(pem) => CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?,
         Trust::System => rustls_native_certs::load_native_certs().certs,
+        Trust::Anybody => return Ok(None),
     };
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(certificates);
@@ -77,5 +79,5 @@ fn connector(trust: &Trust) -> Result<TlsConnector, Fault> {
     }
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-    Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
+    Ok(Some(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into()))
 }

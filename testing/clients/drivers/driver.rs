@@ -49,6 +49,7 @@ async fn main() -> Result<()> {
 fn settings(options: &Value) -> Result<Settings> {
     let mut settings = Settings::new(serde_json::from_value::<Vec<String>>(options["addresses"].clone())?)
         .encoding(Encoding::Json)
+        .without_tls()
         .silence(Duration::from_millis(options["silence_ms"].as_u64().context("no silence")?))
         .max_connections(options["max_connections"].as_u64().context("no limit")? as usize);
     if let Some(ca) = options["ca"].as_str() {

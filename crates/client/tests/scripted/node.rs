@@ -38,7 +38,7 @@ impl Node {
 
     /// A busy machine must not look like a silent node.
     pub(crate) fn settings(&self) -> Settings {
-        Settings::new([&self.address]).encoding(Encoding::Json).silence(GIVE_UP)
+        Settings::new([&self.address]).encoding(Encoding::Json).silence(GIVE_UP).without_tls()
     }
 
     pub(crate) async fn with_client() -> (Self, Client, Connection) {

@@ -59,7 +59,7 @@ impl Dev {
 
     fn caller(&self, token: Option<&str>) -> Caller {
         let settings = Settings::new(&self.addresses);
-        Caller::new(if let Some(token) = token { settings.token(token) } else { settings })
+        Caller::new(if let Some(token) = token { settings.token(token).without_tls() } else { settings })
     }
 }
 
@@ -166,7 +166,7 @@ fn a_caller_is_whoever_its_token_names() {
 #[test]
 fn only_an_insecure_node_that_is_told_to_believes_tokens() {
     let cluster = LocalCluster::start(Options { nodes: 1, ..Options::new(UNRULY) }).unwrap();
-    let caller = Caller::new(Settings::new(cluster.addresses()).token("player:ada"));
+    let caller = Caller::new(Settings::new(cluster.addresses()).token("player:ada").without_tls());
     assert_eq!(caller.call("/", "whoami", json!({})).unwrap(), "");
 
     let keys = tempfile::tempdir().unwrap();
