@@ -79,6 +79,7 @@ class Stage:
     def __init__(self):
         self.driver = None
         self.wants_token = False
+        self.clock_shift = 0
         self.variables = {}
         # Each connection has the name that the script gave it at its first message.
         self.connections = {}
@@ -89,10 +90,13 @@ class Stage:
         self.mirror_ids = set()
         self.marked_at = self.latest_arrival = 0
 
+    def now_ms(self):
+        return int((cluster_time() + self.clock_shift) * 1000)
+
     async def serve(self, socket):
         self.sockets.append(socket)
         address = "%s:%d" % socket.local_address
-        hello = lambda: socket.send(json.dumps({"op": "hello", "node": address, "time": int(cluster_time() * 1000)}))
+        hello = lambda: socket.send(json.dumps({"op": "hello", "node": address, "time": self.now_ms()}))
         presented = socket.request.headers.get("Authorization", "").removeprefix("Bearer ")
         with contextlib.suppress(ConnectionClosed):
             await hello()
@@ -130,6 +134,9 @@ class Stage:
                 self.match(value, await self.driver.report(label))
             case [label, "shows"]:
                 await self.await_view(label, value)
+            case ["clock", seconds]:
+                self.clock_shift += int(seconds)
+                self.variables["$now"] = self.now_ms()
             case ["mark"]:
                 self.marked_at = time.monotonic()
             case ["elapsed", ms]:
@@ -172,7 +179,8 @@ class Stage:
             first = self.calls.setdefault((message["client"], message["seq"]), message)
             expect(all(first[key] == message[key] for key in ("at", "to", "event", "args")), f"{first} has changed")
             expect(first["ack"] <= message["ack"] < message["seq"], f"the `ack` of {message} is wrong")
-            expect(abs(message["at"] / 1000 - cluster_time()) < 60, "`at` is not on the cluster's clock")
+            is_timely = abs(message["at"] - self.now_ms()) < 60_000
+            expect(is_timely or first is not message, "`at` is not on the cluster's clock")
         elif message["op"] == "mirror":
             use = (connection, message["id"])
             expect(1 <= message["id"] < 1 << 31 and use not in self.mirror_ids, "a mirror's id is wrong, or used again")

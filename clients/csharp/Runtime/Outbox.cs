@@ -29,6 +29,9 @@ namespace Loom
         const int MaxOpenCalls = 4096;
         /// <summary>A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent.</summary>
         const int WidestWindow = 256;
+        /// <summary>A correction of the clock by less than this may be the network's delay.</summary>
+        const long ClockSlackMs = 1000;
+        const string Misdated = "the call was dated by a wrong clock, and an earlier copy of it may have taken effect";
         const string OtherCaller = "the token is now another caller's, and an earlier copy of the call may have taken effect";
 
         readonly Pool pool;
@@ -83,7 +86,13 @@ namespace Loom
             var call = open[index];
             if (reply["via"].TextOrNull != null) pool.HandleVia(reply["via"].TextOrNull, error.IsNull ? call.To : null);
             if (from == link && reply["window"].IntegerOrZero > 0) window = Math.Min(reply["window"].IntegerOrZero, WidestWindow);
-            if (error["retry"].IsTrue)
+            // A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+            // It goes only once it is the oldest, so that the next `ack` covers it.
+            if (error["early"].IsTrue && index == 0 && call.At > pool.Clock.ClusterMs + ClockSlackMs)
+            {
+                reply = new JsonObject { { "error", new JsonObject { { "code", "expired" }, { "message", Misdated } } } };
+            }
+            else if (error["retry"].IsTrue)
             {
                 HandleRetryable(call, error);
                 return;

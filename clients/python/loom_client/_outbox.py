@@ -19,6 +19,9 @@ from ._pool import OVERDUE, PATIENCE, Pool, backoff
 MAX_OPEN_CALLS = 4096
 # A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent.
 WIDEST_WINDOW = 256
+# A correction of the clock by less than this may be the network's delay.
+CLOCK_SLACK = 1.0
+MISDATED = "the call was dated by a wrong clock, and an earlier copy of it may have taken effect"
 OTHER_CALLER = "the token is now another caller's, and an earlier copy of the call may have taken effect"
 
 
@@ -88,6 +91,8 @@ class Outbox:
             self._pool.handle_via(reply["via"], None if error else call.to)
         if reply.get("window") and link is self._link:
             self._window = min(reply["window"], WIDEST_WINDOW)
+        if error and error.get("early") and self._is_misdated(call):
+            error = reply["error"] = {"code": "expired", "message": MISDATED}
         if error and error.get("retry"):
             self._handle_retryable(call, error)
         else:
@@ -108,6 +113,11 @@ class Outbox:
             self._remove(seq).settle(error)
         while self._unsent:
             self._unsent.popleft().settle(error)
+
+    def _is_misdated(self, call: Call) -> bool:
+        # A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+        # It goes only once it is the oldest, so that the next `ack` covers it.
+        return call is next(iter(self._numbered.values())) and call.at / 1000 > self._pool.clock.now() + CLOCK_SLACK
 
     def _in_flight(self) -> int:
         return len(self._numbered) - len(self._due)

@@ -19,6 +19,8 @@ const LONGEST_WAIT_MS = 200;
 const PATIENCE_MS = 2000;
 /** A node answers every call within 5 s. After this long the call is taken as lost. */
 const OVERDUE_MS = 6000;
+/** A correction of the clock by less than this may be the network's delay. */
+const CLOCK_SLACK_MS = 1000;
 
 interface OpenCall {
   /** Chosen when the call is first sent, so giving up an unsent one leaves no hole. */
@@ -86,6 +88,10 @@ export class Outbox {
     if (!call || (reply.error && link !== this.link)) return;
     if (reply.via) this.pool.handleVia(reply.via, reply.error ? undefined : call.to);
     if (reply.window && link === this.link) this.window = Math.min(reply.window, WIDEST_WINDOW);
+    if (reply.error?.early && this.isMisdated(call)) {
+      const message = "the call was dated by a wrong clock, and an earlier copy of it may have taken effect";
+      reply.error = { code: "expired", message, retry: false };
+    }
     if (reply.error?.retry) return this.handleRetryable(link, call, reply.error);
     this.remove(call);
     this.setbacks = 0;
@@ -112,6 +118,14 @@ export class Outbox {
       clearTimeout(call.timer);
       call.reject(error);
     }
+  }
+
+  /**
+   * A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+   * It goes only once it is the oldest, so that the next `ack` covers it.
+   */
+  private isMisdated(call: OpenCall): boolean {
+    return call === this.open[0] && call.id!.at > this.pool.clock.now() + CLOCK_SLACK_MS;
   }
 
   private remove(call: OpenCall): void {

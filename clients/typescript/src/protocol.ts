@@ -10,6 +10,8 @@ export interface CallError {
   moved_to?: string;
   /** False if this copy of the call was declined: it was not applied, and never will be. */
   taken?: boolean;
+  /** True if the call's `at` is too far in the future. */
+  early?: boolean;
 }
 
 export interface Reply {

@@ -23,6 +23,8 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 /// When this many frames wait to be written, the hub holds calls back.
 const QUEUED_FRAMES: usize = 64;
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Even a busy connection asks for the time, once in so many times the allowed silence.
+const SILENCES_PER_CLOCK_CHECK: u32 = 4;
 const LEFT: &str = "left as silent, or as no longer needed";
 
 type Socket = WebSocketStream<Box<dyn ByteStream>>;
@@ -107,6 +109,7 @@ impl Link {
             ended = self.read(stream, &urgent) => ended,
             ended = self.write(sink, queued_frames, queued_urgent) => ended,
             ended = self.renew(token, &urgent) => ended,
+            ended = self.check_clock(&urgent) => ended,
         }
     }
 
@@ -143,6 +146,11 @@ impl Link {
                 continue;
             };
             let messages = self.decode(&message.ok_or("closed by the node")??)?;
+            for message in &messages {
+                if let NodeMessage::Hello { time, .. } = message {
+                    self.transport.clock.correct(*time);
+                }
+            }
             let replies = messages.iter().filter(|message| matches!(message, NodeMessage::Reply(_))).count();
             if self.vigil().handle_frame(replies as u32) {
                 self.tell(News::HeardAgain).await?;
@@ -179,15 +187,27 @@ impl Link {
         loop {
             sleep(TOKEN_CHECK_INTERVAL).await;
             if let Some(token) = self.transport.token().await?.filter(|token| *token != presented) {
-                let mut frame = Vec::new();
-                let start = self.encoding().open_frame(&mut frame);
-                self.encoding().append_client_message(&ClientMessage::Auth(token.clone()), &mut frame);
-                self.encoding().close_frame(start, &mut frame);
-                urgent.send(self.wrap(frame)?).await?;
+                urgent.send(self.alone(&ClientMessage::Auth(token.clone()))?).await?;
                 self.tell(News::Caller(caller_of(&token))).await?;
                 presented = token;
             }
         }
+    }
+
+    /// The first `hello` may have had a wrong time. A WebSocket ping brings no other, and the message `ping` does.
+    async fn check_clock(&self, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
+        loop {
+            sleep(self.transport.settings.silence.saturating_mul(SILENCES_PER_CLOCK_CHECK)).await;
+            urgent.send(self.alone(&ClientMessage::Ping)?).await?;
+        }
+    }
+
+    fn alone(&self, message: &ClientMessage) -> Result<Message, Fault> {
+        let mut frame = Vec::new();
+        let start = self.encoding().open_frame(&mut frame);
+        self.encoding().append_client_message(message, &mut frame);
+        self.encoding().close_frame(start, &mut frame);
+        self.wrap(frame)
     }
 
     fn decode(&self, frame: &Message) -> Result<Vec<NodeMessage>, Fault> {

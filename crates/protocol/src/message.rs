@@ -270,13 +270,16 @@ pub struct CallError {
     /// `"taken":false`. Only a gateway can know this, so it never passes between nodes.
     #[serde(skip)]
     pub is_declined: bool,
+    /// With `unavailable`, in a reply: the call has not been applied, and won't be until the time comes near its `at`.
+    /// Clients see it as `"early":true`.
+    pub is_early: bool,
 }
 
 impl CallError {
     /// An error with this code and message, and the usual wait if it is retryable.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         let after_ms = if code.is_retryable() { Some(50) } else { None };
-        Self { code, message: message.into(), after_ms, moved_to: None, is_declined: false }
+        Self { code, message: message.into(), after_ms, moved_to: None, is_declined: false, is_early: false }
     }
 
     /// Declines a copy of a call for good, and asks its client to send nothing new for `pause`.

@@ -59,6 +59,7 @@ fn error() -> impl Strategy<Value = CallError> {
         after_ms,
         moved_to: None,
         is_declined: false,
+        is_early: false,
     })
 }
 
@@ -99,7 +100,12 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
     let outcome = prop_oneof![
         (stamp(), payload(encoding)).prop_map(|(stamp, result)| Outcome::Ok(stamp, result)),
         (stamp(), rejection).prop_map(|(stamp, rejection)| Outcome::Rejected(stamp, rejection)),
-        (error(), any::<bool>()).prop_map(|(error, is_declined)| CallError { is_declined, ..error }.into()),
+        (error(), any::<[bool; 2]>()).prop_map(|(error, [is_declined, is_early])| CallError {
+            is_declined,
+            is_early,
+            ..error
+        }
+        .into()),
     ];
     let via = (option::of(".+"), any::<Option<u8>>());
     let reply = (".*", any::<u64>(), outcome, via, option::of(stages()), any::<Option<NonZeroU32>>()).prop_map(

@@ -26,6 +26,8 @@ const PATIENCE: Duration = loom_protocol::Timeouts::STANDARD.client_patience();
 /// A node answers every call within 5 s. After this long the call is taken as lost.
 const OVERDUE: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A correction of the clock by less than this may be the network's delay.
+const CLOCK_SLACK_MS: u64 = 1000;
 
 pub(crate) type SessionId = u64;
 
@@ -117,6 +119,13 @@ impl SessionState {
         }
     }
 
+    /// A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+    /// It goes only once it is the oldest, so that the next `ack` covers it.
+    fn is_misdated(&self, seq: u64, clock: &Clock) -> bool {
+        let oldest = self.outbox.iter().next();
+        oldest.is_some_and(|OpenCall { call, .. }| call.seq == seq && call.at > clock.unix_ms() + CLOCK_SLACK_MS)
+    }
+
     /// Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
     fn change_caller(&mut self, caller: Option<Arc<str>>) {
         const WHY: &str = "the token is now another caller's, and an earlier copy of the call may have taken effect";
@@ -170,7 +179,14 @@ impl Calls {
         }
     }
 
-    pub(super) fn handle_reply(&mut self, now: Moment, node: NodeIndex, reply: Reply, nodes: &mut Nodes) {
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Moment,
+        clock: &Clock,
+        node: NodeIndex,
+        mut reply: Reply,
+        nodes: &mut Nodes,
+    ) {
         nodes.note_reply(node);
         let id = reply.client.strip_prefix(&self.name_prefix).and_then(|id| SessionId::from_str_radix(id, 16).ok());
         // A duplicate's reply may come after its session has ended.
@@ -183,7 +199,11 @@ impl Calls {
             if session.node != Some(node) {
                 return;
             }
-            if error.code.is_retryable() {
+            if error.is_early && session.is_misdated(reply.seq, clock) {
+                const WHY: &str =
+                    "the call was dated by a wrong clock, and an earlier copy of it may have taken effect";
+                reply.outcome = CallError::new(ErrorCode::Expired, WHY).into();
+            } else if error.code.is_retryable() {
                 if let Some(resend_at) = session.outbox.handle_retryable(now, reply.seq, error) {
                     self.resends.push(Reverse((resend_at, id)));
                     // No other node would shorten the wait for an overloaded shard.

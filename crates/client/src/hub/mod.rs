@@ -136,7 +136,9 @@ impl Hub {
             News::Messages(messages) => {
                 for message in messages {
                     match message {
-                        NodeMessage::Reply(reply) => self.calls.handle_reply(now, node, reply, &mut self.nodes),
+                        NodeMessage::Reply(reply) => {
+                            self.calls.handle_reply(now, &self.transport.clock, node, reply, &mut self.nodes)
+                        }
                         NodeMessage::Window(calls) => self.nodes.handle_window(node, calls),
                         NodeMessage::Update(update) => self.mirrors.handle_update(node, update, &mut self.nodes),
                         NodeMessage::MirrorError { id, error } => {

@@ -78,7 +78,9 @@ impl Connection {
                 tokio::select! {
                     Some(Ok(frame)) = socket.next() => if let Message::Text(text) = frame {
                         let messages: Vec<Value> = serde_json::from_str(&text).unwrap();
-                        messages.into_iter().for_each(|message| drop(received.send(message)));
+                        for message in messages.into_iter().filter(|message| message["op"] != "ping") {
+                            drop(received.send(message));
+                        }
                     },
                     message = to_send.recv() => match message {
                         Some(Some(message)) => drop(socket.send(Message::text(message.to_string())).await),

@@ -135,7 +135,8 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         }
         // A follow-up keeps the date that it got while the cluster's clocks were ahead.
         Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => {
-            CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
+            let error = CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock");
+            CallError { is_early: true, ..error }.into()
         }
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()

@@ -138,7 +138,7 @@ impl Fields<'_> {
     }
 
     fn error(&self) -> Result<CallError, Fault> {
-        let Reason { code, message, retry, after_ms, moved_to, taken } = reason("error", self.error)?;
+        let Reason { code, message, retry, after_ms, moved_to, taken, early } = reason("error", self.error)?;
         let known = ErrorCode::ALL.into_iter().find(|known| known.as_str() == code);
         Ok(CallError {
             code: known.unwrap_or(ErrorCode::unknown(retry)),
@@ -146,6 +146,7 @@ impl Fields<'_> {
             after_ms,
             moved_to: moved_to.map(Box::new),
             is_declined: taken == Some(false),
+            is_early: early == Some(true),
         })
     }
 }
@@ -161,6 +162,7 @@ struct Reason {
     after_ms: Option<u32>,
     moved_to: Option<Path>,
     taken: Option<bool>,
+    early: Option<bool>,
 }
 
 fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {

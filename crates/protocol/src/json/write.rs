@@ -272,6 +272,9 @@ impl Text<'_> {
         if error.is_declined {
             self.literal(r#","taken":false"#);
         }
+        if error.is_early {
+            self.literal(r#","early":true"#);
+        }
         if let Some(path) = &error.moved_to {
             self.path(r#","moved_to":"#, path);
         }

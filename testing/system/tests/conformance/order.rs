@@ -57,7 +57,7 @@ fn calls_sent_again_on_a_new_connection_keep_their_order() {
 fn stumble(region: &mut Region) -> Value {
     let call = region.caller.walk(&region.player);
     let reply = region.socket.ask(&with(&call, json!({"at": region.caller.at + 86_400_000})));
-    assert!(is_retryable(&reply), "{reply}");
+    assert!(is_retryable(&reply) && reply["error"]["early"] == true, "{reply}");
     call
 }
 
