@@ -1,9 +1,11 @@
 //! Keeps one fresh token for all of a client's connections.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -43,11 +45,17 @@ impl Tokens {
                 return fetched.token.clone();
             }
         }
-        let fresh = timeout(FETCH_TIMEOUT, (self.source)()).await.unwrap_or_else(|_| Err("timed out".into()));
+        let fresh = self.fetch().await;
         let still_good = latest.take().filter(|old| old.expires_ms > clock.unix_ms()).and_then(|old| old.token.ok());
         let token = fresh.or_else(|why| still_good.ok_or(format!("no token could be had: {why}")));
         let expires_ms = token.as_deref().map_or(0, |token| expiry_ms(token).unwrap_or(u64::MAX));
         latest.insert(Fetched { token, expires_ms, at: std::time::Instant::now() }).token.clone()
+    }
+
+    /// The source is the user's code, and runs in a link's task, which must live to say that it has closed.
+    async fn fetch(&self) -> Result<String, String> {
+        let fetching = AssertUnwindSafe(async { (self.source)().await }).catch_unwind();
+        timeout(FETCH_TIMEOUT, fetching).await.map_err(|_| "timed out")?.map_err(|_| "the source panicked")?
     }
 }
 
