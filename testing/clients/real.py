@@ -128,6 +128,7 @@ async def with_tls_and_tokens(languages):
         await run(LOOM, "keys", "--keys", folder / "other")
         operator = (await run(LOOM, "token", "--keys", keys, "--subject", "root", "--role", "operator")).strip()
         player = (await run(LOOM, "token", "--keys", keys, "--subject", "auth0|5f7c")).strip()
+        forged = (await run(LOOM, "token", "--keys", folder / "other", "--subject", "mallory")).strip()
         address, peer = free_address(), free_address()
         flags = ["--name", "n0", "--data", folder / "data", "--listen", address, "--peer-listen", peer, "--seeds", peer]
         node = await asyncio.create_subprocess_exec(
@@ -144,6 +145,9 @@ async def with_tls_and_tokens(languages):
                 async with driver(language, {**options, **trust_in(folder / "other")}) as duped:
                     report = await duped.report("client", wait=60)
                     expect(report.get("code") == "unreachable", f"{language} trusts a stranger's certificate")
+                async with driver(language, {**options, **trust_in(keys), "tokens": [forged]}) as refused:
+                    report = await refused.report("client", wait=60)
+                    expect(report.get("code") == "unreachable", f"{language} does not say that its token is refused")
         finally:
             node.kill()
             await node.wait()

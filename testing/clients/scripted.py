@@ -80,6 +80,7 @@ class Stage:
         self.driver = None
         self.wants_token = False
         self.clock_shift = 0
+        self.revoked = set()
         self.variables = {}
         # Each connection has the name that the script gave it at its first message.
         self.connections = {}
@@ -93,6 +94,10 @@ class Stage:
     def now_ms(self):
         return int((cluster_time() + self.clock_shift) * 1000)
 
+    def check_request(self, socket, request):
+        if request.headers.get("Authorization", "").removeprefix("Bearer ") in self.revoked:
+            return socket.respond(401, "")
+
     async def serve(self, socket):
         self.sockets.append(socket)
         address = "%s:%d" % socket.local_address
@@ -105,6 +110,9 @@ class Stage:
                     return
                 parsed = json.loads(frame)
                 for message in parsed if isinstance(parsed, list) else [parsed]:
+                    if message.get("token") in self.revoked:
+                        error = {"code": "unauthorized", "message": "the signature is wrong", "retry": False}
+                        return await socket.send(json.dumps({"op": "error", "error": error}))
                     if message["op"] == "ping":
                         await hello()
                     elif message["op"] != "auth" or presented:
@@ -137,6 +145,11 @@ class Stage:
             case ["clock", seconds]:
                 self.clock_shift += int(seconds)
                 self.variables["$now"] = self.now_ms()
+            case ["revoke", variable]:
+                self.revoked.add(self.variables[variable])
+            case ["outlive", variable]:
+                claims = json.loads(base64.urlsafe_b64decode(self.variables[variable].split(".")[1] + "=="))
+                await asyncio.sleep(claims["exp"] - cluster_time())
             case ["mark"]:
                 self.marked_at = time.monotonic()
             case ["elapsed", ms]:
@@ -223,8 +236,9 @@ class Stage:
 async def play(script, language):
     stage = Stage()
     options = {"nodes": 2, "silence_ms": LONG_SILENCE_MS, **script.options}
+    settings = {"subprotocols": ["loom.json"], "ping_interval": None, "max_size": None}
     servers = [
-        await serve(stage.serve, "127.0.0.1", 0, subprotocols=["loom.json"], ping_interval=None, max_size=None)
+        await serve(stage.serve, "127.0.0.1", 0, process_request=stage.check_request, **settings)
         for _ in range(options["nodes"] + 1)
     ]
     spare, *options["addresses"] = ("%s:%d" % server.sockets[0].getsockname() for server in servers)

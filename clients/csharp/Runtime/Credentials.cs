@@ -26,32 +26,49 @@ namespace Loom
         /// <summary>The source is asked no more often than this, even if it fails or gives expired tokens.</summary>
         const double ShortestUse = 0.5;
         const double FetchTimeout = 10;
+        /// <summary>A token that can't be replaced is given up this long before it expires, so that no call arrives after that.</summary>
+        const double LastUse = 1;
 
         readonly Func<Task<string>> source;
         readonly Clock clock;
         Task<string> fetching;
         double askedAt = double.NegativeInfinity;
+        string latest;
         double expiresAt;
+        bool isRefused;
 
-        public Tokens(Func<Task<string>> source, Clock clock)
+        public Tokens(Func<Task<string>> source, bool isFixed, Clock clock)
         {
+            IsFixed = isFixed;
             this.source = source;
             this.clock = clock;
         }
 
+        /// <summary>The source always gives the same token, so nothing is gained by waiting for another.</summary>
+        public bool IsFixed { get; }
+
         /// <summary>A token with at least half its life left, if the source gives one; or else the last one while it lasts.</summary>
-        public string Current { get; private set; }
+        public string Current => Fault != null && IsNearlyOver ? null : latest;
 
         /// <summary>Equal for two tokens only if they have the same subject and role.</summary>
         public string Caller { get; private set; }
 
-        /// <summary>Why there is no token.</summary>
+        /// <summary>Why the latest fetch failed, if it did.</summary>
         public string Fault { get; private set; }
 
         /// <summary>Whether to wait for the source before using the token, as when a game returns from the background.</summary>
-        public bool IsPending => expiresAt <= clock.ClusterSeconds && (fetching != null || IsDue);
+        public bool IsPending => (isRefused || IsNearlyOver) && (fetching != null || IsDue);
 
-        bool IsDue => Clock.Now - askedAt >= Math.Max(expiresAt - clock.ClusterSeconds, ShortestUse);
+        /// <summary>Whether the token is about to expire while the source fails, or has yet to answer.</summary>
+        public bool IsLapsing => IsNearlyOver && (Fault != null || fetching != null);
+
+        bool IsNearlyOver => expiresAt - clock.ClusterSeconds < LastUse;
+        bool IsDue => Clock.Now - askedAt >= Math.Max(isRefused ? 0 : expiresAt - clock.ClusterSeconds, ShortestUse);
+
+        public bool HasExpired(string token) => ExpiryOf(ClaimsOf(token)) <= clock.ClusterSeconds;
+
+        /// <summary>A node has refused this token, so the source is asked again, whatever its life.</summary>
+        public void HandleRefusal(string token) => isRefused |= token == latest;
 
         public void Poll()
         {
@@ -64,14 +81,15 @@ namespace Loom
             if (!fetching.IsCompleted && Clock.Now - askedAt < FetchTimeout) return;
             if (fetching.Status == TaskStatus.RanToCompletion && fetching.Result != null)
             {
-                Current = fetching.Result;
-                var claims = ClaimsOf(Current);
-                expiresAt = claims["exp"].Kind == JsonKind.Number ? claims["exp"].AsDouble() : double.PositiveInfinity;
-                Caller = claims["sub"].IsNull ? Current : $"{claims["role"]}:{claims["sub"]}";
+                latest = fetching.Result;
+                isRefused = false;
+                Fault = null;
+                var claims = ClaimsOf(latest);
+                expiresAt = ExpiryOf(claims);
+                Caller = claims["sub"].IsNull ? latest : $"{claims["role"]}:{claims["sub"]}";
             }
-            else if (expiresAt <= clock.ClusterSeconds)
+            else
             {
-                Current = null;
                 Fault = $"no token could be had: {fetching.Exception?.InnerException.Message ?? "none came in time"}";
             }
             fetching = null;
@@ -89,6 +107,8 @@ namespace Loom
                 return Task.FromException<string>(fault);
             }
         }
+
+        static double ExpiryOf(Json claims) => claims["exp"].Kind == JsonKind.Number ? claims["exp"].AsDouble() : double.PositiveInfinity;
 
         static Json ClaimsOf(string token)
         {

@@ -56,6 +56,7 @@ namespace Loom
             await stream.WriteAsync(request, 0, request.Length);
             // The proof that this is a node is its `hello`, so only the status matters.
             var status = (await ReadResponse(stream)).Split('\r')[0];
+            if (status.StartsWith("HTTP/1.1 401", StringComparison.Ordinal)) throw new UnauthorizedAccessException($"the node answered {status}");
             if (!status.StartsWith("HTTP/1.1 101", StringComparison.Ordinal)) throw new IOException($"the node answered {status}");
             var buffer = WebSocket.CreateClientBuffer(BufferBytes, BufferBytes);
             return WebSocket.CreateClientWebSocket(stream, Subprotocol, BufferBytes, BufferBytes, Timeout.InfiniteTimeSpan, false, buffer);

@@ -102,6 +102,7 @@ namespace Loom
 
         public void Poll()
         {
+            if (IsOpen && pool.Tokens?.IsLapsing == true) Close("the token is about to expire, and no other has come");
             if (!IsClosed && pool.Tokens?.IsPending != true) DialOrRenew();
             if (wire == null || IsClosed) return;
             if (wire.TakeSignOfLife())
@@ -138,6 +139,12 @@ namespace Loom
                 DialledAt = Clock.Now;
                 wire = new Wire(pool.Dialler, Node.Address, token);
             }
+            else if (token != presented && pool.Tokens.HasExpired(presented))
+            {
+                // A call may have been refused for it. If that reply were lost, later calls would have overtaken this one.
+                Close("the token has expired");
+                return;
+            }
             else if (token != presented)
             {
                 wire.Send(((Json)new JsonObject { { "op", "auth" }, { "token", token } }).ToString());
@@ -148,6 +155,7 @@ namespace Loom
 
         void Receive(Arrival arrival)
         {
+            if (arrival.IsRefusal) pool.Tokens?.HandleRefusal(presented);
             if (arrival.Frame == null) Close(arrival.Fault);
             else if (arrival.Frame.Kind != JsonKind.Array) Handle(arrival.Frame, arrival.At);
             else foreach (var message in arrival.Frame.Items) Handle(message, arrival.At);
@@ -157,10 +165,18 @@ namespace Loom
         {
             var op = message["op"].TextOrNull;
             if (op == "reply" && owedReplies > 0) owedReplies--;
+            if (op == "error") HandleError(message["error"]);
             if (op == "window") window = Math.Max(message["calls"].IntegerOrZero, 1);
             else if (op == "hello") HandleHello(message["time"].IntegerOrZero, heardAt);
             else if (IsOpen) pool.HandleMessage(this, message);
-            else if (op == "error") Close(message["error"]["message"].TextOrNull ?? "refused");
+        }
+
+        /// <summary>Ends the link at a refusal of its token. Subscriptions and mirrors then resume with the source's next.</summary>
+        void HandleError(Json error)
+        {
+            var mayGetAnother = error["code"].TextOrNull == "unauthorized" && pool.Tokens?.IsFixed == false;
+            if (mayGetAnother) pool.Tokens.HandleRefusal(presented);
+            if (mayGetAnother || !IsOpen) Close(error["message"].TextOrNull ?? "refused");
         }
 
         void HandleHello(long clusterMs, double heardAt)

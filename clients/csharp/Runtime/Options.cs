@@ -18,7 +18,7 @@ namespace Loom
         /// <summary>A token to present for as long as the client runs.</summary>
         public string Token { get; set; }
 
-        /// <summary>Asked for a token, on the game's thread: at first, and whenever half of a token's life has passed.</summary>
+        /// <summary>Asked for a token, on the game's thread: at first, at half of a token's life, and when a node refuses one.</summary>
         public Func<Task<string>> TokenSource { get; set; }
 
         /// <summary>Trust only these certificates: the contents of the cluster's <c>node.pem</c>, or of several.</summary>

@@ -77,8 +77,8 @@ namespace Loom
             Silence = options.Silence.TotalSeconds;
             maxConnections = options.MaxConnections;
             var token = options.Token;
-            if (options.TokenSource != null) Tokens = new Tokens(options.TokenSource, Clock);
-            else if (token != null) Tokens = new Tokens(() => Task.FromResult(token), Clock);
+            if (options.TokenSource != null) Tokens = new Tokens(options.TokenSource, false, Clock);
+            else if (token != null) Tokens = new Tokens(() => Task.FromResult(token), true, Clock);
             // A random time in the past spreads clients over the nodes.
             foreach (var address in options.Addresses)
                 nodes[address] = new KnownNode { Address = address, RedialAt = -random.NextDouble() };

@@ -15,6 +15,8 @@ namespace Loom
         public double At;
         /// <summary>Set in the last arrival, which has no frame.</summary>
         public string Fault;
+        /// <summary>The fault is that the node has refused the token.</summary>
+        public bool IsRefusal;
     }
 
     /// <summary>
@@ -66,6 +68,7 @@ namespace Loom
         async Task Run(Dialler dialler, string address, string token)
         {
             string why;
+            var isRefusal = false;
             try
             {
                 var socket = await dialler.Open(address, token, closing.Token);
@@ -74,8 +77,9 @@ namespace Loom
             catch (Exception fault)
             {
                 why = fault.GetBaseException().Message;
+                isRefusal = fault is UnauthorizedAccessException;
             }
-            arrivals.Enqueue(new Arrival { Fault = why });
+            arrivals.Enqueue(new Arrival { Fault = why, IsRefusal = isRefusal });
             closing.Cancel();
         }
 

@@ -18,7 +18,7 @@ from ._subscription import Reader, Subscription, Watch
 
 class Options(TypedDict, total=False):
     token: TokenSource
-    """A token, or an async function that is asked for one at first and whenever half of a token's life has passed."""
+    """A token, or an async function that is asked for one: at first, at half of a token's life, and at a refusal."""
     ca: str
     """Trust only this authority: the contents of the cluster's `ca.pem`. Otherwise the system's are trusted."""
     tls: bool | ssl.SSLContext

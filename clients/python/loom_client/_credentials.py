@@ -14,6 +14,8 @@ TokenSource = str | Callable[[], Awaitable[str]]
 # The source of tokens is asked no more often than this, even if it fails or gives expired ones.
 SHORTEST_USE = 0.5
 FETCH_TIMEOUT = 10.0
+# A token that can't be replaced is given up this long before it expires, so that no call arrives after that.
+LAST_USE = 1.0
 
 
 class Clock:
@@ -36,7 +38,10 @@ class Tokens:
         self._source = source
         self._clock = clock
         self._lock = asyncio.Lock()
-        self._token: str | None = None
+        self.is_fixed = isinstance(source, str)
+        self._token = ""
+        self._is_refused = False
+        # Why the latest fetch failed, if it did.
         self._fault = ""
         self._expires_at = 0.0
         self._asked_at = -math.inf
@@ -44,21 +49,32 @@ class Tokens:
     async def get(self) -> str:
         """A token with at least half its life left, if the source gives one; or else the last one while it lasts."""
         async with self._lock:
-            if monotonic() - self._asked_at >= max(self._expires_at - self._clock.now(), SHORTEST_USE):
+            life_left = 0 if self._is_refused else self._expires_at - self._clock.now()
+            if monotonic() - self._asked_at >= max(life_left, SHORTEST_USE):
                 await self._fetch()
-        if self._token is None:
+        if self._fault and self._is_nearly_over():
             raise ConnectionError(f"no token could be had: {self._fault}")
         return self._token
+
+    def is_lapsing(self) -> bool:
+        """Whether the token is about to expire while the source fails, or has yet to answer."""
+        return self._is_nearly_over() and (bool(self._fault) or self._lock.locked())
+
+    def handle_refusal(self, token: str) -> None:
+        """A node has refused this token, so the source is asked again, whatever its life."""
+        self._is_refused |= token == self._token
+
+    def _is_nearly_over(self) -> bool:
+        return self._expires_at - self._clock.now() < LAST_USE
 
     async def _fetch(self) -> None:
         try:
             async with asyncio.timeout(FETCH_TIMEOUT):
-                self._token = self._source if isinstance(self._source, str) else await self._source()
-            self._expires_at = _claims_of(self._token).get("exp", math.inf)
+                token = self._source if isinstance(self._source, str) else await self._source()
+            self._expires_at = expiry_of(token)
+            self._token, self._is_refused, self._fault = token, False, ""
         except Exception as fault:
             self._fault = repr(fault)
-            if self._expires_at <= self._clock.now():
-                self._token = None
         self._asked_at = monotonic()
 
 
@@ -66,6 +82,10 @@ def caller_of(token: str) -> str:
     """Equal for two tokens only if they have the same subject and role."""
     claims = _claims_of(token)
     return f"{claims.get('role')}:{claims['sub']}" if "sub" in claims else token
+
+
+def expiry_of(token: str) -> float:
+    return float(_claims_of(token).get("exp", math.inf))
 
 
 def _claims_of(token: str) -> dict[str, Any]:

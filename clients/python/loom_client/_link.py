@@ -11,9 +11,10 @@ from time import monotonic
 from typing import Any, Protocol
 
 from websockets.asyncio.client import ClientConnection, connect
+from websockets.exceptions import InvalidStatus
 from websockets.typing import Subprotocol
 
-from ._credentials import Clock, Tokens, caller_of
+from ._credentials import Clock, Tokens, caller_of, expiry_of
 
 Message = dict[str, Any]
 
@@ -60,6 +61,7 @@ class Link:
         # The subject and role of the token that was presented last.
         self.caller = ""
         self._owner = owner
+        self._presented = ""
         self._unwritten: deque[str] = deque()
         self._has_unwritten = asyncio.Event()
         self._owed_replies = 0
@@ -111,7 +113,7 @@ class Link:
         owner = self._owner
         socket = None
         try:
-            token = await owner.tokens.get() if owner.tokens else ""
+            token = self._presented = await owner.tokens.get() if owner.tokens else ""
             self.caller = caller_of(token)
             async with asyncio.timeout(OPENING_TIMEOUT):
                 socket = await connect(
@@ -131,13 +133,17 @@ class Link:
                 parts.create_task(self._write(socket))
                 parts.create_task(self._watch())
                 if owner.tokens:
-                    parts.create_task(self._renew(owner.tokens, token))
+                    parts.create_task(self._renew(owner.tokens))
+                    parts.create_task(self._end_before_expiry(owner.tokens))
                 while True:
                     self._receive(await socket.recv())
                     # Frames that are already buffered would otherwise keep every other task waiting.
                     await asyncio.sleep(0)
         except* Exception as faults:
-            self.close(str(faults.exceptions[0]) or repr(faults.exceptions[0]))
+            fault = faults.exceptions[0]
+            if owner.tokens and isinstance(fault, InvalidStatus) and fault.response.status_code == 401:
+                owner.tokens.handle_refusal(self._presented)
+            self.close(str(fault) or repr(fault))
         finally:
             # An orderly close would wait for a dead node's answer.
             if socket:
@@ -152,15 +158,24 @@ class Link:
             op = message.get("op")
             if op == "reply" and self._owed_replies > 0:
                 self._owed_replies -= 1
+            if op == "error":
+                self._handle_error(message["error"])
             if op == "window":
                 self._window = max(message["calls"], 1)
             elif op == "hello":
                 self._handle_hello(message["time"])
             elif self.is_open:
                 self._owner.handle_message(self, message)
-            elif op == "error":
-                self.close(message["error"]["message"])
         self._resume_waiting()
+
+    def _handle_error(self, error: Message) -> None:
+        """Ends the link at a refusal of its token. Subscriptions and mirrors then resume with the source's next."""
+        tokens = self._owner.tokens
+        if tokens and not tokens.is_fixed and error["code"] == "unauthorized":
+            tokens.handle_refusal(self._presented)
+            self.close(error["message"])
+        elif not self.is_open:
+            self.close(error["message"])
 
     def _handle_hello(self, cluster_ms: int) -> None:
         self._owner.clock.correct(cluster_ms)
@@ -211,12 +226,22 @@ class Link:
                 self.silences += 1
                 self._owner.handle_silence(self)
 
-    async def _renew(self, tokens: Tokens, presented: str) -> None:
-        """Presents each new token. Without one the link ends, so that calls wait and are not refused."""
+    async def _renew(self, tokens: Tokens) -> None:
+        """Presents each new token."""
         while True:
             await asyncio.sleep(TOKEN_CHECK_INTERVAL)
             token = await tokens.get()
-            if token != presented:
-                presented = token
-                self.caller = caller_of(token)
-                self._append(json.dumps({"op": "auth", "token": token}))
+            if token == self._presented:
+                continue
+            # A call may have been refused for it. If that reply were lost, later calls would have overtaken this one.
+            if expiry_of(self._presented) <= self._owner.clock.now():
+                raise ConnectionError("the token has expired")
+            self._presented = token
+            self.caller = caller_of(token)
+            self._append(json.dumps({"op": "auth", "token": token}))
+
+    async def _end_before_expiry(self, tokens: Tokens) -> None:
+        """Without a token the link ends, so that calls wait and are not refused, even if the source hangs."""
+        while not tokens.is_lapsing():
+            await asyncio.sleep(TOKEN_CHECK_INTERVAL)
+        raise ConnectionError("the token is about to expire, and no other has come")

@@ -5,6 +5,8 @@ import type { Options } from "./options.js";
 /** The source of tokens is asked no more often than this, even if it fails or gives expired ones. */
 const SHORTEST_USE_MS = 500;
 const FETCH_TIMEOUT_MS = 10_000;
+/** A token that can't be replaced is given up this long before it expires, so that no call arrives after that. */
+const LAST_USE_MS = 1000;
 
 /** The latest `hello`, carried forward. Every ping brings another, so a machine's sleep is soon made good. */
 export class Clock {
@@ -21,11 +23,13 @@ export class Clock {
 
 /** Keeps one fresh token for all of a client's connections. */
 export class Tokens {
-  private token?: string;
+  private token = "";
   private expiresAt = 0;
+  private isRefused = false;
   private askedAt = -Infinity;
   private fetching?: Promise<void>;
-  private fault: unknown;
+  /** Why the latest fetch failed, if it did. */
+  private fault?: string;
 
   constructor(
     private readonly source: NonNullable<Options["token"]>,
@@ -34,23 +38,37 @@ export class Tokens {
 
   /** A token with at least half its life left, if the source gives one; or else the last one while it lasts. */
   async get(): Promise<string> {
-    const lifeLeft = Math.max(this.expiresAt - this.clock.now(), SHORTEST_USE_MS);
+    const lifeLeft = Math.max(this.isRefused ? 0 : this.expiresAt - this.clock.now(), SHORTEST_USE_MS);
     if (performance.now() - this.askedAt >= lifeLeft) {
       await (this.fetching ??= this.fetch().finally(() => (this.fetching = undefined)));
     }
-    if (this.token === undefined) throw new Error(`no token could be had: ${this.fault}`);
+    if (this.fault !== undefined && this.isNearlyOver()) throw new Error(`no token could be had: ${this.fault}`);
     return this.token;
+  }
+
+  /** Whether the token is about to expire while the source fails, or has yet to answer. */
+  isLapsing(): boolean {
+    return this.isNearlyOver() && (this.fault !== undefined || this.fetching !== undefined);
+  }
+
+  /** A node has refused this token, so the source is asked again, whatever its life. */
+  handleRefusal(token?: string): void {
+    this.isRefused ||= token === this.token;
+  }
+
+  private isNearlyOver(): boolean {
+    return this.expiresAt - this.clock.now() < LAST_USE_MS;
   }
 
   private async fetch(): Promise<void> {
     let timer: ReturnType<typeof setTimeout> | undefined;
     const overdue = new Promise<never>((_, reject) => (timer = setTimeout(reject, FETCH_TIMEOUT_MS, "timed out")));
     try {
-      this.token = await Promise.race([typeof this.source === "string" ? this.source : this.source(), overdue]);
-      this.expiresAt = expiryOf(this.token);
+      const token = await Promise.race([typeof this.source === "string" ? this.source : this.source(), overdue]);
+      if (typeof token !== "string") throw new TypeError(`the source gave ${token}`);
+      [this.token, this.expiresAt, this.isRefused, this.fault] = [token, expiryOf(token), false, undefined];
     } catch (fault) {
-      this.fault = fault;
-      if (this.expiresAt <= this.clock.now()) this.token = undefined;
+      this.fault = String(fault);
     } finally {
       clearTimeout(timer);
       this.askedAt = performance.now();
@@ -64,7 +82,7 @@ export function callerOf(token: string): string {
   return sub === undefined ? token : `${role}:${sub}`;
 }
 
-function expiryOf(token: string): number {
+export function expiryOf(token: string): number {
   return (claimsOf(token).exp ?? 0) * 1000 || Infinity;
 }
 

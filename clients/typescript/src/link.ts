@@ -1,9 +1,9 @@
 // One WebSocket to one node. It moves frames, presents tokens and notices silence; others decide all else.
 
-import { type Clock, type Tokens, callerOf } from "./credentials.js";
+import { type Clock, type Tokens, callerOf, expiryOf } from "./credentials.js";
 import { parse } from "./json.js";
 import type { Options } from "./options.js";
-import type { NodeMessage } from "./protocol.js";
+import type { CallError, NodeMessage } from "./protocol.js";
 
 export type Socket = Pick<WebSocket, "send" | "close" | "onmessage" | "onclose" | "onerror">;
 
@@ -54,6 +54,7 @@ export class Link {
   private socket?: Socket;
   private frame = "";
   private presented?: string;
+  private isGreeted = false;
   private owedReplies = 0;
   private window = Infinity;
   /** Whom to call, in this order, when the window has room. */
@@ -99,6 +100,20 @@ export class Link {
     return false;
   }
 
+  /** Presents each new token. Without one the link ends, so that calls wait and are not refused. */
+  reviewToken(): void {
+    const { tokens, clock } = this.owner;
+    if (!tokens || this.state !== "open") return;
+    if (tokens.isLapsing()) return this.close("the token is about to expire, and no other has come");
+    const renew = (token: string) => {
+      if (token === this.presented) return;
+      // A call may have been refused for it. If that reply were lost, later calls would have overtaken this one.
+      if (expiryOf(this.presented!) <= clock.now()) this.close("the token has expired");
+      else this.present(token);
+    };
+    tokens.get().then(renew, (fault) => this.close(String(fault)));
+  }
+
   close(why: string): void {
     if (this.state === "closed") return;
     this.state = "closed";
@@ -131,6 +146,7 @@ export class Link {
       return this.close("a frame is not JSON");
     }
     for (const message of messages) {
+      if (message.op === "error" && this.state !== "closed") this.handleError(message.error);
       if (message.op === "reply" && this.owedReplies > 0) this.owedReplies--;
       if (message.op === "window") this.window = Math.max(message.calls, 1);
       if (message.op === "hello" && this.state !== "closed") this.handleHello(message.time);
@@ -150,14 +166,26 @@ export class Link {
     }
   }
 
+  /** Ends the link at a refusal of its token. Subscriptions and mirrors then resume with the source's next. */
+  private handleError({ code, message }: CallError): void {
+    const mayGetAnother = code === "unauthorized" && typeof this.owner.options.token === "function";
+    if (mayGetAnother) this.owner.tokens?.handleRefusal(this.presented);
+    if (mayGetAnother || this.state === "opening") this.close(message);
+  }
+
   private handleHello(time: number): void {
     this.owner.clock.correct(time);
     if (this.state === "open") return;
+    if (this.presented !== undefined && !this.isGreeted) {
+      // The link opens at the answer to this ping. The node has then accepted the token, and takes frames of over 64 KiB.
+      this.isGreeted = true;
+      this.present(this.presented);
+      return this.append('{"op":"ping"}');
+    }
     this.state = "open";
     this.openedAt = performance.now();
     clearInterval(this.timer);
     this.timer = setInterval(() => this.beat(), (this.owner.options.silenceMs ?? 1000) / BEATS_PER_SILENCE);
-    if (this.presented !== undefined) this.present(this.presented);
     this.owner.handleOpened(this);
   }
 
@@ -174,21 +202,13 @@ export class Link {
     } else if ((this.beats - this.pingedAt + 2) % BEATS_PER_SILENCE === 0) {
       this.silences++;
       this.owner.handleSilence(this);
-      if (this.state === "closed") return;
     }
-    // Without a token the link ends, so that calls wait and are not refused.
-    this.owner.tokens?.get().then(
-      (token) => token !== this.presented && this.present(token),
-      (fault) => this.close(String(fault)),
-    );
   }
 
   private present(token: string): void {
     this.presented = token;
     this.caller = callerOf(token);
     this.append(JSON.stringify({ op: "auth", token }));
-    // Until it has read a token, a node closes the connection at a frame of over 64 KiB.
-    this.flush();
   }
 
   private append(message: string): void {
@@ -198,7 +218,7 @@ export class Link {
   }
 
   private flush(): void {
-    if (this.frame !== "" && this.state === "open") this.socket?.send(this.frame + "]");
+    if (this.frame !== "" && this.state !== "closed") this.socket?.send(this.frame + "]");
     this.frame = "";
   }
 }

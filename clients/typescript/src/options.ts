@@ -6,7 +6,7 @@ export interface Options {
   tls?: boolean;
   /** In Node: the contents of the cluster's `ca.pem`. A browser trusts its own authorities only. */
   ca?: string;
-  /** A token, or a function that is asked for one at first and whenever half of a token's life has passed. */
+  /** A token, or a function that is asked for one: at first, at half of a token's life, and when one is refused. */
   token?: string | (() => string | Promise<string>);
   /**
    * Leave a node that has been silent for this long, pings notwithstanding, as soon as another answers. The default is

@@ -181,6 +181,7 @@ export class Pool implements LinkOwner {
     this.leaveSilentNodes();
     this.seekHome();
     for (const link of this.links()) {
+      link.reviewToken();
       if (link !== this.home && performance.now() - link.usedAt > UNUSED_LIFETIME_MS) link.close("no longer needed");
     }
     this.user.review();

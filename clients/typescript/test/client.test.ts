@@ -253,6 +253,16 @@ test("a token comes before the first call, over TLS, and is renewed at half its 
   expect(await node.take(2000)).toMatchObject([{ op: "auth", token: expect.stringMatching(/\.1$/) }]);
 });
 
+test("calls wait while the source hangs or gives nothing, and go on when it gives a token", async () => {
+  const fresh = () => `h.${btoa(JSON.stringify({ sub: "a", exp: (CLUSTER_TIME + performance.now()) / 1000 + 8 }))}.s`;
+  const answers = [fresh, () => new Promise<string>(() => {}), () => undefined as never];
+  const { session, node } = await start({ token: () => (answers.shift() ?? fresh)() });
+  await node.take(7500);
+  void session.call("/", "e", {});
+  expect(await node.take(12_000)).toEqual([]);
+  expect(await connections.at(-1)!.take()).toContainEqual(expect.objectContaining({ op: "call", seq: 1 }));
+});
+
 test("what can never be sent fails at once, and closing leaves nothing running", async () => {
   await expect(start({ addresses: ["dead:1", "dead:2"] })).rejects.toMatchObject({ code: "unreachable" });
   const { client, session } = await start({ addresses: ["dead:1", "a:1"] });

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use loom_protocol::{ClientMessage, Encoding, NodeMessage};
+use loom_protocol::{ClientMessage, Encoding, ErrorCode, NodeMessage};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
+use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use crate::silence::{Action, BEATS_PER_SILENCE, Vigil};
-use crate::token::caller_of;
+use crate::token::{caller_of, expiry_ms};
 use crate::transport::{ByteStream, Fault, Transport};
 
 /// From dialling to `hello`. The hub does not wait this long before it tries another node as well.
@@ -72,6 +72,8 @@ pub(crate) struct Link {
     transport: Arc<Transport>,
     hub: mpsc::Sender<(NodeIndex, News)>,
     vigil: Mutex<Vigil>,
+    /// The token that it presented last, if the client has any.
+    presented: Mutex<String>,
 }
 
 impl Link {
@@ -82,7 +84,7 @@ impl Link {
         transport: Arc<Transport>,
         hub: mpsc::Sender<(NodeIndex, News)>,
     ) -> Self {
-        Self { node, address, lane, transport, hub, vigil: Mutex::default() }
+        Self { node, address, lane, transport, hub, vigil: Mutex::default(), presented: Mutex::default() }
     }
 
     pub(crate) async fn run(self) {
@@ -96,6 +98,7 @@ impl Link {
 
     async fn serve(&self) -> Result<Infallible, Fault> {
         let token = self.transport.token().await?;
+        *self.presented() = token.clone().unwrap_or_default();
         let socket = timeout(OPENING_TIMEOUT, self.open(token.as_deref())).await.map_err(|_| "no `hello` came")??;
         let (sink, stream) = socket.split();
         let (handle, queued_frames, left) = Handle::new();
@@ -108,7 +111,8 @@ impl Link {
             _ = left => Err(LEFT.into()),
             ended = self.read(stream, &urgent) => ended,
             ended = self.write(sink, queued_frames, queued_urgent) => ended,
-            ended = self.renew(token, &urgent) => ended,
+            ended = self.renew(&urgent) => ended,
+            ended = self.end_before_expiry() => ended,
             ended = self.check_clock(&urgent) => ended,
         }
     }
@@ -122,7 +126,11 @@ impl Link {
         }
         let config = WebSocketConfig::default().read_buffer_size(16 << 10).max_frame_size(Some(64 << 20));
         let stream = self.transport.dial(&self.address).await?;
-        let (mut socket, _) = client_async_with_config(request, stream, Some(config)).await?;
+        let (mut socket, _) = client_async_with_config(request, stream, Some(config)).await.inspect_err(|error| {
+            if matches!(error, tungstenite::Error::Http(response) if response.status() == 401) {
+                self.note_refusal();
+            }
+        })?;
         let first = socket.next().await.ok_or("closed before `hello`")??;
         match self.decode(&first)?.first() {
             Some(NodeMessage::Hello { time, .. }) => self.transport.clock.correct(*time),
@@ -145,7 +153,13 @@ impl Link {
                 }
                 continue;
             };
-            let messages = self.decode(&message.ok_or("closed by the node")??)?;
+            let mut messages = self.decode(&message.ok_or("closed by the node")??)?;
+            if let Some(position) = messages.iter().position(|message| self.refuses_token(message)) {
+                self.note_refusal();
+                messages.truncate(position);
+                self.tell(News::Messages(messages)).await?;
+                return Err("the node has refused the token".into());
+            }
             for message in &messages {
                 if let NodeMessage::Hello { time, .. } = message {
                     self.transport.clock.correct(*time);
@@ -181,17 +195,49 @@ impl Link {
         }
     }
 
-    /// Presents each new token. Without one the link ends, so that calls wait and are not refused.
-    async fn renew(&self, token: Option<String>, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
-        let Some(mut presented) = token else { return std::future::pending().await };
+    /// Whether the link is to end at this message. Subscriptions and mirrors then resume with the source's next token.
+    fn refuses_token(&self, message: &NodeMessage) -> bool {
+        let may_get_another = self.transport.tokens.is_some() && !self.transport.settings.is_token_fixed;
+        may_get_another
+            && matches!(
+                message,
+                NodeMessage::Error { error, .. } | NodeMessage::Ended { error, .. } | NodeMessage::MirrorError { error, .. }
+                    if error.code == ErrorCode::Unauthorized
+            )
+    }
+
+    fn note_refusal(&self) {
+        if let Some(tokens) = &self.transport.tokens {
+            tokens.handle_refusal(&self.presented());
+        }
+    }
+
+    /// Presents each new token.
+    async fn renew(&self, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
+        let Some(tokens) = &self.transport.tokens else { return std::future::pending().await };
         loop {
             sleep(TOKEN_CHECK_INTERVAL).await;
-            if let Some(token) = self.transport.token().await?.filter(|token| *token != presented) {
-                urgent.send(self.alone(&ClientMessage::Auth(token.clone()))?).await?;
-                self.tell(News::Caller(caller_of(&token))).await?;
-                presented = token;
+            let token = tokens.get(&self.transport.clock).await?;
+            let earlier = std::mem::replace(&mut *self.presented(), token.clone());
+            if token == earlier {
+                continue;
             }
+            // A call may have been refused for it. If that reply were lost, later calls would have overtaken this one.
+            if expiry_ms(&earlier) <= self.transport.clock.unix_ms() {
+                return Err("the token has expired".into());
+            }
+            urgent.send(self.alone(&ClientMessage::Auth(token.clone()))?).await?;
+            self.tell(News::Caller(caller_of(&token))).await?;
         }
+    }
+
+    /// Without a token the link ends, so that calls wait and are not refused. This does not wait for a source that hangs.
+    async fn end_before_expiry(&self) -> Result<Infallible, Fault> {
+        let Some(tokens) = &self.transport.tokens else { return std::future::pending().await };
+        while !tokens.is_lapsing(&self.transport.clock) {
+            sleep(TOKEN_CHECK_INTERVAL).await;
+        }
+        Err("the token is about to expire, and no other has come".into())
     }
 
     /// The first `hello` may have had a wrong time. A WebSocket ping brings no other, and the message `ping` does.
@@ -231,6 +277,10 @@ impl Link {
 
     fn vigil(&self) -> MutexGuard<'_, Vigil> {
         self.vigil.lock().expect("nothing panics with the lock")
+    }
+
+    fn presented(&self) -> MutexGuard<'_, String> {
+        self.presented.lock().expect("nothing panics with the lock")
     }
 
     fn encoding(&self) -> Encoding {

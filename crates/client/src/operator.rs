@@ -159,7 +159,8 @@ impl Operator {
             Some(_) => Request::post(target).header("content-type", "application/json"),
             None => Request::get(target),
         };
-        if let Some(token) = self.transport.token().await? {
+        let token = self.transport.token().await?;
+        if let Some(token) = &token {
             request = request.header("authorization", format!("Bearer {token}"));
         }
         let body = Full::new(Bytes::from(body.map(Value::to_string).unwrap_or_default()));
@@ -167,6 +168,9 @@ impl Operator {
         // It ends by itself when the sender and the response are dropped.
         tokio::spawn(connection);
         let (head, body) = sender.send_request(request.header("host", address).body(body)?).await?.into_parts();
+        if let Some((tokens, token)) = self.transport.tokens.as_ref().zip(token).filter(|_| head.status == 401) {
+            tokens.handle_refusal(&token);
+        }
         Ok((head.status, Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes()))
     }
 }

@@ -28,6 +28,8 @@ pub struct Settings {
     /// Absent until the user has chosen. A token then turns TLS on.
     pub(crate) trust: Option<Trust>,
     pub(crate) token_source: Option<TokenSource>,
+    /// The source always gives the same token, so nothing is gained by waiting for another.
+    pub(crate) is_token_fixed: bool,
     pub(crate) silence: Duration,
     pub(crate) max_connections: usize,
 }
@@ -49,6 +51,7 @@ impl Settings {
             encoding: Encoding::Binary,
             trust: None,
             token_source: None,
+            is_token_fixed: false,
             silence: Timeouts::STANDARD.silence(),
             max_connections: 64,
         }
@@ -77,16 +80,18 @@ impl Settings {
     /// Presents this token for as long as the client runs. A token turns TLS on, by default with the system's authorities.
     pub fn token(self, token: impl Into<String>) -> Self {
         let token = token.into();
-        self.token_source(move || std::future::ready(Ok::<_, String>(token.clone())))
+        Self { is_token_fixed: true, ..self.token_source(move || std::future::ready(Ok::<_, String>(token.clone()))) }
     }
 
-    /// Gets tokens from `fetch`: at first, and whenever half of a token's life has passed. This turns TLS on too.
+    /// Gets tokens from `fetch`: at first, whenever half of a token's life has passed, and when a node refuses one.
+    /// This turns TLS on too.
     pub fn token_source<F, E>(self, fetch: impl Fn() -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Result<String, E>> + Send + 'static,
         E: Display,
     {
-        Self { token_source: Some(Arc::new(move || fetch().map_err(|error| error.to_string()).boxed())), ..self }
+        let source: TokenSource = Arc::new(move || fetch().map_err(|error| error.to_string()).boxed());
+        Self { token_source: Some(source), is_token_fixed: false, ..self }
     }
 
     /// Leaves a node that has been silent for this long, pings notwithstanding, as soon as another answers. It counts

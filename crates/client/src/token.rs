@@ -1,13 +1,12 @@
 //! Keeps one fresh token for all of a client's connections.
 
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::clock::Clock;
@@ -17,39 +16,80 @@ pub(crate) type TokenSource = Arc<dyn Fn() -> BoxFuture<'static, Result<String, 
 /// The source is asked no more often than this, even if it fails or gives expired tokens.
 const SHORTEST_USE_MS: u64 = 500;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A token that can't be replaced is given up this long before it expires, so that no call arrives after that.
+const LAST_USE_MS: u64 = 1000;
 
 pub(crate) struct Tokens {
     source: TokenSource,
-    latest: Mutex<Option<Fetched>>,
+    state: Mutex<State>,
+    /// Held while the source is asked.
+    fetching: tokio::sync::Mutex<()>,
 }
 
-struct Fetched {
-    token: Result<String, String>,
+#[derive(Default)]
+struct State {
+    token: String,
     /// On the cluster's clock.
     expires_ms: u64,
+    is_refused: bool,
+    /// Why the latest fetch failed, if it did.
+    fault: Option<String>,
     /// On the steady clock, so that a token's age survives a correction of the cluster's.
-    at: std::time::Instant,
+    asked_at: Option<Instant>,
+}
+
+impl State {
+    fn is_due(&self, clock: &Clock) -> bool {
+        let life_left_ms = if self.is_refused { 0 } else { self.expires_ms.saturating_sub(clock.unix_ms()) };
+        self.asked_at.is_none_or(|at| at.elapsed().as_millis() as u64 >= life_left_ms.max(SHORTEST_USE_MS))
+    }
+
+    fn is_nearly_over(&self, clock: &Clock) -> bool {
+        self.expires_ms.saturating_sub(clock.unix_ms()) < LAST_USE_MS
+    }
 }
 
 impl Tokens {
     pub(crate) fn new(source: TokenSource) -> Self {
-        Self { source, latest: Mutex::new(None) }
+        Self { source, state: Mutex::default(), fetching: tokio::sync::Mutex::default() }
     }
 
     /// A token with at least half its life left, if the source gives one; or else the last one while it lasts.
     pub(crate) async fn get(&self, clock: &Clock) -> Result<String, String> {
-        let mut latest = self.latest.lock().await;
-        if let Some(fetched) = &*latest {
-            let age_ms = fetched.at.elapsed().as_millis() as u64;
-            if age_ms < fetched.expires_ms.saturating_sub(clock.unix_ms()).max(SHORTEST_USE_MS) {
-                return fetched.token.clone();
+        if self.state().is_due(clock) {
+            let _fetching = self.fetching.lock().await;
+            // Another link may have had the turn before.
+            if self.state().is_due(clock) {
+                let fetched = self.fetch().await;
+                let mut state = self.state();
+                match fetched {
+                    Ok(token) => *state = State { expires_ms: expiry_ms(&token), token, ..State::default() },
+                    Err(why) => state.fault = Some(why),
+                }
+                state.asked_at = Some(Instant::now());
             }
         }
-        let fresh = self.fetch().await;
-        let still_good = latest.take().filter(|old| old.expires_ms > clock.unix_ms()).and_then(|old| old.token.ok());
-        let token = fresh.or_else(|why| still_good.ok_or(format!("no token could be had: {why}")));
-        let expires_ms = token.as_deref().map_or(0, |token| expiry_ms(token).unwrap_or(u64::MAX));
-        latest.insert(Fetched { token, expires_ms, at: std::time::Instant::now() }).token.clone()
+        let state = self.state();
+        match state.fault.as_ref().filter(|_| state.is_nearly_over(clock)) {
+            Some(why) => Err(format!("no token could be had: {why}")),
+            None => Ok(state.token.clone()),
+        }
+    }
+
+    /// Whether the token is about to expire while the source fails, or has yet to answer.
+    pub(crate) fn is_lapsing(&self, clock: &Clock) -> bool {
+        let state = self.state();
+        state.is_nearly_over(clock) && (state.fault.is_some() || self.fetching.try_lock().is_err())
+    }
+
+    /// A node has refused this token, so the source is asked again, whatever its life.
+    pub(crate) fn handle_refusal(&self, token: &str) {
+        let mut state = self.state();
+        state.is_refused |= state.token == token;
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics with the lock")
     }
 
     /// The source is the user's code, and runs in a link's task, which must live to say that it has closed.
@@ -67,8 +107,8 @@ pub(crate) fn caller_of(token: &str) -> Arc<str> {
     }
 }
 
-fn expiry_ms(token: &str) -> Option<u64> {
-    Some((claims_of(token)?["exp"].as_f64()? * 1000.0) as u64)
+pub(crate) fn expiry_ms(token: &str) -> u64 {
+    claims_of(token).and_then(|claims| claims["exp"].as_f64()).map_or(u64::MAX, |seconds| (seconds * 1000.0) as u64)
 }
 
 fn claims_of(token: &str) -> Option<serde_json::Value> {

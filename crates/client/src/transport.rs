@@ -27,7 +27,7 @@ pub(crate) struct Transport {
     pub(crate) clock: Clock,
     /// By how much links are to stretch the quiet before a ping. The hub sets it.
     pub(crate) patience: AtomicU32,
-    tokens: Option<Tokens>,
+    pub(crate) tokens: Option<Tokens>,
     tls: Option<TlsConnector>,
 }
 
