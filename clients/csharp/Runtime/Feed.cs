@@ -82,7 +82,7 @@ namespace Loom
         public void Review()
         {
             if (Error != null) return;
-            if (link != null && (!isFlowing || Synced < wantedSync) && Clock.Now - heardAt > Overdue)
+            if (link != null && (!isFlowing || Synced < wantedSync) && pool.WaitedSince(heardAt) > Overdue)
             {
                 pool.Suspect(link);
                 Withdraw();

@@ -57,6 +57,11 @@ namespace Loom
         /// node may work, as when this device's address has changed.
         /// </summary>
         const int LongestSilence = 7;
+        /// <summary>
+        /// A connection has <i>stalled</i> if it falls silent before an answer would be overdue.
+        /// After so many stalls in a row, silence is borne for a while, which doubles with each further one.
+        /// </summary>
+        const int StallsBeforeGrace = 3;
 
         readonly int maxConnections;
         readonly Dictionary<string, KnownNode> nodes = new Dictionary<string, KnownNode>();
@@ -66,6 +71,11 @@ namespace Loom
         readonly Random random = new Random(Guid.NewGuid().GetHashCode());
         double nextHedge;
         double strainedUntil;
+        int stalls;
+        /// <summary>About when the connection that was last closed for its silence fell silent.</summary>
+        double fellSilentAt = double.NegativeInfinity;
+        /// <summary>Until then no node counts as silent, and no answer as overdue.</summary>
+        double graceUntil;
         KnownNode lastSilent;
         double lastSilenceAt = double.NegativeInfinity;
 
@@ -107,7 +117,10 @@ namespace Loom
         /// <summary>The link, if it is open, not silent, and its node is not under suspicion.</summary>
         public Link IfSound(Link link) => IsResponsive(link) && Clock.Now >= link.Node.SuspectUntil ? link : null;
 
-        public bool IsResponsive(Link link) => link != null && link.IsOpen && link.Silences < Patience;
+        public bool IsResponsive(Link link) => link != null && link.IsOpen && (link.Silences < Patience || Clock.Now < graceUntil);
+
+        /// <summary>For how long an answer has been awaited, not counting what a large message may need to cross.</summary>
+        public double WaitedSince(double time) => Clock.Now - Math.Max(time, graceUntil);
 
         /// <summary>What went wrong with each node, once all have failed.</summary>
         public string Faults() =>
@@ -190,9 +203,10 @@ namespace Loom
             // The only node that there is, such as a load balancer, can't be dialled again before it is left.
             var hasChoice = nodes.Count == 1;
             foreach (var link in links) hasChoice |= IsResponsive(link);
+            var allowed = Clock.Now < graceUntil ? int.MaxValue : hasChoice ? Patience : LongestSilence;
             foreach (var link in links)
             {
-                if (link.Silences >= (hasChoice ? Patience : LongestSilence)) link.Close("the node is silent");
+                if (link.IsOpen && link.Silences >= allowed) LeaveSilent(link);
                 else if (link != Primary && Clock.Now - link.UsedAt > UnusedLifetime) link.Close("no longer needed");
             }
             links.RemoveAll(link => link.IsClosed);
@@ -203,6 +217,18 @@ namespace Loom
         public void Close()
         {
             foreach (var link in links) link.Close("the client is closed");
+        }
+
+        /// <remarks>A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened.</remarks>
+        void LeaveSilent(Link link)
+        {
+            link.Close("the node is silent");
+            // Connections that fall silent together count once.
+            if (link.OpenedAt < fellSilentAt) return;
+            fellSilentAt = Clock.Now - link.Silences * Silence;
+            // The quiet before the ping was silence too.
+            stalls = fellSilentAt - link.OpenedAt < Overdue + PatienceUnderStrain * Silence ? stalls + 1 : 0;
+            if (stalls >= StallsBeforeGrace) graceUntil = Clock.Now + Silence * Math.Pow(2, stalls);
         }
 
         void DialCandidate()

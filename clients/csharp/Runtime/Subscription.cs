@@ -137,7 +137,7 @@ namespace Loom
             {
                 Withdraw();
             }
-            else if (link != null && state != State.Flowing && Clock.Now - askedAt > Pool.Overdue)
+            else if (link != null && state != State.Flowing && pool.WaitedSince(askedAt) > Pool.Overdue)
             {
                 pool.Suspect(link);
                 Withdraw();

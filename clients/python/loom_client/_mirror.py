@@ -172,7 +172,8 @@ class Feed:
         """Brings the mirror to the best connection that there is."""
         now = monotonic()
         pool = self._pool
-        if self._link and (not self._is_flowing or self.synced < self._wanted_sync) and now - self._heard_at > OVERDUE:
+        awaits_answer = not self._is_flowing or self.synced < self._wanted_sync
+        if self._link and awaits_answer and pool.waited_since(self._heard_at) > OVERDUE:
             pool.suspect(self._link)
             self._withdraw()
         best = pool.link_to(self._via) or pool.if_sound(self._link) or pool.primary

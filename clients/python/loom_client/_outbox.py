@@ -103,7 +103,7 @@ class Outbox:
 
     def review(self) -> None:
         """Leaves a connection that gives no answer of any kind, and does whatever else time has made due."""
-        if self._link and self._in_flight() and monotonic() - max(self._progress_at, self._sent_at) > OVERDUE:
+        if self._link and self._in_flight() and self._pool.waited_since(max(self._progress_at, self._sent_at)) > OVERDUE:
             self._pool.suspect(self._link)
             self._use(None)
         self._send()

@@ -44,6 +44,9 @@ PATIENCE_UNDER_STRAIN = 4
 # After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same node
 # may work, as when this machine's address has changed.
 LONGEST_SILENCE = 7
+# A connection has *stalled* if it falls silent before an answer would be overdue.
+# After so many stalls in a row, silence is borne for a while, which doubles with each further one.
+STALLS_BEFORE_GRACE = 3
 
 
 @dataclass
@@ -88,6 +91,11 @@ class Pool:
         self._candidates: set[Link] = set()
         self._next_hedge = self._strained_until = -math.inf
         self._last_silence = ("", -math.inf)
+        self._stalls = 0
+        # About when the connection that was last closed for its silence fell silent.
+        self._fell_silent_at = -math.inf
+        # Until then no node counts as silent, and no answer as overdue.
+        self._grace_until = -math.inf
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
         self._next_tick = self._loop.call_soon(self._tick)
@@ -107,7 +115,11 @@ class Pool:
         return None
 
     def is_responsive(self, link: Link) -> bool:
-        return link.is_open and link.silences < self.patience()
+        return link.is_open and (link.silences < self.patience() or monotonic() < self._grace_until)
+
+    def waited_since(self, time: float) -> float:
+        """For how long an answer has been awaited, not counting what a large message may need to cross."""
+        return monotonic() - max(time, self._grace_until)
 
     def faults(self) -> str | None:
         """What went wrong with each node, once all have failed."""
@@ -202,8 +214,10 @@ class Pool:
         links = self._links()
         # The only node that there is, such as a load balancer, can't be dialled again before it is left.
         has_choice = len(self._nodes) == 1 or any(self.is_responsive(link) for link in links)
+        allowed = math.inf if monotonic() < self._grace_until else self.patience() if has_choice else LONGEST_SILENCE
         for link in links:
-            if link.silences >= (self.patience() if has_choice else LONGEST_SILENCE):
+            if link.silences >= allowed:
+                self._count_stall(link)
                 link.close("the node is silent")
             elif link is not self.primary and monotonic() - link.used_at > UNUSED_LIFETIME:
                 link.close("no longer needed")
@@ -211,6 +225,18 @@ class Pool:
         if not self.if_sound(self.primary) and monotonic() >= self._next_hedge:
             self._dial_candidate()
         self._review()
+
+    def _count_stall(self, link: Link) -> None:
+        # A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened.
+        # Connections that fall silent together count once.
+        if link.opened_at < self._fell_silent_at:
+            return
+        self._fell_silent_at = monotonic() - link.silences * self.silence
+        # The quiet before the ping was silence too.
+        has_stalled = self._fell_silent_at - link.opened_at < OVERDUE + PATIENCE_UNDER_STRAIN * self.silence
+        self._stalls = self._stalls + 1 if has_stalled else 0
+        if self._stalls >= STALLS_BEFORE_GRACE:
+            self._grace_until = monotonic() + self.silence * 2**self._stalls
 
     def _dial_candidate(self) -> None:
         node = min(filter(_Node.may_dial, self._nodes.values()), key=lambda node: node.redial_at, default=None)

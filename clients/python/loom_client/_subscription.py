@@ -128,7 +128,7 @@ class Watch:
         if link := self._link:
             if link.is_closed or (self._state == "flowing" and (reader.is_closed or link is not primary)):
                 self._withdraw()
-            elif self._state != "flowing" and monotonic() - self._asked_at > OVERDUE:
+            elif self._state != "flowing" and self._pool.waited_since(self._asked_at) > OVERDUE:
                 self._withdraw()
                 self._pool.suspect(link)
                 return True

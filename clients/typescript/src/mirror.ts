@@ -172,7 +172,7 @@ class Copy<View> implements Mirror<View> {
     const { request } = this;
     if (request && (request.link.state === "closed" || request.link !== pool.home)) {
       this.withdraw();
-    } else if (request && performance.now() - (request.unansweredSince ?? Infinity) > OVERDUE_MS) {
+    } else if (request && pool.waitedSince(request.unansweredSince ?? Infinity) > OVERDUE_MS) {
       this.withdraw();
       pool.suspect(request.link);
     }

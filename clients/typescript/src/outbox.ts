@@ -104,7 +104,11 @@ export class Outbox {
   review(): void {
     if (this.link?.state === "closed") {
       this.use(undefined);
-    } else if (this.link && this.sent > 0 && performance.now() - Math.max(this.progressAt, this.sentAt) > OVERDUE_MS) {
+    } else if (
+      this.link &&
+      this.sent > 0 &&
+      this.pool.waitedSince(Math.max(this.progressAt, this.sentAt)) > OVERDUE_MS
+    ) {
       this.pool.suspect(this.link);
       this.use(undefined);
     }

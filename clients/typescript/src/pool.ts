@@ -38,6 +38,10 @@ const PATIENCE_UNDER_STRAIN = 4;
  * may work, as when this machine's address has changed.
  */
 const LONGEST_SILENCE = 7;
+/** A node answers within 5 s. A connection that falls silent no later than this after it has opened has *stalled*. */
+const STALL_MS = 6000;
+/** After so many stalls in a row, silence is borne for a while, which doubles with each further one. */
+const STALLS_BEFORE_GRACE = 3;
 
 class KnownNode {
   link?: Link;
@@ -70,6 +74,11 @@ export class Pool implements LinkOwner {
   private nextHedge = 0;
   private strainedUntil = 0;
   private lastSilence?: { address: string; at: number };
+  private stalls = 0;
+  /** About when the connection that was last closed for its silence fell silent. */
+  private fellSilentAt = -Infinity;
+  /** Until then no node counts as silent, and no answer as overdue. */
+  private graceUntil = 0;
   private isConnected = false;
   private isClosed = false;
 
@@ -101,6 +110,11 @@ export class Pool implements LinkOwner {
 
   patience(): number {
     return performance.now() < this.strainedUntil ? PATIENCE_UNDER_STRAIN : 1;
+  }
+
+  /** For how long an answer has been awaited since `time`, not counting what a large message may need to cross. */
+  waitedSince(time: number): number {
+    return performance.now() - Math.max(time, this.graceUntil);
   }
 
   suspect(link: Link): void {
@@ -199,14 +213,30 @@ export class Pool implements LinkOwner {
   }
 
   private leaveSilentNodes(): void {
+    if (performance.now() < this.graceUntil) return;
     // The only node that there is, such as a load balancer, can't be dialled again before it is left.
     const hasChoice = this.nodes.size === 1 || this.links().some((link) => this.isResponsive(link));
     const allowed = hasChoice ? this.patience() : LONGEST_SILENCE;
-    for (const link of this.links()) if (link.silences >= allowed) link.close("the node is silent");
+    for (const link of this.links().filter((link) => link.silences >= allowed)) {
+      this.countStall(link);
+      link.close("the node is silent");
+    }
+  }
+
+  /** A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened. */
+  private countStall(link: Link): void {
+    // Connections that fall silent together count once.
+    if (link.openedAt < this.fellSilentAt) return;
+    const silence = this.options.silenceMs ?? 1000;
+    this.fellSilentAt = performance.now() - link.silences * silence;
+    // The quiet before the ping was silence too.
+    const hasStalled = this.fellSilentAt - link.openedAt < STALL_MS + PATIENCE_UNDER_STRAIN * silence;
+    this.stalls = hasStalled ? this.stalls + 1 : 0;
+    if (this.stalls >= STALLS_BEFORE_GRACE) this.graceUntil = performance.now() + silence * 2 ** this.stalls;
   }
 
   private isResponsive(link: Link): boolean {
-    return link.state === "open" && link.silences < this.patience();
+    return link.state === "open" && (link.silences < this.patience() || performance.now() < this.graceUntil);
   }
 
   private noteStrain(): void {

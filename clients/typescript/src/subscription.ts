@@ -107,7 +107,7 @@ export class Watch {
     const { reader, pool, link } = this;
     if (link?.state === "closed" || (this.state === "flowing" && (reader.isClosed || link !== pool.home))) {
       this.withdraw();
-    } else if (link && this.state !== "flowing" && performance.now() - this.askedAt > OVERDUE_MS) {
+    } else if (link && this.state !== "flowing" && pool.waitedSince(this.askedAt) > OVERDUE_MS) {
       this.withdraw();
       pool.suspect(link);
     }

@@ -95,8 +95,8 @@ impl Settings {
     }
 
     /// Leaves a node that has been silent for this long, pings notwithstanding, as soon as another answers. It counts
-    /// fourfold while the network itself seems starved. The default is a second; raise it where one call or result
-    /// takes longer than that to cross the network.
+    /// fourfold while the network itself seems starved. The default is a second. A call or result that takes longer
+    /// than that to cross the network gets through only after a few tries, so raise it where that is usual.
     pub fn silence(self, silence: Duration) -> Self {
         Self { silence, ..self }
     }

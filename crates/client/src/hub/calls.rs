@@ -249,9 +249,9 @@ impl Calls {
         self.next_overdue_check = now + OVERDUE_CHECK_INTERVAL;
         for (id, session) in &mut self.sessions {
             let awaits_answer = session.outbox.in_flight() > 0;
-            if let Some(node) =
-                session.node.filter(|_| awaits_answer && now - session.progress_at.max(session.sent_at) > OVERDUE)
-            {
+            if let Some(node) = session.node.filter(|_| {
+                awaits_answer && nodes.waited_since(now, session.progress_at.max(session.sent_at)) > OVERDUE
+            }) {
                 nodes.suspect(now, node);
                 session.leave_node();
                 session.make_ready(*id, &mut self.ready);

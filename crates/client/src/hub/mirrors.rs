@@ -141,7 +141,7 @@ impl Mirrors {
             let mirror = &self.mirrors[&name];
             let is_wanted = !mirror.end.updates.is_closed();
             if let Some(request) = &mirror.request {
-                if request.unanswered_since.is_some_and(|since| now - since > OVERDUE) {
+                if request.unanswered_since.is_some_and(|since| nodes.waited_since(now, since) > OVERDUE) {
                     nodes.suspect(now, request.node);
                     self.withdraw(name, nodes);
                 } else if !is_wanted || Some(request.node) != nodes.primary() {

@@ -45,6 +45,10 @@ const PATIENCE_UNDER_STRAIN: u32 = 4;
 /// After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same
 /// node may work, as when this machine's address has changed.
 const LONGEST_SILENCE: u32 = 7;
+/// A connection that falls silent no later than this after it has opened has *stalled*.
+const STALL: Duration = loom_protocol::Timeouts::STANDARD.overdue();
+/// After so many stalls in a row, silence is borne for a while, which doubles with each further one.
+const STALLS_BEFORE_GRACE: u32 = 3;
 
 pub(super) struct Nodes {
     transport: Arc<Transport>,
@@ -59,6 +63,11 @@ pub(super) struct Nodes {
     strained_until: Moment,
     /// Which node was last found silent, and when.
     last_silence: Option<(NodeIndex, Moment)>,
+    stalls: u32,
+    /// About when the connection that was last closed for its silence fell silent.
+    fell_silent_at: Moment,
+    /// Until then no node counts as silent, and no answer as overdue.
+    grace_until: Moment,
 }
 
 #[derive(Default)]
@@ -129,6 +138,9 @@ impl Nodes {
             next_hedge: Moment(0),
             strained_until: Moment(0),
             last_silence: None,
+            stalls: 0,
+            fell_silent_at: Moment(0),
+            grace_until: Moment(0),
         };
         for address in &addresses {
             nodes.learn(address);
@@ -160,6 +172,11 @@ impl Nodes {
     /// Whether the node's connection is open, not silent and not under suspicion.
     pub(super) fn is_sound(&self, now: Moment, node: NodeIndex) -> bool {
         self.is_responsive(now, node) && now >= self.nodes[node].suspect_until
+    }
+
+    /// For how long an answer has been awaited since `time`, not counting what a large message may need to cross.
+    pub(super) fn waited_since(&self, now: Moment, time: Moment) -> Duration {
+        now - time.max(self.grace_until)
     }
 
     /// Whether a connection is open, once that or the failure of every address is known.
@@ -397,18 +414,40 @@ impl Nodes {
     }
 
     fn leave_silent_nodes(&mut self, now: Moment) {
+        if now < self.grace_until {
+            return;
+        }
         // The only node that there is, such as a load balancer, can't be dialled again before it is left.
         let has_choice = self.by_address.len() == 1 || self.whole_nodes().any(|node| self.is_responsive(now, node));
         let allowed = if has_choice { self.patience(now) } else { LONGEST_SILENCE };
-        for node in &mut self.nodes {
-            if matches!(node.state, State::Open { silences, .. } if silences >= allowed) {
-                node.state = State::Changing;
+        for node in 0..self.nodes.len() {
+            if let State::Open { silences, since, .. } = self.nodes[node].state
+                && silences >= allowed
+            {
+                self.nodes[node].state = State::Changing;
+                self.count_stall(now, since, silences);
             }
         }
     }
 
+    /// A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened.
+    fn count_stall(&mut self, now: Moment, opened_at: Moment, silences: u32) {
+        // Connections that fall silent together count once.
+        if opened_at < self.fell_silent_at {
+            return;
+        }
+        let silence = self.transport.settings.silence;
+        let answered_for = (now - opened_at).saturating_sub(silence * silences);
+        self.fell_silent_at = opened_at + answered_for;
+        // The quiet before the ping was silence too.
+        self.stalls = if answered_for < STALL + silence * PATIENCE_UNDER_STRAIN { self.stalls + 1 } else { 0 };
+        if self.stalls >= STALLS_BEFORE_GRACE {
+            self.grace_until = now + silence * 2_u32.saturating_pow(self.stalls);
+        }
+    }
+
     fn is_responsive(&self, now: Moment, node: NodeIndex) -> bool {
-        matches!(self.nodes[node].state, State::Open { silences, .. } if silences < self.patience(now))
+        matches!(self.nodes[node].state, State::Open { silences, .. } if silences < self.patience(now) || now < self.grace_until)
     }
 
     fn patience(&self, now: Moment) -> u32 {

@@ -161,7 +161,7 @@ impl Watches {
                 State::Flowing { node } if !is_wanted || Some(node) != nodes.primary() => {
                     watch.withdraw(context, nodes)
                 }
-                State::Asked { node, at } | State::Superseded { node, at } if now - at > OVERDUE => {
+                State::Asked { node, at } | State::Superseded { node, at } if nodes.waited_since(now, at) > OVERDUE => {
                     watch.withdraw(context, nodes);
                     nodes.suspect(now, node);
                 }
