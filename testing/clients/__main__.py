@@ -41,12 +41,13 @@ async def main(languages, pattern):
         async with turns:
             return await passes(title, lambda: scripted.play(script, language))
 
-    plays = {}
+    plays, heavy = {}, {}
     for script in scripted.scripts():
         for language in languages:
             if language in script.options.get("clients", DRIVERS):
-                plays[f"{script.title} ({language})"] = (script, language)
+                (heavy if script.options.get("alone") else plays)[f"{script.title} ({language})"] = (script, language)
     results = await asyncio.gather(*(play(title, *it) for title, it in plays.items() if pattern in title))
+    results += [await play(title, *it) for title, it in heavy.items() if pattern in title]
     for title, test in {
         "bindings: awkward types compile, and fit what serde writes": bindings.for_awkward_types,
         "packages: all have one version, and Unity's has a `.meta` for each file": check_packages,

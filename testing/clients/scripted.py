@@ -129,6 +129,8 @@ class Stage:
             case [name, "answers", event]:
                 call = next(call for call in reversed(self.calls.values()) if call["event"] == event)
                 await self.step([name, ">"], {"op": "reply", "client": call["client"], "seq": call["seq"], **value})
+            case [name, "pads", mib]:
+                await self.connections[name].send(" " * (int(mib) << 20) + "[]")
             case [name, "syncs"]:
                 # A first update is fresh, so a client may take it for the answer, or else ask again.
                 await asyncio.sleep(0.2)

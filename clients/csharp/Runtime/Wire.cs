@@ -30,7 +30,8 @@ namespace Loom
         /// <summary>A frame takes no further message once it has this many characters.</summary>
         const int FullFrameLength = 64 << 10;
         const int UsualFrameBytes = 128 << 10;
-        const int LargestFrameBytes = 64 << 20;
+        /// <summary>A result of 64 MiB may be many times as long in JSON.</summary>
+        const int LargestFrameBytes = 1 << 30;
 
         readonly ConcurrentQueue<Arrival> arrivals = new ConcurrentQueue<Arrival>();
         readonly SemaphoreSlim room = new SemaphoreSlim(UnreadFrames);

@@ -30,7 +30,8 @@ BEATS_PER_CLOCK_CHECK = 20
 TOKEN_CHECK_INTERVAL = 0.25
 # A frame takes no further message once it has this many characters.
 FULL_FRAME_LENGTH = 64 << 10
-LARGEST_FRAME_BYTES = 64 << 20
+# A result of 64 MiB may be many times as long in JSON.
+LARGEST_FRAME_BYTES = 1 << 30
 
 log = logging.getLogger("loom_client")
 

@@ -29,6 +29,15 @@ fn clients_that_never_read_are_dropped_and_a_reading_subscriber_misses_nothing()
     assert!(reader.count() > 0);
 }
 
+/// Its reply is larger than what a connection may have unsent, and than a player's memory.
+#[test]
+fn the_largest_result_is_delivered() {
+    const BYTES: usize = (64 << 20) - 64;
+    let fixture = Fixture::secure(1, &["--handler-limit-ms=20000"]);
+    let reply = fixture.player("reader").call("answer", json!({"bytes": BYTES}));
+    assert_eq!((code(&reply), reply["ok"].as_str().map(str::len)), ("no error", Some(BYTES)));
+}
+
 #[test]
 fn a_subscriber_that_reads_late_catches_up_without_a_gap() {
     const OUTPUTS: usize = 400;

@@ -98,7 +98,10 @@ impl Fixture {
         if let Some(token) = token {
             request = request.with_header("Authorization", format!("Bearer {token}"));
         }
-        let config = tungstenite::protocol::WebSocketConfig::default().read_buffer_size(4096);
+        let config = tungstenite::protocol::WebSocketConfig::default()
+            .read_buffer_size(4096)
+            .max_frame_size(None)
+            .max_message_size(None);
         let raw = match tungstenite::client::client_with_config(request, self.connect(node), Some(config)) {
             Ok((raw, _)) => raw,
             Err(tungstenite::HandshakeError::Failure(tungstenite::Error::Http(refusal))) => {
