@@ -49,10 +49,12 @@ pub(crate) async fn call(mut call: CallArgs, cluster: &Connection, screen: Scree
     screen.show(&json!({"stamp": stamp.to_string(), "ok": value}), |reply| format!("{:#}", reply["ok"]))
 }
 
-pub(crate) async fn find(kind: &str, name: &str, cluster: &Connection, screen: Screen) -> Result<()> {
+pub(crate) async fn find(kind: &str, name: &str, limit: Duration, cluster: &Connection, screen: Screen) -> Result<()> {
     let session = cluster.client(Encoding::Json).await?.session();
     let spinner = screen.spinner(format!("Looking for {kind}:{name}"));
-    let path = session.find(kind, name).await?.with_context(|| format!("no {kind} has the name {name}"))?;
+    let found =
+        timeout(limit, session.find(kind, name)).await.context("no answer in time; `loom status` may say why")?;
+    let path = found?.with_context(|| format!("no {kind} has the name {name}"))?;
     drop(spinner);
     screen.show(&json!({ "context": path }), |_| path.to_string())
 }

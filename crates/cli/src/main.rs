@@ -62,6 +62,9 @@ enum Command {
         kind: String,
         /// Its name
         name: String,
+        /// How long to keep trying
+        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+        timeout: std::time::Duration,
     },
     /// Print the name that stands for a token's subject in paths. Needs no cluster
     Name {
@@ -161,7 +164,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Top(args) => status::top(args, cluster, screen).await,
         Command::Call(args) => events::call(args, cluster, screen).await,
         Command::Watch(args) => events::watch(args, cluster, screen).await,
-        Command::Find { kind, name } => events::find(&kind, &name, cluster, screen).await,
+        Command::Find { kind, name, timeout } => events::find(&kind, &name, timeout, cluster, screen).await,
         Command::Name { subject } => events::name(&subject, screen),
         Command::Inspect { context, stored } => look::inspect(&context, stored, cluster, screen).await,
         Command::Tree(args) => look::tree(args, cluster, screen).await,

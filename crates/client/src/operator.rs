@@ -14,14 +14,16 @@ use loom_protocol::operator::{Placement, Status};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::transport::{ByteStream, Fault, Transport};
 use crate::{Error, Settings};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-/// For a `GET`. A `POST` has no limit, since a drain takes as long as it takes.
+/// For a `GET`. A `POST` has no limit while its node lives, since a drain takes as long as it takes.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// A `POST` is given up when its node has answered no probe for so many times the allowed silence.
+const SILENCES_BEFORE_GIVING_UP: u32 = 15;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 
 /// Sends requests to the first node that can be reached, and stays with it. Cheap to clone.
@@ -118,7 +120,8 @@ impl Operator {
         self.request(&format!("/v1/{endpoint}{separator}{query}"), None).await
     }
 
-    /// Posts to `/v1/ENDPOINT`. Once a node may have had the request, it is not sent to another.
+    /// Posts to `/v1/ENDPOINT`. Once a node may have had the request, it is not sent to another. If that node falls
+    /// silent, this fails with [`Error::NoAnswer`].
     pub async fn post<T: DeserializeOwned>(&self, endpoint: &str, body: &Value) -> Result<T, Error> {
         self.request(&format!("/v1/{endpoint}"), Some(body)).await
     }
@@ -131,7 +134,10 @@ impl Operator {
             let address = &addresses[index];
             let answer = match within(DIAL_TIMEOUT, self.transport.dial(address)).await {
                 Ok(stream) if body.is_some() => {
-                    let answer = self.exchange(stream, address, target, body).await;
+                    let answer = tokio::select! {
+                        answer = self.exchange(stream, address, target, body) => answer,
+                        () = self.until_silent(address) => Err("the node has fallen silent".into()),
+                    };
                     Ok(answer.map_err(|fault| Error::NoAnswer(format!("{address}: {fault}")))?)
                 }
                 Ok(stream) => within(READ_TIMEOUT, self.exchange(stream, address, target, None)).await,
@@ -146,6 +152,19 @@ impl Operator {
             }
         }
         Err(Error::Unreachable(faults.join("; ")))
+    }
+
+    /// A machine that loses power closes no connection, so its node is probed on others. Any answer is a sign of life.
+    async fn until_silent(&self, address: &str) {
+        let silence = self.transport.settings.silence;
+        let probe = || async { self.exchange(self.transport.dial(address).await?, address, "/livez", None).await };
+        let answered = || async {
+            sleep(silence).await;
+            while within(DIAL_TIMEOUT + silence, probe()).await.is_err() {
+                sleep(silence).await;
+            }
+        };
+        while timeout(silence.saturating_mul(SILENCES_BEFORE_GIVING_UP), answered()).await.is_ok() {}
     }
 
     async fn exchange(
