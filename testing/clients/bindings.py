@@ -44,6 +44,7 @@ async def for_awkward_types(languages):
             await check_and_run_python(folder, "samples.py")
         if "csharp" in languages:
             await generate("csharp", "Awkward.cs")
+            await generate("csharp", "a/new/folder/Awkward.cs")
             program = await compile_csharp("RoundTrip.exe", folder / "Awkward.cs", HERE / "typed/RoundTrip.cs")
             (folder / "read.json").write_text(json.dumps(samples))
             await run("mono", program, "read.json", "written.json", cwd=folder)

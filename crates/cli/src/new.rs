@@ -25,7 +25,7 @@ const FILES: [(&str, &str); 4] = [
     ("Cargo.toml", include_str!("../template/manifest.toml")),
     ("README.md", include_str!("../template/README.md")),
     ("src/main.rs", include_str!("../template/main.rs")),
-    (".gitignore", "/target\n/.loom\n"),
+    (".gitignore", "/target\n/.loom\n/keys\n"),
 ];
 
 /// Names that Cargo or the compiler refuses for a binary which uses the `loom` library.

@@ -62,6 +62,8 @@ fn a_new_project_needs_nothing_outside_its_folder_and_its_rules_need_no_node() {
     let project = parent.path().canonicalize().unwrap().join("elsewhere");
     std::fs::rename(parent.path().join("chat"), &project).unwrap();
 
+    let ignored = std::fs::read_to_string(project.join(".gitignore")).unwrap();
+    assert!(ignored.lines().any(|line| line == "/keys"), "`loom keys` puts secrets there");
     let packages = packages_of(&project, &[]);
     assert!(packages.contains("loom-node "));
     for package in packages.lines().filter(|package| package.starts_with("loom-")) {

@@ -13,6 +13,13 @@ const PERIOD: Duration = Duration::from_millis(250);
 const WORTHWHILE_CALLS: u32 = 1000;
 
 /// Counts the calls that a client has for one lane of one node.
+///
+/// ```
+/// use loom_client::{LaneTraffic, Moment};
+///
+/// let mut traffic = LaneTraffic::default();
+/// assert!(!traffic.note_call(Moment(0)), "one call is not worth a connection");
+/// ```
 #[derive(Clone, Debug, Default)]
 pub struct LaneTraffic {
     period_ends: Moment,

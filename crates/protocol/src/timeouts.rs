@@ -6,6 +6,11 @@
 use std::time::Duration;
 
 /// The timeouts of clients, gateways and shards. Nodes use [`Timeouts::STANDARD`], and the simulator shorter ones too.
+///
+/// ```
+/// let timeouts = loom_protocol::Timeouts::STANDARD;
+/// assert!(timeouts.silence() < timeouts.overdue());
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timeouts {
     answer: Duration,
