@@ -1,0 +1,22 @@
+# clients-12: calls were refused and subscriptions ended while the source of tokens failed
+
+## How it showed
+`clients_token_outage`: each language had 7 to 87 calls refused, and some subscriptions ended. Now none is, in all four.
+
+## Cause
+A link ended only when a fetch had failed after the expiry, which was up to 10 s late. No client asked again for a subscription or mirror
+that had ended with its token.
+
+## Fix
+- A link ends a second before its token does, if the source has failed or has yet to answer.
+- With a source, `unauthorized` on a subscription or mirror ends the link instead, and they resume with the next token. That covers a
+  program that was asleep. With a fixed token they end as before.
+- A token that has already expired is not replaced on the same connection. A call may have been refused for it, and if that reply were lost,
+  later calls would have overtaken it.
+
+## Test
+The scripts "no call is sent with a token that has run out", "a subscription that ends with its token resumes with the next" and the same
+for a mirror, which fail without the fix. TypeScript's `client.test.ts` has a source that hangs.
+
+## Cost
+A token's last second is not used if it can't be replaced. A source that succeeds, but gives an expired token, still gets calls refused.

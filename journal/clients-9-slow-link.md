@@ -1,0 +1,23 @@
+# clients-9: on a slow link, a large call was sent again for ever
+
+## How it showed
+`clients_slow_link`, 900 KB at 1 Mbit/s, had no outcome after 60 s. Now both calls are `ok` after three reconnects, in all four clients.
+
+## Cause
+The ping waits behind the large message, so the node counted as silent. Each try began at the first byte, with the same patience.
+
+## Fix
+A client counts *stalls*: connections in a row that fall silent within about ten seconds of opening. Those that fall silent together count
+once. From the third on, no node counts as silent and no answer as overdue for 8 s, and for twice as long after each further stall. This is
+kept by the pool, so it serves large results, outputs and views too.
+
+## Test
+The script "when one connection after another stalls", which fails without the fix.
+
+## Cost
+The first two failovers in a row are as fast as before. After three stalls, a node that really fails during the grace is left only when that
+ends. Each large message may still cost a few tries.
+
+## What was considered and not done
+Allowing for the bytes that are owed would slow every failover with a large call open, and a client does not know the size of a reply. A
+browser can't see part of a frame.
