@@ -24,7 +24,7 @@ values were checked.
 ## Test
 `the_key_that_serde_json_reserves_*` in the protocol's `golden.rs`, and the conformance test
 `no_call_is_served_after_a_frame_that_could_not_be_read_to_its_end`, all of which fail without the fix. The runtime's
-`the_key_that_serde_json_reserves_is_never_shown_to_a_client` was run only with it.
+`the_key_that_serde_json_reserves_is_never_shown_to_a_client` fails without it too.
 
 ## Cost
 A client that sends a broken frame loses its connection, which the protocol has always allowed. A `Map` that has the key from before can be
