@@ -4,6 +4,7 @@
 //! reordered.
 
 pub mod arcade;
+pub mod archive;
 pub mod caravan;
 pub mod guild;
 pub mod harbor;

@@ -4,6 +4,7 @@ mod backups;
 mod dead_letters;
 mod deploys;
 mod everyday;
+mod old_backup;
 mod shell;
 mod tasks;
 mod till;
@@ -29,6 +30,7 @@ macro_rules! trials {
 fn main() -> ExitCode {
     if matches!(std::env::args().nth(1).as_deref(), Some("node" | "stored-schema")) {
         return match std::env::var(APPLICATION).as_deref() {
+            Ok("archive") => loom::main::<loom_test_apps::archive::Archive>(),
             Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
             Ok("guild-added") => loom::main::<guild::added::Guild>(),
             Ok("guild-botched") => loom::main::<guild::botched::Guild>(),
@@ -58,6 +60,7 @@ fn main() -> ExitCode {
         everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,
+        old_backup::it_is_restored_with_all_that_it_held,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];

@@ -2,13 +2,14 @@
 
 use std::process::ExitCode;
 
-use loom_test_apps::{caravan, guild, harbor, market, realm, skirmish};
+use loom_test_apps::{archive, caravan, guild, harbor, market, realm, skirmish};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     match std::env::var("LOOM_TEST_APP").as_deref() {
+        Ok("archive") => loom::main::<archive::Archive>(),
         Ok("caravan") => loom::main::<caravan::Caravan>(),
         Ok("guild-first") => loom::main::<guild::first::Guild>(),
         Ok("guild-added") => loom::main::<guild::added::Guild>(),

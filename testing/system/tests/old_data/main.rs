@@ -1,0 +1,163 @@
+//! Data directories that f884216 wrote must open with everything in them. `README.md` tells what they hold.
+
+use std::fmt::Debug;
+use std::path::Path;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use loom_local::{LocalCluster, Options};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+/// Only tells a hang from a slow machine.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn unpack(name: &str) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/old_data").join(name);
+    assert!(Command::new("tar").arg("-xzf").arg(file).arg("-C").arg(folder.path()).status().unwrap().success());
+    folder
+}
+
+fn options(folder: &TempDir, nodes: usize, application: &str) -> Options {
+    Options {
+        nodes,
+        data_folder: Some(folder.path().into()),
+        log_folder: Some(folder.path().join("logs")),
+        flags: vec!["--retry-window=1500000000".into()],
+        environment: vec![("LOOM_TEST_APP".into(), application.into())],
+        ..Options::new(env!("CARGO_BIN_EXE_test-app"))
+    }
+}
+
+#[track_caller]
+fn await_value<T: PartialEq + Debug>(expected: T, mut read: impl FnMut() -> T) {
+    let deadline = Instant::now() + PATIENCE;
+    while Instant::now() < deadline {
+        if read() == expected {
+            return;
+        }
+        sleep(Duration::from_millis(50));
+    }
+    assert_eq!(read(), expected);
+}
+
+/// The first answer that is not a retryable error.
+fn ask(cluster: &LocalCluster, path: &str, body: Option<&Value>) -> Value {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let (status, text) = cluster.operator().request(&cluster.address(0), path, body).unwrap();
+        if !matches!(status, 429 | 503) {
+            return serde_json::from_str(&text).unwrap();
+        }
+        assert!(Instant::now() < deadline, "{path}: {text}");
+        sleep(Duration::from_millis(50));
+    }
+}
+
+/// Sends a new event, with an id of its own so that it can be repeated.
+fn call(cluster: &LocalCluster, to: &str, event: &str, args: Value) -> Value {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let (client, at) = (now.as_nanos().to_string(), now.as_millis() as u64);
+    let call = json!({"client": client, "seq": 1, "at": at, "to": to, "event": event, "args": args});
+    ask(cluster, "/v1/call", Some(&call))
+}
+
+/// One member of each entry of a list in an answer, in order.
+fn sorted(list: &Value, pointer: &str) -> Vec<String> {
+    let members = list.as_array().into_iter().flatten().filter_map(|entry| entry.pointer(pointer)?.as_str());
+    let mut members = Vec::from_iter(members.map(String::from));
+    members.sort();
+    members
+}
+
+/// What a wing holds. Tasks whose deadline has passed are parked, so those are let go on first.
+fn contents(cluster: &LocalCluster, wing: &str) -> Value {
+    for id in sorted(&ask(cluster, "/v1/tasks", None)["tasks"], "/id") {
+        ask(cluster, "/v1/tasks/retry", Some(&json!({"ids": [id]})));
+    }
+    let mut contents = call(cluster, wing, "contents", json!({}))["ok"].take();
+    // A repeating timer may fall due again at any time.
+    for done in contents["done"].as_array_mut().into_iter().flatten() {
+        if done[0].as_str().unwrap().starts_with("daily") {
+            done[1] = json!(1);
+        }
+    }
+    contents
+}
+
+fn assert_all_is_there(cluster: &LocalCluster, answers: &Value) {
+    // These come first, so that the contents show it if one is applied again.
+    for answer in answers["calls"].as_array().unwrap() {
+        let (first, again) = (&answer["reply"], ask(cluster, "/v1/call", Some(&answer["call"])));
+        assert!(["stamp", "ok", "rejected"].iter().all(|key| again.get(key) == first.get(key)), "{first}, but {again}");
+    }
+
+    let once = |labels: &[&str]| Vec::from_iter(labels.iter().map(|label| json!([label, 1])));
+    let a = json!({
+        "card": {"title": "Über", "year": 1859, "marks": ["Rare", {"Weight": 0.1}, {"Lent": {"days": -3}}]},
+        "shelves": Vec::from_iter((1..=8).map(|number| json!([format!("shelf {number}"), number]))),
+        "visits": 8,
+        "latest": [[6, 6], [7, 7], [8, 8]],
+        "books": [],
+        "done": once(&["daily checkpointed", "daily logged", "task 1 2", "task 5 6", "timer checkpointed", "timer logged"]),
+    });
+    let b = json!({
+        "card": {"title": "", "year": null, "marks": []},
+        "shelves": [],
+        "visits": 0,
+        "latest": [],
+        "books": [1, 5],
+        "done": once(&["follow-up checkpointed", "follow-up logged"]),
+    });
+    await_value([a, b], || ["/wing:a", "/wing:b"].map(|wing| contents(cluster, wing)));
+
+    let dead_letters = || sorted(&ask(cluster, "/v1/dead-letters", None)["dead_letters"], "/args/what");
+    await_value(["dead letter checkpointed", "dead letter logged"].map(String::from).to_vec(), dead_letters);
+    assert_eq!(sorted(&ask(cluster, "/v1/rules", None)["rules"], "/target"), ["/wing:a", "/wing:b"]);
+    for name in ["checkpointed", "logged"] {
+        let reply = call(cluster, "/", "enrol", json!({"wing": "/wing:a", "name": name, "books": 0}));
+        assert_eq!(reply["rejected"]["code"], "taken", "{reply}");
+    }
+}
+
+fn assert_it_opens(name: &str, nodes: usize) {
+    let folder = unpack(name);
+    let answers = serde_json::from_slice(&std::fs::read(folder.path().join("answers.json")).unwrap()).unwrap();
+    let mut cluster = LocalCluster::start_unfounded(options(&folder, nodes, "archive")).unwrap();
+    cluster.await_health().unwrap();
+    assert_all_is_there(&cluster, &answers);
+
+    // Now the files hold both versions' writes.
+    cluster.restart_all(&Vec::from_iter(cluster.all())).unwrap();
+    cluster.await_health().unwrap();
+    assert_all_is_there(&cluster, &answers);
+    assert_eq!(call(&cluster, "/wing:a", "visit", json!({"shelf": "new", "number": 9}))["ok"], 9);
+
+    // A replica that was not understood must not hide behind its repair from the others.
+    for node in cluster.all() {
+        assert!(!cluster.data_directory(node).join("set-aside").exists(), "{}", cluster.log_tail(node));
+    }
+}
+
+#[test]
+fn the_directory_of_a_lone_node_opens_with_all_that_it_held() {
+    assert_it_opens("one-node.tar.gz", 1);
+}
+
+#[test]
+fn the_directories_of_five_nodes_open_with_all_that_they_held() {
+    assert_it_opens("five-nodes.tar.gz", 5);
+}
+
+#[test]
+fn the_old_stored_schema_still_keeps_out_a_build_that_would_lose_state() {
+    let folder = unpack("one-node.tar.gz");
+    // The node may end before it has answered, or after.
+    if let Ok(mut cluster) = LocalCluster::start_unfounded(options(&folder, 1, "guild-first")) {
+        await_value(1, || cluster.take_exits().len());
+    }
+    let log = std::fs::read_to_string(folder.path().join("logs/n0.log")).unwrap();
+    assert!(log.contains("wing") && log.contains("--force-schema"), "{log}");
+}

@@ -1,0 +1,112 @@
+#!/usr/bin/env python3
+"""make.py TEST_APP LOOM FOLDER: has those programs write the files of this folder into FOLDER. It takes 90 s. See README.md."""
+
+import json
+import os
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+TEST_APP, LOOM, OUT = (Path(argument).resolve() for argument in sys.argv[1:])
+SHIM = Path(__file__).resolve().parents[3] / "repro/shims/clockshift.c"
+# The nodes' clocks are set back to here, so that the timers are due wherever the test runs.
+SHIFT_S = 1_735_689_600 - int(time.time())
+RETRY_WINDOW_S = 1_500_000_000
+REJECTED = 422
+CARD = {"title": "Über", "year": 1859, "marks": ["Rare", {"Weight": 0.1}, {"Lent": {"days": -3}}]}
+
+
+class Cluster:
+    def __init__(self, size, folder):
+        self.size, self.folder, self.host, self.calls = size, folder, f"127.88.0.{size}", []
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "shift.so", SHIM, "-ldl"], check=True)
+        (folder / "shift").write_bytes(struct.pack("q", SHIFT_S))
+        self.variables = os.environ | {"LD_PRELOAD": folder / "shift.so", "SHIFT_FILE": folder / "shift", "LOOM_TEST_APP": "archive"}
+        self.processes = []
+
+    def start(self, **variables):
+        peers = [f"{self.host}:{7800 + node}" for node in range(self.size)]
+        for node in range(self.size):
+            command = [TEST_APP, "node", f"--name=n{node}", f"--machine=n{node}", f"--data={self.folder}/data/n{node}", "--cores=1"]
+            command += [f"--listen={self.host}:{7700 + node}", f"--peer-listen={peers[node]}", "--seeds=" + ",".join(peers)]
+            command += ["--insecure", f"--retry-window={RETRY_WINDOW_S}", "--log=warn"]
+            guard = {"LOOM_WITNESS_DIR": self.folder / f"guard{node}"}
+            self.processes.append(subprocess.Popen(command, env=self.variables | guard | variables))
+
+    def kill(self):
+        for process in self.processes:
+            process.kill()
+        while self.processes:
+            self.processes.pop().wait()
+
+    def ask(self, path, body=None):
+        for _ in range(100):
+            try:
+                with urllib.request.urlopen(f"http://{self.host}:7700{path}", body and json.dumps(body).encode()) as answer:
+                    return json.load(answer)
+            except OSError as error:
+                if getattr(error, "code", None) == REJECTED:
+                    return json.load(error)
+                last = error
+                time.sleep(0.2)
+        raise last
+
+    def call(self, to, event, **args):
+        """Each call has a client of its own, which never acknowledges."""
+        at = int((time.time() + SHIFT_S) * 1000)
+        call = {"client": f"c{len(self.calls)}", "seq": 1, "at": at, "to": to, "event": event, "args": args}
+        self.calls.append({"call": call, "reply": self.ask("/v1/call", call)})
+
+    def write(self, label, first):
+        for number in range(first, first + 4):
+            self.call("/wing:a", "visit", shelf=f"shelf {number}", number=number)
+        self.call("/", "enrol", wing="/wing:b", name=label, books=first)
+        self.call("/", "enrol", wing="/wing:a", name=label, books=0)  # Rejected.
+        self.call("/wing:a", "plan", label=label, neighbour="/wing:b", page=first)
+
+    def manifests(self):
+        return {path: path.read_bytes() for path in self.folder.glob("data/**/manifest")}
+
+
+def make(size, name):
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(size, Path(folder))
+        try:
+            cluster.start()
+            time.sleep(3)
+            cluster.ask("/v1/init", {"tolerate": size // 2})
+            cluster.call("/", "build", wing="a")
+            cluster.call("/", "build", wing="b")
+            for wing, node in ("a", 1 % size), ("b", 2 % size):
+                cluster.ask("/v1/rules", {"target": f"/wing:{wing}", "place": "pin", "node": f"n{node}"})
+                cluster.ask("/v1/move", {"context": f"/wing:{wing}", "node": f"n{node}"})
+            time.sleep(3)  # Rules are saved a little after they are set.
+            cluster.kill()
+
+            cluster.start(LOOM_TEST_ARCHIVE_CLOSED="1")
+            cluster.call("/wing:a", "file", card=CARD)
+            cluster.write("checkpointed", 1)
+            time.sleep(75)  # A shard makes a checkpoint after a minute.
+            manifests = cluster.manifests()
+            assert manifests and any(cluster.folder.glob("data/**/*.seg")), "there was no checkpoint"
+            cluster.write("logged", 5)
+            time.sleep(1)
+            if size > 1:
+                backup = [LOOM, f"--address={cluster.host}:7700", "backup", "--force", OUT / "archive.backup"]
+                subprocess.run(backup, env=cluster.variables, check=True)
+            assert len(cluster.ask("/v1/rules")["rules"]) == 2, "the rules were not kept"
+        finally:
+            cluster.kill()
+        assert cluster.manifests() == manifests, "a checkpoint has covered what should be in the log alone"
+        (cluster.folder / "data/answers.json").write_text(json.dumps({"calls": cluster.calls}))
+        pack = ["tar", "--sparse", "--owner=0", "--group=0", "-czf", OUT / f"{name}.tar.gz", "-C", cluster.folder / "data", "."]
+        subprocess.run(pack, check=True)
+
+
+with ThreadPoolExecutor() as pool:
+    list(pool.map(make, [1, 5], ["one-node", "five-nodes"]))
