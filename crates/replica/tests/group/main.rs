@@ -2,6 +2,7 @@
 
 mod disk;
 mod elections;
+mod open_bugs;
 mod random;
 mod repair;
 mod restarts;

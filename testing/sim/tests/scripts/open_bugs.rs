@@ -1,0 +1,152 @@
+//! Bugs that are still open. Each test is expected to fail with its finding's id, and has a control that passes.
+//!
+//! Only the assertion about the bug names the id, so a test turns red if it passes or fails in any other way.
+
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{Shape, Simulation, Violation};
+use serde_json::json;
+
+use crate::budgets::{BUDGET_BYTES, grove, grow};
+use crate::stage::*;
+
+/// Whether a shard serves within a minute of a power loss of all, if one follower's disk has had this budget.
+fn serves_after_a_power_loss(budget: Option<u64>) -> Result<bool, Violation> {
+    let (mut grove, branch) = grove()?;
+    grove.cluster.limit_disk(SECOND, budget);
+    while grove.cluster.disk_bytes(FIRST) < 4 * BUDGET_BYTES {
+        assert!(grow(&mut grove, &branch, &[], 100)?.is_none());
+    }
+    (0..5).for_each(|node| grove.cluster.power_off(node));
+    (0..5).for_each(|node| grove.cluster.start(node));
+    let client = grove.add_client(Some(FIRST));
+    let handle = grove.submit(client, GroveEvent::Run(branch, vec![Step::Add(1)]));
+    grove.run_for(ms(60_000))?;
+    Ok(grove.outcome(handle).is_some())
+}
+
+#[test]
+fn a_shard_serves_after_a_power_loss_of_all() {
+    assert!(serves_after_a_power_loss(None).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "raft-5")]
+fn a_shard_serves_after_a_power_loss_of_all_though_one_follower_is_full() {
+    assert!(serves_after_a_power_loss(Some(BUDGET_BYTES)).unwrap(), "raft-5: all five are back, and nothing is served");
+}
+
+/// Whether a lost replica is made up for within ten minutes, while the shard runs an event in each `interval_ms`.
+///
+/// The shard's pages take about a minute at the pace of repair, as 2 GiB do at the usual pace.
+fn is_repaired_under_load(interval_ms: u64) -> Result<bool, Violation> {
+    let mut shape = Shape::of(6);
+    shape.tuning.resident_bytes = 1 << 30;
+    let replicas = &mut shape.tuning.replicas;
+    replicas.snapshot_bytes_per_second = 2 << 10;
+    replicas.message_bytes = 1 << 10;
+    replicas.memory_bytes = 320 << 10;
+    replicas.checkpoint_log_bytes = 16 << 10;
+    replicas.retained_log_bytes = 1 << 30;
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    let event = || GroveEvent::Run(branch.clone(), vec![Step::Add(1)]);
+    grove.place(&branch, FIRST)?;
+    let shard = grove.shard_of(event())?;
+    // A client that is pinned sends no `ack`, so its retry records fill pages.
+    let filler = grove.add_client(Some(FIRST));
+    for _ in 0..4000 {
+        grove.submit(filler, event());
+        grove.run_for(ms(1))?;
+    }
+    grove.run_for(ms(2000))?;
+    let victim = grove.cluster.voters(shard)[1];
+    grove.destroy(victim);
+    let (client, began) = (grove.add_client(Some(FIRST)), grove.cluster.time());
+    while grove.cluster.time() - began < ms(600_000) {
+        for _ in 0..5000 / interval_ms {
+            grove.submit(client, event());
+            grove.run_for(ms(interval_ms))?;
+        }
+        if grove.insist("status", json!({}), |answer| answer.status == 200)?["tolerates"] == 2 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+#[test]
+fn a_large_shard_is_repaired_while_it_is_quiet() {
+    assert!(is_repaired_under_load(2500).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "raft-6")]
+fn a_large_shard_is_repaired_while_it_is_busy() {
+    assert!(is_repaired_under_load(100).unwrap(), "raft-6: the shard is still a replica short after ten minutes");
+}
+
+/// Whether a destroyed replica is replaced within two minutes, after the preferred leader has restarted.
+fn is_dead_replica_replaced(leader_fails_reads: bool) -> Result<bool, Violation> {
+    let mut stage = stage()?;
+    let shard = stage.shard_of(walk(0, 0))?;
+    stage.run_for(ms(2000))?;
+    let victim = stage.cluster.voters(shard).into_iter().find(|&node| node != FIRST).unwrap();
+    stage.cluster.fail_reads(FIRST, leader_fails_reads);
+    stage.cluster.kill(FIRST);
+    stage.cluster.start(FIRST);
+    stage.run_for(ms(5000))?;
+    stage.destroy(victim);
+    stage.run_for(ms(120_000))?;
+    stage.run_until("a leader", |stage| stage.cluster.leader(shard).is_some())?;
+    Ok(!stage.cluster.voters(shard).contains(&victim))
+}
+
+#[test]
+fn a_dead_replica_is_replaced_after_the_preferred_leader_has_restarted() {
+    assert!(is_dead_replica_replaced(false).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "raft-7")]
+fn a_dead_replica_is_replaced_though_the_preferred_leader_cannot_read() {
+    assert!(is_dead_replica_replaced(true).unwrap(), "raft-7: it is still a voter after two minutes");
+}
+
+/// The longest wait in ms at a shard whose preferred leader, which only follows, loses power so long after it has
+/// returned. `None` if it has the lead by then.
+fn longest_wait_if_a_follower_loses_power(after_ms: u64) -> Result<Option<u128>, Violation> {
+    let mut stage = stage()?;
+    let shard = stage.shard_of(walk(0, 0))?;
+    stage.cluster.kill(FIRST);
+    stage.run_for(ms(1000))?;
+    stage.cluster.start(FIRST);
+    stage.run_for(ms(after_ms))?;
+    if stage.cluster.leader(shard).is_none_or(|leader| leader == FIRST) {
+        return Ok(None);
+    }
+    stage.cluster.power_off(FIRST);
+    let (client, end) = (stage.add_client(Some(GATEWAY)), stage.cluster.time() + ms(2000));
+    let mut longest = 0;
+    while stage.cluster.time() < end {
+        let (handle, sent) = (stage.submit(client, walk(0, 0)), stage.cluster.time());
+        stage.reply(handle)?;
+        longest = longest.max((stage.cluster.time() - sent).as_millis());
+    }
+    Ok(Some(longest))
+}
+
+#[test]
+fn a_follower_that_dies_well_before_a_handover_holds_up_no_event() {
+    let wait = longest_wait_if_a_follower_loses_power(500).unwrap();
+    assert!(wait.is_some_and(|wait| wait < 200), "{wait:?}");
+}
+
+#[test]
+#[should_panic(expected = "raft-10")]
+fn a_handover_to_a_node_that_has_just_died_holds_up_no_event() {
+    let mut waits = Vec::new();
+    for after_ms in (500..1600).step_by(100) {
+        waits.extend(longest_wait_if_a_follower_loses_power(after_ms).unwrap().map(|wait| (after_ms, wait)));
+    }
+    assert!(!waits.is_empty(), "the node never only followed");
+    assert!(waits.iter().all(|&(_, wait)| wait < 200), "raft-10: (after, wait) in ms: {waits:?}");
+}
