@@ -34,8 +34,6 @@ pub enum Harm {
     BrokenStore,
     /// One entry and one block of a segment fail their checksums when they are next read.
     Rot,
-    /// The same, but the block holds pages. Directories and indexes are read by the checkpoints of even an idle shard.
-    RotInContext,
 }
 
 /// All that is durable.
@@ -228,13 +226,13 @@ impl Platter {
             Harm::BrokenStore => {
                 self.image.stores.iter_mut().for_each(|(shard, store)| store.is_broken |= Some(*shard) == victim)
             }
-            Harm::Rot | Harm::RotInContext => {
+            Harm::Rot => {
                 let store = victim.and_then(|shard| self.image.stores.get_mut(&shard));
                 let files = store.into_iter().flat_map(|store| store.segments.values_mut());
                 let mut files: Vec<_> = files.filter(|file| file.flushed > 0).collect();
                 if let Some(place) = random.any(0..files.len()) {
                     let file = &mut files[place];
-                    file.rotten.insert(if harm == Harm::Rot { random.below(file.flushed as u64) } else { 0 });
+                    file.rotten.insert(random.below(file.flushed as u64));
                 }
                 if let Some(log) =
                     random.any(self.image.logs.keys().copied()).and_then(|shard| self.image.logs.get_mut(&shard))

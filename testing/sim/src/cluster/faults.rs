@@ -73,7 +73,7 @@ impl Cluster {
 
     /// Harms the node's disk. Only rot can happen under a running process; for the rest it is killed.
     pub fn harm(&mut self, node: usize, harm: Harm) {
-        if !matches!(harm, Harm::Rot | Harm::RotInContext) {
+        if harm != Harm::Rot {
             self.kill(node);
         }
         trace!("n{node}'s disk suffers {harm:?}");

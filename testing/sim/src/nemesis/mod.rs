@@ -24,8 +24,6 @@ use crate::workloads::Workload;
 /// Longer than a node remembers the clock of another.
 const ABSENCE: Duration = ms(12_000);
 const LONGEST_WAIT: Duration = ms(10_000);
-/// What a client's floor at one address counts for.
-const FLOOR_BYTES: u64 = 256;
 
 pub(crate) struct Nemesis<'a, W: Workload> {
     simulation: &'a mut Simulation<W>,
@@ -50,10 +48,9 @@ impl<'a, W: Workload> Nemesis<'a, W> {
             self.lost.push((node, Moment::NEVER));
             self.simulation.run_for(ABSENCE)?;
         }
-        let mut clients: Vec<_> = (0..self.plan.clients).map(|_| self.add_client()).collect();
+        let clients: Vec<_> = (0..self.plan.clients).map(|_| self.add_client()).collect();
         let end = self.now() + self.plan.duration;
         while self.now() < end {
-            self.replace_well_travelled(&mut clients);
             clients.iter().for_each(|&client| self.play(client));
             if self.every(self.plan.move_interval) {
                 self.move_something();
@@ -101,17 +98,6 @@ impl<'a, W: Workload> Nemesis<'a, W> {
             self.simulation.give_up_when_declined(client);
         }
         client
-    }
-
-    /// A client's floor at each address counts against its bound, and no `ack` frees that. So a client gives way to a
-    /// new one before its floors alone could fill the bound, which would rightly keep it out for a whole window.
-    fn replace_well_travelled(&mut self, clients: &mut [usize]) {
-        let floors_that_fit = self.plan.shape.tuning.records.server_bytes / FLOOR_BYTES;
-        for client in clients {
-            if self.simulation.clients[*client].addresses_called() as u64 >= floors_that_fit / 2 {
-                *client = self.add_client();
-            }
-        }
     }
 
     /// Has events and a move under way, so that the fault that follows falls somewhere among their steps.

@@ -1,11 +1,10 @@
 //! A client that pipelines, retries, changes nodes and repeats answered calls, and checks what only it can see.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_client::Outbox;
 use loom_lane::ConnectionId;
-use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, Outcome, Path, Reply};
+use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, Outcome, Reply};
 use loom_units::{Moment, Random};
 
 use super::{Exchange, Request, Uplink};
@@ -36,7 +35,6 @@ pub(crate) struct Client {
     is_at_bound: bool,
     times_at_bound: u64,
     highest_ack_sent: u64,
-    addresses: BTreeSet<Path>,
     refusals: u32,
     random: Random,
 }
@@ -55,7 +53,6 @@ impl Client {
             is_at_bound: false,
             times_at_bound: 0,
             highest_ack_sent: 0,
-            addresses: BTreeSet::new(),
             refusals: 0,
             random,
         }
@@ -75,10 +72,6 @@ impl Client {
         self.times_at_bound
     }
 
-    pub(crate) fn addresses_called(&self) -> usize {
-        self.addresses.len()
-    }
-
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
         [&self.uplink, &self.spare].iter().any(|uplink| uplink.connection == Some(connection))
     }
@@ -87,7 +80,6 @@ impl Client {
         self.outbox.push((exchanges.len(), None), Moment::NEVER);
         self.places.push(exchanges.len());
         let seq = self.places.len() as u64;
-        self.addresses.insert(request.to.clone());
         exchanges.push(Exchange { client: self.number, seq, request, at: 0, sent: Moment::NEVER, ending: None });
     }
 

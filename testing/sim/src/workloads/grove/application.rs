@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loom::prelude::*;
 
-use super::{Letter, Step, mix};
+use super::{Letter, Step, mix, noise};
 
 /// Owns the top branches and the postboxes, which are never deleted.
 #[loom::context]
@@ -90,6 +90,7 @@ impl Branch {
                 // A real panic would also print itself.
                 Step::Panic => std::panic::resume_unwind(Box::new("it was told to")),
                 Step::Ballast(bytes) => self.ballast.set("x".repeat(bytes)),
+                Step::Noise(bytes) => self.ballast.set(noise(bytes)),
                 Step::Create(branch) => seen.push(self.branches.create(&name(&branch)).is_some().into()),
                 Step::Delete(branch) => seen.push(self.branches.delete(&branch).into()),
                 Step::Call(branch, steps) => seen.extend(child(&branch)?.run(steps)?),

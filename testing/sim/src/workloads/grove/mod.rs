@@ -40,6 +40,8 @@ pub enum Step {
     Panic,
     /// Sets a field of so many bytes, so that moves, snapshots and parcels take several messages.
     Ballast(usize),
+    /// The same, with bytes that don't compress, so that they take as much room in a segment.
+    Noise(usize),
     /// Creates a child.
     Create(String),
     /// Deletes a child and all that it owns.
@@ -112,6 +114,11 @@ pub struct Grove {
 /// Kept short, for people who read traces.
 fn mix(digest: u64, id: u64) -> u64 {
     Random(digest ^ id.rotate_left(32)).next_u64() >> 40
+}
+
+fn noise(bytes: usize) -> String {
+    let mut random = Random(bytes as u64);
+    (0..bytes).map(|_| char::from(random.below(128) as u8)).collect()
 }
 
 fn postbox_path(number: u64) -> Path {
