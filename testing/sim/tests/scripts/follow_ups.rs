@@ -250,3 +250,34 @@ fn those_that_outwait_the_retry_window_arrive_once_however_late_their_duplicates
     assert_eq!(received(&mut stage, OLD)?, Vec::from_iter(0..200));
     stage.finish()
 }
+
+/// Whether a letter reaches its rider, who has gone on from an address that so many namesakes have left since.
+fn arrives_behind(namesakes: u64) -> Result<bool, Violation> {
+    let mut stage = stage()?;
+    act(&mut stage, CaravanEvent::Hop(OLD, NEW))?;
+    stage.cluster.hold(|packet| is_follow_up_to(packet, NEW_CAMP));
+    write(&mut stage, OLD, 1, 1, Fallback::TakeBack)?;
+    stage.await_held()?;
+    for wagon in 10..=10 + namesakes {
+        if wagon > 10 {
+            act(&mut stage, CaravanEvent::Join(NEW))?;
+        }
+        act(&mut stage, CaravanEvent::Join(Seat(0, wagon, 9)))?;
+        act(&mut stage, CaravanEvent::Hop(NEW, Seat(0, wagon, 9)))?;
+    }
+    stage.release_all();
+    stage.run_for(ms(10_000))?;
+    Ok(received(&mut stage, Seat(0, 10, 1))? == [1])
+}
+
+/// The control of the next, whose bug is still open.
+#[test]
+fn one_finds_its_way_past_an_address_that_ten_namesakes_have_left() {
+    assert!(arrives_behind(10).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "known-8")]
+fn one_finds_its_way_past_an_address_that_twenty_namesakes_have_left() {
+    assert!(arrives_behind(20).unwrap(), "known-8: the forwarding address was dropped within the retry window");
+}

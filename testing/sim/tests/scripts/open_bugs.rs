@@ -2,7 +2,8 @@
 //!
 //! Only the assertion about the bug names the id, so a test turns red if it passes or fails in any other way.
 
-use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_lane::Start;
+use loom_sim::workloads::{Caravan, Grove, GroveEvent, Seat, Step};
 use loom_sim::{Shape, Simulation, Violation};
 use serde_json::json;
 
@@ -149,4 +150,30 @@ fn a_handover_to_a_node_that_has_just_died_holds_up_no_event() {
     }
     assert!(!waits.is_empty(), "the node never only followed");
     assert!(waits.iter().all(|&(_, wait)| wait < 200), "raft-10: (after, wait) in ms: {waits:?}");
+}
+
+/// How many packets carry new entries in ten seconds, long after the last event.
+fn idle_writes(has_subscriber: bool) -> Result<usize, Violation> {
+    let mut shape = Shape::of(5);
+    (shape.tuning.retry_window, shape.tuning.replicas.checkpoint_age) = (ms(4000), ms(1000));
+    let mut caravan = Simulation::<Caravan>::found(&shape, 1)?;
+    if has_subscriber {
+        caravan.subscribe(FIRST, &Seat(0, 0, 1).path(), Start::default());
+    }
+    caravan.run_for(ms(30_000))?;
+    let has_entries = |message: &loom_replica::Message| message.append().is_some_and(|it| !it.entries.is_empty());
+    caravan.cluster.record(move |packet| packet.has_raft(has_entries));
+    caravan.run_for(ms(10_000))?;
+    Ok(caravan.cluster.take_recorded().len())
+}
+
+#[test]
+fn an_idle_shard_writes_nothing() {
+    assert_eq!(idle_writes(false).unwrap(), 0);
+}
+
+#[test]
+#[should_panic(expected = "raft-12")]
+fn an_idle_shard_writes_nothing_though_it_has_a_subscriber() {
+    assert_eq!(idle_writes(true).unwrap(), 0, "raft-12: packets with new entries");
 }
