@@ -3,8 +3,7 @@
 //! Only the syntax is checked here. A field of the wrong type is found later, when it can be blamed on its own
 //! message, and an application's value is never parsed into a tree.
 
-use super::read::string;
-use super::scanner::Scanner;
+use super::scanner::{Scanner, unquote};
 use crate::BadFrame;
 
 /// Defines [`Fields`] and the lookup by key from one list of names.
@@ -41,7 +40,7 @@ impl<'a> Fields<'a> {
         if scanner.peek() == Some(b'{') {
             fields.bytes = "{".len();
             // A key with a broken escape is no field's.
-            scanner.members(|key, value| fields.set(&string("", Some(key)).unwrap_or(key.into()), value))?;
+            scanner.members(|key, value| fields.set(&unquote(key).unwrap_or(key.into()), value))?;
         } else {
             scanner.value()?;
         }

@@ -8,7 +8,7 @@ use compact_str::CompactString;
 use serde::Deserialize;
 
 use super::fields::Fields;
-use super::scanner::Scanner;
+use super::scanner::{Scanner, unquote};
 use crate::message::{mirror_id, window_of};
 use crate::refusal::{checked_call, malformed};
 use crate::timing::{Cause, Span, Stage, Stages};
@@ -216,11 +216,7 @@ fn optional<'a, T>(
     is_given(raw).then(|| read(name, raw)).transpose()
 }
 
-pub(super) fn string<'a>(name: &str, raw: Option<&'a str>) -> Result<Cow<'a, str>, Fault> {
-    let unquote = |raw: &'a str| match raw.strip_prefix('"')?.strip_suffix('"')? {
-        plain if !plain.as_bytes().contains(&b'\\') => Some(Cow::Borrowed(plain)),
-        _ => serde_json::from_str(raw).ok().map(Cow::Owned),
-    };
+fn string<'a>(name: &str, raw: Option<&'a str>) -> Result<Cow<'a, str>, Fault> {
     raw.and_then(unquote).ok_or_else(|| format!("`{name}` must be a string"))
 }
 

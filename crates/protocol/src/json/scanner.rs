@@ -3,6 +3,8 @@
 //! Its `RawValue` can't do this. That refuses any value with an object whose first key is the one that `serde_json`
 //! reserves for itself, and such a value is valid JSON, which any player can supply.
 
+use std::borrow::Cow;
+
 use serde::de::IgnoredAny;
 
 use crate::BadFrame;
@@ -91,6 +93,15 @@ impl<'a> Scanner<'a> {
         }
         self.at += 1;
         Ok(())
+    }
+}
+
+/// The string that a value's text stands for, if it is one. It is borrowed unless it has escapes.
+#[inline]
+pub(super) fn unquote(raw: &str) -> Option<Cow<'_, str>> {
+    match raw.strip_prefix('"')?.strip_suffix('"')? {
+        plain if !plain.as_bytes().contains(&b'\\') => Some(Cow::Borrowed(plain)),
+        _ => serde_json::from_str(raw).ok().map(Cow::Owned),
     }
 }
 
