@@ -131,3 +131,15 @@ fn the_index_finds_what_it_holds_and_nothing_else() {
         }
     }
 }
+
+#[test]
+fn a_long_run_gives_the_same_page_though_it_is_applied_by_key() {
+    for seed in 0..3 {
+        let (mut random, mut model, mut run) = (Random(seed), Model::new(), Vec::new());
+        while run.len() < 2 << 20 {
+            run.extend(random_run(&mut random, &mut model));
+        }
+        assert_eq!(model_of(&Cells::from_run(&run).unwrap()), model, "seed {seed}");
+        assert!(Cells::from_run(&[&run[..], &[0xff]].concat()).is_err());
+    }
+}
