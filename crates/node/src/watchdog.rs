@@ -1,6 +1,11 @@
-//! Deals with a handler that never returns.
+//! Tells a lane that is only busy from one that is stuck, and deals with a handler that never returns.
 //!
-//! Such a handler stops its lane, so another replica takes over the shard, the client retries there, and without help
+//! A lane sends no heartbeat within a turn. If a long turn cost it its shard, the next leader would repeat that turn,
+//! and so on without end. So while the lane's thread is seen to work, the watchdog *vouches* for it to the other
+//! replicas, which put their elections off. A lane that waits for its disk or gets no core is not vouched for, and a
+//! process that is dead or paused has no watchdog. So those are replaced after the usual timeout.
+//!
+//! A handler that never returns stops its lane, so another replica takes over the shard, the client retries there, and without help
 //! one node after another would stop. So the watchdog names the call to the other nodes before they can elect a
 //! leader: first as suspected, which they put off, and then as poisoned, which they reject. A thread can't be killed,
 //! so the process then starts itself again.
@@ -13,13 +18,14 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Culprit, Quarantine};
+use loom_engine::{Culprit, ProbeSample, Quarantine};
+use loom_units::Moment;
 
 use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
 use crate::node::{LaneHandle, Node, Notice};
 use crate::{clock, peers, poisoned};
 
-/// How often the lanes are looked at: usually, and while one is in a handler.
+/// How often the lanes are looked at: usually, and while one is in a handler or a long turn.
 const IDLE_POLL: Duration = Duration::from_millis(125);
 const BUSY_POLL: Duration = Duration::from_millis(50);
 /// With an idle poll and a dial, this must stay well short of an election, which can come 400 ms after the handler began.
@@ -29,6 +35,44 @@ const RENEW_AFTER_POLLS: u32 = 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the restart waits for the other nodes to hear of the quarantine.
 const TELLING_LIMIT: Duration = Duration::from_secs(1);
+
+/// A turn is watched from this age on. No ordinary one gets so old.
+const LONG_TURN: Duration = Duration::from_millis(25);
+/// A turn is vouched for from this age on, and then this often. It is a heartbeat's interval.
+const VOUCH_INTERVAL: Duration = Duration::from_millis(100);
+/// For so long beyond the handler limit at most, in case Loom itself should go round in circles.
+const LONGEST_OWN_WORK: Duration = Duration::from_secs(30);
+
+/// What has been seen of one long turn of a lane.
+struct WatchedTurn {
+    began: Moment,
+    /// When it was last vouched for, or else began.
+    vouched: Moment,
+    /// The thread as it was then, or when it was first seen.
+    thread: Option<ThreadState>,
+}
+
+impl WatchedTurn {
+    fn new(began: Moment, thread: Option<ThreadState>) -> Self {
+        Self { began, vouched: began, thread }
+    }
+
+    /// Takes in one more poll, and returns whether to vouch for the lane now.
+    fn observe(&mut self, now: Moment, run: Option<ProbeSample>, thread: Option<ThreadState>, limit: Duration) -> bool {
+        let is_working = match (self.thread, thread) {
+            // A handler may sleep, since that counts against its limit.
+            (Some(before), Some(thread)) => {
+                thread.cpu_ticks > before.cpu_ticks || thread.is_asleep && run.is_some_and(|run| !run.is_loading)
+            }
+            _ => run.is_none_or(|run| !run.is_loading),
+        };
+        let is_due = now - self.vouched >= VOUCH_INTERVAL && now - self.began < limit.saturating_add(LONGEST_OWN_WORK);
+        if is_working && is_due {
+            (self.vouched, self.thread) = (now, thread);
+        }
+        is_working && is_due
+    }
+}
 
 /// What has been seen of one run of a handler.
 struct WatchedRun {
@@ -81,6 +125,7 @@ impl WatchedRun {
 /// Runs for as long as the process. Since it wakes often anyway, it also samples the node's history.
 pub(crate) fn run(node: &Arc<Node>) -> ! {
     let mut runs: Vec<Option<WatchedRun>> = node.lanes.iter().map(|_| None).collect();
+    let mut turns: Vec<Option<WatchedTurn>> = node.lanes.iter().map(|_| None).collect();
     let mut next_sample = clock::moment();
     loop {
         let now = clock::moment();
@@ -91,11 +136,29 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
             let sample = MachineSample::take();
             node.machine.lock().add(sample);
         }
-        std::thread::sleep(if runs.iter().any(Option::is_some) { BUSY_POLL } else { IDLE_POLL });
+        let is_watching = runs.iter().any(Option::is_some) || turns.iter().any(Option::is_some);
+        std::thread::sleep(if is_watching { BUSY_POLL } else { IDLE_POLL });
+        for (index, watched) in turns.iter_mut().enumerate() {
+            *watched = watch_turn(node, index, watched.take());
+        }
         for (lane, watched) in node.lanes.iter().zip(&mut runs) {
             *watched = watch(node, lane, watched.take());
         }
     }
+}
+
+/// Looks at a lane, and returns what has been seen of the long turn that it is in.
+fn watch_turn(node: &Arc<Node>, index: usize, watched: Option<WatchedTurn>) -> Option<WatchedTurn> {
+    let (lane, now) = (&node.lanes[index], clock::moment());
+    let began = lane.turn_began().filter(|&began| now - began >= LONG_TURN)?;
+    let thread = lane.thread.get().and_then(ThreadProbe::read);
+    let Some(mut watched) = watched.filter(|watched| watched.began == began) else {
+        return Some(WatchedTurn::new(began, thread));
+    };
+    if watched.observe(now, lane.probe.look(), thread, node.config.handler_limit) {
+        node.acceptor.spawn(peers::vouch(node.clone(), index));
+    }
+    Some(watched)
 }
 
 /// Looks at a lane, and returns what has been seen of the handler that it is in.
@@ -178,6 +241,33 @@ mod tests {
     fn loading_a_page_counts_for_nothing() {
         assert_eq!(quarantines(true, true, 0), []);
         assert_eq!(quarantines(true, false, 5), []);
+    }
+
+    /// The ages at which a turn of a minute is vouched for, if its thread is always found the same.
+    fn vouchings(run: Option<ProbeSample>, is_asleep: bool, ticks: u64) -> Vec<Duration> {
+        let thread = |poll: u32| Some(ThreadState { is_asleep, cpu_ticks: u64::from(poll) * ticks });
+        let (mut watched, limit) = (WatchedTurn::new(Moment(0), thread(0)), Duration::from_secs(2));
+        let vouched =
+            (1..=1200).filter(|&poll| watched.observe(Moment(0) + BUSY_POLL * poll, run, thread(poll), limit));
+        vouched.map(|poll| BUSY_POLL * poll).collect()
+    }
+
+    const IN_HANDLER: Option<ProbeSample> = Some(ProbeSample { run: 1, is_loading: false });
+    const IN_LOAD: Option<ProbeSample> = Some(ProbeSample { run: 1, is_loading: true });
+
+    #[test]
+    fn a_lane_that_works_is_vouched_for_at_every_heartbeat_but_not_for_ever() {
+        for (run, is_asleep, ticks) in [(None, false, 5), (IN_LOAD, false, 1), (IN_HANDLER, true, 0)] {
+            let heartbeats = (1..320).map(|beat| VOUCH_INTERVAL * beat);
+            assert_eq!(vouchings(run, is_asleep, ticks), heartbeats.collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn a_lane_that_waits_for_its_disk_or_gets_no_core_is_not_vouched_for() {
+        for (run, is_asleep) in [(None, true), (None, false), (IN_LOAD, true), (IN_LOAD, false), (IN_HANDLER, false)] {
+            assert!(vouchings(run, is_asleep, 0).is_empty());
+        }
     }
 
     #[cfg(target_os = "linux")]

@@ -18,10 +18,11 @@ use std::time::Duration;
 use compact_str::CompactString;
 use loom_pages::Write;
 use loom_protocol::{Call, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role};
-use loom_units::{HashMap, Moment, ShardId};
+use loom_units::{Moment, ShardId};
 
 use super::dead_letters::DeadLetters;
 use super::forwarding::Redirect;
+use super::in_flight::InFlight;
 use super::pending::{FollowUp, Pending, Undelivered, queue_key, split_key};
 use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
@@ -34,15 +35,20 @@ use crate::state::{Slot, State};
 const MAX_WINDOW: usize = 128;
 const RESEND_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
+/// The most queues that are served in one turn, and the most senders whose pages are searched.
+const QUEUES_PER_TURN: usize = 512;
+const SENDERS_PER_TURN: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct FollowUps {
     queues: BTreeMap<QueueId, Queue>,
-    /// Queues that have something to do now.
+    /// Queues that have something to do now: those of the round that is being served, and those for the next.
+    serving: VecDeque<QueueId>,
     active: Vec<QueueId>,
-    /// Senders whose queues are not known yet.
+    /// Senders whose queues are not known yet, likewise.
+    examining: VecDeque<Path>,
     unexamined: Vec<Path>,
-    in_flight: HashMap<RequestId, QueueId>,
+    in_flight: InFlight<QueueId>,
     /// A whole queue waits, since its follow-ups keep their order.
     postponed: Postponed<QueueId>,
 }
@@ -79,6 +85,8 @@ struct Queue {
     unreleased: BTreeMap<Destination, u64>,
     /// The sender is being told that the first was rejected.
     is_reporting: bool,
+    /// It waits for its shard to have room.
+    is_in_line: bool,
     /// When to start over, for want of an answer.
     deadline: Moment,
     window: Window,
@@ -116,6 +124,8 @@ struct Sent {
     outcome: Option<Outcome>,
     /// It has not been applied, and never will be with this date.
     has_expired: bool,
+    /// It is to be sent again, as are all behind it. It keeps its id, and a late answer counts: none might ever be in time.
+    is_overdue: bool,
 }
 
 /// Where a follow-up is sent, and the client's name under which its outcome is recorded there.
@@ -163,16 +173,27 @@ impl Queue {
         }
     }
 
-    fn forget_sent(&mut self, in_flight: &mut HashMap<RequestId, QueueId>) {
-        for sent in self.sent.drain(..) {
-            in_flight.remove(&sent.request);
+    fn forget_sent(&mut self, in_flight: &mut InFlight<QueueId>) {
+        self.sent.drain(..).for_each(|sent| in_flight.remove(sent.request));
+    }
+
+    fn note_timeout(&mut self, in_flight: &mut InFlight<QueueId>) {
+        self.window.note_timeout();
+        for sent in &mut self.sent {
+            sent.is_overdue = true;
+            in_flight.stop_counting(sent.request);
         }
     }
 }
 
 impl FollowUps {
     pub(crate) fn is_empty(&self) -> bool {
-        self.queues.is_empty() && self.unexamined.is_empty()
+        self.queues.is_empty() && self.unexamined.is_empty() && self.examining.is_empty()
+    }
+
+    /// For a standalone world, where the order of follow-ups must not depend on which shards they go to.
+    pub(crate) fn lift_bounds(&mut self) {
+        self.in_flight.lift_bounds();
     }
 
     pub(super) fn postponed(&self) -> &Postponed<QueueId> {
@@ -203,7 +224,7 @@ impl FollowUps {
     }
 
     fn activate(&mut self, id: QueueId) {
-        self.queues.entry(id.clone()).or_default();
+        self.queues.entry(id.clone()).or_insert_with(|| Queue { deadline: Moment::NEVER, ..Queue::default() });
         self.active.push(id);
     }
 
@@ -236,36 +257,70 @@ impl FollowUps {
         }
     }
 
-    pub(super) fn deliver(&mut self, core: &mut Core, dead_letters: &mut DeadLetters) -> Vec<Report> {
-        for sender in std::mem::take(&mut self.unexamined) {
+    /// Does a turn's share of the work, adds to `reports`, and returns whether there is more to do at once.
+    pub(super) fn deliver(
+        &mut self,
+        core: &mut Core,
+        dead_letters: &mut DeadLetters,
+        reports: &mut Vec<Report>,
+    ) -> bool {
+        if self.examining.is_empty() {
+            self.examining.extend(self.unexamined.drain(..));
+        }
+        for _ in 0..SENDERS_PER_TURN {
+            let Some(sender) = self.examining.pop_front() else { break };
             self.examine(&mut core.state, sender);
         }
-        let mut active = std::mem::take(&mut self.active);
-        active.sort_unstable();
-        active.dedup();
-        let mut reports = Vec::new();
-        for id in active {
-            let Some(mut queue) = self.queues.remove(&id) else { continue };
-            let Some(slot) = core.state.open_unless_frozen(&id.sender) else {
-                queue.forget_sent(&mut self.in_flight);
-                self.unexamined.push(id.sender);
-                continue;
-            };
-            reports.extend(self.settle_outcomes(core, &id, slot, &mut queue));
-            self.renew_expired(core, &id, slot, &mut queue);
-            if !queue.is_reporting
-                && !self.postponed.is_paused(&id)
-                && let Some((key, undecodable)) = self.fill_window(core, &id, slot, &mut queue)
-            {
-                dead_letters.keep(core, slot, &key, &undecodable, "it was never sent");
-                self.remove(core, slot, &key);
-                self.activate(id.clone());
-            }
-            if !queue.sent.is_empty() || queue.is_reporting {
-                self.queues.insert(id, queue);
-            }
+        if self.serving.is_empty() {
+            self.active.sort_unstable();
+            self.active.dedup();
+            self.serving.extend(self.active.drain(..));
         }
-        reports
+        for _ in 0..QUEUES_PER_TURN {
+            if core.state.log.is_full() {
+                break;
+            }
+            let (from_line, active) = (self.in_flight.next_in_line(), self.serving.pop_front());
+            if from_line.is_none() && active.is_none() {
+                return !self.examining.is_empty() || !self.active.is_empty();
+            }
+            reports.extend(from_line.and_then(|id| self.serve(core, dead_letters, id, true)));
+            reports.extend(active.and_then(|id| self.serve(core, dead_letters, id, false)));
+        }
+        true
+    }
+
+    fn serve(
+        &mut self,
+        core: &mut Core,
+        dead_letters: &mut DeadLetters,
+        id: QueueId,
+        was_in_line: bool,
+    ) -> Option<Report> {
+        let mut queue = self.queues.remove(&id)?;
+        queue.is_in_line &= !was_in_line;
+        let Some(slot) = core.state.open_unless_frozen(&id.sender) else {
+            queue.forget_sent(&mut self.in_flight);
+            // Each search finds all of a sender's queues, which are served one after another.
+            if self.unexamined.last() != Some(&id.sender) {
+                self.unexamined.push(id.sender);
+            }
+            return None;
+        };
+        let report = self.settle_outcomes(core, &id, slot, &mut queue);
+        self.renew_expired(core, &id, slot, &mut queue);
+        if !queue.is_reporting
+            && !self.postponed.is_paused(&id)
+            && let Some((key, undecodable)) = self.fill_window(core, &id, slot, &mut queue, was_in_line)
+        {
+            dead_letters.keep(core, slot, &key, &undecodable, "it was never sent");
+            self.remove(core, slot, &key);
+            self.activate(id.clone());
+        }
+        if !queue.sent.is_empty() || queue.is_reporting || queue.is_in_line {
+            self.queues.insert(id, queue);
+        }
+        report
     }
 
     fn examine(&mut self, state: &mut State, sender: Path) {
@@ -290,7 +345,7 @@ impl FollowUps {
             && let Some(Sent { request, seq, outcome: Some(outcome), .. }) =
                 queue.sent.pop_front_if(|sent| sent.outcome.is_some())
         {
-            self.in_flight.remove(&request);
+            self.in_flight.remove(request);
             let key = id.cell(seq);
             // The sender may have been on another shard meanwhile, which settled it.
             let Some(cell) = core.state.pages[slot].cells.get(&key) else { continue };
@@ -353,6 +408,7 @@ impl FollowUps {
         id: &QueueId,
         slot: Slot,
         queue: &mut Queue,
+        was_in_line: bool,
     ) -> Option<(Key, Undelivered)> {
         let sender = &id.sender;
         let first = core.state.pages[slot].cells.scan(&id.key).next().map(|(key, _)| split_key(key).1);
@@ -361,7 +417,9 @@ impl FollowUps {
             queue.forget_sent(&mut self.in_flight);
             return None;
         };
-        let sent_through = queue.sent.back().map(|sent| sent.seq);
+        // How many of those that were sent are not overdue.
+        let mut current = queue.sent.partition_point(|sent| !sent.is_overdue);
+        let sent_through = current.checked_sub(1).map(|last| queue.sent[last].seq);
         let mut undecodable = None;
         let cells = core.state.pages[slot].cells.scan(&id.key).take(queue.window.size());
         let cells = cells.map(|(key, cell)| (split_key(key).1, cell));
@@ -372,21 +430,52 @@ impl FollowUps {
             };
             let destination = Destination::next(&pending, &id.key);
             let shard = match &queue.route {
-                _ if queue.sent.is_empty() => core.likely_owner(&destination.address),
-                Some((current, shard)) if *current == destination => *shard,
+                _ if current == 0 => core.likely_owner(&destination.address),
+                Some((last, shard)) if *last == destination => *shard,
                 _ => break,
             };
-            if queue.sent.is_empty() {
+            if !self.in_flight.may_send(shard, was_in_line) {
+                // Any other queue is served again when it gets an answer.
+                if current == 0 {
+                    queue.deadline = Moment::NEVER;
+                    if !std::mem::replace(&mut queue.is_in_line, true) {
+                        self.in_flight.join_line(shard, id.clone());
+                    }
+                }
+                break;
+            }
+            let goes_there_again = queue.route.as_ref().is_some_and(|(last, _)| *last == destination);
+            if queue.sent.get(current).is_none_or(|sent| !goes_there_again || (sent.seq, sent.at) != (seq, pending.at))
+            {
+                queue.sent.drain(current..).for_each(|sent| self.in_flight.remove(sent.request));
+                let request = RequestId(core.random.next_u64());
+                queue.sent.push_back(Sent {
+                    request,
+                    seq,
+                    at: pending.at,
+                    outcome: None,
+                    has_expired: false,
+                    is_overdue: false,
+                });
+            }
+            if current == 0 {
                 queue.route = Some((destination.clone(), shard));
-                queue.deadline = core.now.moment + RESEND_AFTER;
+                queue.deadline = resend_at(core);
             }
             if pending.redirect.is_some() {
                 // An earlier leader may have been the one to send it there.
                 queue.note_record(Destination::original(&pending), seq);
             }
             queue.note_record(destination.clone(), seq);
+            let after = current.checked_sub(1).map(|last| Predecessor { seq: queue.sent[last].seq, home: None });
+            let sent = &mut queue.sent[current];
+            sent.is_overdue = false;
+            current += 1;
+            if sent.outcome.is_some() {
+                continue;
+            }
             let request = Request {
-                id: RequestId(core.random.next_u64()),
+                id: sent.request,
                 purpose: Purpose::FollowUp,
                 caller: Caller { subject: sender.as_str().into(), role: Role::Server },
                 call: Call {
@@ -399,12 +488,11 @@ impl FollowUps {
                     args: Payload { encoding: Encoding::Binary, ..pending.follow_up.args },
                 },
                 home: None,
-                after: queue.sent.back().map(|sent| Predecessor { seq: sent.seq, home: None }),
+                after,
                 arrived_ms: core.now.unix_ms,
                 number: None,
             };
-            self.in_flight.insert(request.id, id.clone());
-            queue.sent.push_back(Sent { request: request.id, seq, at: pending.at, outcome: None, has_expired: false });
+            self.in_flight.insert(request.id, id.clone(), shard, cell.len());
             core.outbox.to_shard_after_commit(shard, BetweenShards::FollowUp(Rc::new(request)));
         }
         queue.release_records(core, sender, ack);
@@ -413,17 +501,20 @@ impl FollowUps {
 
     pub(crate) fn handle_response(&mut self, core: &mut Core, from: ShardId, request: RequestId, response: Response) {
         // The queue may have started over since.
-        let Some(id) = self.in_flight.get(&request).cloned() else { return };
+        let Some(id) = self.in_flight.queue_of(request).cloned() else { return };
         let queue = self.queues.get_mut(&id).expect("a queue is kept while it has anything in flight");
         let sent = queue.sent.iter_mut().find(|sent| sent.request == request).expect("a queue knows what it has sent");
         let now = core.now.moment;
         match response {
+            // It was sent twice.
+            _ if sent.outcome.is_some() => {}
             Response::Done(outcome @ (Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _))) => {
                 // The event that reports a rejection is stamped after it.
                 core.state.advance_clock(stamp.clock);
                 sent.outcome = Some(outcome);
+                self.in_flight.stop_counting(request);
                 queue.window.note_outcome();
-                queue.deadline = now + RESEND_AFTER;
+                queue.deadline = resend_at(core);
                 self.active.push(id);
             }
             Response::Postponed(reason) => {
@@ -453,7 +544,9 @@ impl FollowUps {
             | Response::OutOfOrder
             | Response::Declined(_)
             | Response::Misnumbered(_) => {
-                queue.deadline = queue.deadline.min(now + RETRY_AFTER);
+                if !sent.is_overdue {
+                    queue.deadline = queue.deadline.min(now + RETRY_AFTER);
+                }
             }
         }
     }
@@ -470,7 +563,7 @@ impl FollowUps {
         let seq = split_key(cell).1;
         if let Some(queue) = self.queues.get_mut(id) {
             while let Some(sent) = queue.sent.pop_back_if(|sent| sent.seq >= seq) {
-                self.in_flight.remove(&sent.request);
+                self.in_flight.remove(sent.request);
             }
         }
         self.active.push(id.clone());
@@ -486,13 +579,20 @@ impl FollowUps {
     pub(super) fn time_out(&mut self, now: Moment) {
         for (id, queue) in self.queues.iter_mut().filter(|(_, queue)| now >= queue.deadline) {
             // A queue that is hurried or redirected has no deadline, and has learnt nothing about its receiver's load.
-            if queue.deadline != Moment::default() {
-                queue.window.note_timeout();
+            if std::mem::replace(&mut queue.deadline, Moment::NEVER) == Moment::default() {
+                queue.forget_sent(&mut self.in_flight);
+            } else {
+                queue.note_timeout(&mut self.in_flight);
             }
-            queue.forget_sent(&mut self.in_flight);
             self.active.push(id.clone());
         }
+        self.in_flight.forget_idle_shards();
     }
+}
+
+/// When what is sent now is overdue. Its answer takes a commit here and one there.
+fn resend_at(core: &Core) -> Moment {
+    core.now.moment + RESEND_AFTER.max(core.commit_latency.allowance(0))
 }
 
 /// Changes how many follow-ups the sender at `slot` has pending.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use loom_pages::Write;
+use loom_pages::{Cells, Write};
 use loom_protocol::{Path, Payload};
 use loom_units::Moment;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -21,6 +21,9 @@ use crate::state::{Damaged, Log, Slot, State, read_table};
 
 const BUCKET_MS: u64 = 1024;
 const BUCKETS_AHEAD: u64 = 2;
+/// How many buckets are listed in one turn, and how many entries of a bucket are taken in.
+const BUCKETS_PER_TURN: usize = 1024;
+const ENTRIES_PER_TURN: usize = 4096;
 /// Clocks that differ by no more than this may be the same one, heard late. A timer simply goes by the later.
 const SLIGHT_MS: u64 = 2000;
 
@@ -181,6 +184,10 @@ pub(crate) struct Timers {
     near: BTreeSet<TimerEntry>,
     /// The buckets that are still to be loaded, each with the last batch that added to it.
     far: BTreeMap<u64, u64>,
+    /// The first bucket that has not been looked for in the store. They are listed only as their time comes near.
+    unlisted: Option<u64>,
+    /// The bucket that is being loaded, and the key of its next entry.
+    loading: Option<(Cells, Key)>,
     /// New entries up to this bucket go straight into `near`.
     horizon: u64,
     /// How many more entries may be acted on. Only a standalone world limits that, to put all shards' timers in one order.
@@ -190,15 +197,29 @@ pub(crate) struct Timers {
 
 impl Timers {
     pub(crate) fn load(state: &State) -> Result<Self, Damaged> {
-        let pages = state.committed.keys(TIMER_INDEX_PAGES, None, usize::MAX)?;
-        let buckets = pages.iter().filter_map(|page| Some((u64::from_be_bytes(*page.last_chunk()?), 0)));
-        Ok(Self {
+        let mut timers = Self {
             near: BTreeSet::new(),
-            far: buckets.collect(),
+            far: BTreeMap::new(),
+            unlisted: None,
+            loading: None,
             horizon: 0,
             allowed: usize::MAX,
             postponed: Postponed::default(),
-        })
+        };
+        timers.list_buckets(state, 0)?;
+        Ok(timers)
+    }
+
+    /// Finds some of the stored buckets, from `first` on.
+    fn list_buckets(&mut self, state: &State, first: u64) -> Result<(), Damaged> {
+        let after = first.checked_sub(1).map(bucket_page);
+        let listed = state.committed.some_keys(TIMER_INDEX_PAGES, after.as_deref(), BUCKETS_PER_TURN)?;
+        self.unlisted = None;
+        for bucket in listed.keys.iter().filter_map(|page| Some(u64::from_be_bytes(*page.last_chunk()?))) {
+            self.far.entry(bucket).or_default();
+            self.unlisted = bucket.checked_add(1).filter(|_| listed.may_be_more);
+        }
+        Ok(())
     }
 
     pub(crate) fn pause(&mut self) {
@@ -256,14 +277,27 @@ impl Timers {
         }
     }
 
-    /// Loads the next bucket of the index, if its time is near. Returns whether it did.
-    pub(crate) fn load_next_bucket(&mut self, core: &mut Core) -> bool {
+    /// Takes one step in loading the buckets whose time is near. Returns whether there was one to take.
+    pub(crate) fn load_some(&mut self, core: &mut Core) -> bool {
         self.horizon = reached_ms(core) / BUCKET_MS + BUCKETS_AHEAD;
-        let loadable = self.far.range(..=self.horizon).find(|&(_, &batch)| batch <= core.state.log.committed);
-        let Some((&bucket, _)) = loadable else { return false };
-        self.far.remove(&bucket);
-        let cells = read_table(&*core.state.committed, &bucket_page(bucket));
-        self.near.extend(core.state.checked(cells).scan(&[]).filter_map(|(key, _)| TimerEntry::parse(key)));
+        if self.loading.is_none() {
+            let loadable = self.far.range(..=self.horizon).find(|&(_, &batch)| batch <= core.state.log.committed);
+            let Some((&bucket, _)) = loadable else {
+                let Some(first) = self.unlisted.filter(|&first| first <= self.horizon) else { return false };
+                let listed = self.list_buckets(&core.state, first);
+                core.state.checked(listed);
+                return true;
+            };
+            self.far.remove(&bucket);
+            let cells = read_table(&*core.state.committed, &bucket_page(bucket));
+            self.loading = Some((core.state.checked(cells), Key::default()));
+        }
+        let (cells, from) = self.loading.take().expect("a bucket is being loaded");
+        let mut keys = cells.scan_from(&from).map(|(key, _)| key);
+        self.near.extend(keys.by_ref().take(ENTRIES_PER_TURN).filter_map(TimerEntry::parse));
+        let next = keys.next().map(Key::from);
+        drop(keys);
+        self.loading = next.map(|next| (cells, next));
         true
     }
 

@@ -1,19 +1,24 @@
 //! The jobs' side of events across shards: beginning, deciding and aborting attempts, and the messages about them.
 
+use std::time::Duration;
+
 use loom_protocol::Stamp;
 use loom_units::{Moment, ShardId};
 
 use super::Executor;
 use crate::core::Core;
-use crate::job::{BranchOrigin, Breadth, DRY_RUN_PERIOD, Job, Origin, Round};
+use crate::job::{BranchOrigin, Breadth, DRY_RUN_PERIOD, Job, Origin, Round, RunTimes};
 use crate::lent::Lent;
 use crate::message::{
-    Answer, AttemptId, BarrierRaised, JobId, Mode, Prepare, PrepareResult, RaiseBarrier, Resolution, Returned, Spent,
-    Step,
+    Answer, AttemptId, BarrierRaised, BetweenShards, JobId, Mode, Prepare, PrepareResult, RaiseBarrier, Resolution,
+    Returned, Spent, Step,
 };
 use crate::parts::Parts;
 use crate::run::handler_failed;
 use crate::txn::{Cut, CutProgress, abort_at, barrier_limit};
+
+/// Branches run as they come, since their callers hold locks, until they have taken this much of a turn.
+const BRANCH_TIME_PER_TURN: Duration = Duration::from_millis(20);
 
 impl Executor {
     /// Sends the calls that the job's last run added, as its attempt's first if it has none.
@@ -54,6 +59,11 @@ impl Executor {
         self.abandon_attempt(&mut parts.core, &mut job);
         job.mode = mode;
         job.history.began = parts.core.state.tick().clock;
+        self.queue(parts, job);
+    }
+
+    /// Has a job run in its turn among those that are ready.
+    fn queue(&mut self, parts: &mut Parts, job: Lent<Job>) {
         let id = job.id;
         self.park(parts, job, None);
         self.jobs.wake(parts.core.now.moment, id);
@@ -85,7 +95,7 @@ impl Executor {
             draws: Vec::new(),
             spent: Spent::default(),
         };
-        branch.answer(&mut parts.core, PrepareResult::Returned(returned));
+        branch.answer(&mut parts.core, PrepareResult::Returned(returned, job.history.run_times.total()));
         self.retire(parts, job);
     }
 
@@ -96,6 +106,15 @@ impl Executor {
         if let Some(job) = same.map(|job| job.id).and_then(|id| self.jobs.get_mut(id)) {
             return job.renew_branch(core);
         }
+        if let Some(kept) = self.answers.find(core.now.moment, call) {
+            // A repeat that comes before the answer has left says nothing about its loss.
+            if kept.batch <= core.state.log.committed {
+                kept.batch = core.state.log.open();
+                let answer = Answer { call, result: PrepareResult::Returned(kept.returned.clone(), kept.took) };
+                core.outbox.to_shard_after_commit(from, BetweenShards::Answer(Box::new(answer)));
+            }
+            return;
+        }
         let Prepare { read_only, earlier, draws, wants_provisional, event, to, method, args, .. } = prepare;
         parts.heat.note_call(&to, core.random.next_u64());
         let origin = Origin::Branch(BranchOrigin { from, call, read_only, earlier, draws, wants_provisional });
@@ -103,10 +122,15 @@ impl Executor {
         job.mode = prepare.mode;
         job.priority = prepare.priority;
         job.history.timeouts = prepare.timeouts;
+        job.history.run_times = RunTimes::of_branch(prepare.longest_step);
         job.renew_branch(core);
         let deadline = if job.mode == Mode::DryRun { core.now.moment + DRY_RUN_PERIOD } else { Moment::NEVER };
         self.jobs.join_attempt(core.now.moment, &mut job, call.attempt, deadline);
-        self.advance(parts, job);
+        if self.spent_on_branches < BRANCH_TIME_PER_TURN {
+            self.advance(parts, job);
+        } else {
+            self.queue(parts, job);
+        }
     }
 
     pub(crate) fn handle_answer(&mut self, parts: &mut Parts, from: ShardId, Answer { call, result }: Answer) {
@@ -118,8 +142,12 @@ impl Executor {
         let mut should_run = false;
         let core = &mut parts.core;
         match result {
-            PrepareResult::Returned(returned) => should_run = job.handle_result(core, call.index, returned, true),
-            PrepareResult::Provisional(returned) => should_run = job.handle_result(core, call.index, returned, false),
+            PrepareResult::Returned(returned, took) => {
+                should_run = job.handle_result(core, call.index, returned, took, true)
+            }
+            PrepareResult::Provisional(returned, took) => {
+                should_run = job.handle_result(core, call.index, returned, took, false)
+            }
             PrepareResult::Working => job.note_progress(core),
             PrepareResult::NotOwner(hint) => job.handle_redirect(core, call.index, from, hint),
             PrepareResult::Lost => {
@@ -138,6 +166,7 @@ impl Executor {
             return;
         }
         let Resolution { attempt, stamp, .. } = *resolution;
+        self.answers.forget(attempt);
         let mut called = Vec::new();
         let branches = self.jobs.of_attempt(attempt).filter(|job| job.is_branch());
         for id in branches.map(|job| job.id).collect::<Vec<JobId>>() {

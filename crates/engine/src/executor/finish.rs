@@ -96,11 +96,12 @@ impl Executor {
         self.retire(parts, job);
     }
 
-    /// Answers a branch, whose own effects are those of the write set from `mark` on.
+    /// Answers a branch, whose run `began` then, and whose own effects are those of the write set from `mark` on.
     pub(super) fn finish_branch(
         &mut self,
         parts: &mut Parts,
-        job: Lent<Job>,
+        mut job: Lent<Job>,
+        began: Moment,
         mark: usize,
         result: Result<Vec<u8>, Failure>,
     ) {
@@ -119,10 +120,13 @@ impl Executor {
             draws: footprint.draws.risen(),
             spent: footprint.spent,
         };
+        self.note_run(core, &mut job, began);
+        let (branch, took) = (job.branch().expect("it is still one"), job.history.run_times.total());
+        self.answers.keep(core, branch.call, &returned, took);
         if branch.wants_provisional {
-            branch.answer(core, PrepareResult::Provisional(returned.clone()));
+            branch.answer(core, PrepareResult::Provisional(returned.clone(), took));
         }
-        branch.answer(core, PrepareResult::Returned(returned));
+        branch.answer(core, PrepareResult::Returned(returned, took));
         self.retire(parts, job);
     }
 

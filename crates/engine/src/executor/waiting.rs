@@ -62,6 +62,7 @@ impl Executor {
     /// `can_run` says whether the jobs that are ready will be run in this turn.
     pub(crate) fn time_out_jobs(&mut self, parts: &mut Parts, can_run: bool) {
         let now = parts.core.now.moment;
+        self.answers.forget_idle(now);
         let quarantines = self.quarantines.len();
         self.quarantines.retain(|_, &mut (_, until)| now < until);
         if self.quarantines.len() < quarantines {

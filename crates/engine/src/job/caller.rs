@@ -49,12 +49,13 @@ impl Job {
 
     /// How long the job waits for an answer, in its present mode.
     pub(crate) fn allowance(&self, core: &Core) -> Duration {
-        match self.mode {
+        let for_waiting = match self.mode {
             Mode::Locking => core.commit_latency.allowance(self.history.timeouts),
             Mode::DryRun => DRY_RUN_PERIOD,
             // Reading a snapshot stops nobody, so this can be long.
             Mode::Snapshot(_) => IDLE_PATIENCE / 4 * (1 << self.history.timeouts.min(5)),
-        }
+        };
+        for_waiting + self.history.run_times.allowance()
     }
 
     /// The snapshot has been cut at `stamp`, and the handler can now read it.
@@ -65,7 +66,8 @@ impl Job {
 
     /// Keeps a branch for a while longer, since it is getting on or its caller has been heard from.
     pub(crate) fn renew_branch(&mut self, core: &Core) {
-        self.expires = core.now.moment + IDLE_PATIENCE.max(2 * core.commit_latency.allowance(self.history.timeouts));
+        let patience = IDLE_PATIENCE.max(2 * core.commit_latency.allowance(self.history.timeouts));
+        self.expires = core.now.moment + patience + self.history.run_times.allowance();
     }
 
     /// Sends the calls that the job's last run added.
@@ -114,6 +116,7 @@ impl Job {
             mode: self.mode,
             priority: self.priority,
             timeouts: self.history.timeouts,
+            longest_step: self.history.run_times.longest_step(),
             read_only: call.key.read_only,
             event,
             to: call.key.to.clone(),
@@ -132,8 +135,18 @@ impl Job {
     }
 
     /// Takes in the result of an open call, and returns whether the job should now run again.
-    pub(crate) fn handle_result(&mut self, core: &mut Core, index: usize, returned: Returned, is_final: bool) -> bool {
+    pub(crate) fn handle_result(
+        &mut self,
+        core: &mut Core,
+        index: usize,
+        returned: Returned,
+        took: Duration,
+        is_final: bool,
+    ) -> bool {
         core.state.advance_clock(returned.clock);
+        if self.calls.answer(index).is_none() {
+            self.history.run_times.note_callee(took);
+        }
         // Until now it held nothing, and could wait for as long as it liked.
         if self.mode == Mode::Locking && self.calls.is_none_answered() && !self.history.protects_reads {
             self.attempt_mut().deadline = core.now.moment + self.allowance(core);
@@ -184,11 +197,11 @@ impl Job {
     pub(crate) fn wait_on(&mut self, core: &mut Core) -> bool {
         let now = core.now.moment;
         if self.mode == Mode::DryRun {
-            self.attempt_mut().deadline = now + DRY_RUN_PERIOD;
+            self.attempt_mut().deadline = now + self.allowance(core);
             self.resend(core, None);
             return true;
         }
-        let usual = core.commit_latency.allowance(0);
+        let usual = core.commit_latency.allowance(0) + self.history.run_times.allowance();
         let max_silence = MAX_SILENCE.max(3 * usual);
         let began = self.attempt_mut().began;
         let waited = now - began;

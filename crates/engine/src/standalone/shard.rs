@@ -52,6 +52,7 @@ impl Shard {
         engine.parts.core.state.handovers = Some(Handovers::new(layout));
         engine.parts.background.timers.pause();
         engine.parts.background.tasks.ignore_concurrency();
+        engine.parts.background.follow_ups.lift_bounds();
         Self { engine, pages, deadline: now.moment, next_timer: None }
     }
 

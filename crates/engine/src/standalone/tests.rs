@@ -1,5 +1,7 @@
 //! Input that is too large or too odd for the simulator's workloads to make.
 
+mod backlogs;
+
 use std::rc::Rc;
 
 use loom_pages::{Cells, Write};
@@ -17,6 +19,7 @@ use crate::{
 /// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel. `store` sets
 /// a cell to a megabyte, and `clear` removes all those. `arm` sets as many timers as it may. `create`, `detach` and
 /// `delete` do that to the child that they are told, and `alternate` writes to it and its owner in turn. `emit` emits.
+/// `scatter` sends a follow-up to so many contexts, and `spread` sets so many timers so many ms apart.
 struct Obliging;
 
 impl Application for Obliging {
@@ -56,6 +59,28 @@ impl Application for Obliging {
             "alternate" => {
                 let Reach::Here(child) = scope.reach_child("kind", &name()) else { unreachable!("there is one shard") };
                 (0..60_000).for_each(|_| [&scope, &child].iter().for_each(|it| it.add(FieldId::of("count"), 1)));
+                Vec::new()
+            }
+            "scatter" => {
+                for number in 0..layout::decode::<u32>(&args.bytes).unwrap() {
+                    scope.send(&format!("/kind:{number}").parse().unwrap(), "reply", vec![0], false);
+                }
+                Vec::new()
+            }
+            "spread" => {
+                let (count, first, apart_ms): (u64, u64, u64) = layout::decode(&args.bytes).unwrap();
+                for number in 0..count {
+                    let (due, method) = (first + number * apart_ms, "reply".into());
+                    let timer = Timer {
+                        due,
+                        every: None,
+                        method,
+                        args: self::args(&0),
+                        by_later_clock: None,
+                        never_skips: false,
+                    };
+                    scope.set_timer(&number.to_string(), &timer);
+                }
                 Vec::new()
             }
             "emit" => {
@@ -149,6 +174,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             mode: Mode::Locking,
             priority: Stamp::default(),
             timeouts: 0,
+            longest_step: Duration::ZERO,
             read_only: false,
             event: EventFacts {
                 caller: player(),

@@ -7,6 +7,7 @@
 //!
 //! These parts keep the protocol's records. The jobs that make and run the calls are the executor's.
 
+mod answers;
 mod coordinator;
 mod participant;
 mod snapshot_reads;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use loom_units::ShardId;
 
+pub(crate) use self::answers::Answers;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::participant::Participant;
 pub(crate) use self::snapshot_reads::{Cut, CutProgress, SnapshotReads, SnapshotStatus, barrier_limit};

@@ -4,6 +4,7 @@
 //! change, so that any two versions can tell why they can't work together.
 
 use std::io;
+use std::num::NonZeroUsize;
 
 use loom_engine::Quarantine;
 use loom_units::{GenerationId, NodeId};
@@ -16,8 +17,8 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// The version of all that nodes say to each other. A release that raises it must still understand, and be understood
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
-/// There was no version 2. Skipping it keeps out version 1, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 5;
+/// There were no versions 2, 4 and 6. Skipping one keeps out the version before it, whose packets this build can't read.
+pub(crate) const VERSION: u16 = 7;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +41,8 @@ pub(crate) enum Purpose {
     Quarantine(u64, Quarantine),
     /// To carry the replication of the dialler's lane with this number, if this node is the one that answers.
     LaneLink(NodeId, u8),
+    /// Only to say that this lane of the dialler's is in a long turn, and working.
+    Busy { lane: usize, lanes: NonZeroUsize },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -102,7 +105,7 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let header = [9, 0, 0, 0, 25, 105, 151, 245, 0, 0];
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x05\0"[..], &header, b"\x02n1\x09\x03a:1\x01"].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x07\0"[..], &header, b"\x02n1\x09\x03a:1\x01"].concat());
     }
 
     #[tokio::test]

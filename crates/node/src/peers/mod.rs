@@ -11,5 +11,5 @@ mod link;
 mod links;
 mod retransmission;
 
-pub(crate) use dialling::{greet, serve, spread_quarantine};
+pub(crate) use dialling::{greet, serve, spread_quarantine, vouch};
 pub(crate) use links::Links;

@@ -32,6 +32,45 @@ fn a_silent_leader_is_replaced_within_a_second() {
     assert_eq!(world.leaders.len(), 2);
 }
 
+/// Keeps these nodes in a long turn, for which their watchdogs vouch.
+fn keep_busy(world: &mut World, busy: &[usize], milliseconds: u64) {
+    busy.iter().for_each(|&node| world.nodes[node].is_paused = true);
+    for _ in 0..milliseconds / 100 {
+        world.run(100);
+        let now = world.now;
+        for node in (0..5).filter(|node| !busy.contains(node)) {
+            busy.iter().for_each(|&other| world.replica(node).handle_busy(now, id(other)));
+        }
+    }
+}
+
+#[test]
+fn a_long_turn_of_the_leader_or_of_most_followers_ends_no_term() {
+    for busy in [&[0][..], &[1, 2, 3]] {
+        let mut world = World::five();
+        keep_busy(&mut world, busy, 3000);
+        busy.iter().for_each(|&node| world.nodes[node].is_paused = false);
+        world.write(5);
+        world.run(2000);
+        assert_eq!(world.leaders.len(), 1, "{busy:?} were busy");
+    }
+}
+
+#[test]
+fn a_leader_that_is_no_longer_vouched_for_is_replaced_within_a_second() {
+    let mut world = World::five();
+    keep_busy(&mut world, &[0], 3000);
+    assert!(time_to_next_leader(&mut world) < Duration::from_millis(900));
+}
+
+#[test]
+fn a_busy_follower_keeps_no_dead_leader_in_office() {
+    let mut world = World::five();
+    world.nodes[0].is_paused = true;
+    keep_busy(&mut world, &[4], 1200);
+    assert_eq!(world.leaders.len(), 2);
+}
+
 #[test]
 fn a_leader_that_only_sends_or_only_hears_is_replaced() {
     for is_deaf in [true, false] {

@@ -1,10 +1,12 @@
 //! Stands between a lane and its application: notes when timers and follow-ups run, and makes handlers fail as an old
-//! build's or a stuck one's would.
+//! build's or a stuck one's would, or take time.
 
+use std::cell::Cell;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use loom_engine::{Application, Failure, HandlerProbe, Placement, Quarantine, Scope, TaskSpec, Undelivered};
+use loom_lane::LinkNews;
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
 use loom_units::Moment;
 
@@ -17,6 +19,19 @@ use crate::trace::trace;
 /// How long a watchdog takes to suspect a handler, and to find it poisoned.
 const SUSPECTED_AFTER: [Duration; 2] = [ms(250), ms(1250)];
 const POISONED_AFTER: Duration = ms(2000);
+/// When a watchdog first vouches for a long turn at the latest, and how often it then does.
+const VOUCHES_AFTER: Duration = ms(200);
+const VOUCH_INTERVAL: Duration = ms(100);
+
+thread_local! {
+    /// The clock of the lane whose turn it is. Only a slow handler moves it on within the turn.
+    pub(super) static LANE_CLOCK: Cell<Moment> = const { Cell::new(Moment(0)) };
+}
+
+/// For the lanes of a run in which [handlers take time](Cluster::slow_down).
+pub fn stopwatch() -> Moment {
+    LANE_CLOCK.get()
+}
 
 /// One run of a timer's or a follow-up's handler, which need not have committed.
 #[derive(Clone, Debug)]
@@ -38,6 +53,9 @@ pub(crate) struct Conduct {
     will_hang: Option<&'static str>,
     /// The fingerprint of the run that has just hung.
     has_hung: Option<u64>,
+    /// How long each run of these methods takes.
+    slow: Vec<(&'static str, Duration)>,
+    slow_runs: usize,
 }
 
 #[derive(Clone, Default)]
@@ -72,6 +90,10 @@ impl Governed {
             conduct.has_hung = Some(culprit.expect("a handler is running").fingerprint);
             // Nothing of this turn leaves the process, so the result is never seen.
             return Err(Failure::Unable("it hung".into()));
+        }
+        if let Some(&(_, takes)) = conduct.slow.iter().find(|(name, _)| *name == method) {
+            conduct.slow_runs += 1;
+            LANE_CLOCK.set(LANE_CLOCK.get() + takes);
         }
         if is_unasked {
             conduct.runs.push(UnaskedRun { at: crate::trace::time(), method: method.into(), args: args.clone() });
@@ -157,6 +179,29 @@ impl Cluster {
     /// timer or follow-up, and `None` for nothing.
     pub fn hang_once(&mut self, node: usize, method: Option<&'static str>) {
         self.machines[node].conduct.get().will_hang = method;
+    }
+
+    /// Makes every run of `method` as an event, or as a call from another shard, keep its lane for so long. The lanes need
+    /// [`stopwatch`] to notice.
+    pub fn slow_down(&mut self, method: &'static str, takes: Duration) {
+        self.machines.iter().for_each(|machine| machine.conduct.get().slow.push((method, takes)));
+    }
+
+    /// How often those methods have run.
+    pub fn slow_runs(&self) -> usize {
+        self.machines.iter().map(|machine| machine.conduct.get().slow_runs).sum()
+    }
+
+    /// Has the node's watchdog vouch for a lane whose turn will take so long.
+    pub(super) fn vouch(&mut self, node: usize, lane: usize, takes: Duration) {
+        let lanes = self.machines[node].settings.identity.lanes.try_into().expect("a node has a lane");
+        let news = LinkNews::Busy { node: self.machines[node].id, lane, lanes };
+        for other in (0..self.size()).filter(|&other| other != node && !self.network.routes[node][other].is_cut) {
+            for age in (0..).map(|nth| VOUCHES_AFTER + VOUCH_INTERVAL * nth).take_while(|&age| age < takes) {
+                self.schedule
+                    .add(self.time() + age, Happening::Vouch(node, self.generation(node), other, news.clone()));
+            }
+        }
     }
 
     /// Every run so far of a timer's or a follow-up's handler, on any machine.

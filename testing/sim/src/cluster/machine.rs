@@ -64,6 +64,7 @@ pub(crate) struct Core {
     pub(crate) wake_at: Moment,
     /// Turns in a row that had no input and asked for another at once.
     pub(crate) spins: u32,
+    pub(crate) is_in_long_turn: bool,
     stages: StageCheck,
 }
 
@@ -117,6 +118,7 @@ impl Machine {
                 sockets: Sockets::default(),
                 wake_at: Moment::NEVER,
                 spins: 0,
+                is_in_long_turn: false,
                 stages: StageCheck::new(settings.tuning.slow_call),
             }
         });

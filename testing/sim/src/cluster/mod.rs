@@ -27,7 +27,8 @@ use self::connections::Connection;
 pub(crate) use self::connections::Notice;
 pub use self::disk::Harm;
 use self::disk::Report;
-pub use self::handlers::UnaskedRun;
+use self::handlers::LANE_CLOCK;
+pub use self::handlers::{UnaskedRun, stopwatch};
 use self::inspection::Leadership;
 pub(crate) use self::machine::EPOCH_MS;
 use self::machine::{Effect, Input, Machine};
@@ -82,9 +83,13 @@ pub struct Cluster {
 /// Each names its node, and that node's generation if it ends with the process.
 enum Happening {
     Turn(usize, u32, usize),
+    /// The end of a turn that took time, with what the lane did in it.
+    TurnEnds(usize, u32, usize, Vec<Effect>),
     Input(usize, u32, usize, Input),
     FromClient(usize, u32, usize, ConnectionId, FromClient),
     News(usize, u32, LinkNews),
+    /// With the node that is told.
+    Vouch(usize, u32, usize, LinkNews),
     Flushed(usize, u32),
     PagesWritten(usize, u32),
     SideJobsRun(usize, u32),
@@ -184,6 +189,9 @@ impl Cluster {
         };
         match happening {
             Happening::Turn(node, generation, lane) if is_current(node, generation) => self.turn(node, lane),
+            Happening::TurnEnds(node, generation, lane, effects) if is_current(node, generation) => {
+                self.end_turn(node, lane, effects, Duration::ZERO)
+            }
             Happening::Input(node, generation, lane, input) if is_current(node, generation) => {
                 self.post(node, lane, input)
             }
@@ -192,6 +200,9 @@ impl Cluster {
             }
             Happening::News(node, generation, news) if is_current(node, generation) => {
                 self.tell_lanes(node, || Input::Link(news.clone()))
+            }
+            Happening::Vouch(node, generation, to, news) if is_current(node, generation) => {
+                self.tell_lanes(to, || Input::Link(news.clone()))
             }
             Happening::Flushed(node, generation) if is_current(node, generation) => self.end_flush(node),
             Happening::PagesWritten(node, generation) if is_current(node, generation) => self.write_pages(node),
@@ -240,18 +251,31 @@ impl Cluster {
             return;
         }
         core.wake_at = Moment::NEVER;
-        if process.is_paused {
+        if process.is_paused || core.is_in_long_turn {
             return;
         }
+        LANE_CLOCK.set(now.moment);
         crate::trace::set_lane(Some((node, lane)));
         let mut effects = Vec::new();
         let sleep = core.turn(now, &mut effects);
         if core.spins > MAX_SPINS {
             self.notices.push_back(Notice::Broken("idle", format!("lane {lane} of n{node} never sleeps")));
         }
+        let takes = LANE_CLOCK.get() - now.moment;
+        core.is_in_long_turn = !takes.is_zero();
         if self.catch_hang(node) {
-            return crate::trace::set_lane(None);
+            crate::trace::set_lane(None);
+        } else if takes.is_zero() {
+            self.end_turn(node, lane, effects, sleep);
+        } else {
+            crate::trace::set_lane(None);
+            self.vouch(node, lane, takes);
+            self.schedule.add(time + takes, Happening::TurnEnds(node, self.generation(node), lane, effects));
         }
+    }
+
+    fn end_turn(&mut self, node: usize, lane: usize, effects: Vec<Effect>, sleep: Duration) {
+        self.machines[node].process.iter_mut().for_each(|process| process.lanes[lane].is_in_long_turn = false);
         let mut addressed = Vec::new();
         for effect in effects {
             match effect {

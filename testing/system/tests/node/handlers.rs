@@ -69,6 +69,14 @@ fn retry_everywhere(fixture: &Fixture, call: &Value) -> Value {
     reply
 }
 
+#[test]
+fn a_handler_that_takes_longer_than_an_election_commits_once() {
+    let fixture = Fixture::secure(5, &["--handler-limit-ms", "10000"]);
+    let mut socket = fixture.socket(0, "dawdler");
+    let slow = socket.prepare("/", "dawdle", json!({"ms": 1500}));
+    assert_eq!(retry_everywhere(&fixture, &slow)["ok"], json!({}));
+}
+
 fn check_a_hang(mut fixture: Fixture) {
     let hang = fixture.socket(0, "hanger").prepare("/", "hang", json!({}));
     assert_eq!(code(&retry_everywhere(&fixture, &hang)), "handler_failed");

@@ -1,0 +1,129 @@
+//! Follow-ups and timers in numbers that no turn has time for.
+
+use std::cell::Cell;
+
+use super::*;
+use crate::standalone::shard::Pages;
+use crate::state::{Damaged, SomeKeys};
+
+/// Counts the keys that are listed.
+struct Counting(Pages, Rc<Cell<usize>>);
+
+impl Committed for Counting {
+    fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
+        self.0.read(page)
+    }
+
+    fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
+        self.0.keys(prefix, after, limit).inspect(|keys| self.1.update(|listed| listed + keys.len()))
+    }
+
+    fn some_keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<SomeKeys, Damaged> {
+        self.keys(prefix, after, limit).map(|keys| SomeKeys { may_be_more: keys.len() == limit, keys })
+    }
+}
+
+/// Gives the shard a new leader, which works as one in a cluster does. Returns its count of listed keys.
+fn fail_over(world: &mut Standalone) -> Rc<Cell<usize>> {
+    let old = &world.shards[0].engine.parts.core;
+    let settings = Settings {
+        shard: old.shard,
+        term: old.term.next(),
+        application: Arc::new(Obliging),
+        probe: Arc::default(),
+        stopwatch: None,
+        assumed_cost: Duration::ZERO,
+        timeouts: old.timeouts,
+        routes: old.routes.clone(),
+        retry_window: old.retry_window,
+        records: crate::RecordLimits::default(),
+        memory: crate::MemoryLimits::NONE,
+        seed: 0,
+    };
+    let listed = Rc::default();
+    let pages = Counting(world.shards[0].pages.clone(), Rc::clone(&listed));
+    world.shards[0].engine = Engine::open(world.now, settings, Box::new(pages)).unwrap();
+    listed
+}
+
+/// Has the root send follow-ups to so many contexts, and answers each after `delay`. Returns how many were answered in
+/// time, and the most that were on their way at once.
+fn scatter(receivers: u32, delay: Duration) -> (usize, usize) {
+    let mut world = world();
+    settle(&mut world);
+    fail_over(&mut world);
+    let at = world.now.unix_ms;
+    let call = Call {
+        client: "c".into(),
+        seq: 1,
+        at,
+        ack: 0,
+        to: Path::root(),
+        event: "scatter".into(),
+        args: args(&receivers),
+    };
+    let (id, purpose, caller) = (RequestId(1), Purpose::Event, player());
+    let request = Request { id, purpose, caller, call, home: None, after: None, arrived_ms: at, number: None };
+    world.shards[0].engine.handle(world.now, Incoming::Gateway(GATEWAY, FromGateway::Request(Rc::new(request))));
+
+    let (mut on_the_way, mut most, mut released) = (VecDeque::new(), 0, 0);
+    for _ in 0..3000 {
+        for message in settle(&mut world) {
+            match message {
+                Outgoing::Shard(_, BetweenShards::FollowUp(request)) => {
+                    on_the_way.push_back((world.now.moment + delay, request.id))
+                }
+                Outgoing::Shard(_, BetweenShards::Release(_)) => released += 1,
+                _ => {}
+            }
+        }
+        most = most.max(on_the_way.len());
+        world.now.moment = world.now.moment + Duration::from_millis(10);
+        while let Some((_, id)) = on_the_way.pop_front_if(|(due, _)| *due <= world.now.moment) {
+            let response = Response::Done(Outcome::Ok(Stamp::default(), args(&())));
+            let message = Incoming::Shard(ROOT_SHARD, BetweenShards::FollowUpResponse(id, response));
+            world.shards[0].engine.handle(world.now, message);
+        }
+    }
+    (released, most)
+}
+
+#[test]
+fn follow_ups_end_though_every_answer_comes_after_their_timeout() {
+    for (receivers, delay_ms) in [(1, 600), (1, 5000), (3000, 1200)] {
+        assert_eq!(scatter(receivers, Duration::from_millis(delay_ms)).0, receivers as usize, "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_wide_fan_out_leaves_a_part_at_a_time() {
+    let (ended, most_at_once) = scatter(20_000, Duration::from_millis(20));
+    assert!(ended == 20_000 && most_at_once <= 1024, "{ended} ended, and {most_at_once} were sent at once");
+}
+
+/// Lets the new leader catch up with the clock, and returns how many events that took.
+fn events_until(world: &mut Standalone, unix_ms: u64) -> u64 {
+    world.now.unix_ms = unix_ms;
+    settle(world);
+    world.shards[0].engine.take_counts().events
+}
+
+#[test]
+fn a_new_leader_lists_only_the_timers_that_are_near_and_in_the_end_fires_all() {
+    let (mut world, count) = (world(), 10_000);
+    let first = world.now.unix_ms + 60_000;
+    world.call(&player(), &Path::root(), "spread", args(&(count, first, 2000_u64)));
+    let listed = fail_over(&mut world);
+    assert_eq!(events_until(&mut world, first + 2000), 2);
+    assert!(listed.get() < 2000, "{} pages were listed", listed.get());
+    assert_eq!(events_until(&mut world, first + 2000 * count), count - 2);
+}
+
+#[test]
+fn all_timers_of_one_moment_fire_though_they_are_loaded_in_parts() {
+    let (mut world, count) = (world(), 10_000);
+    let due = world.now.unix_ms + 60_000;
+    world.call(&player(), &Path::root(), "spread", args(&(count, due, 0_u64)));
+    fail_over(&mut world);
+    assert_eq!(events_until(&mut world, due), count);
+}

@@ -1,0 +1,27 @@
+# features-6: follow-ups stopped for good on a slow disk, and a wide fan-out deposed leader after leader
+
+## How it showed
+With flushes of 300 ms, "2 of 20 arrived" (`features_slow_disk_follow_ups`). Of one event's follow-ups to 100,000 receivers, "0% had arrived after 61 s, and there were 78 new terms"
+(`features_turn_of_follow_ups`).
+
+## Cause
+- After 500 ms a queue forgot what it had sent, and sent it again under new ids. An answer that needed two slow commits was always thrown away.
+- Every active queue was served in one turn, and the window was for each queue. So 100,000 requests left at once, and again at each timeout and at each new leader.
+
+## Fix
+- A follow-up that is overdue keeps its id, so a late answer counts, and the receiver knows the repeat for the same sending. The timeout also follows the shard's commits.
+- A shard is sent no more than 1,024 follow-ups, or 4 MiB, that it has not answered. Further queues wait in a line of that shard's own, so a dead one holds up no other
+  (`background/in_flight.rs`).
+- A turn serves a bounded number of queues, searches a bounded number of senders, and stops when the batch is full. With the bound on bytes, that also keeps redirects and new dates
+  from making an entry of any size.
+
+## Test
+`backlogs::follow_ups_end_though_every_answer_comes_after_their_timeout` and `a_wide_fan_out_leaves_a_part_at_a_time`. Each fails without its part of the fix.
+Afterwards "20 of 20 arrived", and on a crowded machine "100% had arrived after 24 s, and there were 0 new terms".
+
+## An attempt that failed
+At first only a queue's first follow-up kept its id. `follow_ups_to_a_slow_receiver_are_not_crowded_out_by_their_own_duplicates` then failed: the late answer let the queue send the next
+ones under new ids while their earlier sendings still waited at the receiver, whose errors made the queue start over. With all ids kept, that script passes as it was.
+
+## Cost
+One shard can send another about 1,024 follow-ups for each two commits. No format has changed.
