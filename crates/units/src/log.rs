@@ -15,10 +15,23 @@ pub struct Term(pub u64);
 impl Term {
     /// Comes before every term.
     pub const NONE: Self = Self(0);
+    /// An era has room for a term every second of eight years.
+    const ERA_BITS: u32 = 28;
 
     /// The term that follows.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
+    }
+
+    /// Which stretch of the shard's history the term belongs to: 0 until the shard is first salvaged, and higher after each
+    /// salvage. Within one era no committed entry is ever given up.
+    pub fn era(self) -> u64 {
+        self.0 >> Self::ERA_BITS
+    }
+
+    /// The term with which a salvage begins this era.
+    pub fn first_of_era(era: u64) -> Self {
+        Self(era.saturating_mul(1 << Self::ERA_BITS))
     }
 }
 

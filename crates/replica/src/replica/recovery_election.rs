@@ -58,9 +58,13 @@ impl Replica {
     ///
     /// Tell each of the shard's *current* voters. Replicas don't pass this on: to one that was replaced long ago, its
     /// erased fellows look just the same, and it would revive its old state.
-    pub fn salvage(&mut self, now: Moment) {
-        self.campaign.accepts_loss |=
-            self.recovery_election_view(now).is_some_and(|recovery_election| recovery_election.needs_salvage);
+    ///
+    /// The shard goes on in a new [era](Term::era), so that it uses no term again that the lost disks have used. That is
+    /// `least_era` or a later one, which should be beyond any that those disks may know and the others don't.
+    pub fn salvage(&mut self, now: Moment, least_era: u64) {
+        if self.recovery_election_view(now).is_some_and(|recovery_election| recovery_election.needs_salvage) {
+            self.campaign.salvage_era = Some(least_era);
+        }
     }
 
     /// Nobody is known to want this shard founded any more. That may be wrong, so the replica erases itself only if it
@@ -170,7 +174,7 @@ impl Replica {
     /// The recovery election that this replica can hold now, if any.
     fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
         let mut tally = self.tally(now);
-        let accepts_loss = self.campaign.accepts_loss && tally.absent.is_empty();
+        let accepts_loss = self.campaign.salvage_era.is_some() && tally.absent.is_empty();
         let may_omit = tally.absent.iter().all(|node| self.campaign.lost.contains(node));
         let is_allowed = accepts_loss || may_omit && self.is_within_tolerance(&tally);
         let has_best_log = self.log().last() >= tally.best && self.is_good_enough(self.log().last(), accepts_loss);
@@ -204,6 +208,10 @@ impl Replica {
     pub(super) fn try_recovery_election(&mut self, now: Moment) -> bool {
         let Some(recovery_election) = self.plan_recovery_election(now) else { return false };
         // Statuses have already raised this replica's term to the highest of theirs.
+        if let Some(least_era) = self.campaign.salvage_era.filter(|_| recovery_election.accepts_loss) {
+            self.become_follower(now, Term::first_of_era(least_era.max(self.term().era() + 1)));
+            tracing::warn!(shard = ?self.shard, era = self.term().era(), "salvaging, which may give up confirmed writes");
+        }
         self.consensus.begin_recovery_election();
         self.follow_consensus(now);
         tracing::info!(shard = ?self.shard, term = self.term().0, "holding a recovery election");
