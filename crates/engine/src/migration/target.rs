@@ -99,6 +99,11 @@ impl IncomingMoves {
         self.moves.is_empty()
     }
 
+    /// Whether a source may have given a subtree away that this shard has not taken yet.
+    pub(crate) fn any_sealed(&self) -> bool {
+        self.moves.values().any(|incoming| matches!(incoming.phase, Phase::Sealed(_)))
+    }
+
     fn add(&mut self, core: &mut Core, attempt: AttemptId, subtree: Subtree, phase: Phase, query_at: Moment) {
         core.state.arriving.insert(attempt, subtree.clone());
         self.moves.insert(attempt, IncomingMove { subtree, phase, built: Built::default(), query_at });

@@ -32,8 +32,22 @@ pub fn read_map(committed: &dyn Committed) -> Result<Vec<Route>, Damaged> {
 
 impl Map {
     pub(super) fn load(me: ShardId, committed: &dyn Committed) -> Result<Self, Damaged> {
-        let routes = read_map(committed)?.into_iter().map(|route| (route.prefix.clone(), route)).collect();
-        Ok(Self { me, routes, version: 0, changes: 0 })
+        Ok(Self::of(me, &read_map(committed)?))
+    }
+
+    /// The map of the shard `me` that has these entries.
+    pub(crate) fn of(me: ShardId, routes: &[Route]) -> Self {
+        let routes = routes.iter().map(|route| (route.prefix.clone(), route.clone())).collect();
+        Self { me, routes, version: 0, changes: 0 }
+    }
+
+    /// Takes the entries of `other` in place of its own, after a salvage.
+    pub(crate) fn replace(&mut self, other: &Self, log: &mut Log) {
+        self.version += 1;
+        for prefix in self.routes.keys().cloned().collect::<Vec<_>>() {
+            self.remove(&prefix, log);
+        }
+        other.routes().for_each(|route| self.set(route.clone(), log));
     }
 
     pub(crate) fn routes(&self) -> impl Iterator<Item = &Route> {
@@ -151,22 +165,22 @@ pub(crate) fn descendants<'a, T>(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use loom_units::Random;
 
     use super::*;
     use crate::routes::Routes;
 
     const SHARDS: u64 = 5;
-    const PATHS: [&str; 6] = ["/", "/a:1", "/a:1/b:1", "/a:1/b:1/c:1", "/a:1/b:1/c:1/d:1", "/a:1/b:2"];
+    pub(crate) const PATHS: [&str; 6] = ["/", "/a:1", "/a:1/b:1", "/a:1/b:1/c:1", "/a:1/b:1/c:1/d:1", "/a:1/b:2"];
 
-    fn owner(maps: &[Map], path: &Path) -> usize {
+    pub(crate) fn owner(maps: &[Map], path: &Path) -> usize {
         let owners: Vec<_> = (0..maps.len()).filter(|&shard| maps[shard].owns(path)).collect();
         assert_eq!(owners.len(), 1, "{path} has the owners {owners:?}");
         owners[0]
     }
 
-    fn founded() -> Vec<Map> {
+    pub(crate) fn founded() -> Vec<Map> {
         let empty = |shard| Map { me: ShardId(shard), routes: BTreeMap::new(), version: 0, changes: 0 };
         let mut maps: Vec<_> = (0..SHARDS).map(empty).collect();
         maps[0].take(&Subtree::whole(Path::root()), 0, &mut Log::default());
@@ -174,7 +188,7 @@ mod tests {
     }
 
     /// Moves one of the paths to any shard, and returns its route, unless it was there already.
-    fn move_any(maps: &mut [Map], paths: &[Path], epoch: u64, random: &mut Random) -> Option<Route> {
+    pub(crate) fn move_any(maps: &mut [Map], paths: &[Path], epoch: u64, random: &mut Random) -> Option<Route> {
         let (prefix, to) = (&paths[random.below(paths.len() as u64) as usize], random.below(SHARDS) as usize);
         let (from, route) = (owner(maps, prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
         if from == to {
@@ -188,6 +202,16 @@ mod tests {
         Some(route)
     }
 
+    pub(crate) fn assert_all_in_reach(maps: &[Map], paths: &[Path], seed: u64, random: &mut Random) {
+        for (path, first) in paths.iter().flat_map(|path| maps.iter().map(move |map| (path, map))) {
+            let hops = std::iter::successors(Some(first), |map| {
+                let next = map.redirect(path, random.below(2) == 0).map_or(0, |route| route.shard.0);
+                Some(&maps[next as usize])
+            });
+            assert!(hops.take(200).any(|map| map.owns(path)), "seed {seed}: {path} is out of reach");
+        }
+    }
+
     #[test]
     fn after_any_moves_the_redirects_lead_from_every_shard_to_the_owner() {
         let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
@@ -195,13 +219,7 @@ mod tests {
             let (mut random, mut maps) = (Random(seed), founded());
             for epoch in 1..40 {
                 move_any(&mut maps, &paths, epoch, &mut random);
-                for (path, first) in paths.iter().flat_map(|path| maps.iter().map(move |map| (path, map))) {
-                    let hops = std::iter::successors(Some(first), |map| {
-                        let next = map.redirect(path, random.below(2) == 0).map_or(0, |route| route.shard.0);
-                        Some(&maps[next as usize])
-                    });
-                    assert!(hops.take(200).any(|map| map.owns(path)), "seed {seed}: {path} is out of reach");
-                }
+                assert_all_in_reach(&maps, &paths, seed, &mut random);
             }
         }
     }

@@ -84,8 +84,13 @@ impl Cluster {
             if leadership == *last || term < last.term {
                 continue;
             }
-            let is_successor =
-                if term == last.term { node == last.node } else { leadership.committed > last.committed };
+            // Only an operator's salvage begins an era, and that is meant to give up commits.
+            let is_salvaged = term.era() > last.term.era();
+            let is_successor = if term == last.term {
+                node == last.node
+            } else {
+                is_salvaged || leadership.committed > last.committed
+            };
             if !is_successor {
                 self.notices
                     .push_back(Notice::Broken("succession", format!("at {shard:?}, {leadership:?} follows {last:?}")));
@@ -141,7 +146,7 @@ impl Cluster {
     }
 
     /// A subject whose retry records on some shard don't add up to what it is charged there, if there is one.
-    pub(crate) fn wrong_account(&self) -> Option<String> {
+    pub fn wrong_account(&self) -> Option<String> {
         self.groups().iter().find_map(|(&shard, group)| {
             let (_, replica, _) = leader(group)?;
             let wrong = loom_engine::find_wrong_account(shard, &Store(replica.pages())).ok()??;

@@ -1,0 +1,37 @@
+# cluster-4: a salvage across a move left a context with two owners, or with none
+
+## How it showed
+After the salvage of a move's source, ten deposits of 1 at ten nodes "returned [8, 8, 9, 9, 10, 10, 11, 11, 12, 12]; 2 shards own it" (`cluster_salvage_two_owners`).
+After that of its target, calls went round in a circle and got "no outcome" on a cluster that was ready (`cluster_salvage_no_owner`).
+
+## Cause
+A shard owns a path because its own log says so. A salvage gives up the end of that log, and with it any moves.
+
+## Fix
+A salvage begins a new *era* of terms. A leader whose era is later than the one in the shard's page runs nothing until it has *surveyed* the maps of all other shards
+(`migration/survey.rs`). It then owns exactly what none of them owns, and writes its new map, its corrected counts and the era in one batch.
+
+- **One instant.** The others go on moving subtrees between themselves, and maps from different moments could show a subtree with no owner. So a shard answers only after a commit, and only while
+  no sealed move is arriving; and the survey goes on until two rounds agree. The others start no move for a second, so that two do. Nothing but liveness rests on that second.
+- **Several salvaged shards** take turns by their ids. Each treats the earlier ones' maps as final. Of several stale claims, the latest wins.
+- **What was given away** is left to the sweep. **What was forgotten** is taken over empty, after any half-copied pages have been erased, and the log names each such subtree. Its owner still lists it, as after any
+  event that a salvage leaves half done.
+- **Redirects.** The new map names the owner of everything for which any map sends a call here.
+- The shard's clock passes those of all others, so it does not use the stamps again that they have heard of.
+
+The proposal was to let the highest epoch win for each prefix. That does not do: a subtree that comes back to its owner's shard loses its entry, and a move's entry does not tell of its holes.
+
+## Test
+- `salvaged_moves::a_source_that_forgets_a_move_does_not_own_the_subtree_again` and `a_target_that_forgets_a_move_owns_the_subtree_all_the_same`. Both fail without the survey.
+- `whatever_moves_any_shards_forget_each_path_has_one_owner_and_can_be_reached` rewinds random maps, and goes on moving afterwards. It passed 200,000 seeds, and CI runs 5,000.
+
+Afterwards the deposits "returned [8, 9, … 17]; 1 shards own it", and the forgotten bank answers `no_such_context`.
+
+## Attempts that failed
+The random test broke two ways of dating the new entries. With the owner's own epoch, a stale entry passed for newer, and redirects formed a circle (seed 945). With the highest epoch that any map had for
+that prefix, a tie kept a stale entry, and a later move gave the subtree a second owner (seed 3526). The entries now have the number of the survey's last round. That is above every
+clock of the round before, and each shard's clock passes it when it answers.
+
+## Cost
+- **Availability.** A salvaged shard serves only once every other shard has a leader, since any of them may own what it has forgotten. `loom waits` names the one that is awaited. No move starts anywhere for about a second.
+- **Format.** One more cell in the shard's page, only after a salvage, and two more messages (version 7 of the peer protocol).
