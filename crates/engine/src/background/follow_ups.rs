@@ -417,26 +417,25 @@ impl FollowUps {
             queue.forget_sent(&mut self.in_flight);
             return None;
         };
-        // How many of those that were sent are not overdue.
-        let mut current = queue.sent.partition_point(|sent| !sent.is_overdue);
-        let sent_through = current.checked_sub(1).map(|last| queue.sent[last].seq);
+        let not_overdue = queue.sent.partition_point(|sent| !sent.is_overdue);
+        let sent_through = not_overdue.checked_sub(1).map(|last| queue.sent[last].seq);
         let mut undecodable = None;
         let cells = core.state.pages[slot].cells.scan(&id.key).take(queue.window.size());
         let cells = cells.map(|(key, cell)| (split_key(key).1, cell));
-        for (seq, cell) in cells.filter(|&(seq, _)| Some(seq) > sent_through) {
+        for (place, (seq, cell)) in (not_overdue..).zip(cells.filter(|&(seq, _)| Some(seq) > sent_through)) {
             let Ok(pending) = Pending::decode(cell) else {
                 undecodable = Some((id.cell(seq), Undelivered::unreadable(sender, cell)));
                 break;
             };
             let destination = Destination::next(&pending, &id.key);
             let shard = match &queue.route {
-                _ if current == 0 => core.likely_owner(&destination.address),
+                _ if place == 0 => core.likely_owner(&destination.address),
                 Some((last, shard)) if *last == destination => *shard,
                 _ => break,
             };
             if !self.in_flight.may_send(shard, was_in_line) {
                 // Any other queue is served again when it gets an answer.
-                if current == 0 {
+                if place == 0 {
                     queue.deadline = Moment::NEVER;
                     if !std::mem::replace(&mut queue.is_in_line, true) {
                         self.in_flight.join_line(shard, id.clone());
@@ -445,9 +444,8 @@ impl FollowUps {
                 break;
             }
             let goes_there_again = queue.route.as_ref().is_some_and(|(last, _)| *last == destination);
-            if queue.sent.get(current).is_none_or(|sent| !goes_there_again || (sent.seq, sent.at) != (seq, pending.at))
-            {
-                queue.sent.drain(current..).for_each(|sent| self.in_flight.remove(sent.request));
+            if queue.sent.get(place).is_none_or(|sent| !goes_there_again || (sent.seq, sent.at) != (seq, pending.at)) {
+                queue.sent.drain(place..).for_each(|sent| self.in_flight.remove(sent.request));
                 let request = RequestId(core.random.next_u64());
                 queue.sent.push_back(Sent {
                     request,
@@ -458,7 +456,7 @@ impl FollowUps {
                     is_overdue: false,
                 });
             }
-            if current == 0 {
+            if place == 0 {
                 queue.route = Some((destination.clone(), shard));
                 queue.deadline = resend_at(core);
             }
@@ -467,10 +465,9 @@ impl FollowUps {
                 queue.note_record(Destination::original(&pending), seq);
             }
             queue.note_record(destination.clone(), seq);
-            let after = current.checked_sub(1).map(|last| Predecessor { seq: queue.sent[last].seq, home: None });
-            let sent = &mut queue.sent[current];
+            let after = place.checked_sub(1).map(|last| Predecessor { seq: queue.sent[last].seq, home: None });
+            let sent = &mut queue.sent[place];
             sent.is_overdue = false;
-            current += 1;
             if sent.outcome.is_some() {
                 continue;
             }
