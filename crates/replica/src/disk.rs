@@ -148,6 +148,9 @@ pub enum LogJob {
         mark: FlushMark,
     },
     /// Drops the entries up to and including this index.
+    ///
+    /// A start may find dropped entries again, as it does in a log of format 4: just before those that are left, or
+    /// anywhere if none are. They may be as they were before an append replaced them.
     Trim(LogIndex),
     /// Drops every entry, and keeps the state.
     Clear,

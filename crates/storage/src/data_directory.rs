@@ -1,7 +1,8 @@
 //! Claims a data directory: one process at a time, one node's name, one format.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +12,12 @@ use loom_units::ShardId;
 use crate::damage::{classify, seal, unseal};
 
 /// The version of everything in the directory.
-const FORMAT: &str = "4";
+const FORMAT: &str = "5";
+/// A directory of this format is converted. It gets the new number first, so that no older build changes it afterwards.
+/// The log's recovery does the rest, and knows a log of this format by its record of flushes.
+const PREVIOUS_FORMAT: &str = "4";
+/// All that belongs in a data directory, without extensions.
+const CONTENTS: [&str; 7] = ["lock", "identity", CLUSTER_ID_METADATA, "log", "pages", "set-aside", "lost+found"];
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);
@@ -37,8 +43,8 @@ pub enum OpenError {
     },
     /// The directory was written by another version.
     #[error(
-        "{} is in format {found}, and this program reads format {}; nothing in it was changed. Run the version that wrote \
-         it and take a `loom backup`; then start this version with empty directories, `loom init`, and `loom restore`", .directory.display(), FORMAT
+        "{} is in format {found}, and this program reads formats {} and {}; nothing in it was changed. Run the version that wrote \
+         it and take a `loom backup`; then start this version with empty directories, `loom init`, and `loom restore`", .directory.display(), PREVIOUS_FORMAT, FORMAT
     )]
     OtherFormat {
         /// The data directory.
@@ -76,10 +82,18 @@ impl DataDirectory {
         };
         let identity = unless_missing(fs::read(directory.join("identity"))).map_err(refused)?;
         match identity.as_deref().and_then(parse_identity) {
-            Some((found, _)) if found != FORMAT => return Err(OpenError::OtherFormat { directory, found }),
+            Some((found, _)) if found != FORMAT && found != PREVIOUS_FORMAT => {
+                return Err(OpenError::OtherFormat { directory, found });
+            }
             Some((_, owner)) if owner != node => return Err(OpenError::OtherNode { directory, owner }),
-            Some(_) => {}
-            None => write_identity(&directory, node).map_err(refused)?,
+            // A killed process may have renamed the identity, and not flushed that.
+            Some((found, _)) if found == FORMAT => flush_listing(&directory).map_err(refused)?,
+            _ => {
+                if let Err(error) = make_private(&directory) {
+                    tracing::warn!(directory = %directory.display(), %error, "other users may be able to read the data");
+                }
+                write_identity(&directory, node).map_err(refused)?;
+            }
         }
         Ok(Self { path: directory, _lock: lock })
     }
@@ -95,14 +109,33 @@ impl DataDirectory {
     }
 
     pub(crate) fn write_cluster_id(&self, value: &[u8]) -> io::Result<()> {
-        let path = self.path.join(CLUSTER_ID_METADATA);
-        let draft = path.with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&seal(CLUSTER_ID_METADATA.as_bytes(), value.to_vec()))?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        flush_listing(&self.path)
+        replace(&self.path, CLUSTER_ID_METADATA, &seal(CLUSTER_ID_METADATA.as_bytes(), value.to_vec()))
     }
+}
+
+/// Replaces one of the directory's files, atomically and durably.
+fn replace(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let path = directory.join(name);
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    flush_listing(directory)
+}
+
+/// Shuts other users out, unless the directory has files that they may need, as `/tmp` would.
+fn make_private(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if !path.file_stem().is_some_and(|name| CONTENTS.iter().any(|ours| name == *ours)) {
+            return Err(io::Error::other(format!(
+                "{} is not this node's, so the mode was left as it is",
+                path.display()
+            )));
+        }
+    }
+    fs::set_permissions(directory, Permissions::from_mode(0o700))
 }
 
 /// The shard whose page store has this name.
@@ -149,9 +182,7 @@ fn parse_identity(bytes: &[u8]) -> Option<(String, String)> {
 }
 
 fn write_identity(directory: &Path, node: &str) -> io::Result<()> {
-    let mut file = File::create(directory.join("identity"))?;
-    file.write_all(identity(FORMAT, node).as_bytes())?;
-    file.sync_all()?;
+    replace(directory, "identity", identity(FORMAT, node).as_bytes())?;
     directory.parent().map_or(Ok(()), flush_listing)
 }
 

@@ -6,9 +6,9 @@
 //! pages/SHARD.damaged           empty; the store stays in place until it is cleared, and is then set aside
 //! ```
 //!
-//! A shard may have thousands of segments, so no file is kept open.
+//! A shard may have thousands of segments, so a file is kept open only from a write until its flush.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -26,6 +26,8 @@ use crate::set_aside::SetAsideDirectory;
 const RECORD: &str = "manifest";
 /// Segments are flushed whenever they have grown by this much, since a flush of the log may have to wait for theirs.
 const FLUSH_BYTES: usize = 4 << 20;
+/// They are also flushed before more than so many would be open. A checkpoint writes three at a time.
+const OPEN_SEGMENTS: usize = 4;
 
 pub(crate) struct Stores {
     directory: PathBuf,
@@ -40,6 +42,8 @@ pub(crate) struct Unflushed {
     parts: Vec<SegmentPart>,
     bytes: usize,
     written: usize,
+    /// Linux may forget that a file's pages could not be written, once nobody has it open.
+    files: BTreeMap<SegmentId, File>,
 }
 
 impl Stores {
@@ -123,24 +127,31 @@ impl Stores {
         unflushed.bytes += parts.iter().map(|part| part.data.len()).sum::<usize>();
         unflushed.parts.append(parts);
         let written = std::mem::take(&mut unflushed.written);
+        let mut files = std::mem::take(&mut unflushed.files);
         fs::create_dir_all(self.path(shard))?;
         for parts in unflushed.parts[written..].chunk_by(|part, next| part.segment == next.segment) {
-            let path = self.segment_path(shard, parts[0].segment);
-            let file = File::options().create(true).truncate(false).write(true).open(&path)?;
+            let (segment, path) = (parts[0].segment, self.segment_path(shard, parts[0].segment));
+            let file = match files.remove(&segment) {
+                Some(file) => file,
+                None => File::options().create(true).truncate(false).write(true).open(&path)?,
+            };
             if file.metadata()?.len() < parts[0].offset {
                 return Err(io::Error::other(format!("{} has lost its start; restart this node", path.display())));
             }
             for part in parts {
                 file.write_all_at(&part.data, part.offset)?;
             }
+            if files.len() == OPEN_SEGMENTS {
+                std::mem::take(&mut files).values().try_for_each(File::sync_data)?;
+            }
+            files.insert(segment, file);
         }
         if record.is_some() || unflushed.bytes >= FLUSH_BYTES {
-            for segment in BTreeSet::from_iter(unflushed.parts.iter().map(|part| part.segment)) {
-                File::options().write(true).open(self.segment_path(shard, segment))?.sync_data()?;
-            }
+            files.values().try_for_each(File::sync_data)?;
             *unflushed = Unflushed::default();
+        } else {
+            (unflushed.written, unflushed.files) = (unflushed.parts.len(), files);
         }
-        unflushed.written = unflushed.parts.len();
         record.map_or(Ok(()), |record| self.save_record(shard, record))
     }
 
@@ -165,6 +176,7 @@ impl Stores {
         unflushed.written -= unflushed.parts[..unflushed.written].iter().filter(|part| is_removed(part)).count();
         unflushed.parts.retain(|part| !is_removed(part));
         for &segment in segments {
+            unflushed.files.remove(&segment);
             unless_missing(fs::remove_file(self.segment_path(shard, segment)))?;
         }
         Ok(())

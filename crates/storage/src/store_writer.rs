@@ -77,6 +77,7 @@ impl StoreWriter {
                 if let Err(error) = self.shared.set_aside.discard(item) {
                     tracing::warn!(%error, "damaged data that is no longer needed can't be removed");
                 }
+                self.shared.usage.measure_set_aside();
             }
             Request::PurgeLog if Instant::now() < self.next_purge => {}
             Request::PurgeLog => self.purge_log(),
@@ -91,11 +92,15 @@ impl StoreWriter {
     }
 
     fn purge_log(&mut self) {
+        let began = Instant::now();
         if let Err(error) = self.shared.log.purge() {
             tracing::warn!(%error, "old files of the log were not recycled this time");
-            self.next_reclaim = Instant::now() + RETRY_INTERVAL;
+            // Each try may have to recover the log first, which holds up its writes.
+            self.next_reclaim = Instant::now() + RETRY_INTERVAL.max(began.elapsed());
         }
         self.shared.usage.measure_log();
+        // An operator may have made room there.
+        self.shared.usage.measure_set_aside();
         self.next_purge = Instant::now() + self.purge_spacing;
     }
 
@@ -132,7 +137,9 @@ impl StoreWriter {
             PageJob::Remove(segments) => stores.remove(shard, self.unflushed.entry(shard).or_default(), segments),
             PageJob::Clear => {
                 self.unflushed.remove(&shard);
-                stores.clear(shard, set_aside)
+                let cleared = stores.clear(shard, set_aside);
+                usage.measure_set_aside();
+                cleared
             }
         };
         if !matches!(job, PageJob::Write { record: None, .. }) {

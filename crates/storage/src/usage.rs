@@ -17,30 +17,32 @@ pub(crate) struct Usage {
     directory: PathBuf,
     most_bytes: u64,
     log_bytes: AtomicU64,
-    /// How many files the log keeps even when it is empty, and what those take.
-    kept_log_files: u64,
-    kept_log_bytes: AtomicU64,
+    /// What the log may take even when it is empty.
+    kept_log_bytes: u64,
+    /// It is taken from the budget, like another program's files from the file system.
+    set_aside_bytes: AtomicU64,
     store_bytes: Mutex<HashMap<ShardId, u64>>,
 }
 
 impl Usage {
     /// Measures a data directory, which may take `most_bytes` if its file system has them.
-    pub(crate) fn new(directory: &Path, most_bytes: u64, kept_log_files: u64) -> Self {
+    pub(crate) fn new(directory: &Path, most_bytes: u64, kept_log_bytes: u64) -> Self {
         let mut store_bytes = HashMap::new();
         for entry in fs::read_dir(directory.join("pages")).into_iter().flatten().flatten() {
             if let Some(shard) = entry.file_name().to_str().and_then(shard_of) {
-                store_bytes.insert(shard, sizes_of_files(&entry.path()).iter().sum());
+                store_bytes.insert(shard, size_of_files(&entry.path()));
             }
         }
         let usage = Self {
             directory: directory.to_owned(),
             most_bytes,
             log_bytes: AtomicU64::new(0),
-            kept_log_files,
-            kept_log_bytes: AtomicU64::new(0),
+            kept_log_bytes,
+            set_aside_bytes: AtomicU64::new(0),
             store_bytes: Mutex::new(store_bytes),
         };
         usage.measure_log();
+        usage.measure_set_aside();
         usage
     }
 
@@ -49,9 +51,10 @@ impl Usage {
         let disk = rustix::fs::statvfs(&self.directory).ok().filter(|disk| disk.f_blocks > 0)?;
         let log_bytes = self.log_bytes.load(Relaxed);
         let used = log_bytes + self.store_bytes.lock().unwrap_or_else(PoisonError::into_inner).values().sum::<u64>();
-        let bytes = used.saturating_add(disk.f_bavail.saturating_mul(disk.f_frsize)).min(self.most_bytes);
+        let most_bytes = self.most_bytes.saturating_sub(self.set_aside_bytes.load(Relaxed));
+        let bytes = used.saturating_add(disk.f_bavail.saturating_mul(disk.f_frsize)).min(most_bytes);
         // Files that were sized for a larger budget can't be given back, and must not pass for a log that has outrun this one.
-        let oversize = self.kept_log_bytes.load(Relaxed).saturating_sub(bytes / 16 * 3);
+        let oversize = self.kept_log_bytes.min(log_bytes).saturating_sub(bytes / 16 * 3);
         Some(Space { bytes, free_bytes: bytes.saturating_sub(used), log_bytes: log_bytes.saturating_sub(oversize) })
     }
 
@@ -60,10 +63,12 @@ impl Usage {
     }
 
     pub(crate) fn measure_log(&self) {
-        let sizes = sizes_of_files(&self.directory.join("log"));
-        let bytes = sizes.iter().sum();
-        self.log_bytes.store(bytes, Relaxed);
-        self.kept_log_bytes.store(bytes / (sizes.len() as u64).max(self.kept_log_files) * self.kept_log_files, Relaxed);
+        self.log_bytes.store(size_of_files(&self.directory.join("log")), Relaxed);
+    }
+
+    pub(crate) fn measure_set_aside(&self) {
+        let items = fs::read_dir(self.directory.join("set-aside")).into_iter().flatten().flatten();
+        self.set_aside_bytes.store(items.map(|item| size_of_files(&item.path())).sum(), Relaxed);
     }
 
     pub(crate) fn add_to_store(&self, shard: ShardId, bytes: u64) {
@@ -71,15 +76,15 @@ impl Usage {
     }
 
     pub(crate) fn measure_store(&self, shard: ShardId, directory: &Path) {
-        let bytes = sizes_of_files(directory).iter().sum();
+        let bytes = size_of_files(directory);
         self.store_bytes.lock().unwrap_or_else(PoisonError::into_inner).insert(shard, bytes);
     }
 }
 
 /// What can't be read counts for nothing. The file system's free space still includes it.
-fn sizes_of_files(directory: &Path) -> Vec<u64> {
+fn size_of_files(directory: &Path) -> u64 {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-    entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).collect()
+    entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum()
 }
 
 #[test]
@@ -89,7 +94,7 @@ fn a_budget_that_has_shrunk_is_not_full_of_the_files_that_an_empty_log_keeps() {
     for file in 0..10 {
         fs::write(directory.path().join(format!("log/{file}")), [0; 1000]).unwrap();
     }
-    let space = |budget| Usage::new(directory.path(), budget, 8).space().unwrap();
+    let space = |budget| Usage::new(directory.path(), budget, 8000).space().unwrap();
     assert_eq!(space(160_000), Space { bytes: 160_000, free_bytes: 150_000, log_bytes: 10_000 });
     assert_eq!(space(16_000), Space { bytes: 16_000, free_bytes: 6000, log_bytes: 5000 });
 }

@@ -212,7 +212,7 @@ fn a_damaged_entry_is_an_error_when_it_is_read() {
     ));
 }
 
-/// As after a power loss that took the record, or when an operator removes it to save what can be saved.
+/// As when an operator removes it to save what can be saved.
 #[test]
 fn without_the_record_of_flushes_the_log_is_cut_short_and_the_rollback_guard_shows_it() {
     let machine = used_machine(30);

@@ -116,6 +116,16 @@ impl MemoryDisk {
 }
 
 impl DataDirectory {
+    /// Brings back the trimmed entries that an earlier directory has, as [`LogJob::Trim`] allows.
+    pub(crate) fn bring_back_trimmed(&mut self, earlier: &Self) {
+        let mut trimmed = earlier.entries.clone();
+        if let Some(first) = self.entries.keys().next() {
+            trimmed.split_off(first);
+            assert!(trimmed.contains_key(&first.previous()), "the log would have a gap");
+        }
+        self.entries.extend(trimmed);
+    }
+
     /// Rots the oldest segment, which is the least likely to be read or cleaned soon.
     pub(crate) fn rot(&mut self) {
         self.rotten_segments.extend(self.segments.keys().next().map(|&id| (id, 0)));

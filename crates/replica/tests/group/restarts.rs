@@ -78,6 +78,72 @@ fn a_directory_from_before_a_reboot_is_not_taken_for_a_later_one() {
 }
 
 #[test]
+fn trimmed_entries_that_come_back_make_no_replica_stale() {
+    let mut world = World::five();
+    let before = ALL.map(|node| world.directory(node));
+    world.run(5000);
+    for node in ALL {
+        let mut directory = world.directory(node);
+        assert!(directory.entries.is_empty() && !before[node].entries.is_empty());
+        directory.bring_back_trimmed(&before[node]);
+        world.restart_with(node, directory);
+        assert_eq!(world.recovery_status(node), Some(RecoveryStatus::Trusted));
+    }
+    heal(&mut world);
+}
+
+#[test]
+fn nor_do_those_that_had_been_overwritten() {
+    for later_writes in [0, 3] {
+        let mut world = World::five();
+        world.cut(&[0]);
+        (0..20).for_each(|_| world.propose(0));
+        world.run(1500);
+        let before = world.directory(0);
+        heal(&mut world);
+        world.run(5000);
+        (0..later_writes).for_each(|_| world.write(1));
+        world.settle();
+
+        let (mut directory, applied) = (world.directory(0), world.view(0).applied);
+        assert_eq!(directory.entries.is_empty(), later_writes == 0);
+        assert!(before.entries.contains_key(&applied.next()));
+        directory.bring_back_trimmed(&before);
+        world.restart_with(0, directory);
+        assert_eq!(world.recovery_status(0), Some(RecoveryStatus::Trusted));
+        heal(&mut world);
+    }
+}
+
+#[test]
+fn a_log_from_before_its_checkpoint_is_stale_even_after_a_reboot() {
+    for unconfirmed in 0..20 {
+        let mut world = World::five();
+        world.cut(&[0]);
+        (0..unconfirmed).for_each(|_| world.propose(0));
+        world.run(1500);
+        let DataDirectory { state, entries, .. } = world.directory(0);
+        heal(&mut world);
+        world.run(5000);
+        world.power_off(0);
+        world.restart_with(0, DataDirectory { state, entries, ..world.directory(0) });
+        assert_eq!(world.recovery_status(0), Some(RecoveryStatus::Stale));
+    }
+}
+
+#[test]
+fn an_idle_only_replica_keeps_its_segments_when_its_manifest_is_missing() {
+    let mut world = World::founding(1, 1, small_settings());
+    world.write(10);
+    world.run(5000);
+    let before = world.directory(0);
+    assert!(before.entries.is_empty() && !before.segments.is_empty());
+    world.restart_with(0, DataDirectory { record: None, ..before.clone() });
+    world.run(20_000);
+    assert!(world.directory(0).segments == before.segments);
+}
+
+#[test]
 fn a_kill_of_all_needs_no_recovery_election_and_no_more_than_three() {
     let mut world = World::five();
     ALL.into_iter().for_each(|node| world.kill(node));

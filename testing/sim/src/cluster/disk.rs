@@ -17,11 +17,13 @@ use crate::dice::Dice;
 
 const CACHED_READS: usize = 32;
 
-/// What is done to a stopped machine's disk. Each but the first may lose what the machine had acknowledged.
+/// What is done to a stopped machine's disk. Each but the first two may lose what the machine had acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
     /// Nothing.
     None,
+    /// The entries of the last backup that have since been trimmed come back, as [`LogJob::Trim`] allows.
+    TrimmedEntriesReturn,
     /// It is replaced by an empty one.
     Wipe,
     /// It is replaced by its last backup.
@@ -219,6 +221,11 @@ impl Platter {
         let victim = random.any(self.image.stores.keys().copied());
         match harm {
             Harm::None => {}
+            Harm::TrimmedEntriesReturn => {
+                for (shard, earlier) in &self.backup.logs {
+                    self.image.logs.get_mut(shard).into_iter().for_each(|log| log.bring_back_trimmed(earlier));
+                }
+            }
             Harm::Wipe => self.image = Image::default(),
             Harm::Rewind => self.image = self.backup.clone(),
             Harm::TornLog => {
@@ -297,6 +304,14 @@ fn damaged(what: &str) -> DiskError {
 }
 
 impl Log {
+    fn bring_back_trimmed(&mut self, earlier: &Self) {
+        for entry in earlier.entries.iter().rev() {
+            if self.entries.front().is_none_or(|first| first.index == entry.index.next()) {
+                self.entries.push_front(entry.clone());
+            }
+        }
+    }
+
     fn append(&mut self, entries: Vec<LogEntry>) {
         let Some(first) = entries.first().map(|entry| entry.index) else { return };
         if let (Some(front), Some(back)) = (self.entries.front(), self.entries.back()) {

@@ -1,10 +1,10 @@
 //! The node's write-ahead log: every shard's entries and state, and the node metadata, in one `raft-engine`.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use bytes::Bytes;
 use loom_replica::{CLUSTER_ID_METADATA, DiskError, FlushMark, LogEntry, LogJob};
@@ -13,7 +13,7 @@ use raft_engine::{Command, Config, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::Entry;
 
 use crate::damage::{classify, close, contain};
-use crate::data_directory::flush_listing;
+use crate::log_extent::{APPEND, REWRITE};
 use crate::log_files::LogFiles;
 use crate::set_aside::SetAsideDirectory;
 
@@ -23,8 +23,13 @@ type Engine = raft_engine::Engine<LogFiles>;
 const NODE_GROUP: u64 = 1;
 /// In the node's group: the number of the last batch.
 const SERIAL: &[u8] = b"serial";
+/// In the node's group: how far the log had been flushed before the last batch. Recovery finds it without the engine.
+const FLUSHED: &[u8] = b"flushed";
 /// In a shard's group: its mark, then its state.
 const STATE: &[u8] = b"state";
+/// In a shard's group: the last entry that was trimmed. The engine forgets a trim once it has purged the file that
+/// recorded it, and at its next recovery brings back the entries of which a purge had made copies.
+const TRIMMED: &[u8] = b"trimmed";
 
 /// A write that waits for the log's thread.
 pub(crate) enum Job {
@@ -42,8 +47,17 @@ pub(crate) struct LoggedReplica {
 
 pub(crate) struct Log {
     config: Config,
-    /// Empty from a failed flush until the files have been recovered again.
-    engine: RwLock<Option<Engine>>,
+    /// The log is purged while its append queue takes more.
+    purge_bytes: u64,
+    /// Empty while the files are being recovered after a failure.
+    opened: RwLock<Option<Opened>>,
+    /// Held by the thread that does that.
+    recovery: Mutex<()>,
+}
+
+struct Opened {
+    engine: Engine,
+    files: LogFiles,
 }
 
 struct Entries;
@@ -71,57 +85,58 @@ impl Log {
             // Entries come compressed.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(file_bytes),
-            purge_threshold: ReadableSize(files_per_lane * file_bytes * lanes as u64),
+            // The engine takes every file to be of that size, though one batch can make it far larger. So `purge` decides
+            // when to purge, and `LogFiles` which files to use again.
+            purge_threshold: ReadableSize(file_bytes),
+            enable_log_recycle: false,
             recovery_threads: lanes.min(4),
             ..Config::default()
         };
-        let engine = recover(&config).or_else(|error| {
+        let opened = recover(&config).or_else(|error| {
             let DiskError::Damaged(reason) = &error else { return Err(error) };
             set_aside.add(directory, None, reason).map_err(|error| {
                 DiskError::Unavailable(format!("the log is damaged ({reason}), and can't be set aside: {error}"))
             })?;
             recover(&config)
         })?;
-        Ok(Self { config, engine: RwLock::new(Some(engine)) })
+        let purge_bytes = files_per_lane * file_bytes * lanes as u64;
+        Ok(Self { config, purge_bytes, opened: RwLock::new(Some(opened)), recovery: Mutex::new(()) })
     }
 
-    /// Recovers the log again if a flush has failed, and returns the number of its last batch.
-    ///
-    /// After a failed flush the kernel may serve bytes that the disk never got, and a second flush would succeed
-    /// without writing them. So this drops them from the kernel's cache, and believes only what the disk has.
+    /// The number of the last batch that the disk has. A write that has failed may be there all the same.
     pub(crate) fn last_batch(&self) -> Result<u64, DiskError> {
-        if self.engine.read().unwrap_or_else(PoisonError::into_inner).is_none() {
-            forget_cached(Path::new(&self.config.dir)).map_err(|error| classify(&error))?;
-            let engine = recover(&self.config)?;
-            *self.engine.write().unwrap_or_else(PoisonError::into_inner) = Some(engine);
-        }
-        self.with(|engine| {
-            let bytes = engine.get(NODE_GROUP, SERIAL).and_then(|bytes| bytes.try_into().ok());
-            Ok(bytes.map_or(0, u64::from_le_bytes))
-        })
+        self.change(|Opened { engine, .. }| Ok(number(engine, NODE_GROUP, SERIAL)))
     }
 
     /// Writes and flushes `jobs` as one atomic batch with the number `serial`. Returns its size.
     pub(crate) fn write(&self, jobs: &[Job], serial: u64) -> Result<usize, DiskError> {
-        match self.with(|engine| Ok(contain(|| engine.write(&mut encode(engine, jobs, serial)?, true))))? {
-            Ok(written) => written.map_err(|error| DiskError::Unavailable(error.to_string())),
-            // That is how the engine tells of a failed flush.
-            Err(panic) => {
-                close(self.engine.write().unwrap_or_else(PoisonError::into_inner).take());
-                Err(DiskError::Unavailable(panic))
-            }
-        }
+        // `LogFiles` flushes it.
+        self.change(|opened| {
+            let written = encode(opened, jobs, serial).and_then(|mut batch| opened.engine.write(&mut batch, false));
+            written.map_err(|error| DiskError::Unavailable(error.to_string()))
+        })
     }
 
-    /// Recycles the files that hold only trimmed entries, and moves long-lived ones out of the way.
+    /// Gives back the room of the files that hold only trimmed entries, and moves long-lived ones out of the way.
     pub(crate) fn purge(&self) -> Result<(), DiskError> {
-        self.with(|engine| engine.purge_expired_files().map(drop).map_err(convert))
+        self.change(|Opened { engine, files }| {
+            let live_bytes = files.live_bytes().map_err(|error| classify(&error))?;
+            let is_due = live_bytes[APPEND] > self.purge_bytes || live_bytes[REWRITE] > self.purge_bytes / 2;
+            let purged = if is_due { engine.purge_expired_files().map(drop).map_err(convert) } else { Ok(()) };
+            // One that has failed half way may have freed files too, and a full disk needs those most.
+            purged.and(files.remove_purged(self.purge_bytes * 3 / 2).map_err(|error| classify(&error)))
+        })
+    }
+
+    /// What the log may take even when it is empty: the spare files, and each queue's last.
+    pub(crate) fn kept_bytes(&self) -> u64 {
+        self.purge_bytes * 3 / 2 + 2 * self.config.target_file_size.0
     }
 
     /// How much is written between purges, at least. The engine rewrites what it finds alive at ten purges in a row, so
     /// they are also spaced in time, to let checkpoints come first.
     pub(crate) fn purge_interval_bytes(&self) -> u64 {
-        self.config.purge_threshold.0 / 2
+        self.purge_bytes / 2
     }
 
     pub(crate) fn replicas(&self) -> Result<Vec<LoggedReplica>, DiskError> {
@@ -130,7 +145,9 @@ impl Log {
             groups.sort_unstable();
             let replicas = groups.into_iter().filter(|&group| group != NODE_GROUP).filter_map(|group| {
                 let entries = engine.first_index(group).zip(engine.last_index(group));
-                let entries = entries.map(|(first, last)| LogIndex(first)..=LogIndex(last));
+                let entries = entries.map(|(first, last)| {
+                    LogIndex(first).max(LogIndex(number(engine, group, TRIMMED)).next())..=LogIndex(last)
+                });
                 let stored = engine.get(group, STATE);
                 let (mark, state) = stored.as_deref().and_then(decode_state).unzip();
                 let replica = LoggedReplica { shard: ShardId(group), mark, state: state.unwrap_or_default(), entries };
@@ -165,47 +182,78 @@ impl Log {
         self.with(|engine| Ok(engine.get(NODE_GROUP, &metadata_key(name))))
     }
 
+    /// Reads, which a failure does not stop: the engine refers only to what has been flushed.
     fn with<T>(&self, body: impl FnOnce(&Engine) -> Result<T, DiskError>) -> Result<T, DiskError> {
-        match &*self.engine.read().unwrap_or_else(PoisonError::into_inner) {
-            Some(engine) => contain(|| body(engine)).map_err(DiskError::Unavailable)?,
-            None => Err(DiskError::Unavailable("the log is being recovered after a failed flush".to_owned())),
+        match &*self.opened.read().unwrap_or_else(PoisonError::into_inner) {
+            Some(opened) => contain(|| body(&opened.engine)).map_err(DiskError::Unavailable)?,
+            None => Err(DiskError::Unavailable("the log is being recovered after a failed write".to_owned())),
         }
+    }
+
+    /// Runs `body` on an engine that has met no failure so far.
+    fn change<T>(&self, body: impl FnOnce(&Opened) -> Result<T, DiskError>) -> Result<T, DiskError> {
+        let recovery = self.recovery.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut opened = self.opened.read().unwrap_or_else(PoisonError::into_inner);
+        if opened.as_ref().is_none_or(|opened| opened.files.check().is_err()) {
+            drop(opened);
+            close(self.opened.write().unwrap_or_else(PoisonError::into_inner).take());
+            let recovered = recover(&self.config)?;
+            *self.opened.write().unwrap_or_else(PoisonError::into_inner) = Some(recovered);
+            opened = self.opened.read().unwrap_or_else(PoisonError::into_inner);
+        }
+        drop(recovery);
+        let opened = opened.as_ref().expect("only a recovery closes the engine");
+        // The engine panics if it can't flush the directory, and may then be in any state.
+        contain(|| body(opened)).inspect_err(|panic| opened.files.fail(panic)).map_err(DiskError::Unavailable)?
     }
 }
 
-fn recover(config: &Config) -> Result<Engine, DiskError> {
+fn recover(config: &Config) -> Result<Opened, DiskError> {
     let directory = Path::new(&config.dir);
     fs::create_dir_all(directory).map_err(|error| classify(&error))?;
-    // A killed process leaves writes that can be read but were never flushed, and they are about to be relied on.
-    for_each_file(directory, File::sync_data).map_err(|error| classify(&error))?;
-    let files = Arc::new(LogFiles::new(directory).map_err(|error| classify(&error))?);
-    let opened = contain(|| Engine::open_with_file_system(config.clone(), files)).map_err(DiskError::Unavailable)?;
-    let engine = opened.map_err(convert)?;
-    flush_listing(directory).map_err(|error| classify(&error))?;
-    Ok(engine)
+    let files = LogFiles::new(directory).map_err(|error| classify(&error))?;
+    let opened = contain(|| Engine::open_with_file_system(config.clone(), Arc::new(files.clone())));
+    let engine = opened.map_err(DiskError::Unavailable)?.map_err(convert)?;
+    files.finish_recovery().map_err(|error| classify(&error))?;
+    Ok(Opened { engine, files })
 }
 
-fn encode(engine: &Engine, jobs: &[Job], serial: u64) -> raft_engine::Result<LogBatch> {
+/// The number that is stored under this key, or zero.
+fn number(engine: &Engine, group: u64, key: &[u8]) -> u64 {
+    engine.get(group, key).and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes)
+}
+
+fn encode(Opened { engine, files }: &Opened, jobs: &[Job], serial: u64) -> raft_engine::Result<LogBatch> {
     let mut batch = LogBatch::default();
     // Only each shard's last state is written, and after any `Clean` that would drop it.
     let mut states: HashMap<u64, Option<Vec<u8>>> = HashMap::new();
+    // Each shard's last entry, where this batch has changed it.
+    let mut ends: HashMap<u64, Option<u64>> = HashMap::new();
     for job in jobs {
         match job {
             Job::Shard(ShardId(group), LogJob::Append { entries, state, mark }) => {
                 let entries: Vec<_> = entries.iter().map(to_protobuf).collect();
                 batch.add_entries::<Entries>(*group, &entries)?;
+                ends.extend(entries.last().map(|last| (*group, Some(last.index))));
                 let value = [&mark.lineage.to_le_bytes()[..], &mark.serial.to_le_bytes(), state].concat();
                 states.insert(*group, Some(value));
             }
-            Job::Shard(ShardId(group), LogJob::Trim(last)) => {
+            Job::Shard(ShardId(group), LogJob::Trim(last))
+                if *ends.entry(*group).or_insert_with(|| engine.last_index(*group)) > Some(last.0) =>
+            {
                 batch.add_command(*group, Command::Compact { index: last.next().0 });
+                batch.put(*group, TRIMMED.to_vec(), last.0.to_le_bytes().to_vec())?;
             }
-            Job::Shard(ShardId(group), LogJob::Clear) => {
+            // The engine never forgets a `Clean`. With no entry left to end them, copies of overwritten entries could
+            // otherwise come back beyond the trim.
+            Job::Shard(ShardId(group), LogJob::Trim(_) | LogJob::Clear) => {
                 states.entry(*group).or_insert_with(|| engine.get(*group, STATE));
+                ends.insert(*group, None);
                 batch.add_command(*group, Command::Clean);
             }
             Job::Shard(ShardId(group), LogJob::Remove) => {
                 states.insert(*group, None);
+                ends.insert(*group, None);
                 batch.add_command(*group, Command::Clean);
             }
             Job::Metadata { name, .. } if name == CLUSTER_ID_METADATA => {}
@@ -218,6 +266,7 @@ fn encode(engine: &Engine, jobs: &[Job], serial: u64) -> raft_engine::Result<Log
         }
     }
     batch.put(NODE_GROUP, SERIAL.to_vec(), serial.to_le_bytes().to_vec())?;
+    batch.put(NODE_GROUP, FLUSHED.to_vec(), files.extent().copy_of_positions())?;
     Ok(batch)
 }
 
@@ -245,20 +294,8 @@ fn convert(error: raft_engine::Error) -> DiskError {
     }
 }
 
-#[cfg(target_os = "linux")]
-fn forget_cached(directory: &Path) -> std::io::Result<()> {
-    for_each_file(directory, |file| Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?))
-}
-
-/// Other kernels keep a page dirty, or drop it, when its write fails.
-#[cfg(not(target_os = "linux"))]
-fn forget_cached(_: &Path) -> std::io::Result<()> {
-    Ok(())
-}
-
-fn for_each_file(directory: &Path, action: impl Fn(&File) -> std::io::Result<()>) -> std::io::Result<()> {
-    fs::read_dir(directory)?.try_for_each(|file| action(&File::open(file?.path())?))
-}
+#[cfg(test)]
+mod failure_tests;
 
 #[cfg(test)]
 mod tests {
@@ -270,7 +307,7 @@ mod tests {
         let set_aside = SetAsideDirectory::open(directory.path().join("set-aside")).unwrap();
         let log = Log::open(&directory.path().join("log"), 1 << 20, 2, 1, &set_aside).unwrap();
         log.write(&[Job::Metadata { lane: 0, name: "a".to_owned(), value: vec![1] }], 1).unwrap();
-        close(log.engine.write().unwrap().take());
+        close(log.opened.write().unwrap().take());
         assert!(matches!(log.metadata("a"), Err(DiskError::Unavailable(_))));
         assert_eq!(log.last_batch(), Ok(1));
         assert_eq!(log.metadata("a"), Ok(Some(vec![1])));

@@ -1,0 +1,44 @@
+# disk-4: A log that had lost a file, or a recent page, was served as if it were whole
+
+## How it showed
+
+With one file gone from the middle of the log, the only replica answered with an older value. With one page zeroed after a power cut, it answered that 99 of 200 writes had been made.
+
+## Cause
+
+The engine ignores every file before a gap in the numbers, since its own purges leave gaps. And `FLUSHED`, which tells a torn write from damage, was never flushed itself, so after a power cut
+recovery could cut off half a minute of good batches.
+
+## Fix
+
+`storage/src/log_extent.rs` keeps how far the log reaches.
+
+- `FLUSHED` has the first live file of each queue, and is flushed before purged files are removed. Any missing file from there on is damage.
+- It is also flushed with the first batch of each new file, so a missing last file is noticed too.
+- Each batch has a copy of the flushed positions, behind a random tag that only `FLUSHED` knows. A start searches the end of the log for that tag. So any later batch that
+  survives proves the damage.
+
+The finding proposed to search for a later batch with a good checksum. But a client can put such a batch into a value, for any file number, and files are used again. An ordinary
+kill would then have set the log aside on every node. A client can't know the tag.
+
+Removing `FLUSHED` still lets an operator cut a log short, as `operations.md` describes, since the tag goes with it.
+
+## Test
+
+`a_log_that_has_lost_any_file_is_set_aside` and `a_bad_page_is_no_torn_write_even_if_the_power_loss_took_the_record_of_its_flush` fail without the fix.
+`a_torn_write_whose_entry_looks_like_later_batches_is_no_damage` guards against the forgery.
+
+| check | before | after |
+| --- | --- | --- |
+| `disk_log_file_is_missing` | 2 committed writes read: 1 | no answer |
+| `disk_power_and_a_bad_page` | 200 committed writes read: 99 | no answer, and the log is set aside |
+
+## Cost
+
+About 60 bytes in each batch, one more flush for each new file and for each purge, and [format 5](data-directory-format-5.md).
+
+## What is left
+
+Damage to the very last batch before a power loss, or damage that spares nothing after it, still passes for a torn write. The bytes on the disk are the same in both cases. Only a second flush
+before every acknowledgement could tell them apart, and that would double each commit's wait for the disk; it was not built. The replicas come back unverified, so this loses data only with
+`tolerate` 0. `damage_to_the_very_last_batch_is_noticed_after_a_power_loss` shows it, and is expected to fail.
