@@ -217,6 +217,18 @@ pub enum DiskError {
     /// The read may succeed later.
     #[error("stored data can't be read now: {0}")]
     Unavailable(String),
+    /// The device itself has failed the read. That may pass, or be a bad sector.
+    #[error("the disk fails to read {0:?}")]
+    Unreadable(Place),
+}
+
+/// Where a read has failed, among the data of one replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// At this entry of the log.
+    Entry(LogIndex),
+    /// Somewhere in these bytes of this segment.
+    Segment(SegmentId, Range<u64>),
 }
 
 /// One entry of a shard's log.

@@ -7,7 +7,8 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use loom_replica::DiskError;
+use loom_replica::{DiskError, Place};
+use rustix::io::Errno;
 
 /// Runs `body`, and returns the message of its panic as an error.
 pub(crate) fn contain<T>(body: impl FnOnce() -> T) -> Result<T, String> {
@@ -32,6 +33,11 @@ pub(crate) fn classify(error: &io::Error) -> DiskError {
     }
 }
 
+/// The same for a read of this place. `raft-engine` keeps only the kind of an error, so that is what is compared.
+pub(crate) fn classify_read(error: &io::Error, place: Place) -> DiskError {
+    if error.kind() == Errno::IO.kind() { DiskError::Unreadable(place) } else { classify(error) }
+}
+
 /// Appends a checksum to `value`. It covers `key` too, so that a value found under the wrong key is noticed.
 pub(crate) fn seal(key: &[u8], mut value: Vec<u8>) -> Vec<u8> {
     let sum = checksum(key, &value);
@@ -52,6 +58,13 @@ fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
     hasher.update(key);
     hasher.update(value);
     hasher.finalize().to_le_bytes()
+}
+
+#[test]
+fn only_a_failure_of_the_device_is_a_sign_of_a_bad_sector() {
+    let place = Place::Entry(loom_units::LogIndex(1));
+    assert_eq!(classify_read(&Errno::IO.into(), place.clone()), DiskError::Unreadable(place.clone()));
+    assert!(matches!(classify_read(&Errno::NOMEM.into(), place), DiskError::Unavailable(_)));
 }
 
 /// With another checksum, every disk would seem damaged at once.

@@ -16,10 +16,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use loom_replica::{DiskError, SegmentId, SegmentPart};
+use loom_replica::{DiskError, Place, SegmentId, SegmentPart};
 use loom_units::{ShardId, Term};
 
-use crate::damage::{classify, seal, unseal};
+use crate::damage::{classify, classify_read, seal, unseal};
 use crate::data_directory::{flush_listing, shard_of, unless_missing};
 use crate::set_aside::SetAsideDirectory;
 
@@ -88,7 +88,8 @@ impl Stores {
 
     pub(crate) fn read(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
         let mut bytes = vec![0; range.end.saturating_sub(range.start) as usize];
-        self.open_segment(shard, segment)?.read_exact_at(&mut bytes, range.start).map_err(|error| classify(&error))?;
+        let read = self.open_segment(shard, segment)?.read_exact_at(&mut bytes, range.start);
+        read.map_err(|error| classify_read(&error, Place::Segment(segment, range)))?;
         Ok(bytes)
     }
 

@@ -13,6 +13,8 @@ use crate::{DiskError, RecoveryStatus, SegmentId};
 
 /// One step reads about this much, on the lane's own thread.
 const STEP_BYTES: usize = 32 << 10;
+/// A step whose read has failed is repeated after this long.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Scrub {
@@ -34,7 +36,7 @@ impl Replica {
 
     /// A replica that finds damage gives up its vote and all its pages, so it looks only while the shard can do without
     /// it. An only replica gives up nothing, and its operator had better know.
-    fn can_be_spared(&self, now: Moment) -> bool {
+    pub(super) fn can_be_spared(&self, now: Moment) -> bool {
         let healthy = self.lead.as_ref().map_or(self.scrub.healthy_by_hearsay, |lead| lead.healthy);
         self.has_living_leader(now) && (healthy > self.members.quorum() || self.members.voters.len() == 1)
     }
@@ -56,8 +58,16 @@ impl Replica {
                     return;
                 }
                 // The next poll hears of it, as after any read.
-                Err(DiskError::Damaged(reason)) => drop(self.damage.replace(Some(reason))),
-                Err(DiskError::Unavailable(_)) => {}
+                Err(error @ DiskError::Damaged(_)) => drop(self.damage.replace(Some(error))),
+                Err(error) => {
+                    // Nothing repairs an only replica, and its later segments must have their turn.
+                    if matches!(error, DiskError::Unreadable(_)) && self.members.voters.len() == 1 {
+                        scrub.next = (file.id, file.bytes);
+                    }
+                    scrub.step_at = now + RETRY_INTERVAL;
+                    self.damage.borrow_mut().get_or_insert(error);
+                    return;
+                }
             }
         }
         scrub.next = Default::default();

@@ -7,7 +7,9 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use loom_replica::audit::Audit;
-use loom_replica::{Disk, DiskError, FlushMark, LogEntry, LogJob, PageJob, Reader, SavedReplica, SegmentId, SideJob};
+use loom_replica::{
+    Disk, DiskError, FlushMark, LogEntry, LogJob, PageJob, Place, Reader, SavedReplica, SegmentId, SideJob,
+};
 use loom_units::{LogIndex, ShardId, Term};
 
 use crate::world::SHARD;
@@ -21,6 +23,8 @@ pub(crate) struct DataDirectory {
     pub(crate) segments: BTreeMap<SegmentId, Vec<u8>>,
     /// In each of these, the byte at this offset reads wrong.
     pub(crate) rotten_segments: BTreeMap<SegmentId, u64>,
+    /// Whether the device fails to read those bytes instead.
+    pub(crate) is_rot_unreadable: bool,
 }
 
 #[derive(Default)]
@@ -169,6 +173,9 @@ impl Reader for MemoryDisk {
         let directory = self.directory.borrow();
         let mut bytes = Sound(&directory).read_segment(shard, segment, range.clone())?;
         if let Some(offset) = directory.rotten_segments.get(&segment).filter(|offset| range.contains(offset)) {
+            if directory.is_rot_unreadable {
+                return Err(DiskError::Unreadable(Place::Segment(segment, range)));
+            }
             bytes[(offset - range.start) as usize] ^= 1;
         }
         Ok(bytes)

@@ -7,12 +7,12 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use bytes::Bytes;
-use loom_replica::{CLUSTER_ID_METADATA, DiskError, FlushMark, LogEntry, LogJob};
+use loom_replica::{CLUSTER_ID_METADATA, DiskError, FlushMark, LogEntry, LogJob, Place};
 use loom_units::{LogIndex, ShardId, Term};
 use raft_engine::{Command, Config, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::Entry;
 
-use crate::damage::{classify, close, contain};
+use crate::damage::{classify, classify_read, close, contain};
 use crate::log_extent::{APPEND, REWRITE};
 use crate::log_files::LogFiles;
 use crate::set_aside::SetAsideDirectory;
@@ -163,7 +163,14 @@ impl Log {
         indexes: Range<LogIndex>,
         max_bytes: usize,
     ) -> Result<Vec<LogEntry>, DiskError> {
-        let read = |index: LogIndex| self.with(|engine| engine.get_entry::<Entries>(shard.0, index.0).map_err(convert));
+        let read = |index: LogIndex| {
+            self.with(|engine| {
+                engine.get_entry::<Entries>(shard.0, index.0).map_err(|error| match error {
+                    raft_engine::Error::Io(error) => classify_read(&error, Place::Entry(index)),
+                    error => convert(error),
+                })
+            })
+        };
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for index in indexes.start.until(indexes.end) {
             // A purge may move an entry between the engine's finding it and reading it.
