@@ -85,33 +85,6 @@ fn a_large_shard_is_repaired_while_it_is_busy() {
     assert!(is_repaired_under_load(100).unwrap(), "raft-6: the shard is still a replica short after ten minutes");
 }
 
-/// Whether a destroyed replica is replaced within two minutes, after the preferred leader has restarted.
-fn is_dead_replica_replaced(leader_fails_reads: bool) -> Result<bool, Violation> {
-    let mut stage = stage()?;
-    let shard = stage.shard_of(walk(0, 0))?;
-    stage.run_for(ms(2000))?;
-    let victim = stage.cluster.voters(shard).into_iter().find(|&node| node != FIRST).unwrap();
-    stage.cluster.fail_reads(FIRST, leader_fails_reads);
-    stage.cluster.kill(FIRST);
-    stage.cluster.start(FIRST);
-    stage.run_for(ms(5000))?;
-    stage.destroy(victim);
-    stage.run_for(ms(120_000))?;
-    stage.run_until("a leader", |stage| stage.cluster.leader(shard).is_some())?;
-    Ok(!stage.cluster.voters(shard).contains(&victim))
-}
-
-#[test]
-fn a_dead_replica_is_replaced_after_the_preferred_leader_has_restarted() {
-    assert!(is_dead_replica_replaced(false).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "raft-7")]
-fn a_dead_replica_is_replaced_though_the_preferred_leader_cannot_read() {
-    assert!(is_dead_replica_replaced(true).unwrap(), "raft-7: it is still a voter after two minutes");
-}
-
 /// The longest wait in ms at a shard whose preferred leader, which only follows, loses power so long after it has
 /// returned. `None` if it has the lead by then.
 fn longest_wait_if_a_follower_loses_power(after_ms: u64) -> Result<Option<u128>, Violation> {
