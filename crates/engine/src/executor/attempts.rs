@@ -84,6 +84,7 @@ impl Executor {
             clock: parts.core.state.totals.clock,
             draws: Vec::new(),
             spent: Spent::default(),
+            loose_parcels: 0,
         };
         branch.answer(&mut parts.core, PrepareResult::Returned(returned));
         self.retire(parts, job);

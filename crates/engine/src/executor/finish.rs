@@ -118,6 +118,7 @@ impl Executor {
             clock: core.state.totals.clock,
             draws: footprint.draws.risen(),
             spent: footprint.spent,
+            loose_parcels: footprint.loose_parcels.0,
         };
         if branch.wants_provisional {
             branch.answer(core, PrepareResult::Provisional(returned.clone()));

@@ -36,12 +36,16 @@ impl Town {
         self.houses.delete(&house);
     }
 
-    /// Without `arrives`, the house is lost on the way.
+    /// Without `arrives`, the house goes to another owner than it was bound for, and is razed there.
     #[event]
     fn shift(&self, cx: &Cx<Self>, house: Name, from: Address<House>, to: Address<House>, arrives: bool) {
         let parcel = cx.owned(&from).unwrap().give(&house, &to);
         if arrives {
             cx.owned(&to).unwrap().take(parcel);
+        } else {
+            let stranger = self.houses.get("c").unwrap();
+            stranger.take(parcel);
+            stranger.raze(&house);
         }
     }
 

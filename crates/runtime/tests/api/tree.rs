@@ -52,6 +52,25 @@ impl Drive {
         let parcel = cx.owned(&from).ok_or(Refusal::Missing)?.give(&folder, &to)?;
         cx.owned(&to).ok_or(Refusal::Missing)?.receive(parcel)
     }
+
+    /// Takes `/a/b` out, and goes on whatever becomes of it.
+    #[event]
+    fn mishandle(&self, cx: &Cx<Self>, how: Name) {
+        let (a, z) = (self.folders.get("a").unwrap(), self.folders.get("z").unwrap());
+        let to = cx.address().child(&name("z"));
+        let parcel = a.give(&name("b"), &to).ok().unwrap();
+        match &*how {
+            "drop" => drop(parcel),
+            "regret" => drop(z.receive_and_regret(parcel)),
+            "copy" => {
+                // As many are attached as were detached.
+                drop(a.give(&name("other"), &to));
+                let copy = rmp_serde::from_slice(&rmp_serde::to_vec(&parcel).unwrap()).unwrap();
+                assert!(z.receive(parcel).is_ok() && a.receive(copy).is_ok());
+            }
+            _ => assert!(a.give_and_regret(&name("other"), &to).is_err() && z.receive(parcel).is_ok()),
+        }
+    }
 }
 
 #[loom::events]
@@ -97,6 +116,16 @@ impl Folder {
     fn receive(&self, folder: Parcel<Self>) -> Result<(), Refusal> {
         self.folders.attach(folder).map(drop).map_err(|_| Refusal::Taken)
     }
+
+    #[internal]
+    fn give_and_regret(&self, folder: &Name, to: &Address<Self>) -> Result<(), Refusal> {
+        self.give(folder, to).and(Err(Refusal::Full))
+    }
+
+    #[internal]
+    fn receive_and_regret(&self, folder: Parcel<Self>) -> Result<(), Refusal> {
+        self.receive(folder).and(Err(Refusal::Full))
+    }
 }
 
 #[loom::events]
@@ -115,7 +144,10 @@ impl File {
 
 /// `/a/b/c` holds the file `x` of 6 bytes, and `/z` is empty.
 fn drive() -> Sandbox<Drive> {
-    let drive = Sandbox::<Drive>::new();
+    fill(Sandbox::new())
+}
+
+fn fill(drive: Sandbox<Drive>) -> Sandbox<Drive> {
     drive.root().make(name("a"));
     drive.root().make(name("z"));
     drive.at::<Folder>("/folder:a").make(name("b"));
@@ -158,6 +190,23 @@ fn a_context_changes_owner_with_all_that_it_owns() {
     drive.at::<Folder>("/folder:a").make(name("b"));
     assert_eq!(shift(&drive, "/folder:z", "/folder:a"), Err("taken".into()));
     assert_eq!(drive.at::<Folder>("/folder:z").size(), 6);
+}
+
+#[test]
+fn an_event_that_does_not_attach_each_parcel_once_is_rejected() {
+    for drive in [drive(), fill(Sandbox::together())] {
+        drive.at::<Folder>("/folder:a").make(name("other"));
+        let sizes = || ["/folder:a", "/folder:z"].map(|folder| drive.at::<Folder>(folder).size());
+        for how in ["drop", "regret", "copy"] {
+            let declined = drive.call("/", "mishandle", json!({ "how": how })).unwrap_err();
+            assert!(declined.code == "handler_failed" && declined.message.contains("parcel"), "{how}: {declined:?}");
+            assert_eq!(sizes(), [6, 0]);
+            assert_eq!(find(&drive, "x"), json!(["/folder:a/folder:b/folder:c/file:x"]));
+        }
+        drive.root().mishandle(name("undo"));
+        assert_eq!(sizes(), [0, 6]);
+        assert_eq!(drive.inspect("/folder:a")["folders"], json!(["other"]));
+    }
 }
 
 #[test]
