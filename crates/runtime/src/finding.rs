@@ -104,7 +104,7 @@ fn bucket(key: &str) -> Path {
 }
 
 pub(crate) fn is_bucket(path: &Path) -> bool {
-    path.last().is_some_and(|(kind, _)| kind == KIND)
+    is_in_directory(path) && path.segments().count() == 1
 }
 
 /// Whether `path` is that of a bucket or an alias, which no client has any business with.
