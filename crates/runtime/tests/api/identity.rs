@@ -194,3 +194,48 @@ fn an_alias_tells_a_client_nothing() {
     assert_eq!(world.call_as("bob", &alias, "claim", json!({"claimed": "bob"})).unwrap_err().code, "unknown_event");
     assert!(!world.may_subscribe("bob", &alias));
 }
+
+#[test]
+fn no_client_reaches_the_methods_of_the_directory() {
+    for world in worlds() {
+        sign_up(&world, "ada", "eu").unwrap();
+        let args = json!({"from": "/region:eu/account:ada", "to": null, "path": "/region:eu/account:bob"});
+        for to in ["/no:such/loom.names:1", "/region:eu/loom.names:1", "/no:such"] {
+            for event in ["loom.relist", "^loom.claim", "loom.returned", "$uproot"] {
+                assert_eq!(world.call(to, event, args.clone()).unwrap_err().code, "unknown_event", "{event} at {to}");
+            }
+        }
+        assert_eq!(world.call("/no:such", "greet", json!({})).unwrap_err().code, "no_such_context");
+        assert_eq!(sign_up(&world, "ada", "us"), Err("taken".into()));
+    }
+}
+
+#[loom::context]
+struct Family {
+    members: Children<Member>,
+}
+
+#[loom::context(owner = [Family, Self], unique)]
+struct Member {
+    members: Children<Self>,
+}
+
+#[loom::events]
+impl Family {
+    #[event]
+    fn bear(&self, cx: &Cx<Self>, member: Address<Member>) -> bool {
+        cx.create_unique(&member).is_some()
+    }
+}
+
+#[loom::events]
+impl Member {}
+
+#[test]
+fn a_unique_context_is_not_sought_at_a_path_that_is_too_long() {
+    for family in [Sandbox::<Family>::new(), Sandbox::together()] {
+        let declined = family.call("/", "bear", json!({"member": "/member:a".repeat(1000)})).unwrap_err();
+        assert!(declined.message.contains("PATH_BYTES"), "{declined:?}");
+        assert_eq!(family.call("/", "bear", json!({"member": "/member:a"})), Ok(json!(true)));
+    }
+}
