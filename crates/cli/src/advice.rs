@@ -64,7 +64,10 @@ fn next_step(error: &Error) -> Option<String> {
         (_, Some("not_founded")) => "Run `loom init` once the nodes have met.",
         (_, Some("too_few_machines")) => "Start more nodes, or settle for less with `loom init --tolerate 1` (or 0).",
         (_, Some("unavailable" | "overloaded")) => "Try again. `loom status` and `loom waits` show what is in the way.",
-        (_, Some("not_empty")) => "A backup is restored only where there is nothing yet. Start a new cluster.",
+        (_, Some("not_empty")) => {
+            "A backup is restored only where there is nothing. Delete that, or start a new cluster."
+        }
+        (_, Some("unsettled")) => "Nothing was changed. Try again; `loom waits` shows what is in the way.",
         (_, Some("unknown_layout")) => "Restore it with the release that made it, or a later one.",
         (_, Some("snapshot_lost")) => "Nodes kept failing. Try again when `loom status` is steady.",
         (_, Some("no_such_endpoint")) => "The node may be older than this command.",

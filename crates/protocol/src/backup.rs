@@ -1,8 +1,8 @@
 //! The events behind `loom backup` and `loom restore`. Every context has them, and only an operator may send them.
 //!
 //! A backup [`OPEN`]s a snapshot at a subtree's root, and [`READ`]s it piece by piece, starting there. A restore
-//! [`CHECK`]s the new cluster, [`IMPORT`]s every part, has each owner [`ADOPT`] the subtree, and only then [`WAKE`]s
-//! the timers and follow-ups, so that none runs in half a world.
+//! [`CHECK`]s the cluster and [`VET`]s every part before it changes anything. It then [`IMPORT`]s every part, has each
+//! owner [`ADOPT`] the subtree, and only then [`WAKE`]s the timers and follow-ups, so that none runs in half a world.
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -22,19 +22,34 @@ pub const READ: &str = "loom.backup.read";
 
 /// Starts the names of the events that write. They take effect once, like any event.
 pub const RESTORE: &str = "loom.restore.";
-/// Sent to the backup's root with its [`Opened::layout`]. Rejects with `not_empty` or `unknown_layout`.
+/// Sent to the backup's root with a [`Check`]. Rejects with `not_empty`, `unknown_layout` or [`UNSETTLED`].
 pub const CHECK: &str = "loom.restore.check";
+/// Like [`IMPORT`], but changes nothing, and gives [`Vetted`]. Rejects a part that is malformed, or whose address would
+/// not pass [`CHECK`].
+pub const VET: &str = "loom.restore.vet";
+/// Gives whether its target exists.
+pub const PROBE: &str = "loom.restore.probe";
 /// Sent to the first part's context with an [`Import`]. Gives the positions of the parts that live on other shards,
 /// which must be sent again.
 pub const IMPORT: &str = "loom.restore.import";
 /// Sent to a context with the path of a child, lists that child. A missing owner is created empty.
 pub const ADOPT: &str = "loom.restore.adopt";
-/// Like [`IMPORT`], with the paths of the parts that [`Part::sleeps`] marks.
+/// Like [`IMPORT`], with the paths of the parts that [`Part::sleeps`] marks. It wakes only so much at once, and
+/// gives the positions of the rest too.
 pub const WAKE: &str = "loom.restore.wake";
 
-/// Sent to `/` with `{"path":…}`, takes the unique name of a context that is restored without the directory of names.
-/// Rejects with `name_taken` if another path has it.
+/// Sent to `/` with an [`Enlist`], takes the unique name of a context that is restored without the directory of names.
+/// Rejects with `name_taken` if another path has it, or with [`UNSETTLED`].
 pub const ENLIST: &str = "loom.enlist";
+/// The rejection while something that a deleted context has sent is still on its way. It passes by itself.
+pub const UNSETTLED: &str = "unsettled";
+
+/// The kind of the root's children that make up the directory of names.
+pub const DIRECTORY_KIND: &str = "loom.names";
+/// Starts the path of each of those, and of each alias beneath them.
+pub const DIRECTORY_PREFIX: &str = "/loom.names:";
+/// The follow-up that changes an entry of the directory.
+pub const RELIST: &str = "loom.relist";
 
 /// How long a snapshot lasts unless it is kept.
 pub const LEASE_MS: u64 = 10_000;
@@ -79,7 +94,7 @@ pub struct Opened {
 /// use loom_protocol::backup::{Opened, Read};
 ///
 /// fn first_read(opened: &Opened) -> Read {
-///     Read { snapshot: opened.snapshot.clone(), from: None }
+///     Read { snapshot: opened.snapshot.clone(), from: None, without: Vec::new() }
 /// }
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +103,9 @@ pub struct Read {
     pub snapshot: SnapshotId,
     /// The previous chunk's [`Chunk::next`], or nothing at first.
     pub from: Option<ByteBuf>,
+    /// See [`Extent::without`].
+    #[serde(default)]
+    pub without: Vec<String>,
 }
 
 /// A stretch of a piece, small enough for one [`Import`].
@@ -125,7 +143,7 @@ pub struct Part {
     pub context: Path,
     /// True for one part of each context that exists. A path where none does may still have follow-ups to deliver.
     pub exists: bool,
-    /// Whether it has timers or follow-ups, which wait for [`WAKE`].
+    /// Whether it has timers or follow-ups, which wait for [`WAKE`]. A restore also sets it for [`Vetted::forwarding`].
     pub sleeps: bool,
     /// Only a node can read these.
     pub cells: ByteBuf,
@@ -134,10 +152,10 @@ pub struct Part {
 /// Asks for parts to be stored.
 ///
 /// ```
-/// use loom_protocol::backup::{Chunk, Import, Opened};
+/// use loom_protocol::backup::{Chunk, Import, Opened, Restore};
 ///
-/// fn import_of(chunk: Chunk, opened: &Opened) -> Import {
-///     Import { stamp: opened.stamp, parts: chunk.parts }
+/// fn import_of(chunk: Chunk, opened: &Opened, restore: Restore) -> Import {
+///     Import { stamp: opened.stamp, parts: chunk.parts, restore }
 /// }
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,4 +164,139 @@ pub struct Import {
     pub stamp: Stamp,
     /// What to store.
     pub parts: Vec<Part>,
+    /// The same for all parts of a restore.
+    #[serde(default)]
+    pub restore: Restore,
+}
+
+/// The paths that a backup covers.
+///
+/// ```
+/// use loom_protocol::backup::Extent;
+///
+/// let rest = Extent { without: vec!["region".into()], ..Extent::default() };
+/// assert!(rest.contains("/") && rest.contains("/shop:1") && !rest.contains("/region:7/room:1"));
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The root of the subtree.
+    pub root: Path,
+    /// The kinds of the children of `/` that are left out, with all that they own.
+    pub without: Vec<String>,
+}
+
+impl Default for Extent {
+    fn default() -> Self {
+        Self::subtree(Path::root())
+    }
+}
+
+impl Extent {
+    /// All of a subtree.
+    pub fn subtree(root: Path) -> Self {
+        Self { root, without: Vec::new() }
+    }
+
+    /// Whether it covers every path, and so has the directory of names.
+    pub fn is_whole(&self) -> bool {
+        self.root.is_root() && self.without.is_empty()
+    }
+
+    /// Whether it covers this path.
+    pub fn contains(&self, path: impl AsRef<str>) -> bool {
+        let top = path.as_ref().strip_prefix('/').and_then(|rest| rest.split_once(':'));
+        self.root.contains(&path) && top.is_none_or(|(top, _)| self.without.iter().all(|kind| kind != top))
+    }
+}
+
+/// One run of a restore. The default is that of a whole backup into a cluster that has never been used.
+///
+/// ```
+/// use loom_protocol::backup::{Extent, Restore};
+///
+/// fn of_region(random: u64) -> Restore {
+///     Restore { id: random, extent: Extent::subtree("/region:7".parse().unwrap()) }
+/// }
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    /// A random number. It keeps the retry records of the restored follow-ups apart from all that the cluster has.
+    pub id: u64,
+    /// The backup's. A follow-up that would leave it may have been applied there, and is kept as a dead letter.
+    pub extent: Extent,
+}
+
+/// Asks whether a backup can be restored.
+///
+/// ```
+/// use loom_protocol::backup::{Check, Opened};
+///
+/// fn check_of(opened: &Opened) -> Check {
+///     Check::Subtree(opened.layout)
+/// }
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Check {
+    /// The [`Opened::layout`] of a backup of the target's whole subtree.
+    Subtree(u32),
+    /// Any backup.
+    Extent {
+        /// Its [`Opened::layout`].
+        layout: u32,
+        /// What it covers.
+        extent: Extent,
+    },
+}
+
+/// What [`VET`] has found.
+///
+/// ```
+/// # fn example(vetted: loom_protocol::backup::Vetted) {
+/// println!("{} parts must be sent again.", vetted.elsewhere.len());
+/// # }
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vetted {
+    /// The positions of the parts that live on other shards.
+    pub elsewhere: Vec<usize>,
+    /// The paths that have forwarding addresses. They should sleep and be woken last, since those age only from then on.
+    pub forwarding: Vec<Path>,
+}
+
+/// Asks for one step in taking a unique name.
+///
+/// ```
+/// use loom_protocol::backup::{Enlist, EnlistStep};
+///
+/// let is_free = Enlist { path: "/region:7/player:ada".parse().unwrap(), step: EnlistStep::Check };
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enlist {
+    /// Where the context will be.
+    pub path: Path,
+    /// What to do.
+    #[serde(default)]
+    pub step: EnlistStep,
+}
+
+/// See [`Enlist`].
+///
+/// ```
+/// use loom_protocol::backup::EnlistStep;
+///
+/// assert_eq!(EnlistStep::default(), EnlistStep::Reserve);
+/// ```
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EnlistStep {
+    /// Only rejects what `Reserve` would.
+    Check,
+    /// Takes a name that is free. A later restore of the same path may take over, until it is confirmed.
+    #[default]
+    Reserve,
+    /// The context exists now, and the name is its own.
+    Confirm,
+    /// Frees a name that is only reserved.
+    Release,
 }

@@ -13,27 +13,25 @@
 use std::collections::BTreeMap;
 
 use loom_engine::{CallKind, FieldId, Reach, Scope};
+pub(crate) use loom_protocol::backup::RELIST;
+use loom_protocol::backup::{DIRECTORY_KIND, DIRECTORY_PREFIX, Enlist, EnlistStep, UNSETTLED};
 use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 
 use crate::cell::Cell;
-use crate::context::{DIRECTORY_PREFIX, FieldVisitor};
+use crate::context::FieldVisitor;
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::invocation::Invocation;
 use crate::link::{Link, call_here};
 use crate::unable::fail;
 use crate::{Context, Name};
 
-/// The kind of the directory's contexts.
-const KIND: &str = "loom.names";
 /// The root's event that asks the directory.
 pub(crate) const FIND: &str = "loom.find";
 /// Every findable context's event that does nothing, and so tells whether it is there.
 pub(crate) const HERE: &str = "loom.here";
 /// Asks a context on another shard for [`findable_within`].
 pub(crate) const WITHIN: &str = "loom.within";
-/// The follow-up that changes an entry.
-pub(crate) const RELIST: &str = "loom.relist";
 /// Asks a bucket on another shard for [`claim`].
 pub(crate) const CLAIM: &str = "loom.claim";
 /// Tells an alias on another shard where to forward to.
@@ -44,6 +42,8 @@ const BUCKETS: u64 = 256;
 const ENTRIES: FieldId = FieldId::of("entries");
 /// Where each unique name's alias forwards to.
 const ALIASES: FieldId = FieldId::of("aliases");
+/// The path of each name that a restore has taken, until its context exists.
+const RESERVED: FieldId = FieldId::of("reserved");
 
 /// A kind and a name: the arguments of [`FIND`].
 #[derive(Serialize, Deserialize)]
@@ -100,7 +100,7 @@ pub(crate) fn bucket_of(path: &Path) -> Path {
 
 fn bucket(key: &str) -> Path {
     let number = Name::from(loom_units::stable_hash(key.as_bytes()) % BUCKETS);
-    Path::root().child(KIND, &number).expect("a number is a name")
+    Path::root().child(DIRECTORY_KIND, &number).expect("a number is a name")
 }
 
 pub(crate) fn is_bucket(path: &Path) -> bool {
@@ -129,13 +129,35 @@ pub(crate) fn claim(root: &Scope, path: &Path) -> bool {
 
 /// Runs [`ENLIST`](loom_protocol::backup::ENLIST) for the root, at the bucket's shard.
 pub(crate) fn enlist(root: &Scope, args: &Payload) -> Invocation {
-    let About { path } = decode_arguments(args)?;
+    let Enlist { path, step } = decode_arguments(args)?;
     let Reach::Here(bucket) = root.reach(&bucket_of(&path)) else { fail(root, "an event ran away from its home") };
-    let entry: Entry = Cell::new(&bucket, ENTRIES, key_of(&path).as_bytes()).read().unwrap_or_default();
-    if entry.get(&path).is_some_and(|count| *count > 0) || claim_here(&bucket, &path) {
-        return Ok(Ok(vec![EMPTY_MAP]));
+    let key = key_of(&path);
+    let reservation = Cell::new(&bucket, RESERVED, key.as_bytes());
+    let is_reserved = reservation.read::<Path>().as_ref() == Some(&path);
+    match step {
+        EnlistStep::Check | EnlistStep::Reserve if !is_reserved => {
+            if let Some(entry) = Cell::new(&bucket, ENTRIES, key.as_bytes()).read() {
+                return Ok(Err(why_listed(&path, &entry)));
+            }
+            if step == EnlistStep::Reserve {
+                assert!(claim_here(&bucket, &path), "a name without an entry is free");
+                reservation.write(&path);
+            }
+        }
+        EnlistStep::Confirm if is_reserved => drop(reservation.take::<Path>()),
+        EnlistStep::Release if is_reserved => Relisting { from: Some(path), to: None }.apply(&bucket),
+        _ => {}
     }
-    Ok(Err(Rejection::new("name_taken", format!("another context has the unique name of {path}"))))
+    Ok(Ok(vec![EMPTY_MAP]))
+}
+
+/// No context is at `path`. So a count for it is one that a deletion or a change of owner has yet to take off, and a
+/// restore that took it for its own would lose the name then.
+fn why_listed(path: &Path, entry: &Entry) -> Rejection {
+    match entry.iter().find(|(other, count)| *other != path && **count > 0) {
+        Some((other, _)) => Rejection::new("name_taken", format!("{other} has its unique name")),
+        None => Rejection::new(UNSETTLED, "its unique name has not been freed yet"),
+    }
 }
 
 /// Runs [`CLAIM`].
@@ -199,6 +221,9 @@ impl Relisting {
         let key = self.key();
         let cell = Cell::new(bucket, ENTRIES, key.as_bytes());
         let mut entry: Entry = cell.take().unwrap_or_default();
+        if self.from != self.to {
+            Cell::new(bucket, RESERVED, key.as_bytes()).take::<Path>();
+        }
         for (path, change) in [(self.from, -1), (self.to, 1)] {
             if let Some(path) = path {
                 *entry.entry(path).or_default() += change;

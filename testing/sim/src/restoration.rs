@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use loom_engine::{DeadLetter, ParkedTask, Standalone};
-use loom_protocol::backup::{self, Chunk, Import, Opened, Read};
-use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role};
+use loom_protocol::backup::{self, Chunk, Extent, Import, Opened, Part, Read, Restore};
+use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role, Stamp};
 use loom_units::Moment;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -35,7 +35,7 @@ pub(crate) fn check<W: Workload>(
     let mut world = Standalone::new(W::application(), EPOCH_MS + now.0 / 1_000_000);
     let parts = backup.chunks.iter().flatten();
     for parts in &backup.chunks {
-        send::<IgnoredAny>(&mut world, backup::IMPORT, &Import { stamp, parts: parts.clone() })?;
+        send::<IgnoredAny>(&mut world, backup::IMPORT, &import_of(stamp, parts.clone()))?;
     }
     for sleeper in parts.filter(|part| part.sleeps) {
         send::<IgnoredAny>(&mut world, backup::WAKE, &[&sleeper.context])?;
@@ -59,10 +59,15 @@ pub(crate) fn check<W: Workload>(
     verdict.map_err(|violation| Violation::new("backups", format!("restored as of {stamp}: {violation}")))
 }
 
+/// What `loom restore` would send, whose id is never zero either.
+pub(crate) fn import_of(stamp: Stamp, parts: Vec<Part>) -> Import {
+    Import { stamp, parts, restore: Restore { id: 1, extent: Extent::default() } }
+}
+
 /// A backup of the restored world shows whether any timer or follow-up is stuck.
 fn check_nothing_is_pending(world: &mut Standalone) -> Result<(), Violation> {
     let Opened { snapshot, .. } = send(world, backup::OPEN, &())?;
-    let mut read = Read { snapshot, from: None };
+    let mut read = Read { snapshot, from: None, without: Vec::new() };
     loop {
         let chunk: Chunk = send(world, backup::READ, &read)?;
         let stuck = chunk.parts.iter().find(|part| part.sleeps).map(|part| &part.context);

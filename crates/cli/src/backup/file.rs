@@ -12,7 +12,7 @@ use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use crc32fast::Hasher;
-use loom_protocol::backup::Part;
+use loom_protocol::backup::{DIRECTORY_KIND, Extent, Part};
 use loom_protocol::schema::{Kind, SchemaId};
 use loom_protocol::{Encoding, Path, Payload, Stamp};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,21 @@ pub(super) struct Header {
     /// The stored schemas that the cluster's nodes ran.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) running: Vec<SchemaId>,
+    /// See [`Extent::without`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) without: Vec<String>,
+}
+
+impl Header {
+    pub(super) fn extent(&self) -> Extent {
+        Extent { root: self.root.clone(), without: self.without.clone() }
+    }
+
+    /// What it holds, for people.
+    pub(super) fn contents(&self) -> String {
+        let kinds: Vec<_> = self.without.iter().filter(|kind| *kind != DIRECTORY_KIND).cloned().collect();
+        if kinds.is_empty() { self.root.to_string() } else { format!("{} (without {})", self.root, kinds.join(", ")) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -183,6 +198,7 @@ mod tests {
             layout: 1,
             application: "a".into(),
             running: Vec::new(),
+            without: Vec::new(),
         };
         let mut bytes = Vec::new();
         let mut writer = Writer::new(&mut bytes, header).unwrap();

@@ -33,6 +33,7 @@ async fn call<R: DeserializeOwned + 'static>(
 fn summary(header: &Header, totals: &Totals) -> Value {
     json!({
         "context": header.root,
+        "without": header.without,
         "stamp": header.stamp.to_string(),
         "at": header.at,
         "application": header.application,

@@ -1,18 +1,19 @@
-//! Loads a backup, after reading all of it once to be sure that it is whole.
+//! Loads a backup, once it is known to be whole, and the cluster has found nothing against any part of it.
 
+use std::collections::BTreeSet;
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{BufReader, Seek};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
-use loom_client::{Encoding, Path, Session};
-use loom_protocol::backup::{self, Import};
+use loom_client::{Encoding, Error, Path, Session};
+use loom_protocol::backup::{self, Check, Enlist, EnlistStep, Import, Part, Restore, Vetted};
 use loom_protocol::schema::{Build, Kind, Remembered, explain};
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::file::{Header, Reader, Totals};
@@ -20,9 +21,11 @@ use super::{call, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
 
-/// Waking a context looks at all its timers.
 const WAKES_PER_EVENT: usize = 128;
 const NAMES_AT_ONCE: usize = 256;
+/// How long a subtree's deletion is given to settle, and how often that is asked.
+const SETTLING: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub(crate) struct RestoreArgs {
@@ -41,7 +44,7 @@ pub(crate) struct RestoreArgs {
 
 pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let name = args.file.display();
-    let mut file = File::open(&args.file).with_context(|| format!("can't read {name}"))?;
+    let file = File::open(&args.file).with_context(|| format!("can't read {name}"))?;
     let size = Some(file.metadata()?.len());
     let progress =
         |doing| screen.progress(size, "{msg} {wide_bar} {bytes}/{total_bytes} ({eta} left)").with_message(doing);
@@ -63,93 +66,190 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             explain(&differences)
         );
         let session = cluster.client(Encoding::Binary).await?.session();
-        call::<IgnoredAny>(&session, &header.root, backup::CHECK, &header.layout).await?;
-        if !header.root.is_root() && build.kinds.iter().any(|kind| kind.unique) {
-            file.rewind()?;
-            take_unique_names(&session, &file, &build, progress("Taking names")).await?;
-        }
+        let restore = Restore { id: RandomState::new().hash_one(header.at), extent: header.extent() };
+        let loader = Loader { session, file: &file, header: &header, restore };
+        let findings = loader.vet(&build, progress("Vetting")).await?;
+        loader.reserve_names(&findings.unique).await?;
         cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
-        file.rewind()?;
-        let loaded = load(&session, &file, &header, progress("Restoring")).await;
+        let loaded = loader.load(findings, progress("Restoring")).await;
         loaded.context("the restore stopped halfway, so start it again in a new cluster")?;
     }
     screen.show(&summary(&header, &totals), |_| {
         let taken = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(header.at));
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
-        format!("{opening} {} with {} contexts, as of {taken}.", header.root, HumanCount(totals.contexts))
+        format!("{opening} {} with {} contexts, as of {taken}.", header.contents(), HumanCount(totals.contexts))
     })
 }
 
 fn verify(file: &File, bar: ProgressBar) -> Result<(Header, Totals, Vec<Kind>)> {
     let (mut reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
-    while reader.chunk()?.is_some() {}
+    let extent = header.extent();
+    while let Some(parts) = reader.chunk()? {
+        if let Some(Part { context, .. }) = parts.iter().find(|part| !extent.contains(&part.context)) {
+            bail!("it says that it holds {}, but has a part of {context}", header.contents());
+        }
+    }
     Ok((header, reader.totals, reader.kinds))
 }
 
-/// A subtree's backup lacks the directory of names. No name is taken unless all of them were free a moment before.
-async fn take_unique_names(session: &Session, file: &File, build: &Build, bar: ProgressBar) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Found {
-        paths: Vec<Path>,
+/// Takes a verified file to a cluster.
+struct Loader<'a> {
+    session: Session,
+    file: &'a File,
+    header: &'a Header,
+    restore: Restore,
+}
+
+#[derive(Default)]
+struct Findings {
+    /// The contexts whose unique names must be taken, since the backup lacks the directory of names.
+    unique: Vec<Path>,
+    /// See [`Vetted::forwarding`].
+    forwarding: BTreeSet<Path>,
+}
+
+impl Loader<'_> {
+    fn read_again(&self, bar: &ProgressBar) -> Result<Reader<impl std::io::Read>> {
+        let mut file = self.file;
+        file.rewind()?;
+        let (reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
+        ensure!(header == *self.header, "the file changed while it was read");
+        Ok(reader)
     }
 
-    let (mut reader, _) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
-    let is_unique = |path: &Path| path.last().and_then(|(kind, _)| build.kind(kind)).is_some_and(|kind| kind.unique);
-    let mut contexts = Vec::new();
-    while let Some(parts) = reader.chunk()? {
-        contexts.extend(parts.into_iter().filter(|part| part.exists).map(|part| part.context).filter(is_unique));
+    fn import_of(&self, parts: Vec<Part>) -> Import {
+        Import { stamp: self.header.stamp, parts, restore: self.restore.clone() }
     }
-    for paths in contexts.chunks(NAMES_AT_ONCE) {
-        let find =
-            |(kind, name)| session.call::<Found>(&Path::root(), "loom.find", &json!({"kind": kind, "name": name}));
-        for (path, found) in paths.iter().zip(Vec::from_iter(paths.iter().filter_map(Path::last).map(find))) {
-            if let Some(other) = found.await?.value.paths.iter().find(|other| *other != path) {
-                bail!("{path} can't be restored, since {other} has its unique name");
+
+    /// Changes nothing.
+    async fn vet(&self, build: &Build, bar: ProgressBar) -> Result<Findings> {
+        let (session, extent) = (&self.session, &self.restore.extent);
+        let check = Check::Extent { layout: self.header.layout, extent: extent.clone() };
+        once_settled(async || call::<IgnoredAny>(session, &extent.root, backup::CHECK, &check).await).await?;
+
+        let needs_name = |path: &Path| {
+            !extent.is_whole() && path.last().and_then(|(kind, _)| build.kind(kind)).is_some_and(|kind| kind.unique)
+        };
+        let (mut reader, mut findings) = (self.read_again(&bar)?, Findings::default());
+        while let Some(parts) = reader.chunk()? {
+            let contexts = parts.iter().filter(|part| part.exists).map(|part| part.context.clone());
+            findings.unique.extend(contexts.filter(needs_name));
+            let vet = async |parts: Vec<Part>| {
+                let import = self.import_of(parts);
+                let ask = async || call::<Vetted>(session, &import.parts[0].context, backup::VET, &import).await;
+                let Vetted { elsewhere, forwarding } = once_settled(ask).await?;
+                findings.forwarding.extend(forwarding);
+                Ok(elsewhere)
+            };
+            spread(parts, vet).await?;
+        }
+        for owner in std::iter::successors(extent.root.parent(), Path::parent).filter(needs_name) {
+            if !call::<bool>(session, &owner, backup::PROBE, &()).await? {
+                findings.unique.push(owner);
             }
         }
+        Ok(findings)
     }
-    for paths in contexts.chunks(NAMES_AT_ONCE) {
-        let enlist = |path| session.call::<IgnoredAny>(&Path::root(), backup::ENLIST, &json!({ "path": path }));
-        for answer in Vec::from_iter(paths.iter().map(enlist)) {
-            answer.await?;
+
+    /// Takes all of the names, or none.
+    async fn reserve_names(&self, contexts: &[Path]) -> Result<()> {
+        let mut names = BTreeSet::new();
+        if let Some(path) = contexts.iter().find(|path| !names.insert(path.last())) {
+            bail!("{path} can't be restored, since another context in the backup has its unique name");
+        }
+        once_settled(async || self.enlist(contexts, EnlistStep::Check).await).await?;
+        let reserved = self.enlist(contexts, EnlistStep::Reserve).await;
+        if reserved.is_err() {
+            self.enlist(contexts, EnlistStep::Release).await?;
+        }
+        reserved
+    }
+
+    async fn enlist(&self, contexts: &[Path], step: EnlistStep) -> Result<()> {
+        let send = |path: &Path| {
+            self.session.call::<IgnoredAny>(&Path::root(), backup::ENLIST, &Enlist { path: path.clone(), step })
+        };
+        for paths in contexts.chunks(NAMES_AT_ONCE) {
+            for (path, answer) in paths.iter().zip(Vec::from_iter(paths.iter().map(send))) {
+                match answer.await {
+                    Err(Error::Rejected { rejection, .. }) if rejection.code == "name_taken" => {
+                        bail!("{path} can't be restored, since {}", rejection.message)
+                    }
+                    answer => answer.with_context(|| format!("the name of {path} can't be taken"))?,
+                };
+            }
+        }
+        Ok(())
+    }
+
+    async fn load(&self, Findings { unique, forwarding }: Findings, bar: ProgressBar) -> Result<()> {
+        let (session, mut reader) = (&self.session, self.read_again(&bar)?);
+        let mut sleepers: Vec<Path> = Vec::new();
+        while let Some(mut parts) = reader.chunk()? {
+            for part in &mut parts {
+                if forwarding.contains(&part.context) {
+                    part.sleeps = true;
+                } else if part.sleeps {
+                    sleepers.push(part.context.clone());
+                }
+            }
+            let import = async |parts: Vec<Part>| {
+                let import = self.import_of(parts);
+                call(session, &import.parts[0].context, backup::IMPORT, &import).await
+            };
+            spread(parts, import).await?;
+        }
+
+        let mut child = self.header.root.clone();
+        while let Some(owner) = child.parent() {
+            call::<IgnoredAny>(session, &owner, backup::ADOPT, &child).await?;
+            child = owner;
+        }
+        self.enlist(&unique, EnlistStep::Confirm).await?;
+        sleepers.dedup();
+        sleepers.extend(forwarding);
+        for paths in sleepers.chunks(WAKES_PER_EVENT) {
+            spread(paths.to_vec(), async |paths| call(session, &paths[0], backup::WAKE, &paths).await).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Asks again for as long as a deletion may take to settle.
+async fn once_settled<T>(ask: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let is_unsettled = |error: &anyhow::Error| error.downcast_ref().and_then(Error::code) == Some(backup::UNSETTLED);
+    let start = Instant::now();
+    loop {
+        match ask().await {
+            Err(error) if is_unsettled(&error) && start.elapsed() < SETTLING => tokio::time::sleep(ASK_EVERY).await,
+            answer => return answer,
         }
     }
-    Ok(())
 }
 
-async fn load(session: &Session, file: &File, verified: &Header, bar: ProgressBar) -> Result<()> {
-    let (mut reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
-    ensure!(header == *verified, "the file changed while it was read");
-    let mut sleepers: Vec<Path> = Vec::new();
-    while let Some(parts) = reader.chunk()? {
-        sleepers.extend(parts.iter().filter(|part| part.sleeps).map(|part| part.context.clone()));
-        let import = |parts| Import { stamp: header.stamp, parts };
-        spread(session, backup::IMPORT, parts, |part| &part.context, import).await?;
-    }
-
-    let mut child = header.root;
-    while let Some(owner) = child.parent() {
-        call::<IgnoredAny>(session, &owner, backup::ADOPT, &child).await?;
-        child = owner;
-    }
-    sleepers.dedup();
-    for paths in sleepers.chunks(WAKES_PER_EVENT) {
-        spread(session, backup::WAKE, paths.to_vec(), |path| path, |paths| paths).await?;
+/// Has `send` take the items to the first one's shard, and again those whose positions it returns, until none is left.
+async fn spread<T: Clone>(mut items: Vec<T>, mut send: impl AsyncFnMut(Vec<T>) -> Result<Vec<usize>>) -> Result<()> {
+    while !items.is_empty() {
+        let left = send(items.clone()).await?;
+        items = left.into_iter().filter_map(|position| items.get(position).cloned()).collect();
     }
     Ok(())
 }
 
-/// Sends the items to the first one's shard, and those that it does not own to the next one's, until none is left.
-async fn spread<T: Clone, A: Serialize>(
-    session: &Session,
-    event: &str,
-    mut items: Vec<T>,
-    path_of: impl Fn(&T) -> &Path,
-    arguments: impl Fn(Vec<T>) -> A,
-) -> Result<()> {
-    while let Some(first) = items.first() {
-        let elsewhere: Vec<usize> = call(session, path_of(first), event, &arguments(items.clone())).await?;
-        items = elsewhere.into_iter().filter_map(|position| items.get(position).cloned()).collect();
-    }
-    Ok(())
+#[test]
+fn a_file_with_a_part_outside_its_root_is_refused() {
+    let is_sound = |root: &str, without: &[&str], context: &str| {
+        let header = json!({
+            "root": root, "without": without, "stamp": {"clock": 0, "shard": 0}, "at": 1, "layout": 1, "application": "a"
+        });
+        let mut file = tempfile::tempfile().unwrap();
+        let mut writer = super::file::Writer::new(&file, serde_json::from_value(header).unwrap()).unwrap();
+        let part = Part { context: context.parse().unwrap(), exists: true, sleeps: false, cells: Vec::new().into() };
+        writer.chunk(vec![part]).unwrap();
+        writer.finish().unwrap();
+        file.rewind().unwrap();
+        verify(&file, ProgressBar::hidden()).is_ok()
+    };
+    assert!(is_sound("/a:new", &[], "/a:new/b:c") && is_sound("/", &["a"], "/b:a"));
+    assert!(!is_sound("/a:new", &[], "/a:newer") && !is_sound("/a:new", &[], "/") && !is_sound("/", &["a"], "/a:b"));
 }

@@ -4,7 +4,9 @@ mod backups;
 mod dead_letters;
 mod deploys;
 mod everyday;
+mod mint;
 mod shell;
+mod subtrees;
 mod tasks;
 mod till;
 mod vault;
@@ -39,6 +41,7 @@ fn main() -> ExitCode {
             Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
             Ok("realm") => loom::main::<loom_test_apps::realm::Realm>(),
             Ok("harbor") => loom::main::<loom_test_apps::harbor::Harbor>(),
+            Ok("mint") => loom::main::<mint::Mint>(),
             Ok("till") => loom::main::<till::Till>(),
             Ok("vault") => loom::main::<vault::Vault>(),
             _ => loom::main::<emberfall::World>(),
@@ -58,6 +61,10 @@ fn main() -> ExitCode {
         everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,
+        subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
+        subtrees::a_world_comes_back_region_by_region,
+        subtrees::an_owner_that_a_restore_creates_has_its_unique_name_and_its_version,
+        subtrees::a_dead_letter_that_was_sent_by_name_is_retried_by_name,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];

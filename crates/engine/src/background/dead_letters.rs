@@ -176,16 +176,7 @@ impl DeadLetters {
         let key = cell_key(number);
         let cells = &state.pages[slot].cells;
         let old = cells.get(DEAD_LETTER_TALLY).map(<[u8]>::to_vec);
-        let mut tally = DeadLetterTally::from_cell(old.as_deref());
-        if let Some(replaced) = cells.get(&key) {
-            tally.count = tally.count.saturating_sub(1);
-            tally.bytes = tally.bytes.saturating_sub(key.len() + replaced.len());
-        }
-        if let Some(stored) = stored {
-            tally.count += 1;
-            tally.bytes += key.len() + stored.len();
-        }
-        let new = if tally.count > 0 { Some(encode(&tally)) } else { None };
+        let new = DeadLetterTally::after_write(cells, &key, stored).map(|tally| encode(&tally));
         for (key, value) in [(&key[..], stored), (DEAD_LETTER_TALLY, new.as_deref())] {
             state.write(slot, value.map_or(Write::Remove(key), |value| Write::Put(key, value)));
         }
@@ -282,6 +273,11 @@ fn index_page(sender: &Path) -> Key {
 
 fn cell_key(number: u64) -> Key {
     join(&[DEAD_LETTER, &number.to_be_bytes()])
+}
+
+/// The cell in which the follow-up with this key would be kept.
+pub(crate) fn dead_letter_of(follow_up: &[u8]) -> Key {
+    cell_key(split_key(follow_up).1)
 }
 
 fn read(sender: &Path, cell: &[u8]) -> Stored {

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_pages::Write;
-use loom_protocol::{Call, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role};
+use loom_protocol::{Call, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Rejection, Role};
 use loom_units::{HashMap, Moment, ShardId};
 
 use super::dead_letters::DeadLetters;
@@ -27,6 +27,7 @@ use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
+use crate::records::restored_client;
 use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, join, read_counter, write_counter};
 use crate::state::{Slot, State};
 
@@ -126,13 +127,18 @@ struct Destination {
 }
 
 impl Destination {
+    fn new(pending: &Pending, address: &Path, client: &str) -> Self {
+        let restore = pending.restored.as_ref().map_or(0, |restored| restored.id);
+        Self { address: address.clone(), client: restored_client(client, restore) }
+    }
+
     fn original(pending: &Pending) -> Self {
-        Self { address: pending.follow_up.to.clone(), client: CompactString::default() }
+        Self::new(pending, &pending.follow_up.to, "")
     }
 
     fn next(pending: &Pending, queue: &[u8]) -> Self {
         match &pending.redirect {
-            Some(Redirect { to, journey }) => Self { address: to.clone(), client: journey.client_name(queue).into() },
+            Some(Redirect { to, journey }) => Self::new(pending, to, &journey.client_name(queue)),
             None => Self::original(pending),
         }
     }
@@ -257,7 +263,7 @@ impl FollowUps {
                 && !self.postponed.is_paused(&id)
                 && let Some((key, undecodable)) = self.fill_window(core, &id, slot, &mut queue)
             {
-                dead_letters.keep(core, slot, &key, &undecodable, "it was never sent");
+                dead_letters.keep(core, slot, &key, &undecodable, "it was held back");
                 self.remove(core, slot, &key);
                 self.activate(id.clone());
             }
@@ -308,16 +314,14 @@ impl FollowUps {
                     pending.redirect = Some(new);
                     core.state.write(slot, Write::Put(&key, &pending.encode()));
                 }
+                // Its receiver may have had it, and may only be waiting for a restore of its own.
+                None if pending.leaves_backup() => {
+                    pending.restored.as_mut().expect("only a restored follow-up has a backup").is_lost = true;
+                    core.state.write(slot, Write::Put(&key, &pending.encode()));
+                }
                 None => {
-                    let FollowUp { to, method, args } = pending.follow_up;
                     queue.is_reporting = true;
-                    let undelivered = Box::new(Undelivered {
-                        to,
-                        event: method,
-                        args,
-                        rejection: *rejection,
-                        has_handler: pending.has_handler,
-                    });
+                    let undelivered = Box::new(pending.into_undelivered(*rejection));
                     return Some(Report { sender: id.sender.clone(), key, undelivered });
                 }
             }
@@ -344,7 +348,7 @@ impl FollowUps {
         queue.forget_sent(&mut self.in_flight);
     }
 
-    /// Sends more of a queue. Returns the cell at which it stopped, if that can't be decoded.
+    /// Sends more of a queue. Returns the cell at which it stopped, if that can't be decoded or is held back.
     ///
     /// Calls wait for a commit: the follow-up must not leave before it is safe, nor `ack` before the removals are.
     fn fill_window(
@@ -362,14 +366,24 @@ impl FollowUps {
             return None;
         };
         let sent_through = queue.sent.back().map(|sent| sent.seq);
-        let mut undecodable = None;
+        let (mut unsendable, mut settled) = (None, ack);
         let cells = core.state.pages[slot].cells.scan(&id.key).take(queue.window.size());
         let cells = cells.map(|(key, cell)| (split_key(key).1, cell));
         for (seq, cell) in cells.filter(|&(seq, _)| Some(seq) > sent_through) {
             let Ok(pending) = Pending::decode(cell) else {
-                undecodable = Some((id.cell(seq), Undelivered::unreadable(sender, cell)));
+                unsendable = Some((id.cell(seq), Undelivered::unreadable(sender, cell)));
                 break;
             };
+            if pending.is_held_back() {
+                if Some(seq) == first {
+                    // It ends in this batch, and the queue may be dropped with it.
+                    queue.note_record(Destination::original(&pending), seq);
+                    settled = seq;
+                }
+                let why = "it was restored without its receiver, where it may have been applied";
+                unsendable = Some((id.cell(seq), pending.into_undelivered(Rejection::new("restored", why))));
+                break;
+            }
             let destination = Destination::next(&pending, &id.key);
             let shard = match &queue.route {
                 _ if queue.sent.is_empty() => core.likely_owner(&destination.address),
@@ -407,8 +421,8 @@ impl FollowUps {
             queue.sent.push_back(Sent { request: request.id, seq, at: pending.at, outcome: None, has_expired: false });
             core.outbox.to_shard_after_commit(shard, BetweenShards::FollowUp(Rc::new(request)));
         }
-        queue.release_records(core, sender, ack);
-        undecodable
+        queue.release_records(core, sender, settled);
+        unsendable
     }
 
     pub(crate) fn handle_response(&mut self, core: &mut Core, from: ShardId, request: RequestId, response: Response) {

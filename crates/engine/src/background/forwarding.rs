@@ -152,6 +152,17 @@ pub(crate) fn displaced_forwardings(cells: &Cells) -> Option<Vec<u8>> {
     Some(encode(&departures).into_vec())
 }
 
+/// The cells of an address's forwarding addresses, as if none had been left before `now_ms`.
+pub(crate) fn renewed_forwardings(cells: &Cells, now_ms: u64) -> Vec<(&'static [u8], Vec<u8>)> {
+    let renew = |(Forwarding { to, since_ms }, journey): Departure| {
+        (Forwarding { to, since_ms: since_ms.max(now_ms) }, journey)
+    };
+    let latest = latest_departure(cells).map(|latest| (FORWARDING, encode(&renew(latest)).into_vec()));
+    let earlier: Vec<_> = earlier_departures(cells).into_iter().map(renew).collect();
+    let earlier = (!earlier.is_empty()).then(|| (EARLIER_FORWARDINGS, encode(&earlier).into_vec()));
+    latest.into_iter().chain(earlier).collect()
+}
+
 /// Drops an address's earlier forwarding addresses once all of them were left before `cutoff`.
 pub(super) fn forget_earlier(state: &mut State, slot: Slot, cutoff: u64) {
     let departures = earlier_departures(&state.pages[slot].cells);

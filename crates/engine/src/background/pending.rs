@@ -1,5 +1,6 @@
 //! A follow-up as it is stored at its sender, until its outcome is known.
 
+use loom_protocol::backup::{DIRECTORY_PREFIX, Extent, RELIST, Restore};
 use loom_protocol::{Encoding, Path, Payload, Rejection};
 use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
@@ -28,30 +29,94 @@ pub(crate) struct Pending {
     /// The `at` of its calls. It follows the other fields in the cell, and a dead letter has none.
     #[serde(skip)]
     pub(super) at: u64,
+    /// It follows the date in the cell, if there is one.
+    #[serde(skip)]
+    pub(super) restored: Option<Restored>,
+}
+
+/// What a follow-up knows of the restores that it has come through.
+///
+/// Whether it was applied before its backup is told by the records in that backup, and by no others: those that the cluster
+/// has are of a history that the restore undoes. So both it and the backup's records get a client's name of their own.
+/// Outside the backup nothing tells, and it must not go there.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Restored {
+    /// The wrapping sum of the restores' ids.
+    pub(super) id: u64,
+    /// What all of their backups covered.
+    extent: Extent,
+    /// It has asked an alias outside for the way, and was rejected.
+    pub(super) is_lost: bool,
 }
 
 impl Pending {
     pub(crate) fn new(follow_up: FollowUp, has_handler: bool) -> Self {
-        Self { follow_up, has_handler, redirect: None, at: 0 }
+        Self { follow_up, has_handler, redirect: None, at: 0, restored: None }
     }
 
     pub(crate) fn dated(self, at: u64) -> Self {
         Self { at, ..self }
     }
 
+    pub(crate) fn restored_by(self, Restore { id, extent }: &Restore) -> Self {
+        let (mut id, mut extent) = (*id, extent.clone());
+        if let Some(earlier) = &self.restored {
+            id = id.wrapping_add(earlier.id);
+            // Both roots own the sender, so one of them owns the other.
+            if extent.root.contains(&earlier.extent.root) {
+                extent.root = earlier.extent.root.clone();
+            }
+            extent.without.extend_from_slice(&earlier.extent.without);
+            extent.without.sort();
+            extent.without.dedup();
+        }
+        Self { restored: Some(Restored { id, extent, is_lost: false }), ..self }
+    }
+
+    /// Whether it was sent by name, or tells the directory of names of a change.
+    pub(super) fn is_to_directory(&self) -> bool {
+        self.follow_up.to.as_str().starts_with(DIRECTORY_PREFIX)
+    }
+
+    pub(crate) fn is_relisting(&self) -> bool {
+        self.follow_up.method == RELIST
+    }
+
+    /// Whether it was restored, and its next stop is outside what was restored with it.
+    pub(super) fn leaves_backup(&self) -> bool {
+        let next = self.redirect.as_ref().map_or(&self.follow_up.to, |redirect| &redirect.to);
+        self.restored.as_ref().is_some_and(|restored| !restored.extent.contains(next))
+    }
+
+    /// Whether it must not be sent, since it may have been applied where it would go. An alias only shows the way.
+    pub(super) fn is_held_back(&self) -> bool {
+        let asks_alias = self.is_to_directory() && self.redirect.is_none();
+        self.leaves_backup() && (!asks_alias || self.restored.as_ref().is_some_and(|restored| restored.is_lost))
+    }
+
+    pub(super) fn into_undelivered(self, rejection: Rejection) -> Undelivered {
+        let FollowUp { to, method, args } = self.follow_up;
+        Undelivered { to, event: method, args, rejection, has_handler: self.has_handler }
+    }
+
     /// A cell from an older backup ends after the follow-up, or before the date.
-    pub(super) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
+    pub(crate) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
         let (follow_up, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
         if rest.is_empty() {
             return Ok(Self::new(follow_up, false));
         }
         let ((has_handler, redirect), rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged)?;
-        let at = if rest.is_empty() { 0 } else { decode(rest)? };
-        Ok(Self { follow_up, has_handler, redirect, at })
+        let (at, rest) =
+            if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest).map_err(|_| Damaged)? };
+        let restored = if rest.is_empty() { None } else { Some(decode(rest)?) };
+        Ok(Self { follow_up, has_handler, redirect, at, restored })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        encode(&(self, self.at)).into_vec()
+        match &self.restored {
+            None => encode(&(self, self.at)).into_vec(),
+            Some(restored) => encode(&(self, self.at, restored)).into_vec(),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use super::incarnations::Incarnations;
 use super::outputs::Outputs;
 use crate::core::Core;
 use crate::records::{Effort, Reclaimer};
-use crate::state::layout::{FORWARDING, SWEEP_PAGE, decode, encode, is_record_page, page_key, parse_page_key};
+use crate::state::layout::{DORMANT, FORWARDING, SWEEP_PAGE, decode, encode, is_record_page, page_key, parse_page_key};
 use crate::state::{Damaged, Scan, State, read_table};
 
 /// At least this many pages fall due in one tick.
@@ -178,6 +178,8 @@ fn sweep_page(
     if chunk.is_none() {
         Incarnations::load(&mut core.state, slot).sweep(&mut core.state, slot, cutoff);
         reclaimer.forget_records(core, slot, slot, cutoff, effort);
+    }
+    if chunk.is_none() && core.state.pages[slot].cells.get(DORMANT).is_none() {
         let forwarding = core.state.pages[slot].cells.get(FORWARDING).and_then(|cell| decode::<Forwarding>(cell).ok());
         if forwarding.is_some_and(|forwarding| forwarding.since_ms < cutoff) {
             core.state.write(slot, Write::Remove(FORWARDING));

@@ -3,12 +3,12 @@
 //! The subtrees tile the subtree, because a shard loses its snapshot when its share changes.
 
 use loom_pages::Cells;
-use loom_protocol::backup::{Chunk, Part, Read};
+use loom_protocol::backup::{Chunk, Extent, Part, Read};
 use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Fragment, arguments, attempt_of, lost, malformed, result};
+use super::{Fragment, arguments, attempt_of, lists_outside, lost, malformed, result};
 use crate::records;
 use crate::state::layout::{
     self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, TIMER, is_record_page, page_key, parse_page_key,
@@ -40,12 +40,13 @@ pub(crate) fn read_chunk(
     root: &Path,
     args: &Payload,
 ) -> Result<Payload, Rejection> {
-    let Read { snapshot, from } = arguments(args)?;
+    let Read { snapshot, from, without } = arguments(args)?;
     let attempt = attempt_of(&snapshot)?;
     let mut cursor: Cursor =
         from.map(|from| postcard::from_bytes(&from)).transpose().map_err(malformed)?.unwrap_or_default();
     let index = state.snapshots.iter().position(|it| it.attempt == attempt && it.prefix.contains(root));
     let index = index.ok_or_else(lost)?;
+    let extent = Extent { root: state.snapshots[index].prefix.clone(), without };
     let (subtree, mut chunk, mut room) = (state.map.subtree(root), Chunk::default(), CHUNK_BYTES);
     // Pages can be listed only once they are committed. The reader comes again after this answer's commit.
     let is_ready =
@@ -56,12 +57,19 @@ pub(crate) fn read_chunk(
     for _ in (0..PAGES_PER_CHUNK).filter(|_| is_ready) {
         if cursor.unfinished.is_none() {
             let Some(page) = page_after(state, index, root, &cursor.page) else {
-                chunk.beyond = subtree.holes.into_iter().map(|hole| hole.prefix).collect();
+                let holes = subtree.holes.into_iter().map(|hole| hole.prefix);
+                chunk.beyond = holes.filter(|hole| extent.contains(hole)).collect();
                 return Ok(result(&chunk));
             };
             cursor.page = page;
+            let mut left_out = extent.without.iter().map(|kind| format!("/{kind}:").into_bytes());
+            if let Some(prefix) = left_out.find(|prefix| cursor.page.starts_with(prefix)) {
+                // No name starts with this byte, so the next page is of another kind.
+                cursor.page = [prefix, vec![u8::MAX]].concat();
+                continue;
+            }
         }
-        chunk.parts.extend(read_page(state, index, &subtree, &mut cursor, &mut room));
+        chunk.parts.extend(read_page(state, index, &subtree, &extent, &mut cursor, &mut room));
         if cursor.unfinished.is_some() {
             break;
         }
@@ -102,6 +110,7 @@ fn read_page(
     state: &mut State,
     snapshot: usize,
     subtree: &Subtree,
+    extent: &Extent,
     cursor: &mut Cursor,
     room: &mut usize,
 ) -> Option<Part> {
@@ -114,10 +123,10 @@ fn read_page(
     };
     let home = state.open(&path)?;
     let slot = number.map_or(home, |number| state.open_record_page(home, number));
-    let Snapshot { attempt, prefix, .. } = &state.snapshots[snapshot];
+    let attempt = state.snapshots[snapshot].attempt;
     *room = room.saturating_sub(cursor.page.len());
     let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
-    cursor.unfinished = copy_cells(state.cells_at_cut(*attempt, slot), prefix, from, room, &mut part);
+    cursor.unfinished = copy_cells(state.cells_at_cut(attempt, slot), extent, from, room, &mut part);
     // A backup must not push the pages that are in use out of memory.
     state.end_look(slot, was_used, !was_used && cursor.unfinished.is_none());
     Some(part).filter(|part| !part.cells.is_empty())
@@ -126,12 +135,13 @@ fn read_page(
 /// Fills `part` from a place in the page on. If the room runs out, returns the place where it did.
 fn copy_cells(
     cells: &Cells,
-    subtree: &Path,
+    extent: &Extent,
     (first, mut offset): Place,
     room: &mut usize,
     part: &mut Part,
 ) -> Option<Place> {
-    for (key, value) in cells.scan_from(&first).filter(|(key, _)| is_backed_up(key, subtree)) {
+    let owner = part.context.clone();
+    for (key, value) in cells.scan_from(&first).filter(|(key, _)| is_backed_up(extent, &owner, key)) {
         let rest = value.get(offset..).unwrap_or_default();
         let taken = &rest[..rest.len().min(*room)];
         let is_last = taken.len() == rest.len();
@@ -153,8 +163,10 @@ fn copy_cells(
 }
 
 /// A sender outside the subtree is not restored with it, and would number its follow-ups from a lower clock.
-fn is_backed_up(key: &[u8], subtree: &Path) -> bool {
-    !layout::is_never_backed_up(key) && records::sender_of(key).is_none_or(|sender| subtree.contains(sender))
+fn is_backed_up(extent: &Extent, owner: &Path, key: &[u8]) -> bool {
+    !layout::is_never_backed_up(key)
+        && !lists_outside(extent, owner, key)
+        && records::sender_of(key).is_none_or(|sender| extent.contains(sender))
 }
 
 #[cfg(test)]
@@ -175,7 +187,7 @@ mod tests {
             let (mut read, mut staged) = (Vec::new(), Vec::new());
             while let Some(from) = next {
                 let mut part = Part { context: Path::root(), exists: false, sleeps: false, cells: ByteBuf::new() };
-                next = copy_cells(&cells, &Path::root(), from, &mut room, &mut part);
+                next = copy_cells(&cells, &Extent::default(), from, &mut room, &mut part);
                 assert!(part.cells.len() < CHUNK_BYTES + 100);
                 let mut rest = &part.cells[..];
                 while let Ok((Fragment { key, value, is_last }, later)) = postcard::take_from_bytes(rest) {

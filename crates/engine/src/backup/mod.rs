@@ -8,18 +8,25 @@
 
 mod export;
 
+use std::ops::Range;
 use std::time::Duration;
 
-use loom_protocol::backup::{self, SnapshotId};
-use loom_protocol::{CallError, Caller, Encoding, ErrorCode, Payload, Rejection, Role};
+use loom_pages::Cells;
+use loom_protocol::backup::{self, Extent, Part, SnapshotId};
+use loom_protocol::{CallError, Caller, Encoding, ErrorCode, Path, Payload, Rejection, Role, is_name};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::export::read_chunk;
+use crate::limits;
 use crate::message::{AdminOp, AttemptId, Purpose};
-use crate::state::layout;
+use crate::state::layout::{
+    self, CHILD, DEAD_LETTER, DEAD_LETTER_TALLY, DeadLetterTally, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP,
+    ORPHANED_TASK, TASK, TIMER,
+};
+use crate::task::TaskKey;
 
 /// The version of [`Fragment`] and of the cells within. A release that raises it must still import the earlier ones.
-pub(crate) const LAYOUT: u32 = 3;
+pub(crate) const LAYOUT: u32 = 4;
 
 pub(crate) const LEASE: Duration = Duration::from_millis(backup::LEASE_MS);
 
@@ -31,6 +38,60 @@ pub(crate) struct Fragment<'a> {
     #[serde(with = "serde_bytes")]
     pub(crate) value: &'a [u8],
     pub(crate) is_last: bool,
+}
+
+/// The cells of a part, unless it has what no backup of this extent could.
+///
+/// The engine takes the keys of its own cells apart and makes them again, so those must have their shapes. A value that
+/// can't be decoded harms only itself: a follow-up becomes a dead letter, a task is parked, and a timer never fires.
+pub(crate) fn fragments<'a>(part: &'a Part, extent: &Extent) -> Result<Vec<Fragment<'a>>, Rejection> {
+    if !extent.contains(&part.context) {
+        return Err(malformed(format!("{} is outside the backup", part.context)));
+    }
+    let (mut rest, mut fragments) = (&part.cells[..], Vec::new());
+    while !rest.is_empty() {
+        let (fragment, later) = postcard::take_from_bytes::<Fragment<'_>>(rest).map_err(malformed)?;
+        if !fragment.is_possible() || lists_outside(extent, &part.context, fragment.key) {
+            return Err(malformed(format!("no backup has such a cell as one of {}", part.context)));
+        }
+        fragments.push(fragment);
+        rest = later;
+    }
+    Ok(fragments)
+}
+
+impl Fragment<'_> {
+    fn is_possible(&self) -> bool {
+        const NUMBER: usize = size_of::<u64>();
+        let Self { key, value, .. } = *self;
+        let text_after = |prefix: &[u8]| str::from_utf8(&key[prefix.len()..]).ok();
+        match key {
+            _ if key.len() > Cells::MAX_KEY || layout::is_never_backed_up(key) => false,
+            EXPIRED_BEFORE => layout::decode::<u64>(value).is_ok(),
+            EXPIRED_STRETCHES => layout::decode::<Vec<Range<u64>>>(value).is_ok(),
+            DEAD_LETTER_TALLY => DeadLetterTally::from_cell(Some(value)).is_possible(),
+            _ if key.starts_with(CHILD) => {
+                let segment = text_after(CHILD).and_then(|segment| segment.split_once(':'));
+                segment.is_some_and(|(kind, name)| is_name(kind) && is_name(name))
+            }
+            _ if key.starts_with(TIMER) => text_after(TIMER).is_some_and(|name| name.len() <= limits::KEY_BYTES),
+            _ if key.starts_with(TASK) || key.starts_with(ORPHANED_TASK) => TaskKey::of_cell(key).is_some(),
+            _ if key.starts_with(FOLLOW_UP) => key.len() == FOLLOW_UP.len() + 2 * NUMBER,
+            _ if key.starts_with(DEAD_LETTER) => key.len() == DEAD_LETTER.len() + NUMBER,
+            _ => true,
+        }
+    }
+}
+
+/// Whether this cell of `owner` lists a child that the extent leaves out.
+pub(crate) fn lists_outside(extent: &Extent, owner: &Path, key: &[u8]) -> bool {
+    let segment = key.strip_prefix(CHILD).filter(|_| owner.is_root() && !extent.without.is_empty());
+    segment.is_some_and(|segment| !extent.contains(format!("/{}", String::from_utf8_lossy(segment))))
+}
+
+/// Whether a call with this event is part of a restore.
+pub(crate) fn is_restore_event(caller: &Caller, event: &str) -> bool {
+    caller.role == Role::Operator && (event.starts_with(backup::RESTORE) || event == backup::ENLIST)
 }
 
 /// How to send a client's call if it is one of the events of backups, which no application is asked about.

@@ -4,6 +4,7 @@
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
 use crate::background::{Receiver, Redirect, StoredTask, TaskStep};
+use crate::backup::is_restore_event;
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::message::{Mode, PrepareResult, Response};
@@ -127,7 +128,11 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             core.state.expiry.note_call(at);
             expired("the client has acknowledged this event")
         }
-        Known::Nothing if core.state.expiry.covers(call.at) => expired(TOO_OLD),
+        // A backup can bring expired dates that are the present here. They are of the old cluster's calls, and a
+        // restore's own expire only by their age.
+        Known::Nothing if core.state.expiry.covers(call.at) && !is_restore_event(&job.facts.caller, &job.method) => {
+            expired(TOO_OLD)
+        }
         Known::Nothing if background.sweep.is_past_window(core, call.at) => {
             // Logged, so that no leader with a slower clock applies a late duplicate after the client has moved on.
             core.state.expiry.expire_up_to(call.at);

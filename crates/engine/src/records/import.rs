@@ -1,12 +1,13 @@
 //! Takes in the retry records of a backup.
 
+use compact_str::{CompactString, format_compact};
 use loom_pages::{Cells, Series};
 use loom_protocol::{Caller, Role, Stamp};
 use serde::Deserialize;
 
 use super::{Record, SPILLED, client_key, is_follow_up, join_to_head, latest_at, parse, parse_spilled, sender_key};
 use crate::state::layout::{Key, SPILLED_IN_LAYOUT_1};
-use crate::state::record_key::{END, head_of, is_record, spilled_key};
+use crate::state::record_key::{END, client_of, head_of, is_record, sender_of, spilled_key};
 use crate::state::{Damaged, Slot, State};
 
 /// The bytes that ended a subject in layout 2, for a player, a server and an operator.
@@ -46,10 +47,28 @@ pub(crate) fn is_imported(key: &[u8]) -> bool {
     is_record(key) || key.starts_with(SPILLED_IN_LAYOUT_1)
 }
 
+/// What a client's name for follow-ups becomes in the restore with this id. Ids add up, so names don't grow with each.
+pub(crate) fn restored_client(client: &str, restore: u64) -> CompactString {
+    if restore == 0 {
+        return client.into();
+    }
+    let (name, earlier) = client.split_once('~').unwrap_or((client, "0"));
+    format_compact!("{name}~{:x}", u64::from_str_radix(earlier, 16).unwrap_or(0).wrapping_add(restore))
+}
+
+/// The key of a head after the restore with this id.
+fn restored_head(head: &[u8], restore: u64) -> Result<Key, Damaged> {
+    if !is_follow_up(head) {
+        return Ok(head.into());
+    }
+    let (sender, client) = sender_of(head).zip(client_of(head)).ok_or(Damaged)?;
+    Ok(sender_key(sender, &restored_client(client, restore)))
+}
+
 /// Stores a backup's cell at the address whose page is `home`. Doing so again changes nothing.
-pub(crate) fn import(state: &mut State, home: Slot, key: &[u8], value: &[u8]) -> Result<(), Damaged> {
+pub(crate) fn import(state: &mut State, home: Slot, key: &[u8], value: &[u8], restore: u64) -> Result<(), Damaged> {
     if let Some(client) = head_of(key) {
-        return store(state, home, client, key == client, value);
+        return store(state, home, &restored_head(client, restore)?, key == client, value);
     }
     let (clients, is_head) = parse_old_key(key).ok_or(Damaged)?;
     let mut series = Vec::new();
@@ -62,7 +81,7 @@ pub(crate) fn import(state: &mut State, home: Slot, key: &[u8], value: &[u8]) ->
         series = postcard::from_bytes::<OldRecord<'_>>(value).map_err(|_| Damaged)?.to_series();
     }
     for client in clients {
-        store(state, home, &client, is_head, &series)?;
+        store(state, home, &restored_head(&client, restore)?, is_head, &series)?;
     }
     Ok(())
 }

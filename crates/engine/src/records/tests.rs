@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::backup::{self, Chunk, Import, Opened, Part, Read};
+use loom_protocol::backup::{self, Chunk, Import, Opened, Part, Read, Restore};
 use loom_protocol::{Call, CallError, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role, Stamp};
 use loom_units::{LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
 use serde::Serialize;
@@ -121,13 +121,15 @@ struct Shard {
     /// The most that one turn has read, and the most cells that one has written.
     most_read: usize,
     most_writes: usize,
+    logged_bytes: usize,
 }
 
 impl Shard {
     fn new(limits: RecordLimits, window: Duration) -> Self {
         let (store, now) = (Store::default(), Now { moment: Moment(0), unix_ms: START_MS });
         let engine = open(now, Term(1), limits, window, &store);
-        let mut shard = Self { engine, store, now, limits, window, operator_seq: 0, most_read: 0, most_writes: 0 };
+        let mut shard =
+            Self { engine, store, now, limits, window, operator_seq: 0, most_read: 0, most_writes: 0, logged_bytes: 0 };
         shard.settle();
         shard
     }
@@ -188,6 +190,7 @@ impl Shard {
         self.most_read = self.most_read.max(self.store.bytes_read.take());
         if self.engine.unsealed().is_some() {
             let (batch, mut writes) = (self.engine.seal(true), 0);
+            self.logged_bytes += batch.len();
             let mut pages = self.store.pages.borrow_mut();
             for (key, run) in loom_pages::runs(&batch).flatten() {
                 let page = pages.entry(key.to_vec()).or_default();
@@ -257,10 +260,10 @@ impl Shard {
     /// Takes a backup, and runs `meanwhile` after each chunk.
     fn back_up(&mut self, mut meanwhile: impl FnMut(&mut Self)) -> Vec<Import> {
         let Opened { snapshot, stamp, .. } = self.operate(backup::OPEN, &()).to_value().unwrap();
-        let (mut read, mut imports) = (Read { snapshot, from: None }, Vec::new());
+        let (mut read, mut imports) = (Read { snapshot, from: None, without: Vec::new() }, Vec::new());
         loop {
             let Chunk { parts, next, .. } = self.operate(backup::READ, &read).to_value().unwrap();
-            imports.push(Import { stamp, parts });
+            imports.push(Import { stamp, parts, restore: Restore::default() });
             if next.is_none() {
                 return imports;
             }
@@ -572,6 +575,40 @@ fn a_forgotten_call_from_the_future_is_not_applied_again_when_its_date_comes_aft
     assert!(has_code(&restored.call(call("c", 1, 0, 1).at(at)), ErrorCode::Expired));
 }
 
+#[test]
+fn a_restore_goes_on_when_its_backup_expires_the_present() {
+    let (mut shard, day) = (roomy(), Duration::from_secs(86_400));
+    shard.now.unix_ms += day.as_millis() as u64;
+    shard.fail_over();
+    assert!(is_ok(&shard.call(call("c", 1, 0, 1))));
+    shard.wait(3 * WINDOW);
+    let imports = shard.back_up(|_| {});
+
+    let mut restored = roomy();
+    restored.pass(day);
+    restored.restore(crate::backup::LAYOUT, &imports);
+    restored.operate(backup::WAKE, &[Path::root()]);
+    assert!(has_code(&restored.call(call("c", 1, 0, 1)), ErrorCode::Expired));
+    let late = call("late", 1, 0, 0).by("admin", Role::Operator).at(START_MS);
+    assert!(has_code(&restored.call(Sent { event: backup::WAKE, ..late }), ErrorCode::Expired));
+}
+
+#[test]
+fn a_long_value_is_logged_only_twice_when_it_is_restored() {
+    let (stretch, stretches) = (vec![7; 128 << 10], 32);
+    let imports = (1..=stretches).map(|number| {
+        let fragment = crate::backup::Fragment { key: &[0, 0x80, 0, 0], value: &stretch, is_last: number == stretches };
+        let cells = crate::state::layout::encode(&fragment).into_vec().into();
+        let part = Part { context: Path::root(), exists: false, sleeps: false, cells };
+        Import { stamp: Stamp::default(), parts: vec![part], restore: Restore::default() }
+    });
+    let mut shard = roomy();
+    shard.restore(crate::backup::LAYOUT, &Vec::from_iter(imports));
+    let bytes = stretches * stretch.len();
+    assert_eq!(shard.store.pages.borrow()[&b"/"[..]].get(&[0, 0x80, 0, 0]).map(<[u8]>::len), Some(bytes));
+    assert!(shard.logged_bytes < 3 * bytes, "{} bytes were logged", shard.logged_bytes);
+}
+
 /// The cells are as a release of layout 1 backed them up, after the calls 5, 6 and 38 of the client `c` of the subject
 /// `s`. The first acknowledged all before it.
 #[test]
@@ -586,7 +623,7 @@ fn the_records_of_a_backup_without_roles_serve_every_role() {
     let cells = cells.map(|(key, value)| [&[key.len() as u8], key, &[value.len() as u8], value, &[1]].concat());
     let part = Part { context: Path::root(), exists: false, sleeps: false, cells: cells.concat().into() };
     let mut shard = roomy();
-    shard.restore(1, &[Import { stamp: Stamp::default(), parts: vec![part] }]);
+    shard.restore(1, &[Import { stamp: Stamp::default(), parts: vec![part], restore: Restore::default() }]);
 
     for role in [Role::Player, Role::Server, Role::Operator] {
         for seq in [5, 6, 38] {

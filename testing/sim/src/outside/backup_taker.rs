@@ -75,7 +75,7 @@ impl BackupTaker {
         let (backup, subtrees) = self.current.get_or_insert_with(begin);
         match subtrees.last().cloned() {
             Some(subtree) => {
-                let read = Read { snapshot: backup.opened.snapshot.clone(), from };
+                let read = Read { snapshot: backup.opened.snapshot.clone(), from, without: Vec::new() };
                 self.ask(cluster, subtree, backup::READ, &read);
             }
             None => self.rest(cluster),

@@ -2,11 +2,11 @@
 
 use loom_engine::Standalone;
 use loom_protocol::Path;
-use loom_protocol::backup::{self, Chunk, Import, Opened, Part, Read};
+use loom_protocol::backup::{self, Chunk, Opened, Part, Read};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
-use crate::restoration::send_to;
+use crate::restoration::{import_of, send_to};
 
 /// Panics if any step fails.
 pub(super) fn copy(source: &mut Standalone, destination: &mut Standalone) {
@@ -14,7 +14,8 @@ pub(super) fn copy(source: &mut Standalone, destination: &mut Standalone) {
     let mut parts: Vec<Part> = Vec::new();
     let mut reads = vec![(Path::root(), None)];
     while let Some((subtree, from)) = reads.pop() {
-        let chunk: Chunk = send(source, &subtree, backup::READ, &Read { snapshot: snapshot.clone(), from });
+        let read = Read { snapshot: snapshot.clone(), from, without: Vec::new() };
+        let chunk: Chunk = send(source, &subtree, backup::READ, &read);
         parts.extend(chunk.parts);
         reads.extend(chunk.beyond.into_iter().map(|beyond| (beyond, None)));
         reads.extend(chunk.next.map(|next| (subtree, Some(next))));
@@ -22,7 +23,7 @@ pub(super) fn copy(source: &mut Standalone, destination: &mut Standalone) {
     send::<IgnoredAny>(source, &Path::root(), backup::CLOSE, &snapshot);
 
     for part in &parts {
-        send::<IgnoredAny>(destination, &part.context, backup::IMPORT, &Import { stamp, parts: vec![part.clone()] });
+        send::<IgnoredAny>(destination, &part.context, backup::IMPORT, &import_of(stamp, vec![part.clone()]));
     }
     for part in parts.iter().filter(|part| part.sleeps) {
         send::<IgnoredAny>(destination, &part.context, backup::WAKE, &[&part.context]);

@@ -1,0 +1,150 @@
+//! Backups of less than the whole world, restored into their own cluster or into a new one.
+
+use std::time::{Duration, Instant};
+
+use loom_local::{LocalCluster, Options};
+use serde_json::Value;
+
+use crate::shell::Shell;
+
+const ADA: &str = "/region:eu/account:ada";
+const BOB: &str = "/region:eu/account:bob";
+const EVE: &str = "/region:us/account:eve";
+
+fn start() -> (LocalCluster, Shell) {
+    let environment = vec![(crate::APPLICATION.into(), "mint".into())];
+    let cluster = LocalCluster::start(Options { nodes: 1, environment, ..Options::default() }).unwrap();
+    let loom = Shell::of(&cluster);
+    (cluster, loom)
+}
+
+fn sign_up(region: &str, name: &str) -> String {
+    format!(r#"call / sign_up {{"region":"{region}","name":"{name}"}}"#)
+}
+
+fn file(cluster: &LocalCluster, name: &str) -> String {
+    cluster.folder().join(name).display().to_string()
+}
+
+fn gate(loom: &Shell, account: &str, shut: bool) {
+    loom.says(&format!(r#"call {account} gate {{"shut":{shut}}}"#), "{}");
+}
+
+#[track_caller]
+fn await_coins(loom: &Shell, account: &str, coins: u32) {
+    loom.soon_says(&format!("call {account} coins"), &format!("has {coins} coins"));
+}
+
+/// Waits until there are so many.
+#[track_caller]
+fn dead_letters(loom: &Shell, count: usize) -> Vec<Value> {
+    let start = Instant::now();
+    loop {
+        let letters = loom.json("dead-letters")["dead_letters"].as_array().cloned().unwrap_or_default();
+        if letters.len() == count {
+            return letters;
+        }
+        assert!(start.elapsed() < Duration::from_secs(60), "there are not {count} dead letters: {letters:?}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Ada has two coins on their way to Bob, and two to Eve.
+fn with_payments_on_their_way() -> (LocalCluster, Shell) {
+    let (cluster, loom) = start();
+    for (region, name) in [("eu", "ada"), ("eu", "bob"), ("us", "eve")] {
+        loom.says(&sign_up(region, name), "{}");
+    }
+    for receiver in [BOB, EVE] {
+        gate(&loom, receiver, true);
+        loom.says(&format!(r#"call {ADA} pay {{"to":"{receiver}"}}"#), "{}");
+    }
+    (cluster, loom)
+}
+
+pub(crate) fn one_that_is_restored_in_place_loses_and_repeats_no_follow_up() {
+    let (cluster, loom) = with_payments_on_their_way();
+    let (file, pay_nobody) = (file(&cluster, "eu"), format!(r#"call {ADA} pay_named {{"to":"nobody"}}"#));
+    loom.says(&pay_nobody, "{}");
+    dead_letters(&loom, 1);
+    loom.says(&format!("backup {file} --context /region:eu"), "contexts");
+    for receiver in [BOB, EVE] {
+        gate(&loom, receiver, false);
+        await_coins(&loom, receiver, 2);
+    }
+    loom.says(&pay_nobody, "{}");
+    dead_letters(&loom, 2);
+
+    // The second time, the addresses also have what the first restore has left.
+    for _ in 0..2 {
+        loom.says(r#"call / raze {"region":"eu"}"#, "{}");
+        loom.says(&format!("restore {file}"), "Restored");
+        await_coins(&loom, BOB, 0);
+        gate(&loom, BOB, false);
+        await_coins(&loom, BOB, 2);
+        let letters = dead_letters(&loom, 4);
+        assert_eq!(letters.iter().filter(|letter| letter["code"] == "restored").count(), 2);
+        await_coins(&loom, EVE, 2);
+    }
+    for left in (0..4).rev() {
+        let id = dead_letters(&loom, left + 1)[0]["id"].take();
+        loom.says(&format!("dead-letters discard --yes {}", id.as_str().unwrap()), "Discarded: 1.");
+    }
+    loom.says(&format!(r#"call {ADA} pay {{"to":"{BOB}"}}"#), "{}");
+    await_coins(&loom, BOB, 4);
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+}
+
+pub(crate) fn a_world_comes_back_region_by_region() {
+    let (cluster, loom) = with_payments_on_their_way();
+    let [eu, us, rest] = ["eu", "us", "rest"].map(|name| file(&cluster, name));
+    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
+    loom.says(&format!("backup {eu} --context /region:eu"), "5 contexts");
+    gate(&loom, EVE, false);
+    await_coins(&loom, EVE, 2);
+    loom.says(&format!("backup {us} --context /region:us"), "3 contexts");
+    loom.ends_with(1, &format!("backup {rest} --without regio"), "no kind `regio`");
+    loom.says(&format!("backup {rest} --without region"), "holds / (without region): 0 contexts");
+
+    for order in [[&us, &eu, &rest], [&rest, &eu, &us]] {
+        let (_restored, loom) = start();
+        order.iter().for_each(|file| loom.says(&format!("restore {file}"), "Restored"));
+        let root = loom.json("inspect /")["fields"].take();
+        assert_eq!(root, serde_json::json!({"motto": "thrift", "regions": ["eu", "us"]}));
+        gate(&loom, BOB, false);
+        await_coins(&loom, BOB, 2);
+        assert!(dead_letters(&loom, 2).iter().all(|letter| letter["code"] == "restored"));
+        await_coins(&loom, EVE, 2);
+        loom.ends_with(3, &sign_up("eu", "eve"), "taken");
+        loom.ends_with(3, &format!("restore {rest}"), "not_empty");
+    }
+}
+
+pub(crate) fn an_owner_that_a_restore_creates_has_its_unique_name_and_its_version() {
+    let (cluster, loom) = start();
+    let file = file(&cluster, "bag");
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&format!("backup {file} --context {ADA}/bag:main"), "1 contexts");
+    loom.says(r#"call / raze {"region":"eu"}"#, "{}");
+    loom.soon_says(&sign_up("us", "ada"), "{}");
+    loom.ends_with(1, &format!("restore {file}"), "/region:us/account:ada has its unique name");
+    loom.ends_with(3, &format!("call {ADA} coins"), "no_such_context");
+
+    let (_restored, loom) = start();
+    loom.says(&format!("restore {file}"), "Restored");
+    loom.says(&format!("call {ADA} coins"), "has 0 coins");
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+}
+
+pub(crate) fn a_dead_letter_that_was_sent_by_name_is_retried_by_name() {
+    let (_cluster, loom) = start();
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&sign_up("us", "eve"), "{}");
+    loom.says(&format!("call {EVE} be_proud"), "{}");
+    loom.says(&format!(r#"call {ADA} pay_named {{"to":"eve"}}"#), "{}");
+    dead_letters(&loom, 1);
+    loom.says(r#"call / raze {"region":"us"}"#, "{}");
+    loom.soon_says(&sign_up("eu", "eve"), "{}");
+    loom.says("dead-letters retry --from /", "Sent again: 1.");
+    await_coins(&loom, "/region:eu/account:eve", 1);
+}

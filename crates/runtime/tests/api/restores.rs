@@ -1,0 +1,390 @@
+//! The events of a restore, with states at the limits and with backups that were made by hand.
+
+use std::time::Duration;
+
+use loom::prelude::*;
+use loom::testing::{Value as Json, json};
+use loom_engine::{Standalone, TaskRemedy, limits};
+use loom_protocol::backup::{self, Chunk, Opened, Part};
+use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role, Stamp};
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+
+const START_MS: u64 = 1_800_000_000_000;
+const HOUR: Duration = Duration::from_secs(3600);
+const ADA: &str = "/town:a/citizen:ada";
+
+#[loom::task(concurrency = 64, timeout = "5s", backoff = "1s", deadline = "1h")]
+async fn errand(_task: &Task, _input: u32) -> Result<bool, Retry> {
+    Ok(true)
+}
+
+#[loom::context(version = 2)]
+struct Land {
+    towns: Children<Town>,
+    tax: Value<u32>,
+}
+
+#[loom::context(owner = Land)]
+struct Town {
+    citizens: Children<Citizen>,
+    stores: Map<u32, String>,
+    rings: Counter,
+}
+
+#[loom::context(owner = Town, unique)]
+struct Citizen {
+    letters: Counter,
+}
+
+#[loom::events]
+impl Land {
+    #[upgrade]
+    fn upgrade(&self, _from: u32) {
+        self.tax.set(10);
+    }
+
+    #[event]
+    fn found(&self, town: Name) {
+        self.towns.create(&town);
+    }
+
+    #[event]
+    fn raze(&self, town: Name) {
+        self.towns.delete(&town);
+    }
+
+    #[event]
+    fn levy(&self, tax: u32) {
+        self.tax.set(tax);
+    }
+
+    #[event(read_only)]
+    fn tax(&self) -> u32 {
+        self.tax.get()
+    }
+
+    #[event]
+    fn bear(&self, cx: &Cx<Self>, citizen: Address<Citizen>) -> bool {
+        cx.create_unique(&citizen).is_some()
+    }
+
+    #[event]
+    fn resettle(&self, cx: &Cx<Self>, name: Name, from: Address<Town>, to: Address<Town>) {
+        cx.owned(&to).unwrap().arrive(cx.owned(&from).unwrap().leave(&name, &to));
+    }
+}
+
+#[loom::events]
+impl Town {
+    #[event]
+    fn store(&self, key: u32, bytes: usize) {
+        self.stores.insert(&key, "x".repeat(bytes));
+    }
+
+    #[event(read_only)]
+    fn stored(&self) -> usize {
+        self.stores.entries().iter().map(|(_, store)| store.len()).sum()
+    }
+
+    #[event]
+    fn run_errands(&self, cx: &Cx<Self>, count: u32) {
+        (0..count).for_each(|number| drop(cx.start::<errand>(number)));
+    }
+
+    #[on_finished(errand)]
+    fn ran(&self, _is_done: bool) {}
+
+    #[event]
+    fn wind(&self, cx: &Cx<Self>, count: u32) {
+        (0..count).for_each(|number| cx.timer(&format!("{number:0200}")).after(Duration::from_secs(1)).ring());
+    }
+
+    #[event]
+    fn ring(&self) -> i64 {
+        self.rings.add(1);
+        self.rings.get()
+    }
+
+    #[internal]
+    fn leave(&self, name: &Name, to: &Address<Self>) -> Parcel<Citizen> {
+        self.citizens.detach(name, to).unwrap()
+    }
+
+    #[internal]
+    fn arrive(&self, citizen: Parcel<Citizen>) {
+        assert!(self.citizens.attach(citizen).is_ok());
+    }
+}
+
+#[loom::events]
+impl Citizen {
+    #[event]
+    fn read(&self) -> i64 {
+        self.letters.add(1);
+        self.letters.get()
+    }
+}
+
+struct World {
+    shards: Standalone,
+    /// A backup has the retry records of its world's operator, and every world counts its calls from one.
+    operator: &'static str,
+}
+
+#[derive(Serialize)]
+struct Import<'a> {
+    stamp: Stamp,
+    parts: &'a [Part],
+    restore: Json,
+}
+
+impl World {
+    fn new(operator: &'static str) -> Self {
+        Self { shards: Standalone::new(loom::application::<Land>(), START_MS), operator }
+    }
+
+    fn with_towns(towns: &[&str]) -> Self {
+        let mut world = Self::new("founder");
+        towns.iter().for_each(|town| world.run("/", "found", json!({ "town": town })));
+        world
+    }
+
+    fn outcome(&mut self, to: &str, event: &str, args: impl Serialize) -> Outcome {
+        let operator = Caller { subject: self.operator.into(), role: Role::Operator };
+        self.shards.call(&operator, &to.parse().unwrap(), event, Payload::from_value(Encoding::Binary, &args).unwrap())
+    }
+
+    /// An error is the rejection's code.
+    fn call<R: DeserializeOwned>(&mut self, to: &str, event: &str, args: impl Serialize) -> Result<R, String> {
+        match self.outcome(to, event, args) {
+            Outcome::Ok(_, result) => Ok(result.to_value().unwrap()),
+            Outcome::Rejected(_, rejection) => Err(rejection.code.to_string()),
+            Outcome::Error(error) => panic!("{event}: {error:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn run(&mut self, to: &str, event: &str, args: impl Serialize) {
+        let outcome = self.outcome(to, event, args);
+        assert!(matches!(outcome, Outcome::Ok(..)), "{event}: {outcome:?}");
+    }
+
+    fn back_up(&mut self, root: &str) -> Vec<Part> {
+        #[derive(Serialize)]
+        struct Read<'a> {
+            snapshot: &'a backup::SnapshotId,
+            from: Option<serde_bytes::ByteBuf>,
+        }
+        let Opened { snapshot, .. } = self.call(root, backup::OPEN, ()).unwrap();
+        let (mut parts, mut from) = (Vec::new(), None);
+        loop {
+            let chunk: Chunk = self.call(root, backup::READ, Read { snapshot: &snapshot, from }).unwrap();
+            parts.extend(chunk.parts);
+            from = chunk.next;
+            if from.is_none() {
+                self.run(root, backup::CLOSE, &snapshot);
+                return parts;
+            }
+        }
+    }
+
+    #[track_caller]
+    fn import(&mut self, root: &str, parts: &[Part]) {
+        for part in parts.chunks(1) {
+            self.run(root, backup::IMPORT, import_of(root, part));
+        }
+    }
+}
+
+fn import_of<'a>(root: &str, parts: &'a [Part]) -> Import<'a> {
+    let restore = json!({"id": 7, "extent": {"root": root, "without": []}});
+    Import { stamp: Stamp { clock: 1000, shard: 1 }, parts, restore }
+}
+
+/// A context that exists, and has these other cells.
+fn part(context: &str, cells: &[(Vec<u8>, Vec<u8>)]) -> Part {
+    let mut bytes = vec![2, 0, 1, 0, 1];
+    for (key, value) in cells {
+        bytes.extend([sized(key), sized(value), vec![1]].concat());
+    }
+    Part { context: context.parse().unwrap(), exists: true, sleeps: true, cells: bytes.into() }
+}
+
+fn sized(bytes: &[u8]) -> Vec<u8> {
+    let length = bytes.len();
+    let prefix = if length < 128 { vec![length as u8] } else { vec![length as u8 | 0x80, (length >> 7) as u8] };
+    [&prefix, bytes].concat()
+}
+
+fn follow_up(seq: u64, to: &str, method: &str, args: &Json) -> (Vec<u8>, Vec<u8>) {
+    let key = [&[0x15], &loom_units::stable_hash(to.as_bytes()).to_be_bytes()[..], &seq.to_be_bytes()].concat();
+    (key, [sized(to.as_bytes()), sized(method.as_bytes()), vec![1], sized(&rmp_serde::to_vec(args).unwrap())].concat())
+}
+
+fn bucket_of(citizen: &str) -> String {
+    format!("/loom.names:{}", loom_units::stable_hash(format!("citizen:{citizen}").as_bytes()) % 256)
+}
+
+#[test]
+fn a_cell_whose_key_has_not_its_kinds_shape_is_refused() {
+    let mut world = World::new("restorer");
+    let long_timer = [&[0, 3][..], &[b'x'; 1020]].concat();
+    for key in [&[0x15][..], &[0x15; 18], &[0x41, 1], &[0, 0x30, 1], &[0x50], b"\0\x02kind", &long_timer] {
+        let parts = [part("/town:a", &[(key.to_vec(), Vec::new())])];
+        for event in [backup::IMPORT, "loom.restore.vet"] {
+            assert_eq!(world.call::<IgnoredAny>("/", event, import_of("/", &parts)), Err("handler_failed".into()));
+        }
+    }
+    assert_eq!(world.call::<i64>("/town:a", "ring", json!({})), Err("no_such_context".into()));
+}
+
+#[test]
+fn a_part_outside_the_backups_root_is_refused() {
+    let parts = [part("/town:a", &[]), part("/town:ab", &[])];
+    let imported = World::new("restorer").call::<IgnoredAny>("/", backup::IMPORT, import_of("/town:a", &parts));
+    assert_eq!(imported, Err("handler_failed".into()));
+}
+
+#[test]
+fn a_context_at_the_limit_of_its_state_is_restored_with_its_tasks() {
+    let mut world = World::with_towns(&["a"]);
+    world.run("/town:a", "run_errands", json!({"count": 100}));
+    let (mut key, mut bytes, mut stored) = (0, 1 << 20, 0);
+    while bytes > 16 {
+        match world.call::<IgnoredAny>("/town:a", "store", json!({"key": key, "bytes": bytes})) {
+            Ok(_) => (key, stored) = (key + 1, stored + bytes),
+            Err(_) => bytes /= 2,
+        }
+    }
+    let mut restored = World::new("restorer");
+    restored.import("/town:a", &world.back_up("/town:a"));
+    assert_eq!(restored.call("/town:a", "stored", json!({})), Ok(stored));
+    assert_eq!(restored.shards.parked_tasks().len(), 100);
+}
+
+#[test]
+fn the_longest_value_that_an_event_can_write_is_restored() {
+    let mut world = World::with_towns(&["a"]);
+    let bytes = limits::EVENT_BYTES - 32;
+    world.run("/town:a", "store", json!({"key": 0, "bytes": bytes}));
+    world.run("/town:a", "store", json!({"key": 1, "bytes": 1000}));
+    let parts = world.back_up("/town:a");
+    let mut restored = World::new("restorer");
+    // The value ends in the same event as the one that follows it.
+    let (most, last) = parts.split_at(parts.len() - 2);
+    restored.import("/town:a", most);
+    restored.run("/town:a", backup::IMPORT, import_of("/town:a", last));
+    assert_eq!(restored.call("/town:a", "stored", json!({})), Ok(bytes + 1000));
+}
+
+#[test]
+fn a_root_that_was_only_read_is_still_empty_whatever_its_upgrade_wrote() {
+    let mut world = World::with_towns(&[]);
+    world.run("/", "levy", json!({"tax": 3}));
+    assert_eq!(world.call::<IgnoredAny>("/", backup::CHECK, 3), Err("not_empty".into()));
+
+    let mut restored = World::new("restorer");
+    assert_eq!(restored.call("/", "tax", json!({})), Ok(10));
+    restored.run("/", backup::CHECK, 3);
+    restored.import("/", &world.back_up("/"));
+    assert_eq!(restored.call("/", "tax", json!({})), Ok(3));
+    assert_eq!(restored.call::<IgnoredAny>("/", backup::CHECK, 3), Err("not_empty".into()));
+}
+
+#[test]
+fn a_restored_task_replaces_the_orphan_that_its_deletion_left() {
+    let mut world = World::with_towns(&["a"]);
+    world.run("/town:a", "run_errands", json!({"count": 1}));
+    let parts = world.back_up("/town:a");
+    world.run("/", "raze", json!({"town": "a"}));
+    world.import("/town:a", &parts);
+    let [task] = &world.shards.parked_tasks()[..] else { panic!("one task is parked") };
+    world.shards.remedy_task(&task.id, TaskRemedy::Discard);
+    assert!(world.shards.parked_tasks().is_empty());
+}
+
+#[test]
+fn one_event_wakes_only_so_many_timers() {
+    let towns = ["a", "b", "c", "d"];
+    let mut world = World::with_towns(&towns);
+    let mut asleep = Vec::from_iter(towns.map(|town| format!("/town:{town}")));
+    asleep.iter().for_each(|town| world.run(town, "wind", json!({"count": 2000})));
+    let mut restored = World::new("restorer");
+    restored.import("/", &world.back_up("/"));
+    restored.shards.advance(Duration::from_secs(2));
+    while !asleep.is_empty() {
+        let left: Vec<usize> = restored.call("/", backup::WAKE, &asleep).unwrap();
+        assert_eq!(left, Vec::from_iter(1..asleep.len()));
+        assert_eq!(restored.call(&asleep.remove(0), "ring", json!({})), Ok(2001));
+    }
+}
+
+#[test]
+fn a_forwarding_address_ages_only_once_its_restore_has_ended() {
+    let mut world = World::with_towns(&["a", "b"]);
+    world.run("/", "bear", json!({ "citizen": ADA }));
+    world.run("/", "resettle", json!({"name": "ada", "from": "/town:a", "to": "/town:b"}));
+    let mut parts = world.back_up("/");
+    parts.iter_mut().for_each(|part| part.sleeps = part.context.as_str() == ADA);
+
+    let mut restored = World::new("restorer");
+    let is_forwarded_after = |restored: &mut World, minutes| {
+        for _ in 0..minutes {
+            restored.shards.advance(HOUR / 60);
+            restored.run("/town:b", "ring", json!({}));
+        }
+        matches!(restored.outcome(ADA, "read", json!({})), Outcome::Rejected(_, why) if why.moved_to.is_some())
+    };
+    restored.import("/", &parts);
+    assert!(is_forwarded_after(&mut restored, 60));
+    restored.run("/", backup::WAKE, [ADA]);
+    assert!(is_forwarded_after(&mut restored, 9));
+    assert!(!is_forwarded_after(&mut restored, 60));
+
+    let vetted: Json = World::new("restorer").call("/", "loom.restore.vet", import_of("/", &parts)).unwrap();
+    assert_eq!(vetted["forwarding"], json!([ADA]));
+}
+
+#[test]
+fn a_subtree_replays_no_change_of_a_name_and_sends_by_name_only_within_itself() {
+    let mut world = World::with_towns(&["b"]);
+    let eve = "/town:b/citizen:eve";
+    world.run("/", "bear", json!({ "citizen": eve }));
+    let letter = |seq, to| follow_up(seq, &format!("{}/citizen:{to}", bucket_of(to)), "read", &json!({}));
+    let relisting = follow_up(4, &bucket_of("bob"), "loom.relist", &json!({"from": "/town:a/citizen:bob", "to": null}));
+    let town = part("/town:a", &[letter(1, "ada"), letter(2, "eve"), letter(3, "nobody"), relisting]);
+    world.run("/", backup::ENLIST, json!({ "path": ADA }));
+    world.import("/town:a", &[town, part(ADA, &[])]);
+    world.run("/", backup::WAKE, ["/town:a", ADA]);
+    world.shards.advance(Duration::from_secs(5));
+
+    assert_eq!(world.call("/", "bear", json!({"citizen": "/town:b/citizen:bob"})), Ok(true));
+    assert_eq!([ADA, eve].map(|citizen| world.call(citizen, "read", json!({}))), [Ok(2), Ok(1)]);
+    let kept = Vec::from_iter(world.shards.dead_letters().into_iter().map(|it| (it.id.number, it.rejection.code)));
+    assert_eq!(kept, [(2, "restored".into()), (3, "restored".into())]);
+}
+
+#[test]
+fn a_restore_takes_over_a_name_that_it_has_reserved_and_no_other() {
+    let mut world = World::with_towns(&["a", "b"]);
+    let enlist = |world: &mut World, path: &str, step: &str| {
+        let path: Path = path.parse().unwrap();
+        world.call::<IgnoredAny>("/", backup::ENLIST, json!({"path": path, "step": step})).map(drop)
+    };
+    // To the directory, this is how a context looks whose deletion has yet to reach it.
+    world.run("/", "bear", json!({ "citizen": ADA }));
+    assert_eq!(enlist(&mut world, ADA, "reserve"), Err("unsettled".into()));
+    assert_eq!(enlist(&mut world, ADA, "release"), Ok(()));
+    assert_eq!(enlist(&mut world, "/town:b/citizen:ada", "check"), Err("name_taken".into()));
+
+    let bob = "/town:a/citizen:bob";
+    for step in ["check", "reserve", "reserve", "release"] {
+        assert_eq!(enlist(&mut world, bob, step), Ok(()));
+    }
+    let bob = "/town:b/citizen:bob";
+    for step in ["reserve", "confirm", "release"] {
+        assert_eq!(enlist(&mut world, bob, step), Ok(()));
+    }
+    assert_eq!(enlist(&mut world, bob, "check"), Err("unsettled".into()));
+}
