@@ -1,0 +1,26 @@
+# A backup region by region omitted the root, and doubled follow-ups
+
+## How it showed
+
+Found by reading. The operator's guide advises backing up a large world region by region. No such file had the root's own state, and follow-ups between regions were applied twice, or rejected because their receiver had not been restored yet.
+
+## Cause
+
+A backup could only be of a whole subtree, and the root's is the whole world. Each file has its own stamp, so a follow-up can be pending in one and applied in another.
+
+## Fix
+
+`loom backup --without KIND` takes `/` without its children of that kind. The shards skip those pages by their keys, so it takes only as long as the rest is large. It also leaves out the root's
+list of them, their senders' retry records, and the directory of names, which each restore fills for its own contexts. The files can be restored in any order.
+A follow-up from one file to another becomes a dead letter, as [features-3](features-3-subtree-restored-in-place.md) describes.
+
+The files still have different stamps. An event that spans two regions between their stamps is in only one, and if it has taken a context with a unique name from the earlier to the later, the second of those two
+restores is refused. Only one snapshot of the whole world avoids that.
+
+## Test
+
+`a_world_comes_back_region_by_region` in `crates/cli/tests/commands/subtrees.rs`, in two orders. It fails without the fix, where there is no `--without`.
+
+## Cost
+
+The file's header may have one more field. Other files are as before.
