@@ -16,8 +16,8 @@ gone with its state and its tasks, and its unique name was taken for good.
 ## Fix
 
 A run keeps a wrapping sum, `Footprint::loose_parcels`. `detach_child` adds a hash of the parcel's `Journey`, and `attach_child` takes it off. A call to
-another shard returns its share in `Returned`, and `undo_on_error` puts back the sum that it began with. An event that would succeed with a sum other than
-zero is rejected with `handler_failed`. That covers a parcel that is dropped, one whose attaching is undone, and one that is attached twice.
+another shard returns its share in `Returned`, and `undo_on_error` puts back the sum that it began with. `Scope::end` rejects an event that would succeed with a sum other than
+zero, with `handler_failed`. That covers a parcel that is dropped, one whose attaching is undone, and one that is attached twice.
 
 ## Test
 
@@ -32,5 +32,8 @@ the parcel to another owner than it was bound for, and deleting it there.
 follow-up or a timer, is now rejected, which its documentation never allowed. A parcel that is stored already can't be attached any more.
 
 ## Considered and not done
+
+The check was first made in `Run::conclude`, after the application had returned. The simulator's replay wraps the application, and so took such an event for one
+that succeeds: `a_cluster_under_any_faults_gives_the_answers_of_one_shard` failed, since its generated programs drop parcels. That test is unchanged.
 
 `Drop` can't tell: a parcel is dropped whenever it has been encoded for another shard, and by every unwinding. A plain count is fooled by a copy.
