@@ -5,6 +5,7 @@ mod dead_letters;
 mod deploys;
 mod everyday;
 mod mint;
+mod old_backup;
 mod shell;
 mod subtrees;
 mod tasks;
@@ -31,6 +32,7 @@ macro_rules! trials {
 fn main() -> ExitCode {
     if matches!(std::env::args().nth(1).as_deref(), Some("node" | "stored-schema")) {
         return match std::env::var(APPLICATION).as_deref() {
+            Ok("archive") => loom::main::<loom_test_apps::archive::Archive>(),
             Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
             Ok("guild-added") => loom::main::<guild::added::Guild>(),
             Ok("guild-botched") => loom::main::<guild::botched::Guild>(),
@@ -65,6 +67,7 @@ fn main() -> ExitCode {
         subtrees::a_world_comes_back_region_by_region,
         subtrees::an_owner_that_a_restore_creates_has_its_unique_name_and_its_version,
         subtrees::a_dead_letter_that_was_sent_by_name_is_retried_by_name,
+        old_backup::it_is_restored_with_all_that_it_held,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];
