@@ -70,7 +70,13 @@ pub(crate) async fn drain(node: &str, cluster: &Connection, screen: Screen) -> R
         never = follow => never,
     };
     drop(bar);
-    screen.show(&answer, |_| format!("{node} is drained, and can be stopped."))
+    screen.show(&answer, |answer| match answer["copies"].as_u64().unwrap_or(0) {
+        0 => format!("{node} is drained, and can be stopped."),
+        left => format!(
+            "{node} is drained, and can be stopped. It keeps {left} replicas that no other machine could take, so the \
+             cluster will tolerate fewer losses without it."
+        ),
+    })
 }
 
 #[derive(Args)]

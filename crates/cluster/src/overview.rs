@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loom_units::NodeId;
 
+use crate::ring::Spread;
 use crate::{Directory, Health, ShardRecord};
 
 /// The share of its cores that a cluster should use, so that a failure or a festival finds room.
@@ -144,6 +145,14 @@ impl<'a> ShardSummary<'a> {
     /// Whether it has a leader and a quorum.
     pub fn is_served(&self) -> bool {
         matches!(self.state, ShardState::Serving | ShardState::Degraded)
+    }
+
+    /// Whether it could do without the replica on `node`: that is one too many, or some other node may take it.
+    pub fn could_move(&self, node: NodeId, directory: &Directory) -> bool {
+        let (members, wanted) = (&self.record.members, directory.config().map_or(0, |config| config.replicas()));
+        let (spread, others) = (Spread::new(directory, wanted), members.iter().copied().filter(|&id| id != node));
+        let mut outsiders = directory.nodes().filter(|(id, other)| other.takes_work() && !members.contains(id));
+        others.clone().count() >= wanted || outsiders.any(|(_, other)| spread.admits(others.clone(), other))
     }
 
     /// How many machines may be lost, those with most replicas first, before it has no quorum. With fewer members than

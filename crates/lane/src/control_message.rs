@@ -14,6 +14,10 @@ pub(crate) enum Message {
     Membership(loom_cluster::Message),
     /// Asks the process of this generation to drain.
     Drain { generation: GenerationId },
+    /// Asks a node, on behalf of another's drain, to answer if it is not draining itself.
+    AskIfStaying(TaskId),
+    /// That answer.
+    Staying(TaskId),
     /// Part of a cluster query.
     Query { task_id: TaskId, question: Question },
     /// A lane's answer to that.

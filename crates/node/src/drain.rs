@@ -31,7 +31,7 @@ async fn drain(node: &Node) -> anyhow::Result<()> {
         let answer = ask(node, true, "drain", json!({"node": node.config.settings.identity.name})).await?;
         match answer.status {
             200 => return Ok(()),
-            // A large drain outlasts one request.
+            // A large drain outlasts one request, and replicas that are away may come back.
             429 | 503 => sleep(LOOK_INTERVAL).await,
             _ => bail!("{}", answer.body["error"]["message"].as_str().unwrap_or_default()),
         }

@@ -1,38 +1,119 @@
-//! Tells when a draining node can be stopped. The replica placers of its shards do the draining.
+//! Tells when a draining node can be destroyed. The replica placers of its shards do the draining.
+//!
+//! An operator may destroy every machine whose drain has succeeded. So each shard in which the node keeps a replica must
+//! have a quorum on nodes that are not draining at all.
+//!
+//! Gossip can't show that, since it may be late with the news of another drain. So those nodes are asked, and only once
+//! this one is known to be draining. Of several drains, the last to begin then counts on none of the others' nodes.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use loom_cluster::{Directory, Overview};
-use loom_units::{GenerationId, Moment, NodeId};
+use loom_cluster::{Directory, NodeRecord, Overview, ShardState, ShardSummary};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId};
+use serde_json::json;
 
-/// Replicas that nothing has begun to replace for this long have nowhere to go, as when their zone has no other
-/// machine.
+use super::Progress;
+use super::error::ApiError;
+use crate::control::{Effect, name_of};
+use crate::control_message::{Message, TaskId};
+
+/// If no replica could be moved for this long, the drain has got as far as it will.
 const STUCK_AFTER: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct Drain {
     pub(super) node: NodeId,
     /// Of the process that was asked to drain. A restart undoes it.
-    pub(super) generation: GenerationId,
-    pub(super) last_headway: Moment,
+    generation: GenerationId,
+    last_headway: Moment,
+    /// The nodes that have said that they are not draining.
+    staying: BTreeSet<NodeId>,
 }
 
 impl Drain {
-    /// Whether the node leads nothing, has no replica that could be elsewhere, and is needed for no quorum.
-    pub(super) fn is_done(&mut self, now: Moment, directory: &Directory) -> bool {
+    pub(super) fn new(now: Moment, node: &NodeRecord) -> Self {
+        Self { node: node.id(), generation: node.generation, last_headway: now, staying: BTreeSet::new() }
+    }
+
+    pub(super) fn handle_staying(&mut self, node: NodeId) {
+        self.staying.insert(node);
+    }
+
+    /// Succeeds once `node` leads nothing, has no replica that could be elsewhere, and is needed for no quorum.
+    pub(super) fn advance(
+        &mut self,
+        now: Moment,
+        task_id: TaskId,
+        node: &NodeRecord,
+        directory: &Directory,
+        effects: &mut Vec<Effect>,
+    ) -> Progress {
+        if node.generation != self.generation {
+            return Err(ApiError::unavailable("the node has restarted, which ends a drain"));
+        } else if !node.draining {
+            effects.push(Effect::Send(self.node, LaneKey::FIRST, Message::Drain { generation: self.generation }));
+            return Ok(None);
+        }
         let overview = Overview::of(directory);
-        let hosted = || overview.shards.iter().filter(|shard| shard.record.members.contains(&self.node));
-        if hosted().any(|shard| shard.record.learner.is_some()) {
+        let hosted: Vec<_> = overview.shards.iter().filter(|shard| self.has_replica(shard)).collect();
+        let movable: Vec<_> = hosted.iter().filter(|shard| shard.could_move(self.node, directory)).collect();
+        // A placer moves a working replica only while all the others work.
+        if hosted.iter().any(|shard| shard.record.learner.is_some())
+            || movable.iter().any(|shard| shard.state == ShardState::Serving)
+        {
             self.last_headway = now;
         }
-        let is_needed = hosted().filter(|shard| shard.record.is_founded()).any(|shard| {
-            let others = shard.healthy.iter().filter(|&&node| node != self.node).count();
-            shard.record.leader == self.node || others * 2 <= shard.record.members.len()
-        });
-        let working = directory.nodes().filter(|(_, node)| node.takes_work());
-        let machines: BTreeSet<_> = working.map(|(_, node)| &node.machine).collect();
-        let has_room = directory.config().is_some_and(|config| machines.len() >= config.replicas());
-        !is_needed && (hosted().next().is_none() || !has_room || now - self.last_headway > STUCK_AFTER)
+        let is_stuck = now - self.last_headway > STUCK_AFTER;
+        if !movable.is_empty() && !is_stuck {
+            return Ok(None);
+        }
+
+        let others: BTreeSet<_> = hosted.iter().flat_map(|shard| working_replicas(shard, directory)).collect();
+        let unasked = others.difference(&self.staying);
+        effects.extend(unasked.map(|&other| Effect::Send(other, LaneKey::FIRST, Message::AskIfStaying(task_id))));
+        match hosted.iter().find(|shard| self.is_needed(shard, directory)) {
+            None => Ok(Some(json!({ "node": node.name, "copies": hosted.len() }))),
+            Some(_) if !is_stuck => Ok(None),
+            Some(shard) => Err(self.refusal(shard, directory)),
+        }
     }
+
+    fn has_replica(&self, shard: &ShardSummary) -> bool {
+        shard.record.members.contains(&self.node) || shard.record.learner == Some(self.node)
+    }
+
+    fn is_needed(&self, shard: &ShardSummary, directory: &Directory) -> bool {
+        let staying = working_replicas(shard, directory).filter(|node| self.staying.contains(node));
+        (shard.record.is_founded() && shard.record.leader == self.node) || !is_quorum(staying.count(), shard)
+    }
+
+    /// A shard that lacks machines needs an operator. One whose other replicas are only away may come right by itself.
+    fn refusal(&self, shard: &ShardSummary, directory: &Directory) -> ApiError {
+        let (name, id) = (name_of(directory, self.node), shard.record.id.0);
+        let is_leaving = |id| directory.node(id).is_some_and(|node| node.is_up() && node.draining);
+        let may_stay = shard.record.members.iter().filter(|&&id| !is_leaving(id)).count();
+        if is_quorum(may_stay, shard) || shard.could_move(self.node, directory) {
+            return ApiError::unavailable(format!(
+                "do not stop {name} yet: shard {id:016x} needs it for a quorum, since other replicas are down, behind or \
+                 out of reach. See `loom status`, start the missing nodes or new ones, and try again"
+            ));
+        }
+        let message = format!(
+            "do not stop {name}: shard {id:016x} has no quorum without the nodes that are draining, and no other machine \
+             may take the replica, since a machine holds one of a shard's and, among three or more zones, a zone two. Start \
+             more nodes and drain it again, or restart it to use it again"
+        );
+        ApiError::new(409, "node_needed", message)
+    }
+}
+
+/// The replicas that work, and whose nodes take work. A shard that is being founded has nobody to vouch for them yet.
+fn working_replicas(shard: &ShardSummary, directory: &Directory) -> impl Iterator<Item = NodeId> {
+    let replicas = if shard.record.is_founded() { &shard.healthy } else { &shard.record.members };
+    replicas.iter().copied().filter(|&id| directory.node(id).is_some_and(NodeRecord::takes_work))
+}
+
+fn is_quorum(replicas: usize, shard: &ShardSummary) -> bool {
+    replicas * 2 > shard.record.members.len()
 }

@@ -126,6 +126,12 @@ impl OperatorApi {
         }
     }
 
+    pub(super) fn handle_staying(&mut self, task_id: TaskId, node: NodeId) {
+        if let Some(Task { work: Work::Drain(drain), .. }) = self.tasks.get_mut(&task_id) {
+            drain.handle_staying(node);
+        }
+    }
+
     pub(super) fn turn(&mut self, now: Moment, directory: &Directory, effects: &mut Vec<Effect>) -> Moment {
         if now >= self.next_review && !self.tasks.is_empty() {
             self.next_review = now + REVIEW_INTERVAL;
@@ -211,7 +217,7 @@ impl OperatorApi {
                 if !directory.nodes().any(|(_, other)| other.takes_work() && other.name != name) {
                     return Err(ApiError::new(409, "last_node", "no other node could take its work. Start one first"));
                 }
-                (Work::Drain(Drain { node: node.id(), generation: node.generation, last_headway: now }), DRAIN_LIMIT)
+                (Work::Drain(Drain::new(now, node)), DRAIN_LIMIT)
             }
         };
         let earlier = self.tasks.insert(task_id, Task { request: id, deadline: now + limit, work });
@@ -276,16 +282,7 @@ impl Task {
             Work::Remedy(sender, op, state) => send_once(state, sender, op.clone())?.map(|(_, body)| body),
             Work::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
-                if node.generation != drain.generation {
-                    return Err(ApiError::unavailable("the node has restarted, which ends a drain"));
-                } else if !node.draining {
-                    effects.push(Effect::Send(
-                        drain.node,
-                        LaneKey::FIRST,
-                        Message::Drain { generation: drain.generation },
-                    ));
-                }
-                (node.draining && drain.is_done(now, directory)).then(|| json!({ "node": node.name }))
+                drain.advance(now, task_id, node, directory, effects)?
             }
             Work::Query(_) => None,
         };

@@ -1,0 +1,79 @@
+//! An operator drains machines, and destroys every one whose drain has succeeded.
+
+use loom_sim::{Shape, Violation, node_name};
+use serde_json::{Value, json};
+
+use crate::stage::*;
+
+/// Asks each of `nodes` at once to drain itself, and returns the answers' statuses and bodies.
+fn drain_together(stage: &mut Stage, nodes: &[usize]) -> Result<Vec<(u16, Value)>, Violation> {
+    let ask = |&node: &usize| stage.ask(node, "drain", json!({"node": node_name(node)}));
+    let requests: Vec<_> = nodes.iter().map(ask).collect();
+    stage.run_until("the drains", |stage| requests.iter().all(|&request| stage.answer(request).is_some()))?;
+    Ok(requests.iter().filter_map(|&request| stage.answer(request)).map(|it| (it.status, it.body.clone())).collect())
+}
+
+fn drain(stage: &mut Stage, node: usize) -> Result<(u16, Value), Violation> {
+    Ok(drain_together(stage, &[node])?.remove(0))
+}
+
+fn assert_is_served(stage: &mut Stage) -> Verdict {
+    for event in [walk(0, 0), walk(1, 1), look(2)] {
+        assert!(committed(&stage.call(event)?));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_third_of_five_machines_is_not_drained_until_another_has_joined() -> Verdict {
+    let mut stage = stage_in(&Shape::of(5))?;
+    let answers = [drain(&mut stage, 0)?, drain(&mut stage, 1)?, drain(&mut stage, 2)?];
+    assert_eq!([answers[0].0, answers[1].0, answers[2].0], [200, 200, 409], "{answers:?}");
+    assert_eq!(answers[0].1["copies"], 5, "no other machine could take them");
+    assert_eq!(answers[2].1["error"]["code"], "node_needed");
+
+    let newcomer = stage.cluster.add_node(1);
+    stage.cluster.start(newcomer);
+    assert_eq!(drain(&mut stage, 2)?.0, 200);
+    (0..3).for_each(|node| stage.destroy(node));
+    assert_is_served(&mut stage)
+}
+
+#[test]
+fn machines_that_are_drained_together_may_all_be_destroyed() -> Verdict {
+    for (size, drained) in [(5, 3), (7, 5), (8, 5), (10, 5)] {
+        let mut stage = stage_in(&Shape::of(size))?;
+        let answers = drain_together(&mut stage, &Vec::from_iter(0..drained))?;
+        for (node, (status, body)) in answers.iter().enumerate() {
+            assert!(*status == 200 || size - drained < 3, "n{node} of {size} got {body}");
+            assert!(body["copies"] == 0 || size - drained < 5, "n{node} of {size} got {body}");
+            if *status == 200 {
+                stage.destroy(node);
+            }
+        }
+        assert_is_served(&mut stage)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_drain_that_needs_the_nodes_which_are_down_says_so_and_succeeds_once_they_are_back() -> Verdict {
+    let mut stage = stage_in(&Shape::of(5))?;
+    [0, 1].into_iter().for_each(|node| stage.cluster.kill(node));
+    let (status, body) = drain(&mut stage, 2)?;
+    assert!(status == 503 && body["error"]["message"].as_str().unwrap().contains("quorum"), "{body}");
+    [0, 1].into_iter().for_each(|node| stage.cluster.start(node));
+    assert_eq!(drain(&mut stage, 2)?.0, 200);
+    stage.destroy(2);
+    assert_is_served(&mut stage)
+}
+
+/// It goes on believing that the others take work.
+#[test]
+fn a_node_that_is_cut_off_does_not_say_that_it_is_drained() -> Verdict {
+    let mut stage = stage_in(&Shape::of(5))?;
+    assert_eq!(drain(&mut stage, 0)?.0, 200);
+    stage.cluster.set_isolated(0, true);
+    assert_eq!(drain(&mut stage, 0)?.0, 503);
+    Ok(())
+}
