@@ -111,6 +111,13 @@ pub fn exact(item: TokenStream) -> TokenStream {
     expand(item, |item| Ok(round_trip::exact(item)))
 }
 
+/// Compares two values of a `#[loom::data]` type field by field.
+#[doc(hidden)]
+#[proc_macro_derive(Compare)]
+pub fn compare(item: TokenStream) -> TokenStream {
+    expand(item, |item| Ok(round_trip::compare(item)))
+}
+
 fn expand<T: syn::parse::Parse>(
     item: TokenStream,
     write: impl FnOnce(T) -> syn::Result<proc_macro2::TokenStream>,

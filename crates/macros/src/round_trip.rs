@@ -3,9 +3,12 @@
 //! Those that are sure to lose something are errors. With most others, a type is merely not known to be exact.
 
 use proc_macro2::TokenStream;
-use quote::{ToTokens, quote};
+use quote::{ToTokens, format_ident, quote};
 use syn::punctuated::Punctuated;
-use syn::{Attribute, Data, DeriveInput, Error, Field, Fields, Meta, MetaNameValue, Token, Type, parse_quote};
+use syn::{
+    Attribute, Data, DeriveInput, Error, Field, Fields, Meta, MetaNameValue, Token, Type, TypeParamBound, Variant,
+    parse_quote,
+};
 
 use crate::mentions;
 
@@ -74,6 +77,67 @@ pub(crate) fn exact(mut item: DeriveInput) -> TokenStream {
 /// An expression that says whether `ty` is exact. The trait `Inexact` must be in scope.
 pub(crate) fn is_exact(ty: &impl ToTokens) -> TokenStream {
     quote!(::loom::generated::Exactness::<#ty>::is_exact(::loom::generated::EXACT_LEVELS))
+}
+
+/// The impl by which two values of `item` are as alike as their variants and their fields are.
+pub(crate) fn compare(mut item: DeriveInput) -> TokenStream {
+    for parameter in item.generics.type_params_mut() {
+        parameter.bounds.extend::<[TypeParamBound; 2]>([
+            parse_quote!(::loom::generated::Compare),
+            parse_quote!(::std::cmp::PartialEq),
+        ]);
+    }
+    let arm = |variant: TokenStream, fields: &Fields| {
+        let [ones, others] = ["one", "other"]
+            .map(|side| (0..fields.len()).map(|place| format_ident!("__{side}_{place}")).collect::<Vec<_>>());
+        let members: Vec<_> = fields.members().collect();
+        let comparisons = fields.iter().map(|field| comparison(&field.ty));
+        quote! {
+            (#variant { #(#members: #ones),* }, #variant { #(#members: #others),* }) => {
+                ::loom::generated::Likeness::Same #(.min(#comparisons(#ones, #others)))*
+            }
+        }
+    };
+    let arms = match &item.data {
+        Data::Struct(data) => vec![arm(quote!(Self), &data.fields)],
+        Data::Enum(data) => {
+            data.variants.iter().map(|Variant { ident, fields, .. }| arm(quote!(Self::#ident), fields)).collect()
+        }
+        Data::Union(_) => return TokenStream::new(),
+    };
+    let name = &item.ident;
+    let (parameters, arguments, bounds) = item.generics.split_for_impl();
+    quote! {
+        #[automatically_derived]
+        impl #parameters ::loom::generated::Compare for #name #arguments #bounds {
+            #[allow(unreachable_patterns)]
+            fn compare(&self, __other: &Self) -> ::loom::generated::Likeness {
+                match (self, __other) {
+                    #(#arms)*
+                    _ => ::loom::generated::Likeness::Different,
+                }
+            }
+        }
+    }
+}
+
+/// An expression for the best function that there is to compare two values of `ty`.
+pub(crate) fn comparison(ty: &impl ToTokens) -> TokenStream {
+    quote!(({
+        #[allow(unused_imports)]
+        use ::loom::generated::{ByCompare as _, ByEquality as _, ByNothing as _};
+        (&&&::loom::generated::Comparer::<#ty>::NEW).comparison()
+    }))
+}
+
+/// An expression that says how a value of `ty` is checked before it is stored or handed on.
+pub(crate) fn round_trip(ty: &impl ToTokens) -> TokenStream {
+    let (is_exact, comparison) = (is_exact(ty), comparison(ty));
+    quote!({
+        #[allow(unused_imports)]
+        use ::loom::generated::Inexact as _;
+        ::loom::generated::RoundTrip::<#ty>::new(#is_exact, #comparison)
+    })
 }
 
 /// A compile error for each mistake in `item`.

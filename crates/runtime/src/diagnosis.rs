@@ -36,10 +36,10 @@ pub const fn check_internal_data<T: InternalData>() {}
 /// the type so named, and keeps quiet about the half dozen other places where it would not do.
 pub trait Checked<const PASSED: bool> {
     /// The type itself.
-    type Type;
+    type Type: ?Sized;
 }
 
-impl<T> Checked<true> for T {
+impl<T: ?Sized> Checked<true> for T {
     type Type = T;
 }
 

@@ -1,7 +1,7 @@
 //! Which types are *exact*: known to be decoded just as they were encoded.
 //!
-//! A call within one shard passes an exact value as it is. It encodes and decodes any other, so that the value changes
-//! just as it would on its way to another shard. A type that is not known to be exact therefore costs only time.
+//! An exact value is stored without a check, and a call within one shard passes it as it is. Any other is first encoded,
+//! decoded and [compared](crate::likeness). A type that is not known to be exact therefore costs only time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::marker::PhantomData;

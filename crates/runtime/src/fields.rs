@@ -20,6 +20,7 @@ pub use recent::Recent;
 pub use value::Value;
 
 use crate::context::FieldVisitor;
+use crate::likeness::RoundTrip;
 
 /// How many entries of a collection `inspect` shows.
 const MAX_INSPECTED: usize = 1_000;
@@ -45,8 +46,12 @@ pub trait Field<C> {
     /// What the field stands for, if that is something of which a context has only one.
     const SLOT: Option<&str> = None;
 
+    /// What it stores of the author's.
     #[doc(hidden)]
-    fn bind(scope: &Scope, id: FieldId) -> Self;
+    type Stored;
+
+    #[doc(hidden)]
+    fn bind(scope: &Scope, id: FieldId, round_trip: RoundTrip<Self::Stored>) -> Self;
     #[doc(hidden)]
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>);
 }

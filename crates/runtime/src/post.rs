@@ -18,8 +18,13 @@ pub trait Post {
     /// What the sender gets for a method that returns an `R`.
     type Answer<R>;
 
-    /// Delivers one call, whose receiver reads the arguments as an `A`.
-    fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> Self::Answer<R>;
+    /// Delivers one call, whose receiver reads the arguments as an `A`. `are_unchanged` compares those with what was given.
+    fn post<A: DeserializeOwned, R: DeserializeOwned>(
+        self,
+        method: &'static str,
+        args: Vec<u8>,
+        are_unchanged: impl FnOnce(&A) -> bool,
+    ) -> Self::Answer<R>;
 }
 
 /// Sends a call once the running event has committed. See [`Cx::send`](crate::Cx::send).
@@ -51,9 +56,14 @@ pub struct FollowUp<'a> {
 impl Post for FollowUp<'_> {
     type Answer<R> = ();
 
-    fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
+    fn post<A: DeserializeOwned, R: DeserializeOwned>(
+        self,
+        method: &'static str,
+        args: Vec<u8>,
+        are_unchanged: impl FnOnce(&A) -> bool,
+    ) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
-        read_back_arguments::<A>(self.scope, method, &args);
+        read_back_arguments(self.scope, method, &args, are_unchanged);
         self.scope.send(&self.to, method, args.bytes, (self.handles_rejection)(&self.to, method));
     }
 }
@@ -169,9 +179,14 @@ pub struct Alarm<'a> {
 impl Post for Alarm<'_> {
     type Answer<R> = ();
 
-    fn post<A: DeserializeOwned, R: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) {
+    fn post<A: DeserializeOwned, R: DeserializeOwned>(
+        self,
+        method: &'static str,
+        args: Vec<u8>,
+        are_unchanged: impl FnOnce(&A) -> bool,
+    ) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
-        read_back_arguments::<A>(self.scope, method, &args);
+        read_back_arguments(self.scope, method, &args, are_unchanged);
         let timer = loom_engine::Timer {
             due: 0,
             every: None,

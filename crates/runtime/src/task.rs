@@ -9,7 +9,8 @@ use loom_protocol::{CallError, ErrorCode, Path, Payload, Rejection};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::{decode, encode};
+use crate::encoding::{decode, decode_unchanged, encode};
+use crate::likeness::RoundTrip;
 
 /// A kind of task. Written by [`#[loom::task]`](macro@crate::task), for a type that has the function's name.
 ///
@@ -40,6 +41,11 @@ pub trait TaskKind: 'static {
     const BACKOFF: Duration = Duration::from_secs(1);
     /// How long after its start it is parked, if it has no result.
     const DEADLINE: Duration = Duration::from_secs(3600);
+
+    #[doc(hidden)]
+    fn round_trips() -> (RoundTrip<Self::Input>, RoundTrip<Self::Output>) {
+        (RoundTrip::UNKNOWN, RoundTrip::UNKNOWN)
+    }
 
     /// Makes one try.
     fn run(task: &Task, input: Self::Input) -> impl Future<Output = Result<Self::Output, Retry>> + Send;
@@ -197,7 +203,7 @@ impl TaskKinds {
 }
 
 pub(crate) fn start<T: TaskKind>(scope: &Scope, input: &T::Input) -> String {
-    match encode_checked(input) {
+    match encode_checked(input, &T::round_trips().0) {
         Ok(input) => scope.start_task(T::NAME, &input).to_string(),
         Err(error) => {
             let message = format!("the input of `{}` could not be read back: {error}", T::NAME);
@@ -206,11 +212,14 @@ pub(crate) fn start<T: TaskKind>(scope: &Scope, input: &T::Input) -> String {
     }
 }
 
-/// Encodes an input or a result, if it can be read back from among the arguments of an `#[on_finished]` method.
-fn encode_checked<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, String> {
+/// Encodes an input or a result, if it is read back the same from among the arguments of an `#[on_finished]` method.
+fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, round_trip: &RoundTrip<T>) -> Result<Vec<u8>, String> {
     let array = encode(&(value,));
-    decode::<(T,)>(&array).map_err(|error| error.to_string())?;
-    Ok(array[1..].to_vec())
+    let bytes = &array[1..];
+    if let Some(comparison) = round_trip.comparison() {
+        decode_unchanged(value, bytes, comparison)?;
+    }
+    Ok(bytes.to_vec())
 }
 
 fn try_once<T: TaskKind>(task: TaskRef, input: Vec<u8>) -> TaskFuture {
@@ -225,7 +234,7 @@ fn try_once<T: TaskKind>(task: TaskRef, input: Vec<u8>) -> TaskFuture {
 }
 
 pub(crate) fn ending<T: TaskKind>(result: Result<T::Output, Retry>) -> TryEnding {
-    match result.map(|output| encode_checked(&output)) {
+    match result.map(|output| encode_checked(&output, &T::round_trips().1)) {
         Ok(Ok(output)) => TryEnding::Finished(output),
         Ok(Err(error)) => TryEnding::GaveUp(format!("its result could not be read back: {error}")),
         Err(Retry { why, least_pause: Some(least_pause) }) => TryEnding::Failed { why, least_pause },

@@ -146,7 +146,8 @@ impl<R: Root> Sandbox<R> {
     #[track_caller]
     fn inspect_by(&self, method: &'static str, context: &str) -> Value {
         let direct = Direct { engine: &self.engine, to: parse(context) };
-        serde_json::from_str(&direct.post::<(), String>(method, Vec::new())).expect("an application inspects in JSON")
+        serde_json::from_str(&direct.post::<(), String>(method, Vec::new(), |()| true))
+            .expect("an application inspects in JSON")
     }
 
     /// The follow-ups that were rejected and not handled, as `loom dead-letters --json` shows them.
@@ -269,7 +270,12 @@ pub struct Checked<'a> {
 impl Post for Checked<'_> {
     type Answer<T> = Result<T, Declined>;
 
-    fn post<A: DeserializeOwned, T: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> Self::Answer<T> {
+    fn post<A: DeserializeOwned, T: DeserializeOwned>(
+        self,
+        method: &'static str,
+        args: Vec<u8>,
+        _: impl FnOnce(&A) -> bool,
+    ) -> Self::Answer<T> {
         self.direct.run(&self.caller, method, args)
     }
 }
@@ -300,7 +306,12 @@ impl Direct<'_> {
 impl Post for Direct<'_> {
     type Answer<T> = T;
 
-    fn post<A: DeserializeOwned, T: DeserializeOwned>(self, method: &'static str, args: Vec<u8>) -> T {
+    fn post<A: DeserializeOwned, T: DeserializeOwned>(
+        self,
+        method: &'static str,
+        args: Vec<u8>,
+        _: impl FnOnce(&A) -> bool,
+    ) -> T {
         self.run(&tester(), method, args).unwrap_or_else(|declined| panic!("`{method}` at {}: {declined}", self.to))
     }
 }

@@ -1,4 +1,4 @@
-//! A value that its own serde definition changes is changed in the same way by a call on one shard and across two.
+//! A value that its own serde definition changes fails a call in the same way on one shard and across two.
 
 use loom::prelude::*;
 use loom::testing::{Sandbox, Value as Json, json};
@@ -84,8 +84,12 @@ impl Office {
     fn ask(&self, what: String) -> String {
         let desk = self.desks.get_or_create(&name("a"));
         let fork = |branch| Branch::Fork(Tree { branches: vec![branch] });
+        let order = |extras| Wrapped { inner: Order { extras } };
         match &*what {
-            "arguments" => desk.show("a", Length::Feet(1), &[Trips(0)], &Wrapped { inner: Order { extras: None } }),
+            "sound" => desk.show("a", Length::Metres(1), &[], &order(Some(Extras { note: None }))),
+            "untagged" => desk.show("a", Length::Feet(1), &[], &order(Some(Extras { note: None }))),
+            "converted" => desk.show("a", Length::Metres(1), &[Trips(0)], &order(Some(Extras { note: None }))),
+            "flattened" => desk.show("a", Length::Metres(1), &[], &order(None)),
             "recursive" => desk.climb(fork(fork(Branch::Leaf(Trips(0))))),
             "result" => format!("{:?}", desk.make(0)),
             "refusal" => format!("{:?}", desk.refuse()),
@@ -150,17 +154,17 @@ fn in_both_placements(what: &str) -> Json {
 }
 
 #[test]
-fn arguments_are_encoded_once() {
-    assert_eq!(in_both_placements("arguments"), "a Metres(1) [Trips(1)] Some(Extras { note: None })");
-    assert_eq!(in_both_placements("recursive"), "Trips(1)");
-    assert_eq!(in_both_placements("one way"), "Trips(1)");
-    assert_eq!(in_both_placements("whole"), "Some(Extras { note: None })");
+fn arguments_that_would_arrive_changed_fail_the_event() {
+    assert_eq!(in_both_placements("sound"), "a Metres(1) [] Some(Extras { note: None })");
+    for what in ["untagged", "converted", "flattened", "recursive", "one way", "whole"] {
+        assert_eq!(in_both_placements(what), "handler_failed", "{what}");
+    }
 }
 
 #[test]
-fn results_and_refusals_are_encoded_once() {
-    assert_eq!(in_both_placements("result"), "Some((0, Trips(1)))");
-    assert_eq!(in_both_placements("refusal"), "Err(TooLong { length: Metres(1) })");
+fn so_do_results_and_refusals() {
+    assert_eq!(in_both_placements("result"), "handler_failed");
+    assert_eq!(in_both_placements("refusal"), "handler_failed");
 }
 
 #[test]

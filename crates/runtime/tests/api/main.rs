@@ -10,6 +10,7 @@ mod limits;
 mod lossy;
 mod nesting;
 mod placement;
+mod round_trips;
 mod stored_schema;
 mod tasks;
 mod ticks;

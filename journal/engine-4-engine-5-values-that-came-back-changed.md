@@ -1,0 +1,39 @@
+# engine-4, engine-5: values that came back changed, or could never be read
+
+## How it showed
+A player crafted an item with the property `type`, inside an enum with `#[serde(tag = "type")]`. The event was confirmed, and from then on that entry could not be read or
+removed, nor its map listed. `High { x, y, z }` of an untagged enum came back as `Flat { x, y }`. A `None` that was skipped came back as its default, 3.
+
+| reproduction | before | after |
+| --- | --- | --- |
+| `engine_unreadable_value` | `craft` gave {}; then `entries` gave handler_failed, and `remove` gave handler_failed | `craft` gave handler_failed; then `entries` gave 1, and `remove` gave {} |
+| `engine_untagged` | storing {'x': 1, 'y': 2, 'z': 3} gave {}, and it came back as {'x': 1, 'y': 2} | storing {'x': 1, 'y': 2, 'z': 3} gave handler_failed, and it came back as None |
+| `engine_skipped_default` | storing None gave {}, and it came back as 3 | storing None gave handler_failed, and it came back as None |
+
+## Cause
+A value was read back before it was stored only if the encoder had met one of three shapes, and nothing compared what was read with what was written.
+
+## Fix
+Every value whose type is not known to be exact is read back and compared: when it is stored, passed, returned, refused with, sent, set on a timer or given to a task.
+If it can't be read or differs, the event is rejected with `handler_failed`, in the same words in every placement. A task with such a result is parked.
+The encoder's guessing (`Sink::doubt`) is gone.
+
+| how to compare | why not, or why |
+| --- | --- |
+| The encodings | `Gold(5)` and `Gems(5)` of an untagged enum are written alike, and a hash table is written in another order each time. |
+| `==` | A value with a NaN differs from itself. To let such values pass would let one NaN switch the check off. And not every type has `==`. |
+| `Debug` | It has the order of hash tables, and other crates' types print what they like. |
+| A trait of our own, then `==`, then the encodings in any order | **Chosen.** `#[loom::data]` derives `Compare`, to which any NaN equals any other. |
+
+The macros pick the best of the three for each concrete type, so no author's type needs a new bound. Fields are generic, and get the choice as a `RoundTrip` when they are bound.
+
+What is left: a type from outside `#[loom::data]` that has no `==`, or holds a NaN, is judged by its encoding alone, and so is what an upgrade writes through `cx.former`.
+A value that an earlier release stored unreadably stays so.
+
+## Test
+`api/round_trips.rs` of the runtime tries nine lossy values and four sound ones in twelve ways, in both placements. Before, the lossy ones were taken.
+`api/lossy.rs` had pinned the changed values, and now demands the rejection.
+
+## Cost
+One decoding and one comparison for each write of a type that is not exact, and a comparison for each such call. This was not measured. Events that used to
+change a value silently are now rejected. That includes a type that is derived by hand with a skipped field, if its `==` looks at that field. No format changed.
