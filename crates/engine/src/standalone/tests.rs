@@ -1,5 +1,8 @@
 //! Input that is too large or too odd for the simulator's workloads to make.
 
+mod bench;
+mod outputs;
+
 use std::rc::Rc;
 
 use loom_pages::{Cells, Write};
