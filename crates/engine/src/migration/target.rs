@@ -206,6 +206,7 @@ impl IncomingMoves {
         state.log.write_table(INCOMING_MOVES_PAGE, Write::Remove(&encode(&attempt)));
         let Some(stamp) = stamp else { return };
         state.map.take(&subtree, stamp.clock, &mut state.log);
+        state.last_takeover = state.totals.clock;
         for (path, cells) in built.pages {
             if state.resident(path.as_str()).is_none() {
                 state.admit(&path, cells);

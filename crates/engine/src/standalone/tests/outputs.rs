@@ -28,3 +28,18 @@ fn outputs_keep_their_numbers_when_a_lease_lapses_and_another_begins_within_one_
     }
     assert!(fed.contains(&(3, 3)) && fed.iter().all(|(n, data)| n == data), "{fed:?}");
 }
+
+/// What that event wrote here as its own coordinator has no lock, so the local one may have read it.
+#[test]
+fn a_local_event_does_not_overtake_one_that_was_decided_here_and_whose_call_came_back() {
+    let mut world = world_of(|scope, _, number| scope.emit(&[number as u8]));
+    let attempt = AttemptId { shard: ROOT_SHARD, term: Term(1), number: 0 };
+    let returned = branch(&mut world, (attempt, Mode::Locking), &Path::root(), "emit", 1);
+    let stamp = Some(world.shards[0].engine.parts.core.state.tick());
+    send(&mut world, "emit", 2);
+    settle(&mut world);
+    let resolution = Resolution { attempt, stamp, apply: vec![returned.intents[0].id] };
+    hand(&mut world, Incoming::Shard(ROOT_SHARD, BetweenShards::Resolve(Box::new(resolution))));
+    settle(&mut world);
+    assert_eq!(Vec::from_iter(world.outputs(&Path::root(), 1).iter().map(|output| output.data.bytes[0])), [1, 2]);
+}
