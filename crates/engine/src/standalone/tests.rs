@@ -1,6 +1,7 @@
 //! Input that is too large or too odd for the simulator's workloads to make.
 
 mod bench;
+mod mirrors;
 mod outputs;
 
 use std::rc::Rc;

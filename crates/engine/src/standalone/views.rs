@@ -21,6 +21,20 @@ impl Standalone {
         let (views, viewer) = (self.application.views(), Viewer::new(caller, is_admitted));
         viewer.check_chance(&views, context)?;
         let mut assembly = Assembly::new(self.now.moment, GATEWAY.0, context.clone(), views, self.seq);
+        let view = if self.catch_up(&mut assembly) {
+            assembly.check(&viewer, None).map(|_| snapshot(&assembly, &viewer))
+        } else {
+            Err(CallError::new(
+                ErrorCode::Unavailable,
+                format!("some state in the view of {context} can't be upgraded"),
+            ))
+        };
+        self.ask_all(assembly.close().collect());
+        view
+    }
+
+    /// Brings a view up to the present. False if it does not get there.
+    pub(super) fn catch_up(&mut self, assembly: &mut Assembly) -> bool {
         let (question, deadline) = (assembly.question(), self.now.moment + PATIENCE);
         while assembly.answered() < question && self.now.moment < deadline {
             let mut asks = Vec::new();
@@ -36,16 +50,7 @@ impl Standalone {
                 }
             }
         }
-        let view = if assembly.answered() < question {
-            Err(CallError::new(
-                ErrorCode::Unavailable,
-                format!("some state in the view of {context} can't be upgraded"),
-            ))
-        } else {
-            assembly.check(&viewer, None).map(|_| snapshot(&assembly, &viewer))
-        };
-        self.ask_all(assembly.close().collect());
-        view
+        assembly.answered() >= question
     }
 
     fn ask_all(&mut self, asks: Vec<ViewAsk>) -> Vec<ToGateway> {
@@ -57,7 +62,7 @@ impl Standalone {
     }
 }
 
-fn snapshot(assembly: &Assembly, viewer: &Viewer) -> Value {
+pub(super) fn snapshot(assembly: &Assembly, viewer: &Viewer) -> Value {
     let mut view = Value::Null;
     for change in assembly.cache().changes_since(viewer, None) {
         change.apply(&mut view).expect("a snapshot builds a view");
