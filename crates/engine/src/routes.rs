@@ -37,6 +37,8 @@ struct SilentMap {
     shard: ShardId,
     routes: HashMap<Path, (ShardId, u64)>,
     newest: u64,
+    /// None of its prefixes is longer.
+    longest: usize,
 }
 
 /// A route whose prefix is borrowed from the path that is looked up.
@@ -47,9 +49,11 @@ struct Hop<'a> {
     epoch: u64,
 }
 
-/// The routes that contain `path`, the longest first.
-fn hops<'a>(routes: &HashMap<Path, (ShardId, u64)>, path: &'a Path) -> impl Iterator<Item = Hop<'a>> {
-    path.lineage().filter_map(|prefix| routes.get(prefix).map(|&(shard, epoch)| Hop { prefix, shard, epoch }))
+/// The routes that contain `path`, the longest first. None is longer than `longest`, and to hash all the owners of a path
+/// would take time that grows with the square of its length.
+fn hops<'a>(routes: &HashMap<Path, (ShardId, u64)>, longest: usize, path: &'a Path) -> impl Iterator<Item = Hop<'a>> {
+    let prefixes = path.lineage().filter(move |prefix| prefix.len() <= longest);
+    prefixes.filter_map(|prefix| routes.get(prefix).map(|&(shard, epoch)| Hop { prefix, shard, epoch }))
 }
 
 fn newest_epoch(map: &[Route]) -> u64 {
@@ -61,7 +65,7 @@ impl SilentMap {
     fn next_hop<'a>(&self, path: &'a Path, arrival: Hop<'a>) -> Option<Hop<'a>> {
         // It follows the subtree by which it came, or leaves that at a boundary. Other entries may lead in a circle.
         let mut boundary = None;
-        for hop in hops(&self.routes, path) {
+        for hop in hops(&self.routes, self.longest, path) {
             if hop.shard == self.shard {
                 return boundary;
             }
@@ -79,10 +83,7 @@ impl Routes {
     /// The best guess for `path`.
     pub fn owner(&self, path: &Path) -> Option<ShardId> {
         let from_root = || Some(Hop { prefix: "/", shard: self.root?, epoch: 0 });
-        let mut prefixes = path.lineage().filter(|prefix| prefix.len() <= self.longest_known);
-        let known =
-            prefixes.find_map(|prefix| self.known.get(prefix).map(|&(shard, epoch)| Hop { prefix, shard, epoch }));
-        let mut hop = known.or_else(from_root)?;
+        let mut hop = hops(&self.known, self.longest_known, path).next().or_else(from_root)?;
         if self.silent.is_empty() {
             return Some(hop.shard);
         }
@@ -132,7 +133,8 @@ impl Routes {
         let newest = newest_epoch(map);
         if self.silent.get(&shard).is_none_or(|kept| kept.newest <= newest) {
             let routes = map.iter().map(|route| (route.prefix.clone(), (route.shard, route.epoch))).collect();
-            self.silent.insert(shard, SilentMap { shard, routes, newest });
+            let longest = map.iter().map(|route| route.prefix.as_str().len()).max().unwrap_or(0);
+            self.silent.insert(shard, SilentMap { shard, routes, newest, longest });
         }
     }
 
@@ -140,4 +142,16 @@ impl Routes {
     pub fn end_silence(&mut self, shard: ShardId) {
         self.silent.remove(&shard);
     }
+}
+
+/// To hash each of its owners took a quarter of a minute.
+#[test]
+fn a_long_path_is_routed_at_once_while_its_shard_is_silent() {
+    let (root, other) = (ShardId(0x100), ShardId(0x200));
+    let mut routes = Routes { root: Some(root), ..Routes::default() };
+    let route = |prefix: &str, shard| Route { prefix: prefix.parse().unwrap(), shard, epoch: 1 };
+    routes.keep_silent_map(root, &[route("/", root), route("/a:b", other)]);
+    let (path, began) = ("/a:b".repeat(1 << 19).parse().unwrap(), std::time::Instant::now());
+    assert_eq!(routes.owner(&path), Some(other));
+    assert!(began.elapsed().as_secs() < 5);
 }
