@@ -7,6 +7,7 @@ use schemars::{JsonSchema, SchemaGenerator};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::counter::Sum;
 use super::{Children, Counter, Key, Map, Recent, Value};
 use crate::view::{Audience, GroupsOf, ViewBuilder, Visible, read, shown};
 use crate::{Context, Name};
@@ -23,7 +24,9 @@ impl Visible for Counter {
     type Entry = i64;
 
     fn show(name: &'static str, audience: Audience<i64>, builder: &mut ViewBuilder) {
-        builder.add_value(name, &audience);
+        let groups = audience.groups();
+        let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &bytes.map_or(Some(Sum(0)), read)?.0, groups);
+        builder.add(name, &audience, ViewShape::Value(Box::new(show)), Some(SchemaGenerator::subschema_for::<i64>));
     }
 }
 

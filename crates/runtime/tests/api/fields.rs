@@ -8,6 +8,7 @@ struct Shelf {
     title: Value<Option<String>>,
     stock: Map<i32, u64>,
     notes: Map<String, String>,
+    #[visible]
     sold: Counter,
     log: Recent<u8, 3>,
 }
@@ -37,6 +38,18 @@ impl Shelf {
     }
 
     #[event]
+    fn sell(&self, count: i64) -> i64 {
+        self.sold.add(count);
+        self.sold.get()
+    }
+
+    /// Leaves what earlier releases stored for a counter that had passed the upper end.
+    #[event]
+    fn feign_old_sum(&self, cx: &Cx<Self>) {
+        cx.former::<Value<u64>>("sold").set(1 << 63);
+    }
+
+    #[event]
     fn note(&self, key: String) {
         self.notes.insert(&key, String::new());
     }
@@ -53,6 +66,24 @@ fn fields_start_empty_keep_what_is_written_and_can_be_emptied() {
     assert_eq!(shelf.inspect("/"), full);
     shelf.root().empty();
     assert_eq!(shelf.inspect("/"), empty);
+}
+
+#[test]
+fn a_counter_wraps_at_both_ends() {
+    let shelf = Sandbox::<Shelf>::new();
+    assert_eq!(
+        [i64::MAX, 1, -1, 2].map(|count| shelf.root().sell(count)),
+        [i64::MAX, i64::MIN, i64::MAX, i64::MIN + 1]
+    );
+}
+
+#[test]
+fn a_sum_that_an_earlier_release_left_beyond_the_upper_end_is_read_as_wrapped() {
+    let shelf = Sandbox::<Shelf>::new();
+    shelf.root().feign_old_sum();
+    assert_eq!(shelf.root().sell(0), i64::MIN);
+    assert_eq!(shelf.inspect("/")["sold"], i64::MIN);
+    assert_eq!(shelf.view("/"), Ok(json!({"sold": i64::MIN})));
 }
 
 #[test]
