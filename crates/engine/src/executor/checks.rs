@@ -102,6 +102,7 @@ fn call_of(job: &Job) -> &CallOrigin {
 #[inline]
 fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Result<(), Stop> {
     const TOO_OLD: &str = "the event was first sent longer ago than the retry window";
+    const IN_THE_FUTURE: &str = "`at` is in the future: check the client's clock";
     let Parts { core, background, .. } = parts;
     let call = &call_of(job).id;
     let expired = |why| Outcome::from(CallError::new(ErrorCode::Expired, why));
@@ -121,10 +122,11 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         Known::GivenUp if records::is_follow_up(&call.client) => {
             Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
         }
+        // To refuse it for good, its client's floor would have to be kept until that date.
+        Known::GivenUp if call.at > core.latest_at() => CallError::new(ErrorCode::Unavailable, IN_THE_FUTURE).into(),
         Known::GivenUp => {
-            // It may never have had a record, and must stay expired when its client's floor is forgotten.
-            let at = call.at.min(core.latest_at());
-            core.state.expiry.note_call(at);
+            let noted = records::keep_expired(&mut core.state, slot, &call.client, call.at);
+            core.state.checked(noted);
             expired("the client has acknowledged this event")
         }
         Known::Nothing if core.state.expiry.covers(call.at) => expired(TOO_OLD),
@@ -135,7 +137,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         }
         // A follow-up keeps the date that it got while the cluster's clocks were ahead.
         Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => {
-            CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
+            CallError::new(ErrorCode::Unavailable, IN_THE_FUTURE).into()
         }
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()

@@ -354,6 +354,27 @@ fn a_retry_that_is_dated_far_ahead_leaves_nothing_for_ever() {
     assert_eq!(shard.stored_bytes(), 0);
 }
 
+/// Its client acknowledged it before it came, which the protocol forbids, and dated it later than the call that did so.
+#[test]
+fn a_call_that_was_refused_as_acknowledged_is_never_applied() {
+    for ahead in [WINDOW * 3 / 4, WINDOW * 4] {
+        let mut shard = roomy();
+        assert!(is_ok(&shard.call(call("c", 2, 1, 0))));
+        let late = call("c", 1, 0, 0).at(START_MS + ahead.as_millis() as u64);
+        let is_final = has_code(&shard.call(late.clone()), ErrorCode::Expired);
+        assert!(is_final || ahead > WINDOW);
+        shard.fail_over();
+        // A repeat in between would only renew what is remembered of it.
+        shard.engine.parts.core.note_activity();
+        shard.wait(WINDOW);
+        shard.engine.parts.core.note_activity();
+        shard.wait(WINDOW * 7 / 10);
+        shard.engine.parts.core.note_activity();
+        shard.wait(ahead.saturating_sub(WINDOW));
+        assert!(!is_final || has_code(&shard.call(late), ErrorCode::Expired), "{ahead:?} ahead");
+    }
+}
+
 #[test]
 fn one_ack_frees_a_pile_in_small_steps_even_if_its_leader_fails() {
     for fails in [false, true] {
