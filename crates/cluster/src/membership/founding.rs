@@ -51,7 +51,7 @@ pub enum InitError {
         /// How many must.
         needed: usize,
     },
-    /// Most seeds have not answered, and may belong to a founded cluster.
+    /// Half of the seeds or more have not answered, and may belong to a founded cluster.
     #[error("these seeds have not answered, and may have founded the cluster already: {}", .0.join(", "))]
     SeedsSilent(Vec<String>),
     /// Some node gave no vote in time.
@@ -154,7 +154,7 @@ impl Founding {
             return None;
         } else if members.len() < needed {
             return Some(Err(InitError::TooFewMachines { met: members.len(), needed }));
-        } else if silent.len() * 2 > seeds.others(state).count() {
+        } else if !seeds.have_mostly_answered(silent.len()) {
             return Some(Err(InitError::SeedsSilent(silent)));
         }
         if request.proposal.is_none() {

@@ -7,6 +7,7 @@ use loom_units::{Moment, NodeId};
 use super::Action;
 use super::neighbours::Neighbours;
 use super::state::State;
+use crate::Health;
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(1);
@@ -20,6 +21,8 @@ const SENIORITY: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub(super) struct Seeds {
     seeds: Vec<Seed>,
+    /// How many seeds were given. Those that are this node's own addresses are not kept.
+    given: usize,
     next_seed: usize,
     next_round: Moment,
     retry: Duration,
@@ -45,6 +48,7 @@ impl Seeds {
         Self {
             next_seed: state.random.below(seeds.len() as u64) as usize,
             seeds,
+            given: addresses.len(),
             next_round: state.started,
             retry: FIRST_RETRY,
             in_company: false,
@@ -55,6 +59,12 @@ impl Seeds {
 
     pub(super) fn in_company(&self) -> bool {
         self.in_company
+    }
+
+    /// Whether more than half of the seeds have answered, counting this node if it is one, when so many have not. Two parts
+    /// of a network can't both say that. A node without seeds has nobody to ask.
+    pub(super) fn have_mostly_answered(&self, silent: usize) -> bool {
+        silent == 0 || silent * 2 < self.given
     }
 
     /// The seeds other than this node: each one's address, and its node if that is known to be up.
@@ -97,22 +107,31 @@ impl Seeds {
         {
             state.actions.push_back(Action::Halt(format!(
                 "this data directory belongs to another cluster than the seed {address}. Give the right --data or \
-                 --seeds, or empty the directory to join that cluster as a new node"
+                 --seeds. Keep the directory until you know which of the two clusters has your data"
             )));
         }
         let doubt_ends = self.foreign.as_ref().map_or(Moment::NEVER, |&(halt_at, _)| halt_at);
         let has_joined = self.vouched_for && !is_isolated;
-        let is_wanted = |seed: &Seed| !seed.answered || is_isolated;
-        if has_joined || !self.seeds.iter().any(is_wanted) {
+        // Nodes that seem to be down may be up at new addresses, to which only a seed's name leads.
+        let misses_nodes = state.directory.nodes().any(|(_, node)| node.health == Health::Down);
+        let is_wanted = |seed: &Seed| {
+            let is_missed = misses_nodes && !seed.node.is_some_and(|node| state.directory.is_up(node));
+            is_isolated || is_missed || !(has_joined || seed.answered)
+        };
+        if !self.seeds.iter().any(is_wanted) {
             return doubt_ends;
         }
         if now >= self.next_round {
-            self.next_round = now + self.retry;
+            let (pause, most) = if has_joined { (SLOWEST_RETRY, 1) } else { (self.retry, GREETINGS_PER_ROUND) };
+            self.next_round = now + pause;
             self.retry = (self.retry + self.retry / 2).min(SLOWEST_RETRY);
             let mut greetings = 0;
             for _ in 0..self.seeds.len() {
                 self.next_seed = (self.next_seed + 1) % self.seeds.len();
                 let seed = &mut self.seeds[self.next_seed];
+                if has_joined && !is_wanted(seed) {
+                    continue;
+                }
                 let mut up = state.directory.nodes().filter(|(_, node)| node.is_up());
                 if let Some((id, _)) = up.find(|(_, node)| !is_isolated && node.peer_address == seed.address) {
                     (seed.node, seed.answered) = (Some(id), true);
@@ -121,7 +140,7 @@ impl Seeds {
                     state.actions.push_back(Action::Greet(seed.address.clone()));
                     greetings += 1;
                 }
-                if greetings == GREETINGS_PER_ROUND {
+                if greetings == most {
                     break;
                 }
             }

@@ -51,6 +51,28 @@ fn init_needs_enough_machines() {
 }
 
 #[test]
+fn two_places_that_each_reach_half_of_the_seeds_found_nothing() {
+    let mut network = Network::start(1, 0, 1);
+    (0..10).for_each(|_| _ = network.join(1, 4..6));
+    network.parted = (0..5).collect();
+    network.run(2.0);
+    [0, 9].into_iter().for_each(|node| network.init(node, 2));
+    network.run(5.0);
+    for node in [0, 9] {
+        assert!(matches!(network.nodes[node].inits[..], [Err(InitError::SeedsSilent(_))]));
+    }
+}
+
+#[test]
+fn a_founder_that_is_a_seed_counts_among_those_that_have_answered() {
+    let mut network = Network::start(1, 6, 1);
+    network.parted = [2].into();
+    network.init(0, 2);
+    network.run(5.0);
+    assert_eq!(network.nodes[0].inits, [Ok(())]);
+}
+
+#[test]
 fn a_wiped_node_founds_nothing() {
     let mut network = Network::founded(5, 1);
     network.wipe(4);
@@ -175,6 +197,23 @@ fn nodes_that_start_with_all_their_neighbours_and_seeds_dead_find_each_other() {
 #[test]
 fn nodes_that_outlive_all_their_neighbours_and_seeds_find_each_other() {
     (3..9).for_each(|first| survivors_meet(&[first, first + 10, first + 20], false));
+}
+
+#[test]
+fn groups_that_come_back_with_new_addresses_find_each_other_through_seeds_that_answer_late() {
+    let mut network = Network::founded(5, 1);
+    for node in 0..5 {
+        let identity = &mut network.nodes[node].identity;
+        identity.peer_address = format!("new address of {node}");
+        identity.seeds = (0..5).map(|seed| seed.to_string()).collect();
+        network.wrong_addresses.extend((0..5).filter(|&other| other != node).map(|other| (other, node)));
+        network.restart(node);
+    }
+    network.parted = [0, 1].into();
+    network.run(10.0);
+    network.parted.clear();
+    network.run(10.0);
+    assert!(all_up(&network));
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub(crate) struct Network {
     pub(crate) loss_percent: u64,
     /// These nodes reach only each other.
     pub(crate) parted: BTreeSet<usize>,
+    /// The first of each pair can send nothing to the second, until it greets that or learns its present address.
+    pub(crate) wrong_addresses: BTreeSet<(usize, usize)>,
     random: Random,
     in_flight: Vec<(usize, NodeId, LaneKey, Message)>,
     index: BTreeMap<NodeId, usize>,
@@ -38,9 +40,17 @@ pub(crate) fn id(node: usize) -> NodeId {
 impl Network {
     /// Starts `count` nodes, whose seeds are the first three.
     pub(crate) fn start(seed: u64, count: usize, lanes: usize) -> Self {
-        let (nodes, parted, in_flight, index) = Default::default();
-        let mut network =
-            Self { now: Moment(1), nodes, loss_percent: 0, parted, random: Random(seed), in_flight, index };
+        let (nodes, parted, wrong_addresses, in_flight, index) = Default::default();
+        let mut network = Self {
+            now: Moment(1),
+            nodes,
+            loss_percent: 0,
+            parted,
+            wrong_addresses,
+            random: Random(seed),
+            in_flight,
+            index,
+        };
         for _ in 0..count {
             network.join(lanes, 0..count.min(3));
         }
@@ -123,7 +133,7 @@ impl Network {
                 if self.random.below(2) == 0 {
                     self.in_flight.push((from, to, lane, message));
                 }
-            } else if self.reaches(from, target) {
+            } else if self.reaches(from, target) && !self.wrong_addresses.contains(&(from, target)) {
                 let now = self.now;
                 let lanes = &mut self.nodes[target].lanes;
                 let lane = lane.index(lanes.len());
@@ -149,10 +159,14 @@ impl Network {
                 Action::Greet(address) => {
                     let seed = address.parse().unwrap();
                     if self.reaches(node, seed) && self.nodes[node].halted.is_none() {
+                        self.wrong_addresses.retain(|&pair| pair != (node, seed) && pair != (seed, node));
                         self.nodes[node].lanes[0].handle_greeted(self.now, &address, id(seed));
                     }
                 }
-                Action::LearnAddress(..) => {}
+                Action::LearnAddress(other, address) => {
+                    let is_learnt = |to: usize| id(to) == other && self.nodes[to].identity.peer_address == address;
+                    self.wrong_addresses.retain(|&(from, to)| from != node || !is_learnt(to));
+                }
                 Action::Save(saved) => self.nodes[node].saved = Some(saved),
                 Action::InitEnded(outcome) => self.nodes[node].inits.push(outcome),
                 Action::Halt(advice) => {
