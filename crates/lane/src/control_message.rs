@@ -1,5 +1,6 @@
 //! What one lane's control says to another's.
 
+use loom_cluster::RuleRecord;
 use loom_engine::{DeadLetterId, DeadLetterListing, TaskListing, TaskRef};
 use loom_protocol::Path;
 use loom_units::{GenerationId, NodeId, ShardId, Term};
@@ -18,6 +19,10 @@ pub(crate) enum Message {
     AskIfStaying(TaskId),
     /// That answer.
     Staying(TaskId),
+    /// Asks a node to take in `rule`, if there is one, and to answer once its disk has all the rules that it knows.
+    SaveRule { task_id: TaskId, target: String, rule: Option<RuleRecord> },
+    /// That answer, with the node's rule for the target.
+    SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
     /// Part of a cluster query.
     Query { task_id: TaskId, question: Question },
     /// A lane's answer to that.

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::schema::{Build, Kind, SchemaId};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now};
 
 pub use founding::InitError;
 pub use message::Message;
@@ -215,10 +215,25 @@ impl Membership {
         }
     }
 
-    /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more.
-    pub fn set_rule(&mut self, now: Moment, target: String, place: Option<Place>) {
+    /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more. Returns its record.
+    ///
+    /// It outranks the rule that this node knows of. By the time, it also outranks an earlier one that has yet to be heard
+    /// of, such as that of a call which failed.
+    pub fn set_rule(&mut self, now: Now, target: String, place: Option<Place>) -> RuleRecord {
         let version = self.directory().rule(&target).map_or(0, |rule| rule.version).saturating_add(1);
-        self.state.learn(now, Record::Rule(RuleRecord { target, version, place }));
+        let rule = RuleRecord { target, version: version.max(now.unix_ms), place };
+        self.handle_rule(now.moment, rule.clone());
+        rule
+    }
+
+    /// A rule that has come ahead of gossip.
+    pub fn handle_rule(&mut self, now: Moment, rule: RuleRecord) {
+        self.state.learn(now, Record::Rule(rule));
+    }
+
+    /// Whether every rule in the directory has been in an [`Action::Save`].
+    pub fn has_saved_rules(&self) -> bool {
+        self.speaker.as_ref().is_some_and(|speaker| !speaker.saver.has_unsaved_rules(&self.state))
     }
 
     /// Tells the cluster about a shard that this lane leads.

@@ -60,6 +60,7 @@ pub(super) struct Saver {
     saved_nodes: BTreeSet<NodeId>,
     /// How many kinds were saved, and with which schema of this node's own.
     saved_schemas: (usize, Option<SchemaId>),
+    saved_rule_changes: u64,
     /// The last shape that was found able to wait for the next save.
     deferred_shape: u64,
     next_save: Moment,
@@ -74,6 +75,7 @@ impl Saver {
             return Moment::NEVER;
         } else if now < self.next_save
             && schemas == self.saved_schemas
+            && !self.has_unsaved_rules(state)
             && (self.deferred_shape == directory.shape() || !self.has_unsaved_fellow(state))
         {
             self.deferred_shape = directory.shape();
@@ -82,6 +84,7 @@ impl Saver {
         self.saved_nodes = directory.nodes().map(|(id, _)| id).collect();
         self.saved_shape = directory.shape();
         self.saved_schemas = schemas;
+        self.saved_rule_changes = directory.rule_changes();
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
         let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };
@@ -89,6 +92,11 @@ impl Saver {
             postcard::to_extend(&saved, vec![FORMAT]).expect("a directory has nothing that postcard can't write");
         state.actions.push_back(Action::Save(bytes));
         Moment::NEVER
+    }
+
+    /// A rule can't wait, since an operator may be waiting for it to be saved.
+    pub(super) fn has_unsaved_rules(&self, state: &State) -> bool {
+        self.saved_rule_changes != state.directory.rule_changes()
     }
 
     /// Whether this node shares a shard with one that it has not saved. That can't wait: after a blackout the shard

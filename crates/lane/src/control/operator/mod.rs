@@ -4,15 +4,16 @@
 mod drain;
 mod error;
 mod request;
+mod rule;
 mod status;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_cluster::{Directory, InitError, Membership, NodeRecord, Overview, Place, ShardState, Why};
+use loom_cluster::{Directory, InitError, Membership, NodeRecord, Overview, Place, RuleRecord, ShardState, Why};
 use loom_engine::AdminOp;
 use loom_protocol::{Outcome, Path};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
 use serde_json::{Value, json};
 
 use super::query::ClusterQuery;
@@ -22,6 +23,7 @@ use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use drain::Drain;
 use error::ApiError;
 use request::Request;
+use rule::RuleChange;
 
 /// More open requests than this are answered `overloaded`.
 const MAX_TASKS: usize = 256;
@@ -64,6 +66,7 @@ enum Work {
     /// For dead letters, or for parked tasks.
     Remedy(Path, AdminOp, OpState),
     Drain(Drain),
+    Rule(RuleChange),
     Query(ClusterQuery),
 }
 
@@ -132,7 +135,14 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn turn(&mut self, now: Moment, directory: &Directory, effects: &mut Vec<Effect>) -> Moment {
+    pub(super) fn handle_saved_rule(&mut self, task_id: TaskId, node: NodeId, rule: Option<&RuleRecord>) {
+        if let Some(Task { work: Work::Rule(change), .. }) = self.tasks.get_mut(&task_id) {
+            change.handle_saved(node, rule);
+        }
+    }
+
+    pub(super) fn turn(&mut self, time: Now, membership: &mut Membership, effects: &mut Vec<Effect>) -> Moment {
+        let now = time.moment;
         if now >= self.next_review && !self.tasks.is_empty() {
             self.next_review = now + REVIEW_INTERVAL;
             let is_gathered =
@@ -142,7 +152,7 @@ impl OperatorApi {
                 effects.push(Effect::Report(task.request, Box::new(move || query.report())));
             }
             self.tasks.retain(|&task_id, task| {
-                let response = respond(task.advance(now, task_id, directory, effects));
+                let response = respond(task.advance(time, task_id, membership, effects));
                 response.map(|response| effects.push(Effect::Answer(task.request, response))).is_none()
             });
         }
@@ -197,7 +207,7 @@ impl OperatorApi {
                 }
                 return Ok(Some(json!({})));
             }
-            Request::SetRule { target, place } => return set_rule(now, target, place, membership),
+            Request::SetRule { target, place } => (Work::Rule(rule_change(target, place, directory)?), LOOKUP_LIMIT),
             Request::Lost(name) => return declare_lost(now, &name, membership),
             Request::Salvage(shard) => return salvage(directory, &shard, effects),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
@@ -228,7 +238,14 @@ impl OperatorApi {
 }
 
 impl Task {
-    fn advance(&mut self, now: Moment, task_id: TaskId, directory: &Directory, effects: &mut Vec<Effect>) -> Progress {
+    fn advance(
+        &mut self,
+        time: Now,
+        task_id: TaskId,
+        membership: &mut Membership,
+        effects: &mut Vec<Effect>,
+    ) -> Progress {
+        let (now, directory) = (time.moment, membership.directory());
         let is_late = now >= self.deadline;
         let mut send_once = |state: &mut OpState, context: &Path, op| {
             if matches!(state, OpState::ToSend) && !is_late {
@@ -284,6 +301,9 @@ impl Task {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 drain.advance(now, task_id, node, directory, effects)?
             }
+            Work::Rule(change) => {
+                change.advance(time, task_id, membership, effects).then(|| status::rules(membership.directory()))
+            }
             Work::Query(_) => None,
         };
         if body.is_none() && is_late {
@@ -338,16 +358,14 @@ fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, Api
     Ok(there.min_by(|a, b| a.load.cpu.total_cmp(&b.load.cpu)).map(|shard| shard.id))
 }
 
-fn set_rule(now: Moment, target: String, place: Option<Place>, membership: &mut Membership) -> Progress {
-    let directory = membership.directory();
+fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> Result<RuleChange, ApiError> {
     if let Some(Place::Pinned(name)) = &place {
         known_node(directory, name)?;
     }
     if directory.rule(&target).is_none() && directory.rules().count() >= MAX_RULES {
         return Err(ApiError::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
     }
-    membership.set_rule(now, target, place);
-    Ok(Some(status::rules(membership.directory())))
+    Ok(RuleChange::new(target, place))
 }
 
 fn declare_lost(now: Moment, name: &str, membership: &mut Membership) -> Progress {
