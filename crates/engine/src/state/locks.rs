@@ -60,12 +60,41 @@ struct Table {
     cells: BTreeMap<Key, [Vec<Holder>; 3]>,
     ranges: Vec<(Access, Holder)>,
     local_claims: usize,
+    pending: Pending,
+}
+
+/// The most that the open intents on a page could add to it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pending {
+    /// To its bytes.
+    pub(crate) bytes: usize,
+    /// To any one of the counts that have a limit, each of which rises by one at a time.
+    pub(crate) additions: usize,
 }
 
 impl Locks {
     #[inline]
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_none()
+    }
+
+    #[inline]
+    pub(crate) fn pending(&self) -> Pending {
+        self.0.as_ref().map(|table| table.pending).unwrap_or_default()
+    }
+
+    /// An intent that has a lock here has this effect.
+    pub(crate) fn add_pending(&mut self, effect: Pending) {
+        let pending = &mut self.0.as_mut().expect("an intent locks every page that it writes").pending;
+        pending.bytes += effect.bytes;
+        pending.additions += effect.additions;
+    }
+
+    /// That intent is about to lose its locks.
+    pub(crate) fn remove_pending(&mut self, effect: Pending) {
+        let pending = &mut self.0.as_mut().expect("an intent locks every page that it writes").pending;
+        pending.bytes -= effect.bytes;
+        pending.additions -= effect.additions;
     }
 
     /// Whether a local event of this priority can do without a claim. Every access looks through a cell's claims, so on a

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_pages::Write;
+use loom_pages::{ShortValue, Write, size_of_cell};
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, ShardId};
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,8 @@ use super::abort_at;
 use crate::background::Background;
 use crate::core::Core;
 use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef, Priority, Resolution};
-use crate::state::layout::{EMIT_LOCK, INTENTS_PAGE, Key, decode, encode};
-use crate::state::{Access, Blocker, Damaged, Holder, Kind, OldestIntents, Slot, State, Subtree, read_table};
+use crate::state::layout::{EMIT_LOCK, FieldId, INTENTS_PAGE, Key, decode, encode, puts};
+use crate::state::{Access, Blocker, Damaged, Holder, Kind, OldestIntents, Pending, Slot, State, Subtree, read_table};
 
 const QUERY_AFTER: Duration = Duration::from_millis(100);
 /// A wound can be lost like any message.
@@ -60,6 +60,20 @@ impl Intent {
                 state.apply(self.slots[*page], *kind, key, value);
             }
         }
+    }
+
+    /// The most that each of its effects could add to its page.
+    fn pending(&self) -> impl Iterator<Item = (Slot, Pending)> {
+        self.effects.iter().map(|(page, kind, key, value)| {
+            let bytes = match kind {
+                Kind::Put => size_of_cell(key, value),
+                Kind::Add => size_of_cell(key, &[0; size_of::<ShortValue>()]),
+                Kind::Fill => puts(value).map(|(key, value)| size_of_cell(key, value)).sum(),
+                Kind::Remove | Kind::Clear | Kind::Emit | Kind::Send | Kind::End => 0,
+            };
+            let additions = usize::from(*kind == Kind::Add && FieldId::split(key).is_none());
+            (self.slots[*page], Pending { bytes, additions })
+        })
     }
 
     fn holder(&self) -> Holder {
@@ -186,6 +200,9 @@ impl Participant {
         for (page, access) in &intent.locks {
             core.state.pages[intent.slots[*page]].locks.add(access, intent.holder());
         }
+        for (slot, effect) in intent.pending() {
+            core.state.pages[slot].locks.add_pending(effect);
+        }
         let now = core.now.moment;
         let prepared = self.attempts.entry(intent.attempt).or_insert(Prepared {
             priority: intent.priority,
@@ -288,6 +305,9 @@ fn unlock(state: &mut State, intents: &[Intent]) -> Vec<Slot> {
     let mut emitting = Vec::new();
     for intent in intents {
         state.log.write_table(INTENTS_PAGE, Write::Remove(&intent.id.0.to_be_bytes()));
+        for (slot, effect) in intent.pending() {
+            state.pages[slot].locks.remove_pending(effect);
+        }
         for (page, access) in &intent.locks {
             let slot = intent.slots[*page];
             assert!(state.pages[slot].path == intent.pages[*page], "a locked page stays in memory");
