@@ -4,6 +4,7 @@ mod bench;
 mod limits_of_a_context;
 mod mirrors;
 mod outputs;
+mod snapshot_reads;
 
 use std::rc::Rc;
 
