@@ -261,3 +261,12 @@ fn contexts_are_upgraded_before_they_are_shown_and_a_field_that_lost_its_mark_is
         assert_eq!(bank.view("/"), Ok(json!({"accounts": {"ann": {"balance": 500}}})));
     }
 }
+
+#[test]
+fn a_player_without_a_seat_does_not_learn_whether_an_arena_exists() {
+    for world in worlds() {
+        let refusal = |path| world.view_as("eve", path).unwrap_err();
+        assert_eq!(refusal(ARENA).code, "forbidden");
+        assert_eq!(refusal("/arena:8"), refusal(ARENA));
+    }
+}

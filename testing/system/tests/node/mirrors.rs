@@ -245,8 +245,13 @@ fn a_mirror_is_refused_or_ended_by_its_id() {
     for arena in ["1", "2"] {
         send(&mut server, "/", "open", json!({"arena": arena}));
     }
-    let refusals =
-        [("nonsense", "bad_request"), ("/", "forbidden"), (ARENA, "forbidden"), ("/arena:3", "no_such_context")];
+    let refusals = [
+        ("nonsense", "bad_request"),
+        ("/", "forbidden"),
+        (ARENA, "forbidden"),
+        ("/arena:3", "forbidden"),
+        ("/arena:3/hero:eve", "no_such_context"),
+    ];
     for ((context, refusal), id) in refusals.into_iter().zip(1..) {
         let answer = player.settle(&json!({"op": "mirror", "id": id, "context": context})).unwrap();
         assert_eq!((&answer["id"], code(&answer)), (&json!(id), refusal));
