@@ -82,6 +82,19 @@ fn a_move_there_and_back_is_not_undone_by_its_old_messages() -> Verdict {
 }
 
 #[test]
+fn every_operator_who_asks_for_the_same_move_is_answered() -> Verdict {
+    let mut stage = stage()?;
+    hold_all!(stage, BetweenShards::Offer(_));
+    let order = json!({"context": room_path(0), "node": node_name(SPARE)});
+    let requests: Vec<_> = (0..40).map(|number| stage.ask(number % 7, "move", order.clone())).collect();
+    stage.run_for(ms(20))?;
+    stage.release_all();
+    stage.run_for(ms(2000))?;
+    assert!(requests.iter().all(|&request| stage.answer(request).is_some_and(|answer| answer.status == 200)));
+    stage.finish()
+}
+
+#[test]
 fn a_shard_is_found_after_every_one_of_its_replicas_was_replaced() -> Verdict {
     let mut stage = stage_in(&Shape::of(11))?;
     let shard = stage.shard_of(look(0))?;
