@@ -1,6 +1,7 @@
 //! Input that is too large or too odd for the simulator's workloads to make.
 
 mod bench;
+mod heat;
 mod limits_of_a_context;
 mod mirrors;
 mod outputs;
