@@ -15,14 +15,6 @@ pub(crate) enum Message {
     Membership(loom_cluster::Message),
     /// Asks the process of this generation to drain.
     Drain { generation: GenerationId },
-    /// Asks a node, on behalf of another's drain, to answer if it is not draining itself.
-    AskIfStaying(TaskId),
-    /// That answer.
-    Staying(TaskId),
-    /// Asks a node to take in `rule`, if there is one, and to answer once its disk has all the rules that it knows.
-    SaveRule { task_id: TaskId, target: String, rule: Option<RuleRecord> },
-    /// That answer, with the node's rule for the target.
-    SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
     /// Part of a cluster query.
     Query { task_id: TaskId, question: Question },
     /// A lane's answer to that.
@@ -31,6 +23,14 @@ pub(crate) enum Message {
     Salvage(ShardId),
     /// An operator waits for this shard's preferred leader to lead it again.
     EndProbation(ShardId),
+    /// Asks a node, on behalf of another's drain, to answer if it is not draining itself.
+    AskIfStaying(TaskId),
+    /// That answer.
+    Staying(TaskId),
+    /// Asks a node to take in `rule`, if there is one, and to answer once its disk has all the rules that it knows.
+    SaveRule { task_id: TaskId, target: String, rule: Option<RuleRecord> },
+    /// That answer, with the node's rule for the target.
+    SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
 }
 
 impl Message {
