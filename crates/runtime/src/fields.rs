@@ -20,7 +20,7 @@ pub use recent::Recent;
 pub use value::Value;
 
 use crate::context::FieldVisitor;
-use crate::likeness::RoundTrip;
+use crate::likeness::{Compare, Likeness, RoundTrip};
 
 /// How many entries of a collection `inspect` shows.
 const MAX_INSPECTED: usize = 1_000;
@@ -54,6 +54,13 @@ pub trait Field<C> {
     fn bind(scope: &Scope, id: FieldId, round_trip: RoundTrip<Self::Stored>) -> Self;
     #[doc(hidden)]
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>);
+}
+
+/// A parcel is exact, and no `#[loom::data]` type, whose attributes might change one, can hold it.
+impl<C> Compare for Parcel<C> {
+    fn compare(&self, _: &Self) -> Likeness {
+        Likeness::Same
+    }
 }
 
 /// The start of a long list of names, and how many are left out.

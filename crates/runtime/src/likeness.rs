@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use loom_protocol::Path;
 
-use crate::{Address, Bounded, Name, Parcel, Text};
+use crate::{Bounded, Name, Text};
 
 /// How two values compare. Two that have parts are as alike as their least alike parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +26,7 @@ pub enum Likeness {
 }
 
 impl Likeness {
-    fn of(is_same: bool) -> Self {
+    pub(crate) fn of(is_same: bool) -> Self {
         if is_same { Self::Same } else { Self::Different }
     }
 
@@ -95,7 +95,7 @@ impl<T: ?Sized> ByNothing<T> for Comparer<T> {}
 
 /// How a value is checked before it is stored or handed on. The macros work it out, since they know the very type.
 pub enum RoundTrip<T> {
-    /// Its type is [exact](crate::exact), so it is not.
+    /// Its type is exact, so it is not.
     Exact,
     /// It is read back, and compared.
     Checked(Comparison<T>),
@@ -132,13 +132,10 @@ macro_rules! compare_by {
 compare_by!(one, other => Likeness::of(one == other), for
     [] u8, [] u16, [] u32, [] u64, [] u128, [] usize, [] i8, [] i16, [] i32, [] i64, [] i128, [] isize,
     [] (), [] bool, [] char, [] str, [] String, [] Name, [] Path, [] serde_json::Value,
-    [const MAX: usize] Text<MAX>, [const MIN: i64, const MAX: i64] Bounded<MIN, MAX>, [C] Address<C>,
+    [const MAX: usize] Text<MAX>, [const MIN: i64, const MAX: i64] Bounded<MIN, MAX>,
     [T: Ord] BTreeSet<T>, [T: Eq + Hash, S: BuildHasher] HashSet<T, S>);
 
 compare_by!(one, other => Likeness::of(one == other || (one.is_nan() && other.is_nan())), for [] f32, [] f64);
-
-// A parcel is exact, and no type that could change one holds it.
-compare_by!(_one, _other => Likeness::Same, for [C] Parcel<C>);
 
 compare_by!(one, other => T::compare(one, other), for
     [T: Compare + ?Sized] Box<T>, [T: Compare + ?Sized] Rc<T>, [T: Compare + ?Sized] Arc<T>);

@@ -9,6 +9,7 @@ use loom_protocol::Path;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::likeness::{Compare, Likeness};
 use crate::{Context, Name, OwnedBy, Root};
 
 /// The path of a context of type `C`, which may or may not exist. As an argument, any other path is a `bad_request`.
@@ -122,6 +123,12 @@ impl<C> PartialEq for Address<C> {
 }
 
 impl<C> Eq for Address<C> {}
+
+impl<C> Compare for Address<C> {
+    fn compare(&self, other: &Self) -> Likeness {
+        Likeness::of(self == other)
+    }
+}
 
 impl<C> fmt::Display for Address<C> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
