@@ -94,6 +94,7 @@ pub(super) fn branch(
         mode,
         priority: Stamp::default(),
         timeouts: 0,
+        longest_step: Duration::ZERO,
         read_only: mode != Mode::Locking,
         event: world.shards[0].engine.parts.core.new_facts(player(), None),
         to: to.clone(),
@@ -106,7 +107,7 @@ pub(super) fn branch(
     hand(world, Incoming::Shard(COORDINATOR, BetweenShards::Prepare(Box::new(prepare))));
     let returned = settle(world).into_iter().find_map(|message| match message {
         Outgoing::Shard(_, BetweenShards::Answer(answer)) => match answer.result {
-            crate::PrepareResult::Returned(returned) => Some(returned),
+            crate::PrepareResult::Returned(returned, _) => Some(returned),
             _ => None,
         },
         _ => None,
