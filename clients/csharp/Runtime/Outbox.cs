@@ -29,6 +29,10 @@ namespace Loom
         const int MaxOpenCalls = 4096;
         /// <summary>A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent.</summary>
         const int WidestWindow = 256;
+        /// <summary>A correction of the clock by less than this may be the network's delay.</summary>
+        const long ClockSlackMs = 1000;
+        const string Misdated = "the call was dated by a wrong clock, and an earlier copy of it may have taken effect";
+        const string OtherCaller = "the token is now another caller's, and an earlier copy of the call may have taken effect";
 
         readonly Pool pool;
         readonly Callbacks callbacks;
@@ -47,6 +51,8 @@ namespace Loom
         bool isPaused;
         long window = WidestWindow;
         Link link;
+        /// <summary>The subject and role under which it last sent. Its event ids are that caller's.</summary>
+        string caller;
         /// <summary>When it last sent a call while it had none in flight.</summary>
         double sentAt;
         /// <summary>When it last had an outcome, became busy or changed connection.</summary>
@@ -80,7 +86,13 @@ namespace Loom
             var call = open[index];
             if (reply["via"].TextOrNull != null) pool.HandleVia(reply["via"].TextOrNull, error.IsNull ? call.To : null);
             if (from == link && reply["window"].IntegerOrZero > 0) window = Math.Min(reply["window"].IntegerOrZero, WidestWindow);
-            if (error["retry"].IsTrue)
+            // A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+            // It goes only once it is the oldest, so that the next `ack` covers it.
+            if (error["early"].IsTrue && index == 0 && call.At > pool.Clock.ClusterMs + ClockSlackMs)
+            {
+                reply = new JsonObject { { "error", new JsonObject { { "code", "expired" }, { "message", Misdated } } } };
+            }
+            else if (error["retry"].IsTrue)
             {
                 HandleRetryable(call, error);
                 return;
@@ -94,7 +106,7 @@ namespace Loom
         /// <summary>Leaves a connection that gives no answer of any kind, and does whatever else is due.</summary>
         public void Review()
         {
-            if (inFlight > 0 && Clock.Now - Math.Max(progressAt, sentAt) > Pool.Overdue)
+            if (inFlight > 0 && pool.WaitedSince(Math.Max(progressAt, sentAt)) > Pool.Overdue)
             {
                 pool.Suspect(link);
                 Use(null);
@@ -116,6 +128,13 @@ namespace Loom
             if (link == null || link.IsClosed) Use(pool.Primary);
             while (link != null && waitUntil == null && inFlight < Math.Min(open.Count, window))
             {
+                // Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
+                if (caller != link.Caller && open.Exists(other => other.Copies > 0))
+                {
+                    Abandon(new RefusedException("unauthorized", OtherCaller));
+                    return;
+                }
+                caller = link.Caller;
                 if (!link.HasRoom(this, open[inFlight].Copies > 0)) return;
                 // The time for which a window has held it back is not the node's silence.
                 if (inFlight == 0) sentAt = now;

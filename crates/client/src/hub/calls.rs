@@ -6,11 +6,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use compact_str::{CompactString, format_compact};
-use loom_protocol::{Call, ErrorCode, Outcome, Path, Payload, Reply};
+use loom_protocol::{Call, CallError, ErrorCode, Outcome, Path, Payload, Reply};
 use loom_units::Moment;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -25,6 +26,8 @@ const PATIENCE: Duration = loom_protocol::Timeouts::STANDARD.client_patience();
 /// A node answers every call within 5 s. After this long the call is taken as lost.
 const OVERDUE: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A correction of the clock by less than this may be the network's delay.
+const CLOCK_SLACK_MS: u64 = 1000;
 
 pub(crate) type SessionId = u64;
 
@@ -49,6 +52,8 @@ struct OpenCall {
 struct SessionState {
     outbox: Outbox<OpenCall>,
     node: Option<NodeIndex>,
+    /// The subject and role under which it last sent. Its event ids are that caller's.
+    caller: Option<Arc<str>>,
     /// When it last had an outcome, became busy or changed connection.
     progress_at: Moment,
     /// When it last sent a call while it had none in flight.
@@ -96,6 +101,9 @@ impl SessionState {
 
     fn send_one(&mut self, now: Moment, unix_ms: u64, node: NodeIndex, nodes: &mut Nodes) {
         self.give_up_late(now);
+        if self.caller.as_ref() != nodes.caller(node) {
+            self.change_caller(nodes.caller(node).cloned());
+        }
         let is_idle = self.outbox.in_flight() == 0;
         let Some(sending) = self.outbox.poll_send(now) else { return };
         let call = &mut sending.call.call;
@@ -108,6 +116,23 @@ impl SessionState {
         // The time for which a window has held it back is not the node's silence.
         if is_idle {
             self.sent_at = now;
+        }
+    }
+
+    /// A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+    /// It goes only once it is the oldest, so that the next `ack` covers it.
+    fn is_misdated(&self, seq: u64, clock: &Clock) -> bool {
+        let oldest = self.outbox.iter().next();
+        oldest.is_some_and(|OpenCall { call, .. }| call.seq == seq && call.at > clock.unix_ms() + CLOCK_SLACK_MS)
+    }
+
+    /// Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
+    fn change_caller(&mut self, caller: Option<Arc<str>>) {
+        const WHY: &str = "the token is now another caller's, and an earlier copy of the call may have taken effect";
+        self.caller = caller;
+        for OpenCall { waiter, permit, .. } in self.outbox.abandon_if_in_doubt() {
+            drop(permit);
+            let _ = waiter.send(Ok(CallError::new(ErrorCode::Unauthorized, WHY).into()));
         }
     }
 
@@ -154,7 +179,14 @@ impl Calls {
         }
     }
 
-    pub(super) fn handle_reply(&mut self, now: Moment, node: NodeIndex, reply: Reply, nodes: &mut Nodes) {
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Moment,
+        clock: &Clock,
+        node: NodeIndex,
+        mut reply: Reply,
+        nodes: &mut Nodes,
+    ) {
         nodes.note_reply(node);
         let id = reply.client.strip_prefix(&self.name_prefix).and_then(|id| SessionId::from_str_radix(id, 16).ok());
         // A duplicate's reply may come after its session has ended.
@@ -167,7 +199,11 @@ impl Calls {
             if session.node != Some(node) {
                 return;
             }
-            if error.code.is_retryable() {
+            if error.is_early && session.is_misdated(reply.seq, clock) {
+                const WHY: &str =
+                    "the call was dated by a wrong clock, and an earlier copy of it may have taken effect";
+                reply.outcome = CallError::new(ErrorCode::Expired, WHY).into();
+            } else if error.code.is_retryable() {
                 if let Some(resend_at) = session.outbox.handle_retryable(now, reply.seq, error) {
                     self.resends.push(Reverse((resend_at, id)));
                     // No other node would shorten the wait for an overloaded shard.
@@ -213,9 +249,9 @@ impl Calls {
         self.next_overdue_check = now + OVERDUE_CHECK_INTERVAL;
         for (id, session) in &mut self.sessions {
             let awaits_answer = session.outbox.in_flight() > 0;
-            if let Some(node) =
-                session.node.filter(|_| awaits_answer && now - session.progress_at.max(session.sent_at) > OVERDUE)
-            {
+            if let Some(node) = session.node.filter(|_| {
+                awaits_answer && nodes.waited_since(now, session.progress_at.max(session.sent_at)) > OVERDUE
+            }) {
                 nodes.suspect(now, node);
                 session.leave_node();
                 session.make_ready(*id, &mut self.ready);

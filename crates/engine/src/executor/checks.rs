@@ -102,10 +102,13 @@ fn call_of(job: &Job) -> &CallOrigin {
 #[inline]
 fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Result<(), Stop> {
     const TOO_OLD: &str = "the event was first sent longer ago than the retry window";
-    const IN_THE_FUTURE: &str = "`at` is in the future: check the client's clock";
     let Parts { core, background, .. } = parts;
     let call = &call_of(job).id;
     let expired = |why| Outcome::from(CallError::new(ErrorCode::Expired, why));
+    let too_early = || {
+        let error = CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock");
+        Outcome::from(CallError { is_early: true, ..error })
+    };
     let Ok(known) = records::look_up(&mut core.state, slot, &call.client, call.seq) else {
         core.state.damaged = true;
         return Err(Stop::Over);
@@ -123,7 +126,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
         }
         // To refuse it for good, its client's floor would have to be kept until that date.
-        Known::GivenUp if call.at > core.latest_at() => CallError::new(ErrorCode::Unavailable, IN_THE_FUTURE).into(),
+        Known::GivenUp if call.at > core.latest_at() => too_early(),
         Known::GivenUp => {
             let noted = records::keep_expired(&mut core.state, slot, &call.client, call.at);
             core.state.checked(noted);
@@ -136,9 +139,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             expired(TOO_OLD)
         }
         // A follow-up keeps the date that it got while the cluster's clocks were ahead.
-        Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => {
-            CallError::new(ErrorCode::Unavailable, IN_THE_FUTURE).into()
-        }
+        Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => too_early(),
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()
         }

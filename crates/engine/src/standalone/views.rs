@@ -22,7 +22,7 @@ impl Standalone {
         viewer.check_chance(&views, context)?;
         let mut assembly = Assembly::new(self.now.moment, GATEWAY.0, context.clone(), views, self.seq);
         let view = if self.catch_up(&mut assembly) {
-            assembly.check(&viewer, None).map(|_| snapshot(&assembly, &viewer))
+            assembly.check(&viewer, None, None).map(|_| snapshot(&assembly, &viewer))
         } else {
             Err(CallError::new(
                 ErrorCode::Unavailable,
