@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use loom_cluster::{ClusterId, FormerCluster, Health, InitError, Place, ShardRecord};
-use loom_units::{GenerationId, Term};
+use loom_units::{GenerationId, Now, Term};
 
 use crate::network::{Network, id};
 
@@ -48,6 +48,28 @@ fn init_needs_enough_machines() {
     network.init(0, 1);
     network.run(1.0);
     assert_eq!(network.nodes[0].inits, [Err(InitError::TooFewMachines { met: 4, needed: 5 }), Ok(())]);
+}
+
+#[test]
+fn two_places_that_each_reach_half_of_the_seeds_found_nothing() {
+    let mut network = Network::start(1, 0, 1);
+    (0..10).for_each(|_| _ = network.join(1, 4..6));
+    network.parted = (0..5).collect();
+    network.run(2.0);
+    [0, 9].into_iter().for_each(|node| network.init(node, 2));
+    network.run(5.0);
+    for node in [0, 9] {
+        assert!(matches!(network.nodes[node].inits[..], [Err(InitError::SeedsSilent(_))]));
+    }
+}
+
+#[test]
+fn a_founder_that_is_a_seed_counts_among_those_that_have_answered() {
+    let mut network = Network::start(1, 6, 1);
+    network.parted = [2].into();
+    network.init(0, 2);
+    network.run(5.0);
+    assert_eq!(network.nodes[0].inits, [Ok(())]);
 }
 
 #[test]
@@ -124,7 +146,7 @@ fn the_halves_of_a_long_partition_find_each_other() {
     let mut network = Network::founded(20, 1);
     network.parted = (10..20).collect();
     network.run(30.0);
-    network.nodes[15].lanes[0].set_rule(network.now, "room".into(), Some(Place::Apart));
+    network.nodes[15].lanes[0].set_rule(Now { moment: network.now, unix_ms: 0 }, "room".into(), Some(Place::Apart));
     (network.parted, network.loss_percent) = (BTreeSet::new(), 10);
     network.run(5.0);
     assert!(all_up(&network));
@@ -158,7 +180,11 @@ fn survivors_meet(survivors: &[usize], are_restarted: bool) {
         .filter(|(node, _)| !survivors.contains(node))
         .for_each(|(_, node)| node.lanes.clear());
     survivors.iter().filter(|_| are_restarted).for_each(|&node| network.restart(node));
-    network.nodes[survivors[0]].lanes[0].set_rule(network.now, "room".into(), Some(Place::Apart));
+    network.nodes[survivors[0]].lanes[0].set_rule(
+        Now { moment: network.now, unix_ms: 0 },
+        "room".into(),
+        Some(Place::Apart),
+    );
     network.run(30.0);
     for &node in survivors {
         let directory = network.directory(node);
@@ -175,6 +201,23 @@ fn nodes_that_start_with_all_their_neighbours_and_seeds_dead_find_each_other() {
 #[test]
 fn nodes_that_outlive_all_their_neighbours_and_seeds_find_each_other() {
     (3..9).for_each(|first| survivors_meet(&[first, first + 10, first + 20], false));
+}
+
+#[test]
+fn groups_that_come_back_with_new_addresses_find_each_other_through_seeds_that_answer_late() {
+    let mut network = Network::founded(5, 1);
+    for node in 0..5 {
+        let identity = &mut network.nodes[node].identity;
+        identity.peer_address = format!("new address of {node}");
+        identity.seeds = (0..5).map(|seed| seed.to_string()).collect();
+        network.wrong_addresses.extend((0..5).filter(|&other| other != node).map(|other| (other, node)));
+        network.restart(node);
+    }
+    network.parted = [0, 1].into();
+    network.run(10.0);
+    network.parted.clear();
+    network.run(10.0);
+    assert!(all_up(&network));
 }
 
 #[test]

@@ -106,6 +106,10 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
     let Parts { core, background, .. } = parts;
     let call = &call_of(job).id;
     let expired = |why| Outcome::from(CallError::new(ErrorCode::Expired, why));
+    let too_early = || {
+        let error = CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock");
+        Outcome::from(CallError { is_early: true, ..error })
+    };
     let Ok(known) = records::look_up(&mut core.state, slot, &call.client, call.seq) else {
         core.state.damaged = true;
         return Err(Stop::Over);
@@ -122,10 +126,11 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         Known::GivenUp if records::is_follow_up(&call.client) => {
             Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
         }
+        // To refuse it for good, its client's floor would have to be kept until that date.
+        Known::GivenUp if call.at > core.latest_at() => too_early(),
         Known::GivenUp => {
-            // It may never have had a record, and must stay expired when its client's floor is forgotten.
-            let at = call.at.min(core.latest_at());
-            core.state.expiry.note_call(at);
+            let noted = records::keep_expired(&mut core.state, slot, &call.client, call.at);
+            core.state.checked(noted);
             expired("the client has acknowledged this event")
         }
         // A backup can bring expired dates that are the present here. They are of the old cluster's calls, and a
@@ -139,10 +144,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             expired(TOO_OLD)
         }
         // A follow-up keeps the date that it got while the cluster's clocks were ahead.
-        Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => {
-            let error = CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock");
-            CallError { is_early: true, ..error }.into()
-        }
+        Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => too_early(),
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()
         }

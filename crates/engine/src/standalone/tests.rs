@@ -1,6 +1,12 @@
 //! Input that is too large or too odd for the simulator's workloads to make.
 
 mod backlogs;
+mod bench;
+mod heat;
+mod limits_of_a_context;
+mod mirrors;
+mod outputs;
+mod snapshot_reads;
 
 use std::rc::Rc;
 

@@ -11,6 +11,7 @@ mod lossy;
 mod nesting;
 mod placement;
 mod restores;
+mod round_trips;
 mod stored_schema;
 mod tasks;
 mod ticks;
