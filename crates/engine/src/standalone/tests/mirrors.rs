@@ -13,10 +13,10 @@ fn a_view_that_was_copied_during_a_restore_shows_the_subtree_once_its_owner_list
     let child = Path::root().child("kind", "saved").unwrap();
     commit(&mut old, "create", 0);
     let Opened { snapshot, stamp, .. } = operate(&mut old, &child, backup::OPEN, &()).to_value().unwrap();
-    let read = Read { snapshot, from: None };
+    let read = Read { snapshot, from: None, without: Vec::new() };
     let Chunk { parts, .. } = operate(&mut old, &child, backup::READ, &read).to_value().unwrap();
 
-    operate(&mut new, &child, backup::IMPORT, &Import { stamp, parts });
+    operate(&mut new, &child, backup::IMPORT, &Import { stamp, parts, restore: 1 });
     let mut assembly = Assembly::new(new.now.moment, GATEWAY.0, Path::root(), new.application.views(), 1);
     assert!(new.catch_up(&mut assembly));
     operate(&mut new, &Path::root(), backup::ADOPT, &child);
