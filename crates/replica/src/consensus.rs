@@ -197,12 +197,12 @@ impl Consensus {
         self.raft.vote = candidate.0;
     }
 
-    /// Becomes leader, and appends the term's empty first entry. The caller has the vote of every voter that was not
+    /// Becomes leader, and appends the term's first entry. The caller has the vote of every voter that was not
     /// declared lost, which is at least the majority that `raft` would have waited for.
-    pub(crate) fn win_recovery_election(&mut self) {
+    pub(crate) fn win_recovery_election(&mut self, data: Bytes) {
         assert_eq!(self.role(), Role::Candidate, "only a candidate wins");
         self.raft.become_leader();
-        self.store_own_entry(Bytes::new());
+        self.store_own_entry(data);
     }
 
     /// Lets `raft` take a step in an ordinary election. If it wins, the log gains the term's empty first entry.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::lineages::Rejoined;
 use crate::log::Position;
 use crate::saved::Manifest;
 use crate::{RecoveryStatus, SegmentPart};
@@ -20,6 +21,8 @@ pub struct Message {
     /// The sender's term; in a pre-vote and its grant, the term that would follow.
     pub(crate) term: Term,
     pub(crate) recovery_status: RecoveryStatus,
+    /// That of the sender's flush mark. It is the same throughout a generation.
+    pub(crate) lineage: u64,
     pub(crate) body: Body,
 }
 
@@ -116,6 +119,11 @@ pub(crate) enum Body {
 }
 
 impl Body {
+    /// Whether it counts only from the lineage that last rejoined. A recovery election is open to any.
+    pub(crate) fn needs_lineage(&self) -> bool {
+        matches!(self, Self::Vote { .. } | Self::Ack(_) | Self::Mismatch { .. } | Self::WantChunk { .. })
+    }
+
     /// Whether it tells of a vote, the sender's own as a candidate included, which must be on the disk first.
     pub(crate) fn needs_flush(&self) -> bool {
         match self {
@@ -187,6 +195,12 @@ pub(crate) struct Status {
     pub(crate) committed: Position,
     /// The nodes that an operator has declared lost.
     pub(crate) lost: Vec<NodeId>,
+    /// The furthest entry that an append of this term has asked it about.
+    pub(crate) probed: Position,
+    /// How the *receiver's* node last rejoined, by the sender's log.
+    pub(crate) receiver: Option<Rejoined>,
+    /// Whether it has been told that the shard has had a leader.
+    pub(crate) is_founded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,6 +29,8 @@ pub(crate) struct Contact {
     pub(crate) node: NodeId,
     pub(crate) generation: GenerationId,
     pub(crate) recovery_status: Option<RecoveryStatus>,
+    /// Known together with its recovery status.
+    pub(crate) lineage: u64,
     pub(crate) heard: Option<Moment>,
     pub(crate) last_status: Option<LastStatus>,
     /// Its messages are dropped until then. That is not for ever, since the news of its end may be about an earlier one.
@@ -41,6 +43,7 @@ pub(crate) struct LastStatus {
     pub(crate) at: Moment,
     pub(crate) last: Position,
     pub(crate) has_leader: bool,
+    pub(crate) probed: Position,
 }
 
 struct Envelope {
@@ -90,6 +93,7 @@ impl Outbox {
             node,
             generation,
             recovery_status: None,
+            lineage: 0,
             heard: None,
             last_status: None,
             dead_until: Moment(0),
@@ -108,6 +112,7 @@ impl Outbox {
         let is_new = self.learn_generation(from, message.from_generation, members);
         let contact = self.contact_mut(from).expect("it was just noted");
         contact.heard = Some(now);
+        contact.lineage = message.lineage;
         // Within one generation a recovery status only improves, so a worse one comes from a late message.
         contact.recovery_status =
             Some(contact.recovery_status.map_or(message.recovery_status, |known| known.min(message.recovery_status)));
@@ -142,9 +147,9 @@ impl Outbox {
         self.ready.len() > before
     }
 
-    pub(crate) fn deliver(&mut self, recovery_status: RecoveryStatus, out: &mut Vec<(NodeId, Message)>) {
+    pub(crate) fn deliver(&mut self, recovery_status: RecoveryStatus, lineage: u64, out: &mut Vec<(NodeId, Message)>) {
         out.extend(self.ready.drain(..).map(|Envelope { to, to_generation, term, body }| {
-            (to, Message { from_generation: self.generation, to_generation, term, recovery_status, body })
+            (to, Message { from_generation: self.generation, to_generation, term, recovery_status, lineage, body })
         }));
     }
 }

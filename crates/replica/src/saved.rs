@@ -5,6 +5,7 @@ use loom_units::{LogIndex, Term};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::lineages::Lineages;
 use crate::log::Position;
 use crate::{FlushMark, Members, RecoveryStatus, SegmentId};
 
@@ -70,6 +71,20 @@ pub(crate) struct Manifest {
     pub(crate) segments: Vec<SegmentFile>,
     /// A run that builds the public page as of that entry.
     pub(crate) public_page: Bytes,
+    /// As of that entry. Manifests from before data format 5 end without it.
+    pub(crate) lineages: Lineages,
+}
+
+impl Manifest {
+    /// From a page store's record.
+    pub(crate) fn decode(record: &[u8]) -> Option<Self> {
+        Self::from_fields(record.strip_prefix(&[FORMAT_VERSION])?)
+    }
+
+    pub(crate) fn from_fields(fields: &[u8]) -> Option<Self> {
+        // The zero is an empty list for a manifest that ends without lineages, and is not read otherwise.
+        postcard::from_bytes(&[fields, &[0]].concat()).ok()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

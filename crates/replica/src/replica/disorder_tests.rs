@@ -173,6 +173,9 @@ impl Disorder {
                     last,
                     committed: last,
                     lost: Vec::new(),
+                    probed: last,
+                    receiver: None,
+                    is_founded: false,
                 }))
             }
         }
@@ -187,6 +190,7 @@ impl Disorder {
             to_generation: self.replica.outbox.generation,
             term,
             recovery_status: statuses[self.random.below(3) as usize],
+            lineage: 1,
             body: self.body(term),
         };
         self.replica.handle_message(self.now, NodeId(2 + self.random.below(3)), message);

@@ -17,6 +17,8 @@ pub(super) struct Following {
     pub(super) rejoin_grant: Option<LogIndex>,
     /// The log is known to agree with the leader's up to here.
     pub(super) agreed: LogIndex,
+    /// The furthest entry that the leader has asked about.
+    pub(super) probed: Position,
     pub(super) owes_ack: bool,
     /// The generation id of the candidate that has this replica's recovery vote, if it was cast in this generation.
     pub(super) recovery_vote_for: Option<GenerationId>,
@@ -33,6 +35,7 @@ impl Following {
             term,
             rejoin_grant: None,
             agreed: LogIndex::NONE,
+            probed: Position::default(),
             owes_ack: false,
             recovery_vote_for: None,
             acknowledged: LogIndex::NONE,
@@ -60,10 +63,12 @@ impl Replica {
     pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: Term, append: Append) {
         self.follow(now, from, term);
         self.note_succession(now, append.succession);
+        self.following.probed = self.following.probed.max(append.previous);
         self.settled_version = self.settled_version.max(append.settled_version);
         if let Some(index) = append.rejoin_grant.filter(|_| !self.may_acknowledge()) {
             self.following.rejoin_grant = Some(index);
             self.rejoined_at = index;
+            self.writer.claim_guard();
             self.consensus.spend_vote_on_leader();
             if self.contents == Contents::Damaged {
                 self.clear(now);
@@ -86,8 +91,11 @@ impl Replica {
         assert!(self.may_acknowledge(), "a fenced replica would take entries");
         let Append { mut previous, mut entries, committed, .. } = append;
         let is_heartbeat = entries.is_empty();
-        if previous.index < self.committed() {
-            // Committed entries agree with every later leader's, and may have been trimmed here.
+        if previous.index <= self.committed() {
+            if !self.agrees_with_leader(previous, entries.iter().map(|(term, _)| *term)) {
+                return self.disagree(now);
+            }
+            // The committed entries may have been trimmed here.
             entries.drain(..entries.len().min(self.committed().entries_since(previous.index) as usize));
             previous = self.log().position(self.committed());
         }

@@ -4,7 +4,7 @@
 //! three disks. Each step is an entry that holds the whole membership and what is still to do, so any leader can carry
 //! on; it takes effect when applied, and the next is not proposed before that.
 
-use loom_units::{LogIndex, Moment, NodeId};
+use loom_units::{LogIndex, Moment, NodeId, Term};
 
 use super::Replica;
 use super::peer::Peer;
@@ -117,6 +117,7 @@ impl Replica {
 
     pub(super) fn adopt_members(&mut self, now: Moment, members: Members) {
         let old = std::mem::replace(&mut self.members, members);
+        self.lineages.keep_only(&self.members);
         let is_voter = self.members.voters.contains(&self.host.node);
         // Votes gathered so far were counted against the old voters.
         if self.lead.is_some() && !is_voter || self.lead.is_none() && self.consensus.role() != Role::Follower {
@@ -137,12 +138,17 @@ impl Replica {
     /// Not before every voter holds the change. Until then some may still count on the removed replica, and its erasure
     /// would be one more lost disk to them.
     pub(super) fn tell_if_removed(&mut self, node: NodeId) {
-        if !self.members.contains(node) && self.settled_version >= self.members.version {
+        // A salvage may have given up the change.
+        let is_settled = self.settled_version >= self.members.version && !self.has_missed_salvage(self.term());
+        if !self.members.contains(node) && is_settled {
             self.send(node, Body::Removed { version: self.members.version });
         }
     }
 
-    pub(super) fn handle_removed(&mut self, now: Moment, version: LogIndex) {
+    pub(super) fn handle_removed(&mut self, now: Moment, term: Term, version: LogIndex) {
+        if term.era() < self.term().era() {
+            return;
+        }
         // A membership from before this replica joined leaves it out too. Replay may yet show that it joined again.
         let is_replaying = self.applied() < self.committed() && self.committed() > version;
         // A recovery election lets every voter rejoin, also one whose removal is in the log and commits with the very
@@ -152,7 +158,11 @@ impl Replica {
             && !self.members.contains(self.host.node);
         if version >= self.members.version && (version > self.rejoined_at || sees_it_too) && !is_replaying {
             tracing::info!(shard = ?self.shard, "this replica was removed from its group");
-            self.destroy_at(now);
+            if self.is_in_doubt(term, self.log().last().index) {
+                self.give_up_contents(now, "it was removed after a salvage");
+            } else {
+                self.destroy_at(now);
+            }
         }
     }
 }

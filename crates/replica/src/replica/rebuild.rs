@@ -8,15 +8,13 @@
 
 use std::collections::BTreeMap;
 
-use loom_units::{GenerationId, Moment, NodeId, Term};
+use loom_units::{Moment, NodeId, Term};
 
-use super::follower::Following;
 use super::storing::Store;
 use super::writer::{OpenLogJob, OpenPageJob};
 use super::{Lifecycle, Replica};
 use crate::log::{Log, Position};
 use crate::message::{Body, Chunk};
-use crate::outbox::Outbox;
 use crate::saved::{self, Contents, Manifest};
 use crate::{LogJob, PageJob, RecoveryStatus, SegmentPart};
 
@@ -75,11 +73,7 @@ impl Replica {
     pub(super) fn set_aside(&mut self, now: Moment, reason: &str) {
         tracing::error!(shard = ?self.shard, reason, "this replica is damaged, and will be rebuilt from the others");
         self.host.disk.mark_damaged(self.shard);
-        self.become_follower(now, self.term());
-        self.recovery_status = RecoveryStatus::Stale;
-        self.following = Following::new(self.term());
-        self.outbox = Outbox::new(GenerationId(self.random.next_u64()));
-        self.announce(false);
+        self.begin_generation(now, RecoveryStatus::Stale);
         self.forget_contents(now, Contents::Damaged);
     }
 
@@ -112,10 +106,18 @@ impl Replica {
             return self.send_status(from, false);
         }
         let (id, base) = ((term, chunk.snapshot), chunk.base.covers);
-        if base.index <= self.committed() || self.consensus.holds(base) {
+        let is_behind = base.index <= self.committed();
+        if is_behind && !self.agrees_with_leader(base, [].into_iter()) {
+            return self.disagree(now);
+        }
+        if is_behind || self.consensus.holds(base) {
             self.following.agreed = self.following.agreed.max(base.index);
             self.following.owes_ack = true;
             return;
+        }
+        if self.is_in_doubt(base.term, self.log().last().index) {
+            // The leader no longer has the entries to compare these with.
+            return self.disagree(now);
         }
         match &self.incoming {
             // A late chunk of an earlier snapshot.

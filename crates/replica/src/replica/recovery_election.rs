@@ -6,12 +6,11 @@
 
 use loom_units::{LogIndex, Moment, NodeId, Term};
 
-use super::Replica;
-
+use super::{Lifecycle, Replica};
 use crate::log::{FOUNDING, Position};
 use crate::message::{Body, Status};
 use crate::outbox::LastStatus;
-use crate::{RecoveryElectionView, RecoveryStatus};
+use crate::{RecoveryElectionView, RecoveryStatus, payload};
 
 /// A recovery election in progress.
 pub(super) struct RecoveryElection {
@@ -26,6 +25,16 @@ impl RecoveryElection {
     pub(super) fn names(&self, node: NodeId) -> bool {
         self.named.contains(&node)
     }
+}
+
+/// What a replica has been told of its shard's founding. Its log can't tell: the first commit may have come without its
+/// hearing of that.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Founding {
+    Unknown,
+    /// The shard is not known to have had a leader.
+    Open,
+    Over,
 }
 
 /// What the voters' recent statuses add up to.
@@ -64,7 +73,17 @@ impl Replica {
     pub fn salvage(&mut self, now: Moment, least_era: u64) {
         if self.recovery_election_view(now).is_some_and(|recovery_election| recovery_election.needs_salvage) {
             self.campaign.salvage_era = Some(least_era);
+            // A snapshot has images of writes up to its manifest. Without the log up to there, some events are in it in part.
+            if self.lifecycle == Lifecycle::Running && !self.consensus.holds(self.store.saved().entry) {
+                self.give_up_contents(now, "it has only part of some events, so a salvage can't go on from it");
+            }
         }
+    }
+
+    /// Whether the shard has had a leader, by a directory that has learnt what the cluster knows. Only a replica that has
+    /// been told that it has not will elect a leader among empty ones.
+    pub fn handle_founding(&mut self, is_founded: bool) {
+        self.founding = self.founding.max(if is_founded { Founding::Over } else { Founding::Open });
     }
 
     /// Nobody is known to want this shard founded any more. That may be wrong, so the replica erases itself only if it
@@ -103,11 +122,17 @@ impl Replica {
             last: self.log().last(),
             committed: self.log().position(self.committed()),
             lost: self.campaign.lost.clone(),
+            probed: self.following.probed,
+            receiver: self.rejoined(to),
+            is_founded: self.founding == Founding::Over,
         };
         self.send(to, Body::Status(Box::new(status)));
     }
 
     pub(super) fn handle_status(&mut self, now: Moment, from: NodeId, term: Term, status: &Status) {
+        if status.is_founded {
+            self.handle_founding(true);
+        }
         if self.lead.is_none() {
             // Without this, replicas that disagree on whether a change of membership is committed may never elect.
             self.consensus.learn_committed(status.committed);
@@ -120,7 +145,8 @@ impl Replica {
             self.lose_leader(now);
         }
         if let Some(contact) = self.outbox.contact_mut(from) {
-            contact.last_status = Some(LastStatus { at: now, last: status.last, has_leader: status.has_leader });
+            let Status { last, has_leader, probed, .. } = *status;
+            contact.last_status = Some(LastStatus { at: now, last, has_leader, probed });
         }
         self.fence_if_recovering(from);
         if status.asks {
@@ -138,7 +164,8 @@ impl Replica {
     }
 
     fn tally(&self, now: Moment) -> Tally {
-        let own = LastStatus { at: now, last: self.log().last(), has_leader: self.leader().is_some() };
+        let (last, probed) = (self.log().last(), self.following.probed);
+        let own = LastStatus { at: now, last, has_leader: self.leader().is_some(), probed };
         let is_recent = |last_status: &LastStatus| now - last_status.at < self.host.settings.election_timeout * 2;
         let mut tally = Tally::default();
         for &node in &self.members.voters {
@@ -167,7 +194,8 @@ impl Replica {
 
     /// Whether some replica that answers is sure to hold each committed entry.
     fn is_within_tolerance(&self, tally: &Tally) -> bool {
-        let is_founding = self.committed() <= FOUNDING.index && tally.absent.is_empty();
+        let is_founding =
+            self.founding == Founding::Open && self.committed() <= FOUNDING.index && tally.absent.is_empty();
         is_founding || tally.absent.len() + tally.stale.len() <= self.members.tolerance()
     }
 
@@ -212,6 +240,7 @@ impl Replica {
             self.become_follower(now, Term::first_of_era(least_era.max(self.term().era() + 1)));
             tracing::warn!(shard = ?self.shard, era = self.term().era(), "salvaging, which may give up confirmed writes");
         }
+        self.writer.claim_guard();
         self.consensus.begin_recovery_election();
         self.follow_consensus(now);
         tracing::info!(shard = ?self.shard, term = self.term().0, "holding a recovery election");
@@ -249,6 +278,7 @@ impl Replica {
                 return self.send_status(from, false);
             }
             self.become_follower(now, term);
+            self.writer.claim_guard();
             self.consensus.cast_recovery_vote(from);
             self.following.recovery_vote_for = candidate;
             self.postpone_election(now);
@@ -268,8 +298,11 @@ impl Replica {
         if let Some(mut recovery_election) =
             self.campaign.recovery_election.take_if(|recovery_election| recovery_election.awaited.is_empty())
         {
+            let voters = recovery_election.named.iter().filter_map(|node| self.outbox.contact(*node));
+            let mut lineages: Vec<_> = voters.map(|contact| (contact.node, contact.lineage)).collect();
+            lineages.push((self.host.node, self.writer.lineage()));
             recovery_election.named.push(self.host.node);
-            self.consensus.win_recovery_election();
+            self.consensus.win_recovery_election(payload::encode_lineages(&lineages));
             self.take_lead(now, recovery_election.named);
         }
     }

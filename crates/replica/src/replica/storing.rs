@@ -165,6 +165,7 @@ impl Replica {
             Payload::Writes { public_run: [], .. } => {}
             Payload::Writes { public_run, .. } => self.store.public_page.apply_run(public_run)?,
             Payload::Members(members) => self.adopt_members(now, Members { version: entry.index, ..members }),
+            Payload::Lineages(lineages) => self.lineages.add(position, &lineages),
             Payload::Images(part) => {
                 if !is_stored {
                     self.store.add_images(part)?;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, Moment, NodeId, ShardId, Term};
 
 use super::Replica;
+use crate::lineages::Lineages;
 use crate::log::Position;
 use crate::message::{Append, Body, Message, Succession};
 use crate::saved::{self, HardState, State};
@@ -79,6 +80,7 @@ impl Bench {
             to_generation: self.replica.outbox.generation,
             term: Term(term),
             recovery_status: RecoveryStatus::Trusted,
+            lineage: 7,
             body,
         };
         self.replica.handle_message(self.now, NodeId(2), message);
@@ -205,8 +207,19 @@ fn the_formats_stay_as_they_are() {
     assert_eq!(payload::encode_members(&members), [3, 1, 1, 2, 1, 3, 0][..]);
     let id = SegmentId { term: Term(4), number: 5 };
     let segments = vec![saved::SegmentFile { id, index_offset: 6, bytes: 7 }];
-    let manifest = saved::Manifest { entry: at(8, 10), covers: at(8, 9), members, segments, public_page: "p".into() };
+    let (entry, covers, public_page, lineages) = (at(8, 10), at(8, 9), "p".into(), Lineages::default());
+    let mut manifest = saved::Manifest { entry, covers, members, segments, public_page, lineages };
+    // An earlier build's manifests have no lineages, and are still read: as records, and as entries.
     let fields = [8, 10, 8, 9, 1, 1, 2, 1, 3, 0, 1, 4, 5, 6, 7, 1, b'p'];
+    let record = saved::Manifest::decode(&[&[1][..], &fields].concat()).unwrap();
+    assert_eq!(saved::encode(&record), saved::encode(&manifest));
+    let data = [&[6][..], &fields].concat().into();
+    let Ok(payload::Payload::Manifest(logged)) = payload::decode(&data) else { panic!("it is no manifest") };
+    assert_eq!(saved::encode(&logged), saved::encode(&manifest));
+    manifest.lineages.add(at(11, 12), &[(NodeId(2), 13)]);
+    let fields = [&fields[..], &[1, 2, 11, 12, 13]].concat();
+    assert_eq!(saved::Manifest::decode(&saved::encode(&manifest)).unwrap().lineages, manifest.lineages);
+    assert_eq!(payload::encode_lineages(&[(NodeId(2), 13)]), [10, 1, 2, 13][..]);
     assert_eq!(saved::encode(&manifest), [&[1][..], &fields].concat());
     assert_eq!(payload::encode_manifest(&manifest), [&[6][..], &fields].concat());
     let part = crate::SegmentPart { segment: id, offset: 6, pages: 7, data: "d".into() };
@@ -219,9 +232,10 @@ fn the_formats_stay_as_they_are() {
         to_generation: GenerationId(2),
         term: Term(3),
         recovery_status: RecoveryStatus::Unverified,
+        lineage: 9,
         body,
     };
-    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0]);
+    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 9, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0]);
 }
 
 /// Stores nothing, and can't read its log just now.

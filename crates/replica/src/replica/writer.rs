@@ -11,6 +11,9 @@ use crate::{Completion, FlushMark, LogJob, Outcome, PageJob};
 pub(super) struct Writer {
     /// Of the last append submitted.
     mark: FlushMark,
+    /// The mark of another disk of this node's, which the rollback guard keeps until this one votes or may acknowledge.
+    /// Till then that disk can be put back, and has forgotten nothing.
+    pub(super) foreign_mark: Option<FlushMark>,
     /// As last submitted, or `None` to write them even if they have not changed.
     written: Option<HardState>,
     /// The term in the last append submitted.
@@ -46,6 +49,7 @@ pub(super) enum OpenPageJob {
     Images,
     Removal,
     Chunks,
+    Preserve,
     Clear,
     /// It was for contents that have since been given up.
     Forgotten,
@@ -55,6 +59,7 @@ impl Writer {
     pub(super) fn new(mark: FlushMark) -> Self {
         Self {
             mark,
+            foreign_mark: None,
             written: Some(HardState::NONE),
             written_term: Term::NONE,
             submitted: LogIndex::NONE,
@@ -72,6 +77,21 @@ impl Writer {
     pub(super) fn check_invariants(&self, last_index: LogIndex) {
         let indexes = [self.flushed, self.submitted, last_index];
         assert!(indexes.is_sorted(), "the flushed, submitted and last indexes are {indexes:?}");
+    }
+
+    pub(super) fn lineage(&self) -> u64 {
+        self.mark.lineage
+    }
+
+    pub(super) fn begin_lineage(&mut self, lineage: u64) {
+        self.mark.lineage = lineage;
+    }
+
+    /// The replica is about to promise something, which the node's other disks won't know.
+    pub(super) fn claim_guard(&mut self) {
+        if self.foreign_mark.take().is_some() {
+            self.insist();
+        }
     }
 
     /// Makes the next round write the state.
@@ -189,6 +209,7 @@ impl Replica {
         match finished {
             OpenPageJob::Images => self.finish_images(),
             OpenPageJob::Chunks => self.finish_snapshot_step(now),
+            OpenPageJob::Preserve => self.finish_preserving(now),
             OpenPageJob::Clear => self.finish_clearing(now),
             OpenPageJob::Removal | OpenPageJob::Forgotten => {}
         }
@@ -208,7 +229,11 @@ impl Replica {
         };
         let last_index = self.log().last().index;
         let has_entries = self.writer.submitted < last_index;
-        if has_entries || self.writer.written != Some(hard_state) {
+        // An empty replica that has only heard of a term has promised nothing. A write would take over the rollback
+        // guard from the node's right disk, which may only have failed to mount.
+        let is_blank = self.writer.written == Some(HardState::NONE)
+            && HardState { term: Term::NONE, ..hard_state } == HardState::NONE;
+        if has_entries || self.writer.written != Some(hard_state) && !is_blank {
             assert!(hard_state.term >= self.writer.written_term, "term {} would replace a later one", hard_state.term);
             let mut entries = Vec::new();
             if has_entries {
@@ -224,6 +249,7 @@ impl Replica {
             let state = saved::encode(&State { mark, hard_state, committed: self.committed(), last_index });
             let open_job =
                 OpenLogJob::Append { serial: mark.serial, last_index, members_version: self.members.version };
+            let mark = self.writer.foreign_mark.unwrap_or(mark);
             self.submit_log(now, LogJob::Append { entries, state, mark }, open_job);
         }
         self.outbox.release(Some(self.writer.mark.serial), self.writer.flushed_serial);
@@ -252,7 +278,7 @@ impl Replica {
 
     pub(super) fn submit_pages(&mut self, job: PageJob, open_job: OpenPageJob) {
         // A crash amid any other job leaves segments that mean nothing, which the saved state must tell the next start.
-        let expected = if matches!(open_job, OpenPageJob::Images | OpenPageJob::Removal) {
+        let expected = if matches!(open_job, OpenPageJob::Images | OpenPageJob::Removal | OpenPageJob::Preserve) {
             Contents::Whole
         } else {
             Contents::Partial

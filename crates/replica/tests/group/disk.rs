@@ -1,6 +1,6 @@
 //! A disk in memory, which is slow, fills up, rots, and forgets what it had not flushed.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
@@ -30,10 +30,14 @@ pub(crate) struct MemoryDisk {
     pub(crate) log_jobs: RefCell<VecDeque<LogJob>>,
     pub(crate) page_jobs: RefCell<VecDeque<PageJob>>,
     pub(crate) side_jobs: RefCell<VecDeque<SideJob>>,
+    /// The copies that it was asked to keep.
+    pub(crate) preserved: RefCell<Vec<DataDirectory>>,
     /// The length of each segment when the page store was last flushed.
     pub(crate) flushed_lengths: RefCell<BTreeMap<SegmentId, usize>>,
     /// All the disks of a world share it.
     pub(crate) audit: Rc<RefCell<Audit>>,
+    /// The audit knows one history only, so it ends with a salvage.
+    pub(crate) skips_audit: Cell<bool>,
     /// The index and term of every entry that was ever flushed here.
     pub(crate) ever_flushed: RefCell<BTreeSet<(LogIndex, Term)>>,
 }
@@ -81,7 +85,9 @@ impl MemoryDisk {
                     file.splice(offset..file.len().min(offset + part.data.len()), part.data.iter().copied());
                 }
                 if let Some(record) = record.filter(|_| parts.len() < most_steps) {
-                    self.audit.borrow_mut().check(&Sound(directory), SHARD, &record).unwrap();
+                    if !self.skips_audit.get() {
+                        self.audit.borrow_mut().check(&Sound(directory), SHARD, &record).unwrap();
+                    }
                     directory.record = Some(record);
                     self.note_flush(directory);
                 }
@@ -96,6 +102,11 @@ impl MemoryDisk {
                 directory.record = None;
                 directory.segments.clear();
                 directory.rotten_segments.clear();
+            }
+            Some(PageJob::Preserve { entries, .. }) => {
+                let mut copy = directory.clone();
+                copy.entries.retain(|index, _| entries.contains(index));
+                self.preserved.borrow_mut().push(copy);
             }
             Some(PageJob::Clear) => drop(directory.segments.pop_first()),
             None => {}

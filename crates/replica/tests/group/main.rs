@@ -2,6 +2,7 @@
 
 mod disk;
 mod elections;
+mod lineages;
 mod random;
 mod repair;
 mod restarts;

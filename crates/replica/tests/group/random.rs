@@ -1,15 +1,18 @@
 //! Every kind of fault at random, under load. `LOOM_SEEDS=1000..9000` runs other seeds than the usual few.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 
 use loom_replica::{RecoveryStatus, Replication};
-use loom_units::Random;
+use loom_units::{LogIndex, Random};
 
 use crate::disk::DataDirectory;
-use crate::world::{NODES, World, id, number, small_settings};
+use crate::world::{Machine, NODES, Node, World, id, number, small_settings};
 
 const KINDS_OF_FAULT: u64 = 24;
+/// Two more kinds, which only the tests that name them use.
+const CHANGE_OF_MACHINE: u64 = 24;
+const SALVAGE: u64 = 25;
 
 #[test]
 fn no_confirmed_write_is_lost_and_the_group_recovers() {
@@ -26,6 +29,24 @@ fn no_confirmed_write_is_lost_under_a_few_kinds_of_fault() {
         faults.extend([10, 15, 20]);
         play_with(seed, &faults, 300 << random.below(4))
     });
+}
+
+#[test]
+fn no_confirmed_write_is_lost_when_nodes_return_to_earlier_machines() {
+    for_each_seed(|seed| play_among_others(seed, &[CHANGE_OF_MACHINE; 3]));
+}
+
+#[test]
+fn no_confirmed_write_is_lost_when_disks_from_before_a_salvage_return() {
+    for_each_seed(|seed| play_among_others(seed, &[SALVAGE, CHANGE_OF_MACHINE, CHANGE_OF_MACHINE, CHANGE_OF_MACHINE]));
+}
+
+/// These faults, a few others, cuts and healing.
+fn play_among_others(seed: u64, faults: &[u64]) -> World {
+    let mut random = Random(!seed);
+    let others = (0..2 + random.below(8)).map(|_| random.below(KINDS_OF_FAULT));
+    let faults: Vec<_> = others.chain([5, 20, 20]).chain(faults.iter().copied()).collect();
+    play_with(seed, &faults, 300 << random.below(4))
 }
 
 fn for_each_seed(play: fn(u64) -> World) {
@@ -59,6 +80,10 @@ struct Mischief {
     /// The nodes whose disks were lost, and that have not caught up.
     lost: BTreeSet<usize>,
     old_directories: Vec<DataDirectory>,
+    /// The machines that each node has left.
+    earlier_machines: Vec<Vec<Machine>>,
+    /// Those of `lost` that have changed machines, and may trust themselves wrongly. Each must get beyond this entry.
+    moved: BTreeMap<usize, LogIndex>,
     tolerance: usize,
 }
 
@@ -79,7 +104,8 @@ fn play_with(seed: u64, faults: &[u64], most_steps_between: u64) -> World {
     world.unreliability = world.random.below(3) * 4;
     world.settle();
     let old_directories = (0..NODES).map(|node| world.directory(node)).collect();
-    let mut mischief = Mischief { world, lost: BTreeSet::new(), old_directories, tolerance: voters / 2 };
+    let (lost, moved, earlier_machines) = (BTreeSet::new(), BTreeMap::new(), vec![Vec::new(); NODES]);
+    let mut mischief = Mischief { world, lost, old_directories, earlier_machines, moved, tolerance: voters / 2 };
     for _ in 0..80 {
         mischief.strike(faults);
         let steps = mischief.world.random.below(most_steps_between) >> mischief.world.random.below(8);
@@ -141,21 +167,98 @@ impl Mischief {
             17 => _ = leader.zip(world.members.learner).map(|(leader, new)| world.replica(leader).remove_replica(new)),
             18 if world.nodes[node].replica.is_some() => world.replica(node).declare_lost(&[id(voter)]),
             19 => (0..NODES).for_each(|node| world.start(node)),
+            CHANGE_OF_MACHINE => self.change_machine(node),
+            SALVAGE => self.salvage(),
             _ => self.heal(),
         }
     }
 
-    fn lose_disk(&mut self, node: usize) {
-        let world = &mut self.world;
+    /// Counts the node's disk as lost, unless the group would not tolerate that.
+    fn may_lose(&mut self, node: usize) -> bool {
+        let world = &self.world;
+        self.moved.retain(|&node, goal| {
+            let views = world.nodes[node].replica.as_ref().zip(world.leader());
+            !views.is_some_and(|(replica, leader)| {
+                let (own, lead) = (replica.view(world.now), world.view(leader));
+                let is_healthy = lead.replicas.iter().any(|it| {
+                    (it.node, it.healthy) == (id(node), true)
+                        && own.replicas.iter().any(|own| own.generation == it.generation)
+                });
+                is_healthy && own.applied == own.committed && own.applied > *goal
+            })
+        });
         self.lost.retain(|&node| {
             let disk = &world.nodes[node].disk;
             let is_sound = disk.log_jobs.borrow().is_empty() && disk.directory.borrow().rotten_segments.is_empty();
-            !(is_sound && world.recovery_status(node) == Some(RecoveryStatus::Trusted))
+            self.moved.contains_key(&node)
+                || !(is_sound && world.recovery_status(node) == Some(RecoveryStatus::Trusted))
         });
         if self.lost.len() == self.tolerance {
-            return;
+            return false;
         }
         self.lost.insert(node);
+        true
+    }
+
+    /// Moves the node to a spare machine, with an empty disk or a copy of its own, or back to one that it has left.
+    fn change_machine(&mut self, node: usize) {
+        if !self.may_lose(node) {
+            return;
+        }
+        let (world, earlier) = (&mut self.world, &mut self.earlier_machines[node]);
+        let machine = match world.random.below(4) {
+            _ if !earlier.is_empty() && world.random.below(3) > 0 => {
+                earlier.swap_remove(world.random.below(earlier.len() as u64) as usize)
+            }
+            0 => Machine { directory: world.directory(node), rollback_guard: None },
+            _ => Machine::default(),
+        };
+        let ever_flushed = |node: &Node| node.disk.ever_flushed.borrow().last().map(|(index, _)| *index);
+        self.moved.insert(node, world.nodes.iter().filter_map(ever_flushed).max().unwrap_or_default());
+        earlier.push(world.change_machine(node, machine));
+    }
+
+    /// A majority goes on alone for a while, and then moves to spare machines. The rest is salvaged.
+    fn salvage(&mut self) {
+        if self.tolerance == 0 || self.world.random.below(4) > 0 {
+            return;
+        }
+        self.heal();
+        self.world.write(1);
+        self.world.run(300);
+        self.world.settle();
+        let mut voters: Vec<_> = self.world.members.voters.iter().copied().map(number).collect();
+        let turns = self.world.random.below(voters.len() as u64) as usize;
+        voters.rotate_left(turns);
+        let (survivors, others) = voters.split_at(self.tolerance);
+        self.world.cut(survivors);
+        let steps = self.world.random.below(6000);
+        self.load(steps);
+        survivors.iter().for_each(|&node| self.world.kill(node));
+        for &node in others {
+            self.earlier_machines[node].push(self.world.change_machine(node, Machine::default()));
+        }
+        // What the lost disks have said must not rebuild the spare ones.
+        self.world.loses = Box::new(|_, _, _| true);
+        self.world.run(2100);
+        others.iter().for_each(|&node| drop(self.world.change_machine(node, Machine::default())));
+        self.heal();
+        for _ in 0..20 {
+            if self.world.leader().is_none() {
+                self.world.salvage();
+                self.world.run(500);
+            }
+        }
+        self.world.write(1);
+        self.world.settle();
+        self.moved.retain(|node, _| !voters.contains(node));
+    }
+
+    fn lose_disk(&mut self, node: usize) {
+        if !self.may_lose(node) {
+            return;
+        }
+        let world = &mut self.world;
         match world.random.below(4) {
             0 => world.restart_with(node, DataDirectory::default()),
             1 => world.restart_with(node, self.old_directories[node].clone()),

@@ -7,7 +7,7 @@ use loom_replica::{RecoveryElectionView, RecoveryStatus, Replica};
 use crate::disk::DataDirectory;
 use crate::world::{SHARD, World, id, small_settings};
 
-const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+pub(crate) const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 
 /// Nodes 0, 1 and 2 hold confirmed writes that 3 and 4, which are cut off, lack. Returns each directory from before.
 fn with_writes_on_three() -> (World, Vec<DataDirectory>) {
@@ -18,7 +18,7 @@ fn with_writes_on_three() -> (World, Vec<DataDirectory>) {
     (world, before)
 }
 
-fn reboot(world: &mut World, nodes: &[usize]) {
+pub(crate) fn reboot(world: &mut World, nodes: &[usize]) {
     for &node in nodes {
         world.power_off(node);
         world.start(node);
@@ -26,7 +26,7 @@ fn reboot(world: &mut World, nodes: &[usize]) {
 }
 
 /// Runs for a while, in which no new term may serve and nothing may be confirmed.
-fn assert_stuck(world: &mut World) {
+pub(crate) fn assert_stuck(world: &mut World) {
     let before = (world.leaders.len(), world.confirmed.len());
     for _ in 0..100 {
         ALL.into_iter().for_each(|node| world.propose(node));
@@ -35,7 +35,7 @@ fn assert_stuck(world: &mut World) {
     assert_eq!((world.leaders.len(), world.confirmed.len()), before);
 }
 
-fn heal(world: &mut World) {
+pub(crate) fn heal(world: &mut World) {
     world.cut(&[]);
     ALL.into_iter().for_each(|node| world.start(node));
     world.write(1);

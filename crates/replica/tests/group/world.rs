@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use loom_pages::{Batch, Write};
 use loom_replica::{
-    Completion, Disk, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica, Settings, View,
+    Completion, Disk, FlushMark, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica, Settings, View,
 };
 use loom_units::{LogIndex, Moment, NodeId, Random, ShardId, Term};
 
@@ -47,6 +47,13 @@ pub(crate) struct Node {
     open: Vec<(LogIndex, Term)>,
 }
 
+/// What stays behind when a node's name moves to another machine. The default is a spare one.
+#[derive(Clone, Default)]
+pub(crate) struct Machine {
+    pub(crate) directory: DataDirectory,
+    pub(crate) rollback_guard: Option<FlushMark>,
+}
+
 /// Says, from its sender, receiver and name, whether a message is lost.
 type Filter = Box<dyn Fn(usize, usize, &str) -> bool>;
 
@@ -68,6 +75,8 @@ pub(crate) struct World {
     pub(crate) leaders: BTreeMap<Term, usize>,
     proposed: BTreeMap<(LogIndex, Term), Vec<u8>>,
     least_disks: usize,
+    /// The latest term that has served, as the cluster's directory would know it.
+    served_term: Term,
     step: u64,
     network: BTreeMap<u64, Vec<(usize, usize, Vec<u8>)>>,
 }
@@ -124,6 +133,7 @@ impl World {
             leaders: BTreeMap::new(),
             proposed: BTreeMap::new(),
             least_disks: voters / 2 + 1,
+            served_term: Term::NONE,
             step: 0,
             network: BTreeMap::new(),
         };
@@ -225,6 +235,26 @@ impl World {
         self.nodes[node].disk.note_flush(&directory);
         self.nodes[node].disk.directory.replace(directory);
         self.start(node);
+    }
+
+    /// Restarts the node on another machine, and returns the one that it leaves.
+    pub(crate) fn change_machine(&mut self, node: usize, machine: Machine) -> Machine {
+        let rollback_guard = self.nodes[node].disk.rollback_guard.replace(machine.rollback_guard);
+        let left = Machine { directory: self.directory(node), rollback_guard };
+        self.restart_with(node, machine.directory);
+        left
+    }
+
+    /// Does what an operator does: tells each voter to salvage, once all have had time to meet.
+    pub(crate) fn salvage(&mut self) {
+        self.nodes.iter().for_each(|node| node.disk.skips_audit.set(true));
+        self.run(1500);
+        let now = self.now;
+        for node in self.members.voters.clone().into_iter().map(number) {
+            if self.nodes[node].replica.is_some() {
+                self.replica(node).salvage(now, 0);
+            }
+        }
     }
 
     pub(crate) fn start(&mut self, node: usize) {
@@ -345,6 +375,8 @@ impl World {
             self.nodes[to].replica = Some(Replica::empty(now, self.host(to), SHARD, self.random.next_u64()));
         }
         if self.nodes[to].replica.is_some() {
+            let is_founded = self.served_term > Term::NONE;
+            self.replica(to).handle_founding(is_founded);
             self.replica(to).handle_message(now, id(from), message);
         }
     }

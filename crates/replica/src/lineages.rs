@@ -1,0 +1,36 @@
+//! What a group remembers of its members' disks: the lineage under which each last rejoined.
+
+use loom_units::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Members;
+use crate::log::Position;
+
+/// The entry that let a node rejoin, and the lineage that it names. No other of that node's lineages counts after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rejoined {
+    pub(crate) at: Position,
+    pub(crate) lineage: u64,
+}
+
+/// The latest of those for each node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lineages(Vec<(NodeId, Rejoined)>);
+
+impl Lineages {
+    pub(crate) fn of(&self, node: NodeId) -> Option<Rejoined> {
+        self.0.iter().find(|(known, _)| *known == node).map(|(_, rejoined)| *rejoined)
+    }
+
+    /// Takes in what the entry at this position says.
+    pub(crate) fn add(&mut self, at: Position, lineages: &[(NodeId, u64)]) {
+        for &(node, lineage) in lineages {
+            self.0.retain(|(known, _)| *known != node);
+            self.0.push((node, Rejoined { at, lineage }));
+        }
+    }
+
+    pub(crate) fn keep_only(&mut self, members: &Members) {
+        self.0.retain(|(node, _)| members.contains(*node));
+    }
+}

@@ -1,0 +1,235 @@
+//! Disks that the rollback guard can't expose, since their node has been on another machine meanwhile, and disks from
+//! before a salvage. Node 0 leads at first.
+
+use loom_replica::RecoveryStatus;
+use loom_replica::audit::Audit;
+
+use crate::disk::DataDirectory;
+use crate::restarts::{ALL, assert_stuck, heal, reboot};
+use crate::world::{Machine, World, id};
+
+/// Node 2 has moved to a spare machine, and only nodes 0, 1 and 2 hold the last writes. Returns its first machine.
+fn with_writes_on_a_spare_machine(writes_before: usize) -> (World, Machine) {
+    let mut world = World::five();
+    let first = world.change_machine(2, Machine::default());
+    world.settle();
+    world.write(writes_before);
+    world.settle();
+    world.cut(&[3, 4]);
+    world.write(5);
+    (world, first)
+}
+
+fn restart(world: &mut World, nodes: &[usize]) {
+    for &node in nodes {
+        world.kill(node);
+        world.start(node);
+    }
+}
+
+#[test]
+fn a_node_that_returns_to_its_earlier_machine_does_not_elect_a_replica_that_lacks_writes() {
+    // With many writes, the others know the spare machine's lineage only from their manifests.
+    for writes_before in [0, 300] {
+        let (mut world, first) = with_writes_on_a_spare_machine(writes_before);
+        world.cut(&[0, 1]);
+        world.change_machine(2, first);
+        restart(&mut world, &[3, 4]);
+        assert_stuck(&mut world);
+        assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Stale));
+        world.replica(3).declare_lost(&[id(0), id(1)]);
+        assert_stuck(&mut world);
+        heal(&mut world);
+    }
+}
+
+#[test]
+fn the_vote_of_an_earlier_machine_counts_for_nothing_even_if_nobody_can_tell_it_so() {
+    let (mut world, first) = with_writes_on_a_spare_machine(0);
+    world.loses = Box::new(|from, to, name| (from < 2) != (to < 2) || to == 2 && name == "status");
+    world.change_machine(2, first);
+    assert_stuck(&mut world);
+    assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Trusted));
+    heal(&mut world);
+}
+
+#[test]
+fn a_lineage_counts_from_when_its_entry_is_in_the_log_and_across_a_restart() {
+    let mut world = World::five();
+    let before = world.directory(3).entries.len();
+    // Nodes 3 and 4 commit the entry that fences node 2, and never hear that they have.
+    world.cut(&[1]);
+    let first = world.change_machine(2, Machine::default());
+    world.run_until("the fence is held", |world| [3, 4].iter().all(|&it| world.directory(it).entries.len() > before));
+    world.loses = Box::new(|_, to, _| to > 2);
+    world.write(5);
+    world.loses = Box::new(|from, to, name| (from < 2) != (to < 2) || to == 2 && name == "status");
+    world.change_machine(2, first);
+    restart(&mut world, &[3, 4]);
+    assert_stuck(&mut world);
+    heal(&mut world);
+}
+
+#[test]
+fn a_recovery_election_records_the_lineages_too() {
+    let mut world = World::five();
+    let first = world.change_machine(2, Machine::default());
+    reboot(&mut world, &[0, 1, 3, 4]);
+    world.settle();
+    let leader = world.leader().unwrap();
+    let laggards: Vec<_> = ALL.into_iter().filter(|&node| node != leader && node != 2).take(2).collect();
+    world.cut(&laggards);
+    world.write(5);
+    world.cut(&[2, laggards[0], laggards[1]]);
+    world.change_machine(2, first);
+    assert_stuck(&mut world);
+    heal(&mut world);
+}
+
+#[test]
+fn a_late_request_to_rejoin_does_not_count_against_a_later_lineage() {
+    for seed in 0..20 {
+        let mut world = World::five();
+        world.random.0 = seed;
+        world.unreliability = 30;
+        for _ in 0..3 {
+            reboot(&mut world, &[4]);
+            world.run(150);
+        }
+        world.unreliability = 0;
+        world.settle();
+        for _ in 0..4000 {
+            world.step();
+            assert_eq!(world.recovery_status(4), Some(RecoveryStatus::Trusted));
+        }
+    }
+}
+
+#[test]
+fn the_right_disks_serve_again_after_three_nodes_have_started_with_wrong_ones() {
+    for (is_empty, pause) in [(true, 0), (true, 2000), (false, 0), (false, 2000)] {
+        let mut world = World::five();
+        let old = ALL.map(|node| world.directory(node));
+        world.write(5);
+        world.settle();
+        [2, 3, 4].into_iter().for_each(|node| world.stop(node));
+        let right = ALL.map(|node| world.directory(node));
+        // Without a pause, the leader is still there to fence the wrong ones.
+        world.run(pause);
+        for node in [2, 3, 4] {
+            world.restart_with(node, if is_empty { DataDirectory::default() } else { old[node].clone() });
+        }
+        assert_stuck(&mut world);
+        [2, 3, 4].into_iter().for_each(|node| world.restart_with(node, right[node].clone()));
+        heal(&mut world);
+    }
+}
+
+/// Nodes 0, 1 and 2 have confirmed some writes alone, and then moved to spare machines. The shard was salvaged, and has
+/// confirmed `writes_after`. Returns the three machines.
+fn salvaged(writes_after: usize) -> (World, Vec<Machine>) {
+    let mut world = World::five();
+    let confirmed = world.confirmed.len();
+    world.cut(&[3, 4]);
+    world.write(20);
+    world.run(300);
+    world.write(3);
+    let machines = [0, 1, 2].map(|node| world.change_machine(node, Machine::default())).to_vec();
+    world.cut(&[]);
+    world.salvage();
+    world.run_until("the shard is salvaged", |world| world.leader().is_some());
+    assert_eq!(world.confirmed.len(), confirmed);
+    world.write(writes_after);
+    world.settle();
+    (world, machines)
+}
+
+#[test]
+fn a_salvaged_shard_uses_no_term_of_its_lost_disks_again() {
+    let mut world = World::five();
+    world.cut(&[3, 4]);
+    for _ in 0..5 {
+        restart(&mut world, &[0, 1, 2]);
+        world.write(1);
+    }
+    let lost_term = world.view(0).term;
+    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
+    world.cut(&[]);
+    world.salvage();
+    world.run_until("the shard is salvaged", |world| world.leader().is_some());
+    assert!(world.view(world.leader().unwrap()).term > lost_term);
+}
+
+#[test]
+fn a_disk_from_before_a_salvage_is_rebuilt_and_undoes_nothing() {
+    // Its log is longer than the leader's, or shorter, or ends before the leader's begins.
+    for writes_after in [2, 30, 300] {
+        for keeps_guard in [false, true] {
+            let (mut world, mut machines) = salvaged(writes_after);
+            let old = machines.swap_remove(0);
+            if keeps_guard {
+                world.restart_with(0, old.directory.clone());
+            } else {
+                world.change_machine(0, old.clone());
+            }
+            heal(&mut world);
+            let [copy] = &world.nodes[0].disk.preserved.take()[..] else { panic!("not one copy was kept") };
+            let uncovered = old.directory.entries.range(Audit::covered_by(old.directory.record.as_deref()).next()..);
+            assert!(copy.entries.len() >= 3 && copy.entries.iter().eq(uncovered));
+            assert!(copy.segments == old.directory.segments && copy.record == old.directory.record);
+            let (leader, now) = (world.leader().unwrap(), world.now);
+            world.run(300);
+            world.replica(leader).transfer_leadership(now, Some(id(0))).unwrap();
+            world.run_until("it leads", |world| world.leader() == Some(0));
+            heal(&mut world);
+        }
+    }
+}
+
+#[test]
+fn all_the_disks_from_before_a_salvage_together_undo_nothing() {
+    for has_rebooted in [false, true] {
+        let (mut world, machines) = salvaged(5);
+        let leader = world.leader().unwrap();
+        // They hear of the new terms, and nothing else.
+        world.loses = Box::new(|from, to, name| from > 2 && to <= 2 && name != "heartbeat");
+        for (node, mut machine) in machines.into_iter().enumerate() {
+            machine.rollback_guard.take_if(|_| has_rebooted);
+            world.change_machine(node, machine);
+        }
+        assert!(leader > 2);
+        assert_stuck(&mut world);
+        world.cut(&[]);
+        assert_stuck(&mut world);
+        assert!(world.view(leader).recovery_election.unwrap().needs_salvage);
+        let confirmed = world.confirmed.len();
+        world.salvage();
+        world.run_until("the shard is salvaged", |world| world.leader().is_some());
+        assert_eq!(world.confirmed.len(), confirmed);
+        heal(&mut world);
+    }
+}
+
+#[test]
+fn a_salvage_does_not_go_on_from_a_snapshot_that_is_ahead_of_its_log() {
+    let mut world = World::five();
+    world.cut(&[3, 4]);
+    // Under steady writes, checkpoints image some that they don't cover.
+    world.write(500);
+    world.loses = Box::new(|from, to, name| from == 3 || to == 3 || to == 4 && name == "append");
+    world.run_until("it has a snapshot", |world| {
+        world.propose(0);
+        world.view(4).counters.snapshots_installed == 1
+    });
+    world.cut(&[3, 4]);
+    world.run(100);
+    let snapshot = world.directory(4);
+    assert!(snapshot.entries.is_empty());
+    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
+    world.cut(&[]);
+    world.salvage();
+    world.run_until("the shard is salvaged", |world| world.leader().is_some());
+    assert_eq!(world.leader(), Some(3));
+    heal(&mut world);
+    assert_eq!(world.nodes[4].disk.preserved.borrow()[0].segments, snapshot.segments);
+}
