@@ -8,7 +8,7 @@ use std::time::Duration;
 use loom_units::{GenerationId, Moment};
 
 use super::message::Delta;
-use crate::{Cursor, Directory};
+use crate::{Cursor, Directory, Record};
 
 /// News of nodes, leaders and replicas waits this long to share a message.
 const NEWS_INTERVAL: Duration = Duration::from_millis(15);
@@ -133,9 +133,12 @@ impl Link {
         let longest = (BURST_INTERVAL_PER_NODE * directory.nodes().len() as u32).min(heartbeat);
         self.news_interval =
             if is_burst { (self.news_interval * 2).min(longest) } else { Duration::ZERO }.max(NEWS_INTERVAL);
+        let published_ms =
+            |record: &Record| if let Record::Node(node) = record { Some(node.published_ms) } else { None };
         let delta = Delta {
             from: std::mem::replace(&mut self.told, self.scanned),
             to: self.scanned,
+            published_ms: records.iter().filter_map(published_ms).collect(),
             records,
             complete: told_all && settled,
             resend_from: std::mem::take(&mut self.missed_some).then_some(self.received),

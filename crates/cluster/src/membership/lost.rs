@@ -4,9 +4,10 @@
 //! while it marks newer records too, as gossip brings them and finds their processes down. That must end if the node
 //! really comes back: it may then have writes that only it can vouch for.
 //!
-//! Neither a record nor a message shows that it has, since both may come late from a dead process. Only an answer does.
-//! So the node is sent a *challenge*: a record that says it is down, with a version far above any that it has used. If
-//! it lives, it refutes that.
+//! That a record or a message arrives does not show it, since both may come late from a dead process. Two things do. One
+//! is a record that the node has published since the declaration, by whatever way it comes. That rests on the node's
+//! clock. So it is also sent a *challenge*: a record that says it is down, with a version far above any that it has used.
+//! If it lives, it refutes that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,7 +29,7 @@ pub(super) struct Declarations(BTreeMap<NodeId, Declaration>);
 
 #[derive(Debug)]
 struct Declaration {
-    until: Moment,
+    made: Moment,
     /// The challenge's version. It stays out of the directory, where, marked lost, it would outrank a later generation.
     challenge: Option<u64>,
     next_challenge: Moment,
@@ -37,7 +38,7 @@ struct Declaration {
 impl Declarations {
     pub(super) fn add(&mut self, now: Moment, node: NodeId, state: &mut State) {
         state.accuse(now, node, Health::Lost);
-        self.0.insert(node, Declaration { until: now + DECLARATION_LASTS, challenge: None, next_challenge: now });
+        self.0.insert(node, Declaration { made: now, challenge: None, next_challenge: now });
     }
 
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
@@ -46,7 +47,10 @@ impl Declarations {
             // Nothing can be declared of a node that was never heard of.
             let Some(record) = state.directory.node(node) else { return false };
             let has_answered = declaration.challenge.is_some_and(|challenge| record.version > challenge);
-            if has_answered || now >= declaration.until {
+            // A time that is yet to come only shows a wrong clock.
+            let has_returned =
+                (state.unix_ms(declaration.made) + 1..=state.unix_ms(now)).contains(&record.published_ms);
+            if has_answered || has_returned || now >= declaration.made + DECLARATION_LASTS {
                 return false;
             }
             if record.is_up() {

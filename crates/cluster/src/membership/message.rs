@@ -41,6 +41,8 @@ pub(super) struct Delta {
     pub(super) from: Cursor,
     pub(super) to: Cursor,
     pub(super) records: Vec<Record>,
+    /// The [`crate::NodeRecord::published_ms`] of each node's record among those.
+    pub(super) published_ms: Vec<u64>,
     /// The sender knows the whole cluster, and with this it has told all that it knows.
     pub(super) complete: bool,
     /// The sender missed something, and has the receiver's changes only up to here.

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::schema::{Build, Kind, SchemaId};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now};
 
 pub use founding::InitError;
 pub use message::Message;
@@ -156,6 +156,13 @@ impl Membership {
     pub fn set_former_cluster(&mut self, former: FormerCluster) {
         assert!(!self.state.settled, "the former cluster must be known before the first turn");
         self.state.former = Some(former);
+    }
+
+    /// Tells it the cluster's time, before the first turn and whenever that may have been revised.
+    pub fn set_time(&mut self, now: Now) {
+        if self.state.time.replace(now).is_none() && self.speaker.is_some() {
+            self.state.publish_own(now.moment);
+        }
     }
 
     /// Whether the node belongs to a cluster but has lost its saved directory, and no other node has told it all again.
@@ -328,7 +335,11 @@ impl Membership {
 /// Merges a delta's records, and returns the stretch of our history that its sender need not be told.
 fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, crate::Cursor) {
     let (before, own_version) = (state.directory.cursor(), state.own.version);
-    for record in delta.records.drain(..) {
+    let mut published_ms = delta.published_ms.iter().copied();
+    for mut record in delta.records.drain(..) {
+        if let Record::Node(node) = &mut record {
+            node.published_ms = published_ms.next().unwrap_or(0);
+        }
         state.learn(now, record);
     }
     let refuted = state.own.version != own_version;

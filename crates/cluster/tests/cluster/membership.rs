@@ -147,6 +147,31 @@ fn a_node_that_was_declared_lost_and_came_back_is_only_down_when_it_next_fails()
     }
 }
 
+#[test]
+fn a_declaration_is_not_held_against_a_node_that_came_back_out_of_the_declarers_reach() {
+    for (is_declarer_cut_off, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut network = Network::founded(20, 1);
+        network.parted = [7].into();
+        network.run(10.0);
+        network.nodes[0].lanes[0].declare_lost(network.now, id(7));
+        network.run(1.0);
+        network.broken_link = Some([0, 7]);
+        network.parted = if is_declarer_cut_off { [0].into() } else { [].into() };
+        if restarts {
+            network.restart(7);
+        }
+        network.run(4.0);
+        assert!(network.directory(12).is_up(id(7)));
+        network.nodes[7].lanes.clear();
+        network.run(5.0);
+        network.parted.clear();
+        network.run(5.0);
+        for node in [0, 12] {
+            assert_eq!(network.directory(node).node(id(7)).unwrap().health, Health::Down);
+        }
+    }
+}
+
 /// Stops all of 40 nodes but these, the seeds among them, and sees that those left find each other.
 fn survivors_meet(survivors: &[usize], are_restarted: bool) {
     let mut network = Network::founded(40, 1);

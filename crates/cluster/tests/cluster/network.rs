@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Action, Directory, Identity, InitError, Membership, Message};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, Random};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -26,6 +26,8 @@ pub(crate) struct Network {
     pub(crate) loss_percent: u64,
     /// These nodes reach only each other.
     pub(crate) parted: BTreeSet<usize>,
+    /// These two reach all but each other.
+    pub(crate) broken_link: Option<[usize; 2]>,
     random: Random,
     in_flight: Vec<(usize, NodeId, LaneKey, Message)>,
     index: BTreeMap<NodeId, usize>,
@@ -38,9 +40,17 @@ pub(crate) fn id(node: usize) -> NodeId {
 impl Network {
     /// Starts `count` nodes, whose seeds are the first three.
     pub(crate) fn start(seed: u64, count: usize, lanes: usize) -> Self {
-        let (nodes, parted, in_flight, index) = Default::default();
-        let mut network =
-            Self { now: Moment(1), nodes, loss_percent: 0, parted, random: Random(seed), in_flight, index };
+        let (nodes, parted, broken_link, in_flight, index) = Default::default();
+        let mut network = Self {
+            now: Moment(1),
+            nodes,
+            loss_percent: 0,
+            parted,
+            broken_link,
+            random: Random(seed),
+            in_flight,
+            index,
+        };
         for _ in 0..count {
             network.join(lanes, 0..count.min(3));
         }
@@ -111,6 +121,7 @@ impl Network {
 
     fn reaches(&self, from: usize, to: usize) -> bool {
         self.parted.contains(&from) == self.parted.contains(&to)
+            && self.broken_link.is_none_or(|ends| ends != [from, to] && ends != [to, from])
             && self.nodes.get(to).is_some_and(|node| !node.lanes.is_empty())
     }
 
@@ -136,6 +147,7 @@ impl Network {
         let now = self.now;
         let mut actions = Vec::new();
         for lane in &mut self.nodes[node].lanes {
+            lane.set_time(Now { moment: now, unix_ms: now.0 / 1_000_000 });
             lane.turn(now);
             actions.extend(std::iter::from_fn(|| lane.poll_action()));
         }

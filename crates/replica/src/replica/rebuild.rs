@@ -63,7 +63,7 @@ impl Replica {
     pub(super) fn note_damage(&mut self, now: Moment, reason: &str) {
         if self.members.voters == [self.host.node] {
             tracing::error!(shard = ?self.shard, reason, "the only replica of this shard is damaged");
-        } else if self.contents == Contents::Whole {
+        } else if self.contents == Contents::Whole && self.lifecycle == Lifecycle::Running {
             self.set_aside(now, reason);
         }
     }

@@ -43,23 +43,22 @@ struct Tally {
     present: Vec<NodeId>,
     absent: Vec<NodeId>,
     stale: Vec<NodeId>,
+    /// Those that have been declared lost, here or at a replica that answers.
+    lost: Vec<NodeId>,
     voting: usize,
     best: Position,
     someone_has_leader: bool,
 }
 
 impl Replica {
-    /// An operator's declaration that these nodes' disks are gone for good. Any one replica may be told. It holds until
-    /// the group has a leader.
+    /// An operator's declaration that these nodes' disks are gone for good. Any one replica may be told, whose log is as
+    /// good as any. It holds until the group has a leader, or until the next call, which replaces it.
     ///
     /// A recovery election then goes ahead without those that don't answer, if they and the stale replicas together are
     /// within the group's tolerance.
     pub fn declare_lost(&mut self, nodes: &[NodeId]) {
-        for node in nodes {
-            if self.lead.is_none() && self.members.voters.contains(node) && !self.campaign.lost.contains(node) {
-                self.campaign.lost.push(*node);
-            }
-        }
+        let is_awaited = |node: &NodeId| self.leader().is_none() && self.members.voters.contains(node);
+        self.campaign.lost = nodes.iter().copied().filter(is_awaited).collect();
     }
 
     /// An operator's declaration to go on from the best log that is left, which may lack commits, because more replicas
@@ -71,12 +70,25 @@ impl Replica {
     /// The shard goes on in a new [era](Term::era), so that it uses no term again that the lost disks have used. That is
     /// `least_era` or a later one, which should be beyond any that those disks may know and the others don't.
     pub fn salvage(&mut self, now: Moment, least_era: u64) {
-        if self.recovery_election_view(now).is_some_and(|recovery_election| recovery_election.needs_salvage) {
+        let is_needed =
+            self.recovery_election_view(now).is_some_and(|recovery_election| recovery_election.needs_salvage);
+        if !is_needed || self.lifecycle != Lifecycle::Running {
+            return;
+        }
+        // A snapshot has images of writes up to its manifest. Without the log up to there, it has some events in part.
+        let reason = "it has only part of some events, so a salvage can't go on from it";
+        let has_log = |node: &NodeId| {
+            self.outbox
+                .contact(*node)
+                .and_then(|contact| contact.last_status)
+                .is_some_and(|status| status.last > FOUNDING)
+        };
+        if self.consensus.holds(self.store.saved().entry) {
             self.campaign.salvage_era = Some(least_era);
-            // A snapshot has images of writes up to its manifest. Without the log up to there, some events are in it in part.
-            if self.lifecycle == Lifecycle::Running && !self.consensus.holds(self.store.saved().entry) {
-                self.give_up_contents(now, "it has only part of some events, so a salvage can't go on from it");
-            }
+        } else if self.members.voters.iter().any(has_log) {
+            self.give_up_contents(now, reason);
+        } else {
+            tracing::error!(shard = ?self.shard, reason, "no other replica is left. Put a disk back, or restore a backup");
         }
     }
 
@@ -96,7 +108,7 @@ impl Replica {
             return;
         }
         let tally = self.tally(now);
-        let declared = tally.absent.iter().filter(|node| self.campaign.lost.contains(node)).count();
+        let declared = tally.absent.iter().filter(|node| tally.lost.contains(node)).count();
         let is_waiting = self.leader().is_none() && self.needs_recovery_election(&tally) && !tally.absent.is_empty();
         // The founder may forget that it gave up, so the others stay while it could still succeed.
         let counts_as_lost = self.recovery_status == RecoveryStatus::Stale && (is_waiting || is_founder);
@@ -147,19 +159,18 @@ impl Replica {
         if let Some(contact) = self.outbox.contact_mut(from) {
             let Status { last, has_leader, probed, .. } = *status;
             contact.last_status = Some(LastStatus { at: now, last, has_leader, probed });
+            contact.lost.clone_from(&status.lost);
         }
         self.fence_if_recovering(from);
         if status.asks {
             self.send_status(from, false);
         }
-        if self.leader().is_none() {
-            self.declare_lost(&status.lost);
-            if self.campaign.candidacies == 0
-                && self.consensus.vote().is_none()
-                && self.plan_recovery_election(now).is_some()
-            {
-                self.campaign.at = self.campaign.at.min(now + self.stagger());
-            }
+        if self.leader().is_none()
+            && self.campaign.candidacies == 0
+            && self.consensus.vote().is_none()
+            && self.plan_recovery_election(now).is_some()
+        {
+            self.campaign.at = self.campaign.at.min(now + self.stagger());
         }
     }
 
@@ -167,7 +178,7 @@ impl Replica {
         let (last, probed) = (self.log().last(), self.following.probed);
         let own = LastStatus { at: now, last, has_leader: self.leader().is_some(), probed };
         let is_recent = |last_status: &LastStatus| now - last_status.at < self.host.settings.election_timeout * 2;
-        let mut tally = Tally::default();
+        let mut tally = Tally { lost: self.campaign.lost.clone(), ..Tally::default() };
         for &node in &self.members.voters {
             let known = match self.outbox.contact(node) {
                 _ if node == self.host.node => Some((self.recovery_status, own)),
@@ -179,6 +190,10 @@ impl Replica {
                 tally.absent.push(node);
                 continue;
             };
+            // One that has missed entries may also have missed the return of a lost node, which helped to commit them.
+            if let Some(contact) = self.outbox.contact(node).filter(|_| last_status.last >= last) {
+                tally.lost.extend(&contact.lost);
+            }
             tally.present.push(node);
             tally.stale.extend((recovery_status == RecoveryStatus::Stale).then_some(node));
             tally.voting += usize::from(recovery_status == RecoveryStatus::Trusted);
@@ -203,7 +218,7 @@ impl Replica {
     fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
         let mut tally = self.tally(now);
         let accepts_loss = self.campaign.salvage_era.is_some() && tally.absent.is_empty();
-        let may_omit = tally.absent.iter().all(|node| self.campaign.lost.contains(node));
+        let may_omit = tally.absent.iter().all(|node| tally.lost.contains(node));
         let is_allowed = accepts_loss || may_omit && self.is_within_tolerance(&tally);
         let has_best_log = self.log().last() >= tally.best && self.is_good_enough(self.log().last(), accepts_loss);
         tally.present.retain(|node| *node != self.host.node);
@@ -227,7 +242,7 @@ impl Replica {
         let is_within_tolerance = self.is_within_tolerance(&tally);
         let needs_salvage = !is_within_tolerance && tally.absent.is_empty();
         let mut awaited = tally.absent;
-        awaited.retain(|node| !is_within_tolerance || !self.campaign.lost.contains(node));
+        awaited.retain(|node| !is_within_tolerance || !tally.lost.contains(node));
         let could_declare_lost = if is_within_tolerance { awaited.clone() } else { Vec::new() };
         Some(RecoveryElectionView { awaited, stale: tally.stale, could_declare_lost, needs_salvage })
     }

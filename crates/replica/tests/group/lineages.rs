@@ -106,6 +106,40 @@ fn a_late_request_to_rejoin_does_not_count_against_a_later_lineage() {
 }
 
 #[test]
+fn a_replica_that_was_cut_off_does_not_hold_an_old_declaration_against_a_node() {
+    let mut world = World::five();
+    world.cut(&[4]);
+    world.run(1000);
+    world.replica(4).declare_lost(&[id(0)]);
+    // Node 0 is not lost after all, and commits with two whose disks are then rewound.
+    world.write(1);
+    world.run(300);
+    let before = ALL.map(|node| world.directory(node));
+    world.cut(&[3, 4]);
+    world.write(5);
+    [0, 1, 2].into_iter().for_each(|node| world.power_off(node));
+    [1, 2].into_iter().for_each(|node| world.restart_with(node, before[node].clone()));
+    world.cut(&[]);
+    assert_stuck(&mut world);
+    heal(&mut world);
+}
+
+#[test]
+fn a_declaration_that_is_withdrawn_counts_nowhere() {
+    let mut world = World::five();
+    world.power_off(3);
+    world.power_off(4);
+    reboot(&mut world, &[0, 1, 2]);
+    world.replica(1).declare_lost(&[id(3)]);
+    assert_stuck(&mut world);
+    world.replica(1).declare_lost(&[]);
+    world.run(300);
+    world.replica(2).declare_lost(&[id(4)]);
+    assert_stuck(&mut world);
+    heal(&mut world);
+}
+
+#[test]
 fn the_right_disks_serve_again_after_three_nodes_have_started_with_wrong_ones() {
     for (is_empty, pause) in [(true, 0), (true, 2000), (false, 0), (false, 2000)] {
         let mut world = World::five();
@@ -210,8 +244,8 @@ fn all_the_disks_from_before_a_salvage_together_undo_nothing() {
     }
 }
 
-#[test]
-fn a_salvage_does_not_go_on_from_a_snapshot_that_is_ahead_of_its_log() {
+/// Node 4 has a snapshot and none of the log that follows it. Node 3 is far behind.
+fn with_a_bare_snapshot() -> World {
     let mut world = World::five();
     world.cut(&[3, 4]);
     // Under steady writes, checkpoints image some that they don't cover.
@@ -223,8 +257,25 @@ fn a_salvage_does_not_go_on_from_a_snapshot_that_is_ahead_of_its_log() {
     });
     world.cut(&[3, 4]);
     world.run(100);
+    assert!(world.directory(4).entries.is_empty());
+    world
+}
+
+#[test]
+fn a_snapshot_that_is_ahead_of_its_log_is_not_served_even_if_nothing_else_is_left() {
+    let mut world = with_a_bare_snapshot();
     let snapshot = world.directory(4);
-    assert!(snapshot.entries.is_empty());
+    [0, 1, 2, 3].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
+    world.cut(&[]);
+    world.salvage();
+    assert_stuck(&mut world);
+    assert!(world.directory(4).segments == snapshot.segments);
+}
+
+#[test]
+fn a_salvage_does_not_go_on_from_a_snapshot_that_is_ahead_of_its_log() {
+    let mut world = with_a_bare_snapshot();
+    let snapshot = world.directory(4);
     [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
     world.cut(&[]);
     world.salvage();
