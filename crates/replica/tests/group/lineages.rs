@@ -3,6 +3,7 @@
 
 use loom_replica::RecoveryStatus;
 use loom_replica::audit::Audit;
+use loom_units::Moment;
 
 use crate::disk::DataDirectory;
 use crate::restarts::{ALL, assert_stuck, heal, reboot};
@@ -41,6 +42,25 @@ fn a_node_that_returns_to_its_earlier_machine_does_not_elect_a_replica_that_lack
         assert_stuck(&mut world);
         heal(&mut world);
     }
+}
+
+#[test]
+fn an_idle_checkpoint_does_not_lose_a_lineage_that_is_named_while_it_runs() {
+    let mut world = World::five();
+    world.nodes[0].side_jobs_wait_until = Moment::NEVER;
+    world.run_until("a checkpoint begins", |world| world.replica(0).is_checkpointing());
+    world.run(100);
+    let first = world.change_machine(2, Machine::default());
+    world.run_until("it has rejoined", |world| world.recovery_status(2) == Some(RecoveryStatus::Trusted));
+    world.nodes[0].side_jobs_wait_until = world.now;
+    world.run(300);
+    world.cut(&[3, 4]);
+    world.write(5);
+    world.cut(&[0, 1]);
+    world.change_machine(2, first);
+    restart(&mut world, &[3, 4]);
+    assert_stuck(&mut world);
+    heal(&mut world);
 }
 
 #[test]
@@ -130,6 +150,7 @@ fn a_declaration_that_is_withdrawn_counts_nowhere() {
     world.power_off(3);
     world.power_off(4);
     reboot(&mut world, &[0, 1, 2]);
+    world.run(100);
     world.replica(1).declare_lost(&[id(3)]);
     assert_stuck(&mut world);
     world.replica(1).declare_lost(&[]);
@@ -222,16 +243,18 @@ fn a_disk_from_before_a_salvage_is_rebuilt_and_undoes_nothing() {
 
 #[test]
 fn all_the_disks_from_before_a_salvage_together_undo_nothing() {
-    for has_rebooted in [false, true] {
+    for (has_rebooted, news) in [(false, "heartbeat"), (false, "pre-vote"), (true, "heartbeat"), (true, "pre-vote")] {
         let (mut world, machines) = salvaged(5);
         let leader = world.leader().unwrap();
-        // They hear of the new terms, and nothing else.
-        world.loses = Box::new(|from, to, name| from > 2 && to <= 2 && name != "heartbeat");
+        assert!(leader > 2);
+        // Each hears of the new terms by one kind of message. Only then do they meet.
+        world.loses = Box::new(move |from, to, name| to <= 2 && (from <= 2 || name != news));
         for (node, mut machine) in machines.into_iter().enumerate() {
             machine.rollback_guard.take_if(|_| has_rebooted);
             world.change_machine(node, machine);
         }
-        assert!(leader > 2);
+        assert_stuck(&mut world);
+        world.cut(&[3, 4]);
         assert_stuck(&mut world);
         world.cut(&[]);
         assert_stuck(&mut world);

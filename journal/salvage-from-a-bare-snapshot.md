@@ -1,0 +1,19 @@
+# A salvage could go on from a replica that had some events in part
+
+## How it showed
+By reading, and then in a test. A replica has installed a snapshot, but not yet the log that follows it, when the other disks are lost.
+
+## Cause
+A checkpoint's images may reflect writes up to its manifest, which is later than the entry that it covers. Only the log up to the manifest makes them whole. An ordinary
+or a recovery election always finds a longer log, but a salvage took the best that was left. A page store that is newer than its log is in the same state.
+
+## Fix
+A replica whose log does not hold its own manifest takes no part in a salvage. If another voter has a log, it keeps a copy of its contents in `given-up` and
+goes on as an empty one, so that the next best wins. Otherwise it logs why, changes nothing, and the shard goes on waiting.
+
+## Test
+`a_salvage_does_not_go_on_from_a_snapshot_that_is_ahead_of_its_log` and `a_snapshot_that_is_ahead_of_its_log_is_not_served_even_if_nothing_else_is_left`, in
+`crates/replica/tests/group/lineages.rs`. Both fail with the rule taken out.
+
+## Cost
+Such a salvage gives up more writes, or can't be done at all, where it used to serve a state that no order of events gives.
