@@ -3,6 +3,7 @@
 mod disk;
 mod elections;
 mod lineages;
+mod open_bugs;
 mod random;
 mod repair;
 mod restarts;
