@@ -10,12 +10,16 @@ use loom_units::{LogIndex, NodeId, Term};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry, Message, MessageType, Snapshot};
 use raft::{GetEntriesContext, INVALID_ID, Raft, RaftState, StateRole, StorageError};
 
-use crate::disk::LogEntry;
+use crate::disk::{DiskError, LogEntry};
+use crate::lineages::LoggedLineages;
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body};
+use crate::payload;
 
 /// How `raft` marks the vote requests of a leadership transfer.
 const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
+/// Entries are searched for lineages so many bytes at a time.
+const SEARCH_BYTES: usize = 1 << 20;
 
 /// A replica's term, vote, role and log.
 ///
@@ -23,6 +27,8 @@ const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
 /// data.
 pub(crate) struct Consensus {
     raft: Raft<Log>,
+    /// Those of all the log's entries but the ones that were known to be committed at the start.
+    lineages: LoggedLineages,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +86,8 @@ impl Consensus {
             ..raft::Config::new(node.0)
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        Self { raft: Raft::new(&config, log, &logger).expect("a node's id is never zero") }
+        let raft = Raft::new(&config, log, &logger).expect("a node's id is never zero");
+        Self { raft, lineages: LoggedLineages::default() }
     }
 
     pub(crate) fn term(&self) -> Term {
@@ -107,6 +114,10 @@ impl Consensus {
 
     pub(crate) fn log(&self) -> &Log {
         &self.raft.raft_log.store
+    }
+
+    pub(crate) fn lineages(&self) -> &LoggedLineages {
+        &self.lineages
     }
 
     pub(crate) fn committed(&self) -> LogIndex {
@@ -136,6 +147,28 @@ impl Consensus {
         self.raft.raft_log.commit_to(committed.0);
     }
 
+    /// Finds the lineages that the stored entries beyond the commit index name. The others are found as they are applied.
+    pub(crate) fn restore_lineages(&mut self) -> Result<(), DiskError> {
+        let (mut searched, last) = (self.committed(), self.log().last().index);
+        while searched < last {
+            for entry in self.log().read(searched.next(), last, SEARCH_BYTES)? {
+                self.note_lineages(&entry);
+                searched = entry.index;
+            }
+        }
+        Ok(())
+    }
+
+    fn note_lineages(&mut self, entry: &LogEntry) {
+        let lineages = payload::decode_lineages(&entry.data).unwrap_or_default();
+        self.lineages.push(Position { term: entry.term, index: entry.index }, &lineages);
+    }
+
+    fn push(&mut self, entry: LogEntry) {
+        self.note_lineages(&entry);
+        self.raft.raft_log.store.push(entry);
+    }
+
     /// Starts over as a follower with another log, and with no voters. This is the only way in which the commit and
     /// applied indexes fall. The term and the vote are carried over, so the replica can't vote twice in a term.
     pub(crate) fn replace_log(&mut self, log: Log) {
@@ -155,7 +188,7 @@ impl Consensus {
         assert_eq!(self.log().last(), Position::default(), "only an empty log can be founded");
         assert_eq!(entry.term, self.term(), "the founding entry is of another term");
         let index = entry.index;
-        self.raft.raft_log.store.push(entry);
+        self.push(entry);
         // `raft` did not append this entry, and must be told that its own would start after it.
         self.raft.raft_log.unstable.offset = index.next().0;
         self.raft.raft_log.commit_to(index.0);
@@ -234,7 +267,7 @@ impl Consensus {
         let index = LogIndex(self.raft.raft_log.last_index());
         assert_eq!(index, self.log().last().index.next(), "a leader only adds to the end of its log");
         let term = self.term();
-        self.raft.raft_log.store.push(LogEntry { index, term, data });
+        self.push(LogEntry { index, term, data });
         self.mark_stored();
         index
     }
@@ -261,7 +294,7 @@ impl Consensus {
         if let Some(first_new) = first_new {
             for (place, (term, data)) in entries.into_iter().enumerate() {
                 if index_at(place) >= first_new {
-                    self.raft.raft_log.store.push(LogEntry { index: index_at(place), term, data });
+                    self.push(LogEntry { index: index_at(place), term, data });
                 }
             }
             self.mark_stored();
@@ -331,6 +364,7 @@ impl Consensus {
     pub(crate) fn compact(&mut self, index: LogIndex) {
         assert!(index <= self.applied(), "entry {index} would be trimmed before it is applied");
         self.raft.raft_log.store.trim(index);
+        self.lineages.trim(index);
     }
 
     /// See [`Log::evict`]. `raft` does not notice, since every entry's term stays in memory.

@@ -1,6 +1,6 @@
 //! What a group remembers of its members' disks: the lineage under which each last rejoined.
 
-use loom_units::NodeId;
+use loom_units::{LogIndex, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Members;
@@ -32,5 +32,31 @@ impl Lineages {
 
     pub(crate) fn keep_only(&mut self, members: &Members) {
         self.0.retain(|(node, _)| members.contains(*node));
+    }
+}
+
+/// What some of a log's entries say of lineages, in their order.
+#[derive(Default)]
+pub(crate) struct LoggedLineages(Vec<(NodeId, Rejoined)>);
+
+impl LoggedLineages {
+    /// Takes in what the entry at this position says, which replaces any from that index on.
+    pub(crate) fn push(&mut self, at: Position, lineages: &[(NodeId, u64)]) {
+        while self.0.pop_if(|(_, rejoined)| rejoined.at.index >= at.index).is_some() {}
+        self.0.extend(lineages.iter().map(|&(node, lineage)| (node, Rejoined { at, lineage })));
+    }
+
+    /// The last entry after `index` that names a lineage of this node.
+    pub(crate) fn last_after(&self, index: LogIndex, node: NodeId) -> Option<Rejoined> {
+        let mut later = self.0.iter().rev().take_while(|(_, rejoined)| rejoined.at.index > index);
+        later.find(|(named, _)| *named == node).map(|(_, rejoined)| *rejoined)
+    }
+
+    pub(crate) fn has_any_after(&self, index: LogIndex) -> bool {
+        self.0.last().is_some_and(|(_, rejoined)| rejoined.at.index > index)
+    }
+
+    pub(crate) fn trim(&mut self, index: LogIndex) {
+        self.0.retain(|(_, rejoined)| rejoined.at.index > index);
     }
 }

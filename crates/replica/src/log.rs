@@ -5,16 +5,13 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use loom_units::{LogIndex, NodeId, ShardId, Term};
+use loom_units::{LogIndex, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::lineages::Rejoined;
-use crate::{Disk, DiskError, LogEntry, payload};
+use crate::{Disk, DiskError, LogEntry};
 
 /// Counted for each entry beyond its data, so that a bound in bytes also bounds empty entries.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 32;
-/// Entries are searched for lineages so many bytes at a time.
-const SEARCH_BYTES: usize = 1 << 20;
 
 /// An entry's identity. Of two logs, the one whose last position is greater is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,8 +32,6 @@ pub(crate) struct Log {
     /// The newest entries, among them all that are not flushed, each with the log's size before it.
     cache: VecDeque<(LogEntry, u64)>,
     size: u64,
-    /// What the entries say of lineages, in order, but for those that were known to be committed at the start.
-    lineages: Vec<(NodeId, Rejoined)>,
 }
 
 impl Log {
@@ -49,7 +44,6 @@ impl Log {
             last_index: compaction_index.index,
             cache: VecDeque::new(),
             size: 0,
-            lineages: Vec::new(),
         }
     }
 
@@ -70,34 +64,6 @@ impl Log {
             self.last_index = inside;
         }
         Ok(())
-    }
-
-    /// Finds the lineages that the stored entries after `committed` name. The others are found as they are applied.
-    pub(crate) fn recover_lineages(&mut self, committed: LogIndex) -> Result<(), DiskError> {
-        let mut searched = committed.max(self.compaction_index());
-        while searched < self.last_index {
-            for entry in self.read_stored(searched.next(), self.last_index, SEARCH_BYTES)? {
-                self.note_lineages(&entry);
-                searched = entry.index;
-            }
-        }
-        Ok(())
-    }
-
-    fn note_lineages(&mut self, entry: &LogEntry) {
-        let at = Position { term: entry.term, index: entry.index };
-        let named = payload::decode_lineages(&entry.data).into_iter().flatten();
-        self.lineages.extend(named.map(|(node, lineage)| (node, Rejoined { at, lineage })));
-    }
-
-    /// The last entry after `index` that names a lineage of this node.
-    pub(crate) fn rejoined_after(&self, index: LogIndex, node: NodeId) -> Option<Rejoined> {
-        let mut later = self.lineages.iter().rev().take_while(|(_, rejoined)| rejoined.at.index > index);
-        later.find(|(named, _)| *named == node).map(|(_, rejoined)| *rejoined)
-    }
-
-    pub(crate) fn names_lineages_after(&self, index: LogIndex) -> bool {
-        self.lineages.last().is_some_and(|(_, rejoined)| rejoined.at.index > index)
     }
 
     pub(crate) fn stored_position(&self, index: LogIndex) -> Result<Position, DiskError> {
@@ -139,7 +105,6 @@ impl Log {
         );
         if entry.index <= self.last_index {
             self.terms.retain(|start| start.index < entry.index);
-            self.lineages.retain(|(_, rejoined)| rejoined.at.index < entry.index);
             while let Some((_, before)) = self.cache.pop_back_if(|(cached, _)| cached.index >= entry.index) {
                 self.size = before;
             }
@@ -148,7 +113,6 @@ impl Log {
             self.terms.push(Position { term: entry.term, index: entry.index });
         }
         self.last_index = entry.index;
-        self.note_lineages(&entry);
         let before = self.size;
         self.size += (entry.data.len() + ENTRY_OVERHEAD_BYTES) as u64;
         self.cache.push_back((entry, before));
@@ -206,7 +170,6 @@ impl Log {
         let position = self.position(index);
         self.terms.retain(|start| start.index > index);
         self.terms.insert(0, position);
-        self.lineages.retain(|(_, rejoined)| rejoined.at.index > index);
         self.evict(index, index, 0);
     }
 }

@@ -22,7 +22,7 @@ impl Replica {
     /// How this node last rejoined, committed or not. It may be out of date until all that is committed is applied,
     /// which it is at a candidate, and was at a leader.
     pub(super) fn rejoined(&self, node: NodeId) -> Option<Rejoined> {
-        self.log().rejoined_after(self.applied(), node).or_else(|| self.lineages.of(node))
+        self.consensus.lineages().last_after(self.applied(), node).or_else(|| self.lineages.of(node))
     }
 
     /// Whether another lineage has rejoined under this node's name, as far as this log knows.
