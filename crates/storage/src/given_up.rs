@@ -48,7 +48,7 @@ fn write_entries(shared: &Shared, shard: ShardId, mut indexes: Range<LogIndex>, 
     let mut file = io::BufWriter::new(File::create(path)?);
     let mut has_met_damage = false;
     while !indexes.is_empty() {
-        // Once some entry has proved damaged or missing, the others are read one by one.
+        // Once some entry has proved damaged, unreadable or missing, the others are read one by one.
         let wanted = if has_met_damage { indexes.start..indexes.start.next() } else { indexes.clone() };
         match shared.read_entries(shard, wanted, READ_BYTES) {
             Ok(entries) => {
@@ -59,8 +59,8 @@ fn write_entries(shared: &Shared, shard: ShardId, mut indexes: Range<LogIndex>, 
                     indexes.start = entry.index.next();
                 }
             }
-            Err(DiskError::Damaged(_)) if !has_met_damage => has_met_damage = true,
-            Err(DiskError::Damaged(_)) => indexes.start = indexes.start.next(),
+            Err(DiskError::Damaged(_) | DiskError::Unreadable(_)) if !has_met_damage => has_met_damage = true,
+            Err(DiskError::Damaged(_) | DiskError::Unreadable(_)) => indexes.start = indexes.start.next(),
             Err(error @ DiskError::Unavailable(_)) => return Err(io::Error::other(error)),
         }
     }
