@@ -30,7 +30,9 @@ The lineages of [raft-1](raft-1-cluster-3-an-earlier-machine.md) came first. Wit
 In `crates/replica/tests/group/lineages.rs`: `a_salvaged_shard_uses_no_term_of_its_lost_disks_again` fails without the era.
 `a_disk_from_before_a_salvage_is_rebuilt_and_undoes_nothing`, `all_the_disks_from_before_a_salvage_together_undo_nothing` and, in `random.rs`,
 `no_confirmed_write_is_lost_when_disks_from_before_a_salvage_return` failed with the era alone. In `loom-storage`:
-`a_preserved_replica_outlasts_its_rebuilding`. SEEDS
+`a_preserved_replica_outlasts_its_rebuilding`.
+That random test passed all but one of 11,300 further seeds. In seed 14566 the only survivor of three had rot, so no disk was left; the test
+now salvages only from sound survivors.
 
 The group tests' audit of checkpoints knows one history, so it is off after a salvage. Their check of each replica's pages is not.
 

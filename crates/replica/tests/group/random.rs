@@ -231,6 +231,10 @@ impl Mischief {
         let turns = self.world.random.below(voters.len() as u64) as usize;
         voters.rotate_left(turns);
         let (survivors, others) = voters.split_at(self.tolerance);
+        // With rot that nothing has read yet, every disk of the group might be lost.
+        if survivors.iter().any(|&node| !self.world.directory(node).rotten_segments.is_empty()) {
+            return;
+        }
         self.world.cut(survivors);
         let steps = self.world.random.below(6000);
         self.load(steps);
