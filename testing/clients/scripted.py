@@ -5,7 +5,10 @@ import base64
 import contextlib
 import json
 import logging
+import math
+import random
 import re
+import struct
 import time
 from dataclasses import dataclass, field
 
@@ -18,6 +21,8 @@ from .driving import HERE, LONGEST_WAIT, Failure, driver, expect
 CLOCK_OFFSET = 86_400
 # A client may send these when it likes, so they count only where a script waits for one.
 OPTIONAL = ("auth", "sync", "unsubscribe", "unmirror")
+# A node closes the connection at a larger frame, until it has had a token.
+ANONYMOUS_FRAME_BYTES = 64 << 10
 # Unless a script is about silence, a busy machine must not look like a silent node.
 LONG_SILENCE_MS = 60_000
 
@@ -58,9 +63,24 @@ def token(subject, life):
     return f"e30.{base64.urlsafe_b64encode(claims.encode()).decode().rstrip('=')}.x"
 
 
+def floats():
+    """Doubles of full precision: the extremes, some of everyday size, and some with any bits."""
+    draw = random.Random(1)
+    anything = filter(math.isfinite, struct.unpack("<2000d", draw.randbytes(16_000)))
+    extremes = [5e-324, 2.2250738585072014e-308, 1.7976931348623157e308, 1e23, 3466.246124470523]
+    # A whole one may be written as an integer, with only as many digits as tell it from its neighbours.
+    return extremes + [draw.uniform(-5000, 5000) for _ in range(8000)] + [it for it in anything if not 1e15 < abs(it) < 1e21]
+
+
+FLOATS = floats()
+
+
 class Stage:
     def __init__(self):
         self.driver = None
+        self.wants_token = False
+        self.clock_shift = 0
+        self.revoked = set()
         self.variables = {}
         # Each connection has the name that the script gave it at its first message.
         self.connections = {}
@@ -71,16 +91,28 @@ class Stage:
         self.mirror_ids = set()
         self.marked_at = self.latest_arrival = 0
 
+    def now_ms(self):
+        return int((cluster_time() + self.clock_shift) * 1000)
+
+    def check_request(self, socket, request):
+        if request.headers.get("Authorization", "").removeprefix("Bearer ") in self.revoked:
+            return socket.respond(401, "")
+
     async def serve(self, socket):
         self.sockets.append(socket)
         address = "%s:%d" % socket.local_address
-        hello = lambda: socket.send(json.dumps({"op": "hello", "node": address, "time": int(cluster_time() * 1000)}))
+        hello = lambda: socket.send(json.dumps({"op": "hello", "node": address, "time": self.now_ms()}))
         presented = socket.request.headers.get("Authorization", "").removeprefix("Bearer ")
         with contextlib.suppress(ConnectionClosed):
             await hello()
             async for frame in socket:
+                if self.wants_token and not presented and len(frame.encode()) > ANONYMOUS_FRAME_BYTES:
+                    return
                 parsed = json.loads(frame)
                 for message in parsed if isinstance(parsed, list) else [parsed]:
+                    if message.get("token") in self.revoked:
+                        error = {"code": "unauthorized", "message": "the signature is wrong", "retry": False}
+                        return await socket.send(json.dumps({"op": "error", "error": error}))
                     if message["op"] == "ping":
                         await hello()
                     elif message["op"] != "auth" or presented:
@@ -97,6 +129,8 @@ class Stage:
             case [name, "answers", event]:
                 call = next(call for call in reversed(self.calls.values()) if call["event"] == event)
                 await self.step([name, ">"], {"op": "reply", "client": call["client"], "seq": call["seq"], **value})
+            case [name, "pads", mib]:
+                await self.connections[name].send(" " * (int(mib) << 20) + "[]")
             case [name, "syncs"]:
                 # A first update is fresh, so a client may take it for the answer, or else ask again.
                 await asyncio.sleep(0.2)
@@ -110,6 +144,14 @@ class Stage:
                 self.match(value, await self.driver.report(label))
             case [label, "shows"]:
                 await self.await_view(label, value)
+            case ["clock", seconds]:
+                self.clock_shift += int(seconds)
+                self.variables["$now"] = self.now_ms()
+            case ["revoke", variable]:
+                self.revoked.add(self.variables[variable])
+            case ["outlive", variable]:
+                claims = json.loads(base64.urlsafe_b64decode(self.variables[variable].split(".")[1] + "=="))
+                await asyncio.sleep(claims["exp"] - cluster_time())
             case ["mark"]:
                 self.marked_at = time.monotonic()
             case ["elapsed", ms]:
@@ -152,7 +194,8 @@ class Stage:
             first = self.calls.setdefault((message["client"], message["seq"]), message)
             expect(all(first[key] == message[key] for key in ("at", "to", "event", "args")), f"{first} has changed")
             expect(first["ack"] <= message["ack"] < message["seq"], f"the `ack` of {message} is wrong")
-            expect(abs(message["at"] / 1000 - cluster_time()) < 60, "`at` is not on the cluster's clock")
+            is_timely = abs(message["at"] - self.now_ms()) < 60_000
+            expect(is_timely or first is not message, "`at` is not on the cluster's clock")
         elif message["op"] == "mirror":
             use = (connection, message["id"])
             expect(1 <= message["id"] < 1 << 31 and use not in self.mirror_ids, "a mirror's id is wrong, or used again")
@@ -195,13 +238,15 @@ class Stage:
 async def play(script, language):
     stage = Stage()
     options = {"nodes": 2, "silence_ms": LONG_SILENCE_MS, **script.options}
+    settings = {"subprotocols": ["loom.json"], "ping_interval": None, "max_size": None}
     servers = [
-        await serve(stage.serve, "127.0.0.1", 0, subprotocols=["loom.json"], ping_interval=None, max_size=None)
+        await serve(stage.serve, "127.0.0.1", 0, process_request=stage.check_request, **settings)
         for _ in range(options["nodes"] + 1)
     ]
     spare, *options["addresses"] = ("%s:%d" % server.sockets[0].getsockname() for server in servers)
-    stage.variables = {"$spare": spare, "$huge": "x" * (1 << 20), "$large": "é" * 200_000}
+    stage.variables = {"$spare": spare, "$huge": "x" * (1 << 20), "$large": "é" * 200_000, "$floats": FLOATS}
     if "tokens" in options:
+        stage.wants_token = True
         options["tokens"] = [token(*claims) for claims in options["tokens"]]
         stage.variables |= {f"$token{number}": text for number, text in enumerate(options["tokens"], 1)}
     place = "the start"

@@ -10,6 +10,8 @@ export interface CallError {
   moved_to?: string;
   /** False if this copy of the call was declined: it was not applied, and never will be. */
   taken?: boolean;
+  /** True if the call's `at` is too far in the future. */
+  early?: boolean;
 }
 
 export interface Reply {
@@ -25,7 +27,7 @@ export interface Reply {
 }
 
 export type SubscriptionMessage =
-  | { op: "subscribed"; context: string; next: number; incarnation?: number }
+  | { op: "subscribed"; context: string; next: number; incarnation?: number; cluster?: number }
   | { op: "gap"; context: string; next: number }
   | { op: "output"; context: string; n: number; stamp: string; data: unknown }
   | { op: "error"; context?: string; error: CallError; ended?: boolean };
@@ -34,7 +36,7 @@ export type SubscriptionMessage =
 export type Change = [keys: string[], value?: unknown];
 
 export type MirrorMessage =
-  | { op: "update"; id: number; changes: Change[]; stamp?: string; synced?: number }
+  | { op: "update"; id: number; changes: Change[]; stamp?: string; synced?: number; identity?: number }
   | { op: "error"; id: number; error: CallError };
 
 export type NodeMessage =

@@ -78,7 +78,7 @@ async function start(options: Partial<Options> = {}) {
 
 async function subscribe(client: Client, node: Connection, next: number) {
   const subscribing = client.subscribe("/");
-  expect(await node.take()).toEqual([{ op: "subscribe", context: "/" }]);
+  expect(await node.take()).toEqual([{ op: "subscribe", context: "/", cluster: 0 }]);
   node.tell({ op: "subscribed", context: "/", next });
   return subscribing;
 }
@@ -197,7 +197,7 @@ test("a subscription resumes where it stopped", async () => {
   node.drop();
   await node.take();
   const next = connections[1]!;
-  expect(await next.take()).toEqual([{ op: "subscribe", context: "/", from: 43, incarnation: 0 }]);
+  expect(await next.take()).toEqual([{ op: "subscribe", context: "/", from: 43, incarnation: 0, cluster: 0 }]);
   next.tell({ op: "subscribed", context: "/", next: 43 }, { op: "gap", context: "/", next: 97 });
   next.emit(97, 97);
   const seen = [];
@@ -253,6 +253,16 @@ test("a token comes before the first call, over TLS, and is renewed at half its 
   expect(await node.take(2000)).toMatchObject([{ op: "auth", token: expect.stringMatching(/\.1$/) }]);
 });
 
+test("calls wait while the source hangs or gives nothing, and go on when it gives a token", async () => {
+  const fresh = () => `h.${btoa(JSON.stringify({ sub: "a", exp: (CLUSTER_TIME + performance.now()) / 1000 + 8 }))}.s`;
+  const answers = [fresh, () => new Promise<string>(() => {}), () => undefined as never];
+  const { session, node } = await start({ token: () => (answers.shift() ?? fresh)() });
+  await node.take(7500);
+  void session.call("/", "e", {});
+  expect(await node.take(12_000)).toEqual([]);
+  expect(await connections.at(-1)!.take()).toContainEqual(expect.objectContaining({ op: "call", seq: 1 }));
+});
+
 test("what can never be sent fails at once, and closing leaves nothing running", async () => {
   await expect(start({ addresses: ["dead:1", "dead:2"] })).rejects.toMatchObject({ code: "unreachable" });
   const { client, session } = await start({ addresses: ["dead:1", "a:1"] });
@@ -262,6 +272,16 @@ test("what can never be sent fails at once, and closing leaves nothing running",
   client.close();
   await expect(open).rejects.toMatchObject({ code: "closed" });
   expect(vi.getTimerCount()).toBe(0);
+});
+
+test("a large integer is sent with all its digits, and a number that JSON lacks is refused", async () => {
+  const { session, node } = await start();
+  const send = vi.spyOn(node, "send");
+  await expect(session.call("/", "e", { x: [NaN] })).rejects.toMatchObject({ code: "bad_request" });
+  await expect(session.call("/", "e", { x: -Infinity })).rejects.toMatchObject({ code: "bad_request" });
+  void session.call("/", "e", { id: 2n ** 53n + 1n });
+  expect(await node.take()).toMatchObject([{ seq: 1 }]);
+  expect(send.mock.lastCall![0]).toContain('"args":{"id":9007199254740993}');
 });
 
 test.each(["session", "connection"])("calls beyond the %s's window are held until their deadline", async (whose) => {

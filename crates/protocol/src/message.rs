@@ -39,6 +39,8 @@ pub enum ClientMessage {
         from: Option<u64>,
         /// To resume a subscription: the incarnation that it was confirmed with.
         incarnation: Option<u64>,
+        /// To resume a subscription: the cluster that it was confirmed by. A new one gives 0, to be told which that is.
+        cluster: Option<u64>,
     },
     /// Ends a subscription.
     Unsubscribe(Path),
@@ -50,6 +52,8 @@ pub enum ClientMessage {
         context: String,
         /// The stamp of the copy that the client has already.
         from: Option<Stamp>,
+        /// To resume or follow a mirror: the [identity](MirrorUpdate::identity) of the context that it shows.
+        identity: Option<u64>,
     },
     /// Asks for an update that reflects every event which has been answered.
     Sync {
@@ -98,6 +102,8 @@ pub enum NodeMessage {
         next: u64,
         /// Tells this context from others that have lived at its path, or will.
         incarnation: u64,
+        /// If the client has asked: tells this cluster from one that replaces it, and numbers its outputs afresh.
+        cluster: Option<u64>,
     },
     /// Something that an event emitted. Shared, since many subscribers get the same one.
     Output(Arc<Output>),
@@ -264,13 +270,16 @@ pub struct CallError {
     /// `"taken":false`. Only a gateway can know this, so it never passes between nodes.
     #[serde(skip)]
     pub is_declined: bool,
+    /// With `unavailable`, in a reply: the call has not been applied, and won't be until the time comes near its `at`.
+    /// Clients see it as `"early":true`.
+    pub is_early: bool,
 }
 
 impl CallError {
     /// An error with this code and message, and the usual wait if it is retryable.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         let after_ms = if code.is_retryable() { Some(50) } else { None };
-        Self { code, message: message.into(), after_ms, moved_to: None, is_declined: false }
+        Self { code, message: message.into(), after_ms, moved_to: None, is_declined: false, is_early: false }
     }
 
     /// Declines a copy of a call for good, and asks its client to send nothing new for `pause`.
@@ -471,7 +480,8 @@ pub const MAX_MIRROR_ID: u32 = (1 << 31) - 1;
 /// ```
 /// use loom_protocol::{MirrorUpdate, Stamp};
 ///
-/// let empty = MirrorUpdate { id: 1, changes: Vec::new(), stamp: Some(Stamp::default()), synced: Some(4) };
+/// let stamp = Some(Stamp::default());
+/// let empty = MirrorUpdate { id: 1, changes: Vec::new(), stamp, synced: None, identity: None };
 /// ```
 #[derive(Clone, Debug, PartialEq)]
 pub struct MirrorUpdate {
@@ -483,6 +493,8 @@ pub struct MirrorUpdate {
     pub stamp: Option<Stamp>,
     /// Answers every `sync` up to this number.
     pub synced: Option<u64>,
+    /// With the stamp of a mirror's first update: tells its context from others of its name, wherever they go.
+    pub identity: Option<u64>,
 }
 
 /// Replaces, adds or removes one member of a view.

@@ -123,7 +123,7 @@ impl Hub {
     fn handle_news(&mut self, node: NodeIndex, news: News) {
         let now = self.transport.clock.moment();
         match news {
-            News::Caller(caller) => self.mirrors.handle_caller(node, caller),
+            News::Caller(caller) => self.nodes.handle_caller(node, caller),
             News::Opened(link) => self.nodes.handle_opened(now, node, link),
             News::Silent(times) => self.nodes.handle_silence(now, node, times),
             News::HeardAgain => self.nodes.handle_late_answer(now, node),
@@ -136,7 +136,9 @@ impl Hub {
             News::Messages(messages) => {
                 for message in messages {
                     match message {
-                        NodeMessage::Reply(reply) => self.calls.handle_reply(now, node, reply, &mut self.nodes),
+                        NodeMessage::Reply(reply) => {
+                            self.calls.handle_reply(now, &self.transport.clock, node, reply, &mut self.nodes)
+                        }
                         NodeMessage::Window(calls) => self.nodes.handle_window(node, calls),
                         NodeMessage::Update(update) => self.mirrors.handle_update(node, update, &mut self.nodes),
                         NodeMessage::MirrorError { id, error } => {

@@ -211,16 +211,16 @@ impl Core {
                         let caller = Caller { subject: call.client.clone(), ..caller };
                         lane.handle_call(now, connection, &caller, call)
                     }
-                    ClientMessage::Subscribe { context, from, incarnation } => {
-                        lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation })
+                    ClientMessage::Subscribe { context, from, incarnation, cluster } => {
+                        lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation, cluster })
                     }
                     ClientMessage::Unsubscribe(context) => lane.handle_unsubscribe(connection, &context),
-                    ClientMessage::Mirror { id, context, from } => {
+                    ClientMessage::Mirror { id, context, from, identity } => {
                         let caller = match id % VIEWERS {
                             0 => caller.clone(),
                             player => Caller { subject: viewer_name(player).into(), role: Role::Player },
                         };
-                        lane.handle_mirror(now, (connection, id), &caller, &context, from);
+                        lane.handle_mirror(now, (connection, id), &caller, &context, from, identity);
                     }
                     ClientMessage::Sync { id, n } => lane.handle_sync(now, connection, id, n),
                     ClientMessage::Unmirror(id) => lane.handle_unmirror(connection, id),
