@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Action, Directory, Identity, InitError, Membership, Message};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, Random};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -28,6 +28,8 @@ pub(crate) struct Network {
     pub(crate) parted: BTreeSet<usize>,
     /// The first of each pair can send nothing to the second, until it greets that or learns its present address.
     pub(crate) wrong_addresses: BTreeSet<(usize, usize)>,
+    /// These two reach all but each other.
+    pub(crate) broken_link: Option<[usize; 2]>,
     random: Random,
     in_flight: Vec<(usize, NodeId, LaneKey, Message)>,
     index: BTreeMap<NodeId, usize>,
@@ -40,13 +42,14 @@ pub(crate) fn id(node: usize) -> NodeId {
 impl Network {
     /// Starts `count` nodes, whose seeds are the first three.
     pub(crate) fn start(seed: u64, count: usize, lanes: usize) -> Self {
-        let (nodes, parted, wrong_addresses, in_flight, index) = Default::default();
+        let (nodes, parted, wrong_addresses, broken_link, in_flight, index) = Default::default();
         let mut network = Self {
             now: Moment(1),
             nodes,
             loss_percent: 0,
             parted,
             wrong_addresses,
+            broken_link,
             random: Random(seed),
             in_flight,
             index,
@@ -121,6 +124,7 @@ impl Network {
 
     fn reaches(&self, from: usize, to: usize) -> bool {
         self.parted.contains(&from) == self.parted.contains(&to)
+            && self.broken_link.is_none_or(|ends| ends != [from, to] && ends != [to, from])
             && self.nodes.get(to).is_some_and(|node| !node.lanes.is_empty())
     }
 
@@ -146,6 +150,7 @@ impl Network {
         let now = self.now;
         let mut actions = Vec::new();
         for lane in &mut self.nodes[node].lanes {
+            lane.set_time(Now { moment: now, unix_ms: now.0 / 1_000_000 });
             lane.turn(now);
             actions.extend(std::iter::from_fn(|| lane.poll_action()));
         }

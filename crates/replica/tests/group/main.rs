@@ -2,6 +2,7 @@
 
 mod disk;
 mod elections;
+mod lineages;
 mod open_bugs;
 mod random;
 mod repair;
