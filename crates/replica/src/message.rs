@@ -4,6 +4,7 @@ use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::budget::Room;
 use crate::log::Position;
 use crate::saved::Manifest;
 use crate::{RecoveryStatus, SegmentPart};
@@ -171,8 +172,12 @@ pub(crate) struct Ack {
     pub(crate) is_ready_to_lead: bool,
     /// How many bytes it takes beyond `flushed`.
     pub(crate) credit: u64,
+    /// How many it would take if nothing waited for its disk.
+    pub(crate) most_credit: usize,
     /// Whether that credit is only meant for checkpoints and elections.
     pub(crate) is_disk_full: bool,
+    /// What its disk can take of checkpoints.
+    pub(crate) room: Room,
 }
 
 /// A replica's account of itself: a request to rejoin, and what a recovery election is planned from.

@@ -93,6 +93,19 @@ fn follow_ups_find_travelling_contexts_or_are_kept_through_any_faults() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+/// These have 4 KiB for their tails, so their leaders are nearly always short of room.
+#[test]
+fn events_across_shards_end_while_every_leader_waits_for_its_checkpoint() {
+    let seeds = [50_030, 50_637, 50_781, 51_136, 51_319, 51_419, 51_480];
+    let mut failures = Vec::new();
+    let run = |nth| run_seed(FIRST_CARAVAN_SEED + seeds[nth as usize]);
+    for_each_seed(0..seeds.len() as u64, cores(), run, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
 #[test]
 fn one_bad_clock_a_hanging_handler_or_an_old_build_costs_only_time() {
     let mut failures = Vec::new();

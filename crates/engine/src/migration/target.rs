@@ -168,25 +168,47 @@ impl IncomingMoves {
             && chunk.number >= *next
         {
             early.insert(chunk.number, chunk);
-            let mut seal = None;
-            while let Some(chunk) = early.remove(next) {
-                if log_chunk(core, background, &incoming.subtree, &mut incoming.built, &chunk.batch).is_none() {
-                    self.remove(core, attempt);
-                    return;
-                }
-                *next += 1;
-                seal = chunk.seal;
-            }
             while early.len() > MAX_EARLY_CHUNKS {
                 early.pop_last();
             }
-            core.outbox.to_shard_after_commit(attempt.shard, BetweenShards::Stored(attempt, *next));
-            if let Some(seal) = seal {
-                let record = encode(&(&incoming.subtree, &seal));
-                core.state.log.write_table(INCOMING_MOVES_PAGE, Write::Put(&encode(&attempt), &record));
-                core.state.barriers.push(barrier(attempt, &incoming.subtree));
-                incoming.phase = Phase::Sealed(seal);
+            self.store_chunks(core, background, attempt);
+        }
+    }
+
+    /// Logs the chunks that have waited for room on the disks.
+    pub(crate) fn store_held_chunks(&mut self, core: &mut Core, background: &mut Background) {
+        let is_held =
+            |it: &IncomingMove| matches!(&it.phase, Phase::Receiving { next, early, .. } if early.contains_key(next));
+        let held: Vec<_> = self.moves.iter().filter(|(_, it)| is_held(it)).map(|(&attempt, _)| attempt).collect();
+        for attempt in held {
+            self.store_chunks(core, background, attempt);
+        }
+    }
+
+    /// Logs a move's chunks in order, as far as the disks have room. A source that hears nothing for long calls the move off.
+    fn store_chunks(&mut self, core: &mut Core, background: &mut Background, attempt: AttemptId) {
+        let incoming = self.moves.get_mut(&attempt).expect("only a move that is open has chunks");
+        let Phase::Receiving { next, early, .. } = &mut incoming.phase else { unreachable!("it is being received") };
+        if !core.has_room_on_disks() {
+            return;
+        }
+        let mut seal = None;
+        while core.has_room_on_disks()
+            && let Some(chunk) = early.remove(next)
+        {
+            if log_chunk(core, background, &incoming.subtree, &mut incoming.built, &chunk.batch).is_none() {
+                self.remove(core, attempt);
+                return;
             }
+            *next += 1;
+            seal = chunk.seal;
+        }
+        core.outbox.to_shard_after_commit(attempt.shard, BetweenShards::Stored(attempt, *next));
+        if let Some(seal) = seal {
+            let record = encode(&(&incoming.subtree, &seal));
+            core.state.log.write_table(INCOMING_MOVES_PAGE, Write::Put(&encode(&attempt), &record));
+            core.state.barriers.push(barrier(attempt, &incoming.subtree));
+            incoming.phase = Phase::Sealed(seal);
         }
     }
 

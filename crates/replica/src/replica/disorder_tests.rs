@@ -158,7 +158,9 @@ impl Disorder {
             19..=23 => Body::RecoveryVote,
             24..=33 => Body::Ack(Ack {
                 credit: 1 << 20,
+                most_credit: 1 << 20,
                 is_disk_full: false,
+                room: crate::budget::Room::AMPLE,
                 agreed: self.index(),
                 flushed: self.index(),
                 members_version: self.index(),

@@ -144,7 +144,9 @@ impl Replica {
                     members_version: self.members.version,
                     is_ready_to_lead,
                     credit,
+                    most_credit: self.host.budget.most_credit(&self.host.settings),
                     is_disk_full: self.host.budget.is_disk_full(),
+                    room: self.host.budget.room(&self.host.settings),
                 }),
             );
         }

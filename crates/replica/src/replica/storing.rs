@@ -3,10 +3,10 @@
 //! At a manifest the files are flushed and the manifest is saved. Only then is the log trimmed, and are the files
 //! removed that the manifest leaves out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loom_pages::{Cells, Malformed};
-use loom_units::{LogIndex, Moment};
+use loom_units::{LogIndex, Moment, Term};
 
 use super::Replica;
 use super::writer::OpenPageJob;
@@ -31,6 +31,8 @@ pub(super) struct Store {
     saving: usize,
     /// The length of each segment that the last manifest lists, or that has been begun since.
     files: BTreeMap<SegmentId, u64>,
+    /// The term of the last entry that was applied.
+    term: Term,
     /// The segments that are no longer needed once the manifest at this position is saved.
     dead: Vec<(Position, SegmentId)>,
     /// They have not been submitted. The bytes also count those of the open job.
@@ -60,6 +62,7 @@ impl Store {
             unsaved: VecDeque::new(),
             saving: 0,
             files,
+            term: Term::NONE,
             dead: Vec::new(),
             parts: Vec::new(),
             unwritten_bytes: 0,
@@ -118,6 +121,19 @@ impl Store {
         Ok(())
     }
 
+    /// Gives up the segments of the checkpoints that earlier terms have left unfinished. No manifest will list them, and the
+    /// next one may need their room.
+    fn begin_term(&mut self, term: Term) {
+        self.term = term;
+        let listed: BTreeSet<_> = self.latest().segments.iter().map(|file| file.id).collect();
+        let abandoned = self.files.extract_if(.., |id, _| id.term < term && !listed.contains(id));
+        let abandoned: BTreeSet<_> = abandoned.map(|(id, _)| id).collect();
+        for part in self.parts.extract_if(.., |part| abandoned.contains(&part.segment)) {
+            self.unwritten_bytes -= part.data.len();
+        }
+        self.dead.extend(abandoned.into_iter().map(|id| (Position::default(), id)));
+    }
+
     fn add_manifest(&mut self, now: Moment, manifest: Manifest) -> Result<(), DiskError> {
         let mut live = BTreeMap::new();
         for file in &manifest.segments {
@@ -161,6 +177,9 @@ impl Replica {
         // After a restart or a snapshot, the log goes over the saved manifest's own checkpoint once more.
         let is_stored = position <= self.store.saved.entry;
         self.store.first_change.get_or_insert(now);
+        if entry.term > self.store.term {
+            self.store.begin_term(entry.term);
+        }
         match payload::decode(&entry.data)? {
             Payload::Writes { public_run: [], .. } => {}
             Payload::Writes { public_run, .. } => self.store.public_page.apply_run(public_run)?,

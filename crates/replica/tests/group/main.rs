@@ -5,5 +5,6 @@ mod elections;
 mod random;
 mod repair;
 mod restarts;
+mod room;
 mod storage;
 mod world;

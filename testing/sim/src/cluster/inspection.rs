@@ -35,6 +35,12 @@ impl Cluster {
         lanes.map(|core| core.lane.gauges().direct_calls).sum()
     }
 
+    /// What the pages take that are resident at the node.
+    pub fn resident_bytes(&self, node: usize) -> u64 {
+        let lanes = self.machines[node].process.iter().flat_map(|process| &process.lanes);
+        lanes.map(|core| core.lane.gauges().resident_bytes).sum()
+    }
+
     /// What the node's entries and segments take.
     pub fn disk_bytes(&self, node: usize) -> u64 {
         self.machines[node].disk.borrow().used_bytes()

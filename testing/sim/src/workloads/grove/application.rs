@@ -90,6 +90,10 @@ impl Branch {
                 // A real panic would also print itself.
                 Step::Panic => std::panic::resume_unwind(Box::new("it was told to")),
                 Step::Ballast(bytes) => self.ballast.set("x".repeat(bytes)),
+                Step::Noise(bytes, seed) => {
+                    let mut random = loom_units::Random(seed);
+                    self.ballast.set((0..bytes).map(|_| char::from(b'0' + random.below(64) as u8)).collect::<String>());
+                }
                 Step::Create(branch) => seen.push(self.branches.create(&name(&branch)).is_some().into()),
                 Step::Delete(branch) => seen.push(self.branches.delete(&branch).into()),
                 Step::Call(branch, steps) => seen.extend(child(&branch)?.run(steps)?),

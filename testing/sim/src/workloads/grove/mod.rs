@@ -63,6 +63,8 @@ pub enum Step {
     Send(u64, u64),
     /// Sets a timer that sends an id to the first postbox after so many ms. An odd id's repeats once.
     Arm(u64, u64),
+    /// Sets the ballast to so many bytes that don't compress, drawn from this seed.
+    Noise(usize, u64),
 }
 
 /// What a postbox gets.

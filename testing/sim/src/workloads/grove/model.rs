@@ -101,7 +101,7 @@ impl Branch {
                 Step::Tally => seen.push(self.tally as u64),
                 Step::Fail => return Err("failed"),
                 Step::Panic => return Err(PANIC),
-                Step::Ballast(bytes) => self.ballast = *bytes,
+                Step::Ballast(bytes) | Step::Noise(bytes, _) => self.ballast = *bytes,
                 Step::Create(name) => seen.push(self.adopt(name, Self::default()).is_ok().into()),
                 Step::Delete(name) => {
                     seen.push(self.branches.contains_key(name).into());
