@@ -21,6 +21,8 @@ The proposal was to start no events while memory is short during a checkpoint. T
 
 `room::small_writes_to_a_world_that_is_larger_than_memory_keep_few_pages_resident` in the simulator's scripts.
 
+Afterwards `cluster_memory_cold_writes` gives "300 events in 7 s; with --memory-mib 128 the node took 111 MB".
+
 ## Cost
 
 When more than that is written to in one period, the checkpoint reads the further pages from the disk to image them, or gives them deltas.

@@ -24,7 +24,7 @@ One design also serves [raft-9](raft-9-every-checkpoint-closes-its-shard.md) and
 3. **All else is optional, and gets only spare room:** cleaning, and whole images of pages that the store keeps. A delta is always right. This also
    covers a tail that a new leader inherits, all of whose pages the store keeps, and large pages whose deltas fall due together.
 4. The segments of a checkpoint whose term has ended are removed at the next term's first entry. A leader does not hand over during a checkpoint to
-   disks that are about as full. A segment takes at most a 64th of the budget, so that a full disk can still clean one.
+   disks that are about as full. A segment takes at most a 128th of the budget, so that a full disk can still clean one.
 5. The chunks of a move wait for room like events. The test found this: a subtree that folded back was logged all at once, with the same end.
 
 Two proposals were not taken. To stop counting the log's copy against credit, and to let a manifest pass without credit, would spend room that the
@@ -34,6 +34,9 @@ budget does not have. They are not needed once the checkpoint fits.
 
 `room::small_writes_to_pages_that_take_a_third_of_the_disk_go_on_through_failovers` in the simulator's scripts, with many small events and with one
 that changes every page; and `room::the_segments_of_a_checkpoint_go_when_its_term_ends_without_a_manifest` in the replica's group tests.
+
+Afterwards `disk_full_checkpoint` gives "after 30 rounds, pages take 53 and the log 27 of 128 MiB, and it serves", and `raft_checkpoint_room` gives
+"240000 of 240000 events were applied".
 
 ## Cost
 

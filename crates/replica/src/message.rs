@@ -4,7 +4,7 @@ use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::budget::Room;
+use crate::budget::{Fullness, Room};
 use crate::log::Position;
 use crate::saved::Manifest;
 use crate::{RecoveryStatus, SegmentPart};
@@ -174,8 +174,9 @@ pub(crate) struct Ack {
     pub(crate) credit: u64,
     /// How many it would take if nothing waited for its disk.
     pub(crate) most_credit: usize,
-    /// Whether that credit is only meant for checkpoints and elections.
-    pub(crate) is_disk_full: bool,
+    pub(crate) fullness: Fullness,
+    /// Whether its own log has used up its credit, so that it can't be sent the manifest which would trim that.
+    pub(crate) wants_snapshot: bool,
     /// What its disk can take of checkpoints.
     pub(crate) room: Room,
 }

@@ -3,6 +3,8 @@
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::Fullness;
+
 /// One replica's knowledge of its group. Only a leader's is complete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View {
@@ -28,6 +30,8 @@ pub struct View {
     pub checkpointed: LogIndex,
     /// Why its disk takes no writes, if so.
     pub disk_trouble: Option<String>,
+    /// Its own disk's, or at a leader a quorum's if that is worse.
+    pub fullness: Fullness,
     /// Counts since it was opened.
     pub counters: Counters,
 }

@@ -197,7 +197,12 @@ fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
 fn a_joining_node_adopts_an_orphan_or_else_founds_a_shard() {
     let mut network = Network::founded(6, 1);
     let record = network.directory(0).shards().find(|shard| shard.preferred_leader == id(5)).unwrap().clone();
-    let orphan = ShardRecord { term: Term(2), leader: id(0), orphaned: true, ..record };
+    let orphan = ShardRecord {
+        term: Term(2),
+        leader: id(0),
+        flags: loom_cluster::ShardFlags { orphaned: true, full: false },
+        ..record
+    };
     network.nodes[0].lanes[0].publish_shard(network.now, orphan.clone());
     let joiners = [network.join(1, 0..3), network.join(1, 0..3)];
     network.run(2.0);

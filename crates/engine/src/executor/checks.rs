@@ -25,8 +25,9 @@ pub(super) enum Stop {
 #[inline]
 pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Result<Slot, Stop> {
     let earliest_ms = parts.core.earliest_ms();
+    let has_room_on_disks = parts.core.has_room_on_disks();
     let state = &mut parts.core.state;
-    if state.log.is_full() {
+    if state.log.is_full() || !has_room_on_disks {
         return Err(Stop::Wait(Blocker::Batch));
     }
     if let Some(mover) = state.frozen_by(job.home().as_str()) {

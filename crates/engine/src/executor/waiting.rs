@@ -53,7 +53,7 @@ impl Executor {
             Some(Blocker::Barrier(owner)) => WaitedFor::Move(owner),
             Some(Blocker::Predecessor(_)) => WaitedFor::EarlierCall,
             Some(Blocker::Quarantine) => WaitedFor::Quarantine,
-            Some(Blocker::Batch) => WaitedFor::Log,
+            Some(Blocker::Batch | Blocker::DiskSpace) => WaitedFor::Log,
             Some(Blocker::Load(_)) => WaitedFor::Disk,
             None => WaitedFor::OtherShard(job.awaited_shard()?, job.attempt_id()?),
         })
@@ -127,7 +127,12 @@ fn wound(parts: &mut Parts, blocker: Blocker, priority: Priority) {
     match blocker {
         Blocker::Intent(attempt) => parts.participant.wound(&mut parts.core, attempt, priority),
         Blocker::Barrier(attempt) => parts.snapshot_reads.wound(&mut parts.core, attempt, priority),
-        Blocker::Claim(_) | Blocker::Predecessor(_) | Blocker::Quarantine | Blocker::Batch | Blocker::Load(_) => {}
+        Blocker::Claim(_)
+        | Blocker::Predecessor(_)
+        | Blocker::Quarantine
+        | Blocker::Batch
+        | Blocker::DiskSpace
+        | Blocker::Load(_) => {}
     }
 }
 
@@ -138,6 +143,7 @@ fn describe(now: Moment, job: &Job) -> Wait {
         Some((Blocker::Barrier(owner), _)) => ("a move or a snapshot read", Some(owner.shard)),
         Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
         Some((Blocker::Batch, _)) => ("room in the log", None),
+        Some((Blocker::DiskSpace, _)) => ("space on the disks", None),
         Some((Blocker::Load(_), _)) => ("a page from the disk", None),
         Some((Blocker::Quarantine, _)) => ("a handler that may never return", None),
         None => ("another shard's answer", job.awaited_shard()),

@@ -23,6 +23,12 @@ impl WarmUp {
         self.queued_since = now;
     }
 
+    /// How long the queue has stood, if it is not empty.
+    #[inline]
+    pub(super) fn queued_for(&self, now: Moment) -> Duration {
+        now - self.queued_since
+    }
+
     #[inline]
     pub(super) fn follow(&mut self, core: &Core) {
         if self.pages_read != core.state.pages_read() {
@@ -34,6 +40,6 @@ impl WarmUp {
     /// The longest wait for which there is evidence. While pages are being read, that is how long the queue has stood.
     #[inline]
     pub(super) fn longest_proven_wait(&self, now: Moment) -> Duration {
-        if now < self.cold_until { now - self.queued_since } else { Duration::MAX }
+        if now < self.cold_until { self.queued_for(now) } else { Duration::MAX }
     }
 }

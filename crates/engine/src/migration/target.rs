@@ -11,7 +11,7 @@ use loom_units::{HashMap, Moment};
 
 use super::ERASE_BUDGET;
 use crate::background::{Background, index_sender};
-use crate::core::Core;
+use crate::core::{Core, Growth, LogLimits};
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Seal};
 use crate::routes::Route;
 use crate::state::layout::{DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, page_key, parse_page_key};
@@ -33,6 +33,8 @@ const QUERY_EVERY: Duration = Duration::from_millis(100);
 /// The moves to this shard.
 pub(crate) struct IncomingMoves {
     moves: BTreeMap<AttemptId, IncomingMove>,
+    /// Goes over the pages of the moves that have failed while the disks were short of space. The sweep would take minutes.
+    litter: Vec<Scan>,
 }
 
 struct IncomingMove {
@@ -86,7 +88,7 @@ fn barrier(owner: AttemptId, subtree: &Subtree) -> Barrier {
 
 impl IncomingMoves {
     pub(crate) fn load(core: &mut Core) -> Result<Self, Damaged> {
-        let mut moves = Self { moves: BTreeMap::new() };
+        let mut moves = Self { moves: BTreeMap::new(), litter: Vec::new() };
         for (key, value) in read_table(&*core.state.committed, INCOMING_MOVES_PAGE)?.scan(&[]) {
             let (attempt, (subtree, seal)): (AttemptId, (Subtree, Seal)) = (decode(key)?, decode(value)?);
             core.state.barriers.push(barrier(attempt, &subtree));
@@ -96,7 +98,7 @@ impl IncomingMoves {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.moves.is_empty()
+        self.moves.is_empty() && self.litter.is_empty()
     }
 
     fn add(&mut self, core: &mut Core, attempt: AttemptId, subtree: Subtree, phase: Phase, query_at: Moment) {
@@ -130,7 +132,7 @@ impl IncomingMoves {
 
     /// Returns whether there is more to clear at once.
     pub(crate) fn advance(&mut self, core: &mut Core) -> bool {
-        let (now, mut more) = (core.now.moment, false);
+        let (now, mut more) = (core.now.moment, self.erase_litter(core));
         let is_new = |it: &&IncomingMove| matches!(it.phase, Phase::Receiving { since, .. } if now - since < STARTS.1);
         let mut starting = self.moves.values().filter(is_new).count();
         let mut sources = self.moves.keys().map(|attempt| attempt.shard);
@@ -157,6 +159,19 @@ impl IncomingMoves {
             }
         }
         more
+    }
+
+    /// Returns whether there is more to erase at once.
+    fn erase_litter(&mut self, core: &mut Core) -> bool {
+        let Some(scan) = self.litter.last_mut().filter(|scan| scan.is_ready(&core.state)) else { return false };
+        let keys: Vec<_> = std::iter::from_fn(|| scan.next(&mut core.state)).take(ERASE_BUDGET).collect();
+        for (key, (path, _)) in keys.iter().filter_map(|key| Some((key, parse_page_key(key)?))) {
+            core.state.erase_if_stray(&path, key);
+        }
+        if keys.len() < ERASE_BUDGET {
+            self.litter.pop();
+        }
+        !self.litter.is_empty()
     }
 
     pub(crate) fn handle_chunk(&mut self, core: &mut Core, background: &mut Background, chunk: Chunk) {
@@ -189,11 +204,15 @@ impl IncomingMoves {
     fn store_chunks(&mut self, core: &mut Core, background: &mut Background, attempt: AttemptId) {
         let incoming = self.moves.get_mut(&attempt).expect("only a move that is open has chunks");
         let Phase::Receiving { next, early, .. } = &mut incoming.phase else { unreachable!("it is being received") };
-        if !core.has_room_on_disks() {
+        let is_held = |core: &Core, chunk: &Chunk| {
+            let LogLimits { growth, event_bytes, .. } = core.log_limits;
+            !core.has_room_on_disks() || growth < Growth::Any || chunk.batch.len() > event_bytes
+        };
+        if early.get(next).is_some_and(|chunk| is_held(core, chunk)) {
             return;
         }
         let mut seal = None;
-        while core.has_room_on_disks()
+        while early.get(next).is_some_and(|chunk| !is_held(core, chunk))
             && let Some(chunk) = early.remove(next)
         {
             if log_chunk(core, background, &incoming.subtree, &mut incoming.built, &chunk.batch).is_none() {
@@ -223,6 +242,10 @@ impl IncomingMoves {
     ) {
         let Some(IncomingMove { subtree, phase, built, .. }) = self.remove(core, attempt) else { return };
         core.note_activity();
+        let was_held = matches!(&phase, Phase::Receiving { next, early, .. } if early.contains_key(next));
+        if stamp.is_none() && (was_held || core.log_limits.growth < Growth::Any) {
+            self.litter.push(Scan::new(&core.state, page_key(&subtree.prefix)));
+        }
         let Phase::Sealed(seal) = phase else { return };
         let state = &mut *core.state;
         state.log.write_table(INCOMING_MOVES_PAGE, Write::Remove(&encode(&attempt)));

@@ -171,8 +171,10 @@ pub(crate) enum Blocker {
     Predecessor(JobId),
     /// A watchdog's finding on its handler.
     Quarantine,
-    /// The sealing of a batch that is full.
+    /// The sealing of a batch that is full, or that the disks allow to get no larger.
     Batch,
+    /// Space on the disks for what the job would add.
+    DiskSpace,
     /// The loading of a page from the disk.
     Load(u64),
 }

@@ -159,7 +159,8 @@ impl Disorder {
             24..=33 => Body::Ack(Ack {
                 credit: 1 << 20,
                 most_credit: 1 << 20,
-                is_disk_full: false,
+                fullness: crate::Fullness::Roomy,
+                wants_snapshot: false,
                 room: crate::budget::Room::AMPLE,
                 agreed: self.index(),
                 flushed: self.index(),

@@ -145,7 +145,8 @@ impl Replica {
                     is_ready_to_lead,
                     credit,
                     most_credit: self.host.budget.most_credit(&self.host.settings),
-                    is_disk_full: self.host.budget.is_disk_full(),
+                    fullness: self.host.budget.fullness(),
+                    wants_snapshot: self.host.budget.is_used_up_by(&self.host.settings, self.log_bytes()),
                     room: self.host.budget.room(&self.host.settings),
                 }),
             );

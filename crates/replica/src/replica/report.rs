@@ -29,6 +29,7 @@ impl Replica {
             applied: self.applied(),
             checkpointed: self.store.saved().covers.index,
             disk_trouble: self.writer.trouble().cloned(),
+            fullness: self.fullness(),
             counters: self.counters,
         }
     }
@@ -65,7 +66,7 @@ impl Replica {
         let keeps_up = self.lead.as_ref().zip(peer).is_none_or(|(lead, peer)| {
             now - peer.answered < self.host.settings.heartbeat.mul_f32(HEARTBEATS_MISSED)
                 && peer.snapshot.is_none()
-                && !(may_avoid_full_disks && peer.is_disk_full)
+                && !(may_avoid_full_disks && peer.is_disk_full())
                 && peer.matched >= lead.recent_commits[0]
         });
         ReplicaView {

@@ -289,17 +289,20 @@ impl Replica {
         while let (Some(&index), Some(&newest)) = (store.untrimmed.front(), store.untrimmed.back()) {
             let retained = store.bytes_after(store.first_measured) - store.bytes_after(newest);
             let allowed = self.host.budget.retained_log_bytes(&self.host.settings);
+            let keeping_up = self.lead.as_ref().map_or(LogIndex::NONE, |lead| lead.recent_commits[0]);
             let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
                 let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base.covers.index);
+                // Even a full disk waits for a follower that is only a moment behind.
+                let may_wait = self.host.budget.may_retain_log() || peer.matched >= keeping_up;
                 holds < index
+                    && may_wait
+                    && !peer.wants_snapshot
                     && retained
                         <= peer
                             .snapshot_bytes
                             .map_or(allowed, |sent| allowed.saturating_add(sent).saturating_mul(SNAPSHOT_RETENTION))
             });
-            if is_wanted && self.host.budget.may_retain_log()
-                || self.promotion.as_ref().is_some_and(|promotion| promotion.needs_entry(index))
-            {
+            if is_wanted || self.promotion.as_ref().is_some_and(|promotion| promotion.needs_entry(index)) {
                 break;
             }
             store.untrimmed.pop_front();

@@ -32,3 +32,16 @@ fn a_snapshot_is_not_paced_while_no_event_runs() {
     });
     assert!(took < Duration::from_secs(2), "{took:?}");
 }
+
+#[test]
+fn followers_with_far_less_memory_than_their_leader_are_sent_images_while_events_go_on() {
+    let mut world = World::five_with(Settings { memory_bytes: 1 << 20, ..small_settings() });
+    world.settings.memory_bytes = 4000;
+    for node in 1..5 {
+        world.restart_with(node, world.directory(node));
+        world.settle();
+    }
+    world.write(200);
+    assert_eq!(world.leader(), Some(0));
+    assert!(world.view(0).counters.checkpoints > 1, "{:?}", world.view(0).counters);
+}

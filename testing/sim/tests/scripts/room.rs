@@ -2,7 +2,8 @@
 
 use loom_protocol::Path;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{Shape, Simulation, Violation};
+use loom_sim::{Shape, Simulation, Violation, node_name};
+use serde_json::{Value, json};
 
 use crate::stage::*;
 
@@ -40,6 +41,12 @@ impl Orchard {
         let handle = self.grove.submit(self.client, GroveEvent::Run(self.branch.clone(), steps));
         assert!(committed(&self.grove.reply(handle)?));
         Ok(())
+    }
+
+    fn status(&mut self) -> Result<Value, Violation> {
+        let request = self.grove.ask(SPARE, "status", json!({}));
+        self.grove.run_until("the status", |grove| grove.answer(request).is_some())?;
+        Ok(self.grove.answer(request).unwrap().body.clone())
     }
 
     #[track_caller]
@@ -94,4 +101,81 @@ fn small_writes_to_a_world_that_is_larger_than_memory_keep_few_pages_resident() 
         assert!(resident < RESIDENT_BYTES as u64 * 3 / 2, "{resident} bytes are resident");
     }
     orchard.grove.finish()
+}
+
+#[test]
+fn disks_that_are_full_of_pages_refuse_growth_serve_reads_and_deletions_and_recover_by_themselves() -> Verdict {
+    let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 0)?;
+    let (branch, mut leaves) = (orchard.branch.clone(), 0);
+    let refused = loop {
+        let handle = orchard.grove.submit(orchard.client, GroveEvent::Run(branch.clone(), grow(leaves)));
+        let deadline = orchard.grove.cluster.time() + ms(5000);
+        orchard.grove.run_until("a reply", |it| it.outcome(handle).is_some() || it.cluster.time() > deadline)?;
+        orchard.assert_within_budget();
+        if orchard.grove.outcome(handle).is_none() {
+            break handle;
+        }
+        leaves += 1;
+    };
+    assert!((leaves * LEAF_BYTES) as u64 > DISK_BYTES * 2 / 3, "only {leaves} leaves fitted");
+
+    orchard.client = orchard.grove.add_client(Some(SPARE));
+    orchard.run(vec![Step::Call("0".into(), vec![Step::Tally])])?;
+    assert!(orchard.grove.outcome(refused).is_none());
+    assert!(orchard.status()?["advice"].to_string().contains("disks are full"));
+    // Every segment stays mostly live, and nothing more is written.
+    orchard.run((0..leaves).step_by(5).map(|leaf| Step::Delete(leaf.to_string())).collect())?;
+    assert!(committed(&orchard.grove.reply(refused)?));
+    for leaf in 1..leaves / 10 {
+        orchard.run(grow(leaves + leaf))?;
+        orchard.assert_within_budget();
+    }
+    orchard.grove.finish()
+}
+
+#[test]
+fn a_move_that_does_not_fit_fails_and_leaves_room_for_events() -> Verdict {
+    const LEAVES: usize = 320;
+    let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), LEAVES)?;
+    let request = orchard.grove.ask(SPARE, "move", json!({"context": orchard.branch, "node": node_name(SECOND)}));
+    orchard.grove.run_until("the move ends", |grove| grove.answer(request).is_some())?;
+    for leaf in LEAVES..LEAVES + 100 {
+        orchard.run(grow(leaf))?;
+        orchard.assert_within_budget();
+    }
+    orchard.grove.finish()
+}
+
+#[test]
+fn an_event_whose_checkpoint_would_not_fit_is_refused_until_there_is_room() -> Verdict {
+    let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 0)?;
+    let (client, steps) = (orchard.grove.add_client(Some(SPARE)), vec![Step::Noise(DISK_BYTES as usize * 2 / 5, 0)]);
+    orchard.grove.run_for(ms(500))?;
+    let large = orchard.grove.submit(client, GroveEvent::Run(orchard.branch.clone(), steps));
+    orchard.grove.run_for(ms(3000))?;
+    orchard.run(grow(0))?;
+    assert!(orchard.grove.outcome(large).is_none());
+    for node in 0..NODES {
+        orchard.grove.cluster.limit_disk(node, None);
+    }
+    assert!(committed(&orchard.grove.reply(large)?));
+    orchard.grove.finish()
+}
+
+#[test]
+fn a_follower_whose_own_log_has_used_up_its_credit_is_sent_a_snapshot() -> Verdict {
+    const SMALL_DISK_BYTES: u64 = 100 << 10;
+    let mut shape = Shape::of(NODES);
+    shape.tuning.replicas = loom_replica::Settings { checkpoint_age: ms(3000), ..Default::default() };
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    grove.place(&branch, FIRST)?;
+    grove.run_for(ms(4000))?;
+    grove.cluster.limit_disk(SECOND, Some(SMALL_DISK_BYTES));
+    for seed in 0..40 {
+        grove.call(GroveEvent::Run(branch.clone(), vec![Step::Noise(LEAF_BYTES, seed)]))?;
+    }
+    assert!(grove.cluster.disk_bytes(SECOND) > SMALL_DISK_BYTES / 3);
+    grove.run_for(ms(8000))?;
+    assert!(grove.cluster.disk_bytes(SECOND) < SMALL_DISK_BYTES / 4, "{}", grove.cluster.disk_bytes(SECOND));
+    grove.finish()
 }

@@ -82,6 +82,10 @@ fn parked_tasks(overview: &Overview) -> u64 {
     overview.shards.iter().map(|shard| shard.record.load.parked_tasks).sum()
 }
 
+fn is_full(summary: &ShardSummary) -> bool {
+    summary.record.flags.full && summary.state != ShardState::Unavailable
+}
+
 fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
     let record = summary.record;
     json!({
@@ -95,6 +99,7 @@ fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
         "leader": name_of(directory, record.leader),
         "preferred_leader": name_of(directory, record.preferred_leader),
         "term": record.term,
+        "full": is_full(summary),
         "copies": names(directory, &record.members),
         "healthy": names(directory, &summary.healthy),
         "contexts": record.load.contexts,
@@ -128,6 +133,12 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
     }
     if overview.capacity.advice == Advice::NeedsMore && overview.ready {
         advice.push("The cluster is short of machines. Start more nodes; they join by themselves.".into());
+    }
+    if let count @ 1.. = overview.shards.iter().filter(|shard| is_full(shard)).count() {
+        advice.push(format!(
+            "Shards that refuse events which add data, because their disks are full: {count}. Delete contexts, or give the \
+             nodes larger disks or a larger --disk-mib."
+        ));
     }
     if let count @ 1.. = dead_letters(overview) {
         advice.push(format!(

@@ -1,0 +1,51 @@
+//! What is admitted while the disks are full. Only a run can tell whether an event adds data, so each is run, and undone if
+//! it does. Reads and deletions go on.
+
+use loom_protocol::{CallError, ErrorCode};
+
+use super::Executor;
+use crate::core::{Core, Growth};
+use crate::job::{Job, Origin};
+use crate::lent::Lent;
+use crate::message::{Mode, Response};
+use crate::parts::Parts;
+use crate::state::Blocker;
+
+impl Executor {
+    /// Whether the disks have space for a run that has finished, whose own effects are those of the write set from `mark` on.
+    #[inline]
+    pub(super) fn fits_on_disks(&self, core: &Core, job: &Job, mark: usize) -> bool {
+        let limits = &core.log_limits;
+        if limits.growth >= Growth::Events && self.runner.footprint.spent.written_bytes <= limits.event_bytes {
+            return true;
+        }
+        let (written, removed) = core.state.write_set.sizes_since(mark);
+        let is_admitted = match limits.growth {
+            Growth::Any | Growth::Events => true,
+            Growth::None if matches!(job.origin, Origin::Call(_)) => written < removed,
+            Growth::None | Growth::Records => written <= removed,
+        };
+        is_admitted && written <= limits.event_bytes
+    }
+
+    /// Undoes a run that does not fit. A client is told to try again, and any other job waits for space.
+    #[cold]
+    pub(super) fn refuse_growth(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        parts.core.state.roll_back(0);
+        if job.is_branch() {
+            // Its coordinator takes this shard for a silent one, and so lets go of its locks while it waits.
+            return self.park(parts, job, Some(Blocker::DiskSpace));
+        }
+        if job.has_client() {
+            let error = CallError::new(
+                ErrorCode::Unavailable,
+                "the disks are too full for this event: delete data, or add room",
+            );
+            job.respond_now(&mut parts.core, &Response::Done(error.into()));
+            return self.retire(parts, job);
+        }
+        self.abandon_attempt(&mut parts.core, &mut job);
+        job.mode = Mode::Locking;
+        self.park(parts, job, Some(Blocker::DiskSpace));
+    }
+}
