@@ -179,3 +179,21 @@ fn a_follower_whose_own_log_has_used_up_its_credit_is_sent_a_snapshot() -> Verdi
     assert!(grove.cluster.disk_bytes(SECOND) < SMALL_DISK_BYTES / 4, "{}", grove.cluster.disk_bytes(SECOND));
     grove.finish()
 }
+
+#[test]
+fn one_event_reads_a_world_that_is_larger_than_memory_a_part_at_a_time() -> Verdict {
+    const RESIDENT_BYTES: usize = 128 << 10;
+    let mut orchard = Orchard::plant(RESIDENT_BYTES, None, 300)?;
+    // The second also writes to some of the pages, and comes back to them when it has read all the others.
+    let read_all = || vec![Step::Each(vec![Step::Tally])];
+    for steps in [read_all(), [read_all(), touch((0..300).step_by(50)), read_all()].concat()] {
+        orchard.grove.run_for(ms(2000))?;
+        let handle = orchard.grove.submit(orchard.client, GroveEvent::Run(orchard.branch.clone(), steps));
+        orchard.grove.run_until("a reply", |grove| {
+            let resident = grove.cluster.resident_bytes(FIRST);
+            assert!(resident < RESIDENT_BYTES as u64 * 2, "{resident} bytes are resident");
+            grove.outcome(handle).is_some()
+        })?;
+    }
+    orchard.grove.finish()
+}
