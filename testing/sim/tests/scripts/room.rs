@@ -58,8 +58,9 @@ impl Orchard {
     }
 }
 
+/// Noise of one length is always the same, so neighbours differ in length.
 fn grow(leaf: usize) -> Vec<Step> {
-    vec![Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(LEAF_BYTES, leaf as u64)])]
+    vec![Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(LEAF_BYTES + leaf % 32)])]
 }
 
 fn touch(leaves: impl Iterator<Item = usize>) -> Vec<Step> {
@@ -149,7 +150,7 @@ fn a_move_that_does_not_fit_fails_and_leaves_room_for_events() -> Verdict {
 #[test]
 fn an_event_whose_checkpoint_would_not_fit_is_refused_until_there_is_room() -> Verdict {
     let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 0)?;
-    let (client, steps) = (orchard.grove.add_client(Some(SPARE)), vec![Step::Noise(DISK_BYTES as usize * 2 / 5, 0)]);
+    let (client, steps) = (orchard.grove.add_client(Some(SPARE)), vec![Step::Noise(DISK_BYTES as usize * 2 / 5)]);
     orchard.grove.run_for(ms(500))?;
     let large = orchard.grove.submit(client, GroveEvent::Run(orchard.branch.clone(), steps));
     orchard.grove.run_for(ms(3000))?;
@@ -171,8 +172,8 @@ fn a_follower_whose_own_log_has_used_up_its_credit_is_sent_a_snapshot() -> Verdi
     grove.place(&branch, FIRST)?;
     grove.run_for(ms(4000))?;
     grove.cluster.limit_disk(SECOND, Some(SMALL_DISK_BYTES));
-    for seed in 0..40 {
-        grove.call(GroveEvent::Run(branch.clone(), vec![Step::Noise(LEAF_BYTES, seed)]))?;
+    for more in 0..40 {
+        grove.call(GroveEvent::Run(branch.clone(), vec![Step::Noise(LEAF_BYTES + more)]))?;
     }
     assert!(grove.cluster.disk_bytes(SECOND) > SMALL_DISK_BYTES / 3);
     grove.run_for(ms(8000))?;
