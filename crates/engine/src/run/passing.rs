@@ -38,7 +38,9 @@ impl Passing {
         if !self.pins.is_empty() {
             *self = Self::default();
         }
-        self.from_bytes = state.resident_bytes.saturating_add(state.most_resident_bytes / KEPT_SHARE);
+        // A job is run again after each load that it waits for, and what its earlier runs have kept may not have left yet.
+        let most = state.most_resident_bytes;
+        self.from_bytes = state.resident_bytes.min(most).saturating_add(most / KEPT_SHARE);
     }
 
     /// What a scope of this page must hold.
@@ -79,6 +81,8 @@ impl Run {
     }
 
     fn let_pages_go(&mut self) {
+        // Another run would have to load them all again, so this one waits for no more loads.
+        self.job.history.loads = u8::MAX;
         let (passing, state) = (&mut self.passing, &mut *self.state);
         for effect in state.write_set.since(0) {
             passing.pins.remove(&effect.slot);
