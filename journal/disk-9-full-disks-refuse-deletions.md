@@ -1,0 +1,39 @@
+# disk-9: disks that are full of pages refuse reads and deletions for good
+
+## How it showed
+
+`disk_full_of_pages`: "pages take 82 and the log 30 of 128 MiB; a read at another shard: no outcome; a deletion: no outcome". Meanwhile `status` said
+that all was well.
+
+## Cause
+
+A disk was either full or not, and a full one stopped every event. Nor would a deletion have helped: cleaning copied nothing while half of what it examined was
+live, and an idle shard did not clean.
+
+## Fix
+
+- A disk has [levels](../docs/budgets.md#disk). While it is full of pages, each event is run, and is undone if it has written more than it has removed. A client gets
+  `unavailable`. Timers, follow-ups and calls from other shards wait, since a refusal would use them up or reject their event.
+- Reads leave retry records, so they could use up the room that deletions need. At half of the reserve a call must remove something.
+- On a full disk a checkpoint cleans any segment with garbage, and an idle shard goes on making them for as long as they free something.
+- An event that could not be imaged in the room that is left is refused in the same way, and so is a chunk of a move. A move stops at twice the reserve, so
+  that it fills no disk, and what has arrived of it is then erased at once.
+- A full leader used to trim its log past followers that were only 20 ms behind, which then erased all that they had for a snapshot. It now waits for those.
+- `status` has `full` for each shard, and advice. The flag shares a byte with `orphaned`, so saved directories still decode.
+
+Afterwards `disk_full_of_pages` gives "pages take 84 and the log 27 of 128 MiB; a read at another shard: 0; a deletion: 290".
+
+## Test
+
+In the simulator's scripts, under `room`: `disks_that_are_full_of_pages_refuse_growth_serve_reads_and_deletions_and_recover_by_themselves`,
+`a_move_that_does_not_fit_fails_and_leaves_room_for_events` and `an_event_whose_checkpoint_would_not_fit_is_refused_until_there_is_room`. Each fails at f884216.
+
+## Cost
+
+On a small disk, an event that writes more than about a tenth of the budget is refused, retryably, even if it would compress well. No subtree moves to a node with less than twice
+the reserve free. `ack` and the gossiped record of a shard have changed.
+
+## What is left
+
+Each leader admits one large event by the room of its whole lane. So several shards that each get such an event at the same moment can still use up the credit
+of a small disk, which then needs a larger `--disk-mib`. So can another program that takes the whole reserve.
