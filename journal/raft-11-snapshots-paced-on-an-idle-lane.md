@@ -14,7 +14,7 @@ Two followers needed 2.3 MB each at a shared 50 KiB/s.
 `Replica::pace` charges nothing on an idle lane, for chunks as for entries. Both seeds pass.
 
 Seed 7000051680 then failed in the same way. Its lane never counted as idle, because each renewal of a subscription and each checkpoint proposes a batch.
-Now only a batch with writes counts.
+Now only a batch with writes counts, and that seed passes.
 
 A snapshot that starts over, because its leader changes or its log has been trimmed, still begins from nothing. To keep the segments that are whole
 was not tried.

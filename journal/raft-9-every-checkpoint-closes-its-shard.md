@@ -25,7 +25,8 @@ at all, none did, but a checkpoint that is slower than the writes could then let
 
 ## Test
 
-`events_across_shards_end_while_every_leader_waits_for_its_checkpoint` runs the seven seeds.
+`events_across_shards_end_while_every_leader_waits_for_its_checkpoint` runs the seven seeds, which all fail at f884216. With the fix, no seed of the
+whole range failed `waits`. One failed `leftovers`, which is [raft-11](raft-11-snapshots-paced-on-an-idle-lane.md).
 
 ## Cost
 
