@@ -1,7 +1,7 @@
 // The client's half of the protocol's rules on order and overload: one session's unanswered calls, and their connection.
 // It changes connection in two cases only: it has nothing in flight, or it sends everything unanswered again.
 
-import { LoomError } from "./errors.js";
+import { LoomError, Refused } from "./errors.js";
 import type { Link } from "./link.js";
 import type { Pool } from "./pool.js";
 import type { CallError, Reply } from "./protocol.js";
@@ -19,6 +19,8 @@ const LONGEST_WAIT_MS = 200;
 const PATIENCE_MS = 2000;
 /** A node answers every call within 5 s. After this long the call is taken as lost. */
 const OVERDUE_MS = 6000;
+/** A correction of the clock by less than this may be the network's delay. */
+const CLOCK_SLACK_MS = 1000;
 
 interface OpenCall {
   /** Chosen when the call is first sent, so giving up an unsent one leaves no hole. */
@@ -51,6 +53,8 @@ export class Outbox {
   private pausedUntil = 0;
   private window = WIDEST_WINDOW;
   private link?: Link;
+  /** The subject and role under which it last sent. Its event ids are that caller's. */
+  private caller?: string;
   /** When it last sent a call while it had none in flight. */
   private sentAt = 0;
   private readonly resume = () => this.send();
@@ -84,6 +88,10 @@ export class Outbox {
     if (!call || (reply.error && link !== this.link)) return;
     if (reply.via) this.pool.handleVia(reply.via, reply.error ? undefined : call.to);
     if (reply.window && link === this.link) this.window = Math.min(reply.window, WIDEST_WINDOW);
+    if (reply.error?.early && this.isMisdated(call)) {
+      const message = "the call was dated by a wrong clock, and an earlier copy of it may have taken effect";
+      reply.error = { code: "expired", message, retry: false };
+    }
     if (reply.error?.retry) return this.handleRetryable(link, call, reply.error);
     this.remove(call);
     this.setbacks = 0;
@@ -96,7 +104,11 @@ export class Outbox {
   review(): void {
     if (this.link?.state === "closed") {
       this.use(undefined);
-    } else if (this.link && this.sent > 0 && performance.now() - Math.max(this.progressAt, this.sentAt) > OVERDUE_MS) {
+    } else if (
+      this.link &&
+      this.sent > 0 &&
+      this.pool.waitedSince(Math.max(this.progressAt, this.sentAt)) > OVERDUE_MS
+    ) {
       this.pool.suspect(this.link);
       this.use(undefined);
     }
@@ -105,10 +117,19 @@ export class Outbox {
 
   abandon(error: Error): void {
     this.use(undefined);
+    this.busy.delete(this.name);
     for (const call of this.open.splice(0)) {
       clearTimeout(call.timer);
       call.reject(error);
     }
+  }
+
+  /**
+   * A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+   * It goes only once it is the oldest, so that the next `ack` covers it.
+   */
+  private isMisdated(call: OpenCall): boolean {
+    return call === this.open[0] && call.id!.at > this.pool.clock.now() + CLOCK_SLACK_MS;
   }
 
   private remove(call: OpenCall): void {
@@ -173,6 +194,16 @@ export class Outbox {
       this.resendLater(this.link, Math.ceil(this.pausedUntil - now), "overloaded");
     }
     while (this.link && !this.wait && this.sent < Math.min(this.open.length, this.window)) {
+      // Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
+      if (this.caller !== this.link.caller && this.open.some((call) => call.copies > 0)) {
+        return this.abandon(
+          new Refused(
+            "unauthorized",
+            "the token is now another caller's, and an earlier copy of the call may have taken effect",
+          ),
+        );
+      }
+      this.caller = this.link.caller;
       if (!this.link.hasRoom(this.resume, this.open[this.sent]!.copies > 0)) return;
       if (this.sent === 0) this.sentAt = now;
       const call = this.open[this.sent++]!;

@@ -15,6 +15,8 @@ use crate::link::NodeIndex;
 
 /// A node says something about a new mirror within this time.
 const OVERDUE: Duration = Duration::from_secs(10);
+/// A mirror ends after so many `moved_to` without an update. They may be the tracks of a namesake, and lead in a circle.
+const MAX_HOPS: u32 = 32;
 
 /// The hub's end of a [`Mirror`](crate::Mirror).
 pub(crate) struct MirrorEnd {
@@ -36,8 +38,6 @@ pub(super) struct Mirrors {
     /// By the names that their handles know them by.
     mirrors: HashMap<u64, Mirror>,
     names: HashMap<(NodeIndex, u32), u64>,
-    /// The subject and role at each connection that has a token.
-    callers: HashMap<NodeIndex, Arc<str>>,
     last_id: u32,
 }
 
@@ -47,6 +47,9 @@ struct Mirror {
     stamp: Option<Stamp>,
     /// Who asked last. Another caller can't resume from that one's copy.
     caller: Option<Arc<str>>,
+    /// Known from the first update. It keeps the mirror from passing to another context that has come to the path.
+    identity: Option<u64>,
+    hops: u32,
     has_begun: bool,
     /// The reader's latest `sync`, until it has been answered.
     sync: Option<u64>,
@@ -63,8 +66,17 @@ struct Request {
 
 impl Mirrors {
     pub(super) fn add(&mut self, now: Moment, name: u64, end: MirrorEnd, nodes: &mut Nodes) {
-        let mirror =
-            Mirror { end, stamp: None, caller: None, has_begun: false, sync: None, request: None, not_before: now };
+        let mirror = Mirror {
+            end,
+            stamp: None,
+            caller: None,
+            identity: None,
+            hops: 0,
+            has_begun: false,
+            sync: None,
+            request: None,
+            not_before: now,
+        };
         self.mirrors.insert(name, mirror);
         self.ask_if_due(now, name, nodes);
     }
@@ -77,10 +89,6 @@ impl Mirrors {
         }
     }
 
-    pub(super) fn handle_caller(&mut self, node: NodeIndex, caller: Arc<str>) {
-        self.callers.insert(node, caller);
-    }
-
     pub(super) fn handle_update(&mut self, node: NodeIndex, message: MirrorUpdate, nodes: &mut Nodes) {
         let Some(&name) = self.names.get(&(node, message.id)) else { return };
         let mirror = self.mirrors.get_mut(&name).expect("a request has its mirror");
@@ -91,7 +99,9 @@ impl Mirrors {
         let (changes, synced) = (std::mem::take(&mut request.unfinished), message.synced.unwrap_or(0));
         let update = WholeUpdate { context: mirror.end.context.clone(), changes, stamp, synced };
         if mirror.end.updates.capacity() > 1 && mirror.end.updates.try_send(Ok(update)).is_ok() {
-            mirror.stamp = Some(stamp).filter(|_| mirror.caller.as_ref() == self.callers.get(&node));
+            mirror.stamp = Some(stamp).filter(|_| mirror.caller.as_ref() == nodes.caller(node));
+            mirror.identity = mirror.identity.or(message.identity);
+            mirror.hops = 0;
             mirror.has_begun = true;
             mirror.sync.take_if(|n| *n <= synced);
         } else {
@@ -106,7 +116,9 @@ impl Mirrors {
         if error.code.is_retryable() {
             mirror.not_before = now + Duration::from_millis(error.after_ms.unwrap_or(0).into());
             nodes.suspect(now, node);
-        } else if let Some(moved_to) = error.moved_to.as_deref().filter(|_| mirror.has_begun) {
+        } else if let Some(moved_to) = error.moved_to.as_deref().filter(|_| mirror.has_begun && mirror.hops < MAX_HOPS)
+        {
+            mirror.hops += 1;
             mirror.end.context = moved_to.clone();
             mirror.stamp = None;
             self.ask_if_due(now, name, nodes);
@@ -129,7 +141,7 @@ impl Mirrors {
             let mirror = &self.mirrors[&name];
             let is_wanted = !mirror.end.updates.is_closed();
             if let Some(request) = &mirror.request {
-                if request.unanswered_since.is_some_and(|since| now - since > OVERDUE) {
+                if request.unanswered_since.is_some_and(|since| nodes.waited_since(now, since) > OVERDUE) {
                     nodes.suspect(now, request.node);
                     self.withdraw(name, nodes);
                 } else if !is_wanted || Some(request.node) != nodes.primary() {
@@ -149,13 +161,13 @@ impl Mirrors {
         let has_room = mirror.end.updates.capacity() > mirror.end.updates.max_capacity() / 2;
         let is_due = mirror.request.is_none() && has_room && now >= mirror.not_before;
         let Some(node) = nodes.primary().filter(|_| is_due) else { return };
-        if mirror.caller.as_ref() != self.callers.get(&node) {
-            mirror.caller = self.callers.get(&node).cloned();
+        if mirror.caller.as_ref() != nodes.caller(node) {
+            mirror.caller = nodes.caller(node).cloned();
             mirror.stamp = None;
         }
         self.last_id = self.last_id % MAX_MIRROR_ID + 1;
         let (id, context) = (self.last_id, mirror.end.context.to_string());
-        nodes.send(node, &ClientMessage::Mirror { id, context, from: mirror.stamp });
+        nodes.send(node, &ClientMessage::Mirror { id, context, from: mirror.stamp, identity: mirror.identity });
         if let Some(n) = mirror.sync {
             nodes.send(node, &ClientMessage::Sync { id, n });
         }

@@ -38,7 +38,7 @@ impl Node {
 
     /// A busy machine must not look like a silent node.
     pub(crate) fn settings(&self) -> Settings {
-        Settings::new([&self.address]).encoding(Encoding::Json).silence(GIVE_UP)
+        Settings::new([&self.address]).encoding(Encoding::Json).silence(GIVE_UP).without_tls()
     }
 
     pub(crate) async fn with_client() -> (Self, Client, Connection) {
@@ -78,7 +78,9 @@ impl Connection {
                 tokio::select! {
                     Some(Ok(frame)) = socket.next() => if let Message::Text(text) = frame {
                         let messages: Vec<Value> = serde_json::from_str(&text).unwrap();
-                        messages.into_iter().for_each(|message| drop(received.send(message)));
+                        for message in messages.into_iter().filter(|message| message["op"] != "ping") {
+                            drop(received.send(message));
+                        }
                     },
                     message = to_send.recv() => match message {
                         Some(Some(message)) => drop(socket.send(Message::text(message.to_string())).await),
