@@ -36,7 +36,7 @@ fn a_shard_serves_after_a_power_loss_of_all_though_one_follower_is_full() {
     assert!(serves_after_a_power_loss(Some(BUDGET_BYTES)).unwrap(), "raft-5: all five are back, and nothing is served");
 }
 
-/// Whether a lost replica is made up for within ten minutes, while the shard runs an event in each `interval_ms`.
+/// Whether a lost replica is made up for within five minutes, while the shard runs an event in each `interval_ms`.
 ///
 /// The shard's pages take about a minute at the pace of repair, as 2 GiB do at the usual pace.
 fn is_repaired_under_load(interval_ms: u64) -> Result<bool, Violation> {
@@ -62,7 +62,7 @@ fn is_repaired_under_load(interval_ms: u64) -> Result<bool, Violation> {
     let victim = grove.cluster.voters(shard)[1];
     grove.destroy(victim);
     let (client, began) = (grove.add_client(Some(FIRST)), grove.cluster.time());
-    while grove.cluster.time() - began < ms(600_000) {
+    while grove.cluster.time() - began < ms(300_000) {
         for _ in 0..5000 / interval_ms {
             grove.submit(client, event());
             grove.run_for(ms(interval_ms))?;
@@ -82,7 +82,7 @@ fn a_large_shard_is_repaired_while_it_is_quiet() {
 #[test]
 #[should_panic(expected = "raft-6")]
 fn a_large_shard_is_repaired_while_it_is_busy() {
-    assert!(is_repaired_under_load(100).unwrap(), "raft-6: the shard is still a replica short after ten minutes");
+    assert!(is_repaired_under_load(100).unwrap(), "raft-6: the shard is still a replica short after five minutes");
 }
 
 /// The longest wait in ms at a shard whose preferred leader, which only follows, loses power so long after it has
