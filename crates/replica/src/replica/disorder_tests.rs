@@ -158,7 +158,10 @@ impl Disorder {
             19..=23 => Body::RecoveryVote,
             24..=33 => Body::Ack(Ack {
                 credit: 1 << 20,
-                is_disk_full: false,
+                most_credit: 1 << 20,
+                fullness: crate::Fullness::Roomy,
+                wants_snapshot: false,
+                room: crate::budget::Room::AMPLE,
                 agreed: self.index(),
                 flushed: self.index(),
                 members_version: self.index(),

@@ -152,7 +152,10 @@ impl Replica {
                     members_version: self.members.version,
                     is_ready_to_lead,
                     credit,
-                    is_disk_full: self.host.budget.is_disk_full(),
+                    most_credit: self.host.budget.most_credit(&self.host.settings),
+                    fullness: self.host.budget.fullness(),
+                    wants_snapshot: self.host.budget.is_used_up_by(&self.host.settings, self.log_bytes()),
+                    room: self.host.budget.room(&self.host.settings),
                 }),
             );
         }

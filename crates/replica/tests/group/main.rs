@@ -7,5 +7,6 @@ mod open_bugs;
 mod random;
 mod repair;
 mod restarts;
+mod room;
 mod storage;
 mod world;
