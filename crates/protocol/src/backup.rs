@@ -34,6 +34,8 @@ pub const PROBE: &str = "loom.restore.probe";
 pub const IMPORT: &str = "loom.restore.import";
 /// Sent to a context with the path of a child, lists that child. A missing owner is created empty.
 pub const ADOPT: &str = "loom.restore.adopt";
+/// Like [`ADOPT`], for an owner whose unique name the restore has not taken. Rejects with `no_such_context` if it is missing.
+pub const REJOIN: &str = "loom.restore.rejoin";
 /// Like [`IMPORT`], with the paths of the parts that [`Part::sleeps`] marks. It wakes only so much at once, and
 /// gives the positions of the rest too.
 pub const WAKE: &str = "loom.restore.wake";
@@ -143,7 +145,8 @@ pub struct Part {
     pub context: Path,
     /// True for one part of each context that exists. A path where none does may still have follow-ups to deliver.
     pub exists: bool,
-    /// Whether it has timers or follow-ups, which wait for [`WAKE`]. A restore also sets it for [`Vetted::forwarding`].
+    /// Whether it has timers or follow-ups, which wait for [`WAKE`]. A restore also sets it for [`Vetted::forwarding`],
+    /// and for each context of a backup that is not whole, where it makes follow-ups to that context wait too.
     pub sleeps: bool,
     /// Only a node can read these.
     pub cells: ByteBuf,

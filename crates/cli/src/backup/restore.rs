@@ -104,6 +104,8 @@ struct Loader<'a> {
 struct Findings {
     /// The contexts whose unique names must be taken, since the backup lacks the directory of names.
     unique: Vec<Path>,
+    /// The owners with unique names that exist already. One that leaves meanwhile must not be created again.
+    present: Vec<Path>,
     /// See [`Vetted::forwarding`].
     forwarding: BTreeSet<Path>,
 }
@@ -144,7 +146,9 @@ impl Loader<'_> {
             spread(parts, vet).await?;
         }
         for owner in std::iter::successors(extent.root.parent(), Path::parent).filter(needs_name) {
-            if !call::<bool>(session, &owner, backup::PROBE, &()).await? {
+            if call::<bool>(session, &owner, backup::PROBE, &()).await? {
+                findings.present.push(owner);
+            } else {
                 findings.unique.push(owner);
             }
         }
@@ -182,15 +186,19 @@ impl Loader<'_> {
         Ok(())
     }
 
-    async fn load(&self, Findings { unique, forwarding }: Findings, bar: ProgressBar) -> Result<()> {
+    async fn load(&self, Findings { unique, present, forwarding }: Findings, bar: ProgressBar) -> Result<()> {
         let (session, mut reader) = (&self.session, self.read_again(&bar)?);
-        let mut sleepers: Vec<Path> = Vec::new();
+        let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         while let Some(mut parts) = reader.chunk()? {
             for part in &mut parts {
                 if forwarding.contains(&part.context) {
                     part.sleeps = true;
                 } else if part.sleeps {
                     sleepers.push(part.context.clone());
+                } else if part.exists && !self.restore.extent.is_whole() {
+                    // Follow-ups from the rest of the cluster must wait until it is whole.
+                    part.sleeps = true;
+                    closed.push(part.context.clone());
                 }
             }
             let import = async |parts: Vec<Part>| {
@@ -202,13 +210,14 @@ impl Loader<'_> {
 
         let mut child = self.header.root.clone();
         while let Some(owner) = child.parent() {
-            call::<IgnoredAny>(session, &owner, backup::ADOPT, &child).await?;
+            let event = if present.contains(&owner) { backup::REJOIN } else { backup::ADOPT };
+            call::<IgnoredAny>(session, &owner, event, &child).await?;
             child = owner;
         }
         self.enlist(&unique, EnlistStep::Confirm).await?;
         sleepers.dedup();
-        sleepers.extend(forwarding);
-        for paths in sleepers.chunks(WAKES_PER_EVENT) {
+        let in_order = Vec::from_iter(closed.into_iter().chain(sleepers).chain(forwarding));
+        for paths in in_order.chunks(WAKES_PER_EVENT) {
             spread(paths.to_vec(), async |paths| call(session, &paths[0], backup::WAKE, &paths).await).await?;
         }
         Ok(())

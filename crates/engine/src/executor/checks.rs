@@ -1,6 +1,7 @@
 //! What is checked before each run of a job: that its home is here and open, that it has not run before, and that its
 //! client's previous call has.
 
+use loom_pages::Cells;
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
 use crate::background::{Receiver, Redirect, StoredTask, TaskStep};
@@ -10,6 +11,7 @@ use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::message::{Mode, PrepareResult, Response};
 use crate::parts::Parts;
 use crate::records::{self, Known};
+use crate::state::layout::{CLOSED, DORMANT, EXISTS};
 use crate::state::{Blocker, Slot, Stops};
 use crate::txn::SnapshotStatus;
 
@@ -146,6 +148,10 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         }
         // A follow-up keeps the date that it got while the cluster's clocks were ahead.
         Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => too_early(),
+        Known::Nothing if records::is_follow_up(&call.client) && is_closed(&core.state.pages[slot].cells) => {
+            job.respond_now(core, &Response::Postponed("its receiver is being restored".into()));
+            return Err(Stop::Over);
+        }
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()
         }
@@ -153,6 +159,10 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
     };
     job.respond_after_commit(core, outcome);
     Err(Stop::Over)
+}
+
+fn is_closed(cells: &Cells) -> bool {
+    cells.get(DORMANT) == Some(CLOSED) && cells.get(EXISTS).is_some()
 }
 
 /// Stops a call whose client's previous call has not taken effect.

@@ -65,10 +65,17 @@ fn restored_head(head: &[u8], restore: u64) -> Result<Key, Damaged> {
     Ok(sender_key(sender, &restored_client(client, restore)))
 }
 
-/// Stores a backup's cell at the address whose page is `home`. Doing so again changes nothing.
-pub(crate) fn import(state: &mut State, home: Slot, key: &[u8], value: &[u8], restore: u64) -> Result<(), Damaged> {
+/// Stores a backup's cell at the address whose page is `home`, in a call dated `at`. Doing so again changes nothing.
+pub(crate) fn import(
+    state: &mut State,
+    home: Slot,
+    key: &[u8],
+    value: &[u8],
+    restore: u64,
+    at: u64,
+) -> Result<(), Damaged> {
     if let Some(client) = head_of(key) {
-        return store(state, home, &restored_head(client, restore)?, key == client, value);
+        return store(state, home, &restored_head(client, restore)?, key == client, value, at);
     }
     let (clients, is_head) = parse_old_key(key).ok_or(Damaged)?;
     let mut series = Vec::new();
@@ -81,7 +88,7 @@ pub(crate) fn import(state: &mut State, home: Slot, key: &[u8], value: &[u8], re
         series = postcard::from_bytes::<OldRecord<'_>>(value).map_err(|_| Damaged)?.to_series();
     }
     for client in clients {
-        store(state, home, &restored_head(&client, restore)?, is_head, &series)?;
+        store(state, home, &restored_head(&client, restore)?, is_head, &series, at)?;
     }
     Ok(())
 }
@@ -109,7 +116,7 @@ fn parse_old_key(key: &[u8]) -> Option<(Vec<Key>, bool)> {
     Some((roles.iter().map(|&role| client_key(&Caller { subject: subject.into(), role }, client)).collect(), is_head))
 }
 
-fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u8]) -> Result<(), Damaged> {
+fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u8], at: u64) -> Result<(), Damaged> {
     // A pointer in the tree takes one byte more than a record's key.
     if spilled_key(client, 0).len() >= Cells::MAX_KEY {
         return Err(Damaged);
@@ -118,6 +125,10 @@ fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u
     if is_head {
         let place = state.find_record(home, client);
         state.join_record(place, client, value);
+        if is_follow_up(client) {
+            // The floor alone may tell that a restored follow-up has been applied, so it ages only from now on.
+            join_to_head(state, home, client, Series::new(0, at, 0));
+        }
     } else {
         let key = spilled_key(client, parse_spilled(value)?.number);
         // The head may come later, or may have come and been forgotten since, as it had nothing to lead to.

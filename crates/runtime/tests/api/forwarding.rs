@@ -171,6 +171,10 @@ fn forwarding_addresses_that_form_a_circle_end_in_a_rejection() {
     let town = town();
     shift(&town, A, B, true);
     shift(&town, B, A, false);
+    for (from, to) in [(A, B), (B, A)] {
+        let declined = town.call(&x_in(from), "build", json!({"house": "z"})).unwrap_err();
+        assert_eq!(declined.moved_to.unwrap().as_str(), x_in(to));
+    }
     post(&town, C, &[&x_in(A)], "hello");
     assert_eq!(town.outputs(C), ["hello 0 came back from /house:a/house:x"]);
 }

@@ -9,6 +9,7 @@ mod later;
 mod limits;
 mod lossy;
 mod nesting;
+mod old_gateways;
 mod placement;
 mod restores;
 mod round_trips;

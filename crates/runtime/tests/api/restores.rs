@@ -106,6 +106,24 @@ impl Town {
         self.rings.get()
     }
 
+    #[event]
+    fn ring_at(&self, cx: &Cx, town: Address<Self>) {
+        cx.send(&town).ring();
+    }
+
+    #[event]
+    fn store_at(&self, cx: &Cx, town: Address<Self>, key: u32, bytes: usize) {
+        cx.send(&town).store(key, bytes);
+    }
+
+    #[event]
+    fn start_haul(&self, cx: &Cx<Self>, bytes: usize) {
+        cx.start::<haul>("x".repeat(bytes));
+    }
+
+    #[on_finished(haul)]
+    fn hauled(&self, _is_done: bool) {}
+
     #[internal]
     fn leave(&self, name: &Name, to: &Address<Self>) -> Parcel<Citizen> {
         self.citizens.detach(name, to).unwrap()
@@ -387,4 +405,143 @@ fn a_restore_takes_over_a_name_that_it_has_reserved_and_no_other() {
         assert_eq!(enlist(&mut world, bob, step), Ok(()));
     }
     assert_eq!(enlist(&mut world, bob, "check"), Err("unsettled".into()));
+}
+
+/// The sender's shard was cut before it learnt an outcome, and the receiver's after that had been acknowledged.
+#[test]
+fn a_follow_up_that_was_applied_before_its_backup_is_not_applied_again_by_a_cluster_that_has_been_up_for_long() {
+    let mut world = World::with_towns(&["a", "b"]);
+    world.run("/town:a", "ring_at", json!({"town": "/town:b"}));
+    let mut parts = world.back_up("/");
+    parts.retain(|part| part.context.as_str() != "/town:a");
+    parts.push(part("/town:a", &[follow_up(1, "/town:b", "ring", &json!({}))]));
+
+    let mut restored = World::new("restorer");
+    let play = |restored: &mut World, minutes| {
+        for _ in 0..minutes {
+            restored.shards.advance(HOUR / 60);
+            restored.run("/", "tax", json!({}));
+        }
+    };
+    play(&mut restored, 60);
+    restored.import("/", &parts);
+    play(&mut restored, 9);
+    restored.run("/", backup::WAKE, ["/town:a"]);
+    restored.shards.advance(Duration::from_secs(5));
+    assert_eq!(restored.call("/town:b", "ring", json!({})), Ok(2));
+}
+
+#[test]
+fn an_owner_that_has_left_during_a_restore_is_not_created_again() {
+    let mut world = World::with_towns(&["a", "b"]);
+    world.run("/", "bear", json!({ "citizen": ADA }));
+    let bag = format!("{ADA}/bag:main");
+    world.run(ADA, backup::REJOIN, &bag);
+    world.run("/", "resettle", json!({"name": "ada", "from": "/town:a", "to": "/town:b"}));
+    assert_eq!(world.call::<IgnoredAny>(ADA, backup::REJOIN, &bag), Err("no_such_context".into()));
+    assert_eq!(world.call::<i64>(ADA, "read", json!({})), Err("no_such_context".into()));
+}
+
+#[test]
+#[should_panic(expected = "restore-1")]
+fn a_restore_in_place_that_was_interrupted_can_be_run_again() {
+    let mut world = World::with_towns(&["a"]);
+    world.run("/", "bear", json!({ "citizen": ADA }));
+    let parts = world.back_up("/town:a");
+    world.run("/", "raze", json!({"town": "a"}));
+    world.import("/town:a", &parts[..1]);
+    world.run("/", "raze", json!({"town": "a"}));
+    let checked = world.call::<IgnoredAny>("/town:a", backup::CHECK, 3);
+    assert!(checked.is_ok(), "restore-1: what was loaded can be neither deleted nor replaced");
+}
+
+#[test]
+fn a_follow_up_that_reaches_a_context_halfway_through_its_restore_is_not_lost() {
+    let mut world = World::with_towns(&["a", "b"]);
+    world.run("/town:a", "store", json!({"key": 0, "bytes": 300_000}));
+    let mut parts = world.back_up("/town:a");
+    parts.iter_mut().for_each(|part| part.sleeps = part.exists);
+    world.run("/", "raze", json!({"town": "a"}));
+    let (first, rest) = parts.split_at(1);
+    world.import("/town:a", first);
+    world.run("/town:b", "store_at", json!({"town": "/town:a", "key": 0, "bytes": 1}));
+    world.import("/town:a", rest);
+    world.run("/", backup::ADOPT, "/town:a");
+    world.run("/", backup::WAKE, ["/town:a"]);
+    world.shards.advance(Duration::from_secs(5));
+    assert_eq!(world.call("/town:a", "stored", json!({})), Ok(1));
+}
+
+#[test]
+#[should_panic(expected = "restore-2")]
+fn no_view_shows_a_restored_subtree_before_its_owner_lists_it() {
+    let mut world = World::with_towns(&["a"]);
+    let parts = world.back_up("/town:a");
+    world.run("/", "raze", json!({"town": "a"}));
+    world.import("/town:a", &parts);
+    let server = Caller { subject: "server".into(), role: Role::Server };
+    let view = world.shards.view(&server, &"/town:a".parse().unwrap(), true);
+    assert!(view.is_err(), "restore-2: a context that no owner has is shown as {view:?}");
+}
+
+#[test]
+#[should_panic(expected = "restore-3")]
+fn a_garbled_retry_record_is_found_before_anything_is_written() {
+    let mut world = World::new("restorer");
+    let parts = [part("/town:a", &[(b"\x10garbled".to_vec(), vec![0xff])])];
+    let vetted = world.call::<IgnoredAny>("/", backup::VET, import_of("/", &parts));
+    assert!(world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/", &parts)).is_err());
+    assert!(vetted.is_err(), "restore-3: only the import finds it");
+}
+
+#[loom::context(version = 2)]
+struct Realm {
+    keeps: Children<Keep>,
+}
+
+#[loom::context(owner = Realm)]
+struct Keep {}
+
+#[loom::events]
+impl Realm {
+    #[upgrade]
+    fn upgrade(&self, _from: u32) {
+        self.keeps.create(&loom::name!("first"));
+    }
+
+    #[event(read_only)]
+    fn keeps(&self) -> usize {
+        self.keeps.names().len()
+    }
+}
+
+#[loom::events]
+impl Keep {}
+
+#[test]
+#[should_panic(expected = "restore-4")]
+fn a_root_that_was_only_read_is_still_empty_though_its_upgrade_creates_children() {
+    let mut world = World { shards: Standalone::new(loom::application::<Realm>(), START_MS), operator: "restorer" };
+    assert_eq!(world.call("/", "keeps", json!({})), Ok(1));
+    let checked = world.call::<IgnoredAny>("/", backup::CHECK, 3);
+    assert!(checked.is_ok(), "restore-4: {checked:?}");
+}
+
+#[loom::task(concurrency = 1, timeout = "5s", backoff = "1s", deadline = "1h")]
+async fn haul(_task: &Task, _load: String) -> Result<bool, Retry> {
+    Ok(true)
+}
+
+#[test]
+#[should_panic(expected = "tasks-1")]
+fn a_context_that_is_full_of_tasks_can_be_deleted() {
+    let mut world = World::with_towns(&["a"]);
+    let mut bytes = 1_000_000;
+    while bytes > 16 {
+        if world.call::<IgnoredAny>("/town:a", "start_haul", json!({ "bytes": bytes })).is_err() {
+            bytes /= 2;
+        }
+    }
+    let razed = world.call::<IgnoredAny>("/", "raze", json!({"town": "a"}));
+    assert!(razed.is_ok(), "tasks-1: {razed:?}");
 }

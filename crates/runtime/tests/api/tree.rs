@@ -68,6 +68,12 @@ impl Drive {
                 let copy = rmp_serde::from_slice(&rmp_serde::to_vec(&parcel).unwrap()).unwrap();
                 assert!(z.receive(parcel).is_ok() && a.receive(copy).is_ok());
             }
+            "bounce" => assert!(a.receive(z.hand_back(parcel).err().unwrap()).is_ok()),
+            "there-and-back" => {
+                assert!(z.receive(parcel).is_ok());
+                let parcel = z.give(&name("b"), &cx.address().child(&name("a"))).ok().unwrap();
+                assert!(a.receive(parcel).is_ok());
+            }
             _ => assert!(a.give_and_regret(&name("other"), &to).is_err() && z.receive(parcel).is_ok()),
         }
     }
@@ -120,6 +126,14 @@ impl Folder {
     #[internal]
     fn give_and_regret(&self, folder: &Name, to: &Address<Self>) -> Result<(), Refusal> {
         self.give(folder, to).and(Err(Refusal::Full))
+    }
+
+    /// Its error undoes the attaching, and holds the parcel.
+    #[internal]
+    fn hand_back(&self, folder: Parcel<Self>) -> Result<(), Parcel<Self>> {
+        let copy = rmp_serde::from_slice(&rmp_serde::to_vec(&folder).unwrap()).unwrap();
+        assert!(self.receive(folder).is_ok());
+        Err(copy)
     }
 
     #[internal]
@@ -200,6 +214,11 @@ fn an_event_that_does_not_attach_each_parcel_once_is_rejected() {
         for how in ["drop", "regret", "copy"] {
             let declined = drive.call("/", "mishandle", json!({ "how": how })).unwrap_err();
             assert!(declined.code == "handler_failed" && declined.message.contains("parcel"), "{how}: {declined:?}");
+            assert_eq!(sizes(), [6, 0]);
+            assert_eq!(find(&drive, "x"), json!(["/folder:a/folder:b/folder:c/file:x"]));
+        }
+        for how in ["bounce", "there-and-back"] {
+            drive.root().mishandle(name(how));
             assert_eq!(sizes(), [6, 0]);
             assert_eq!(find(&drive, "x"), json!(["/folder:a/folder:b/folder:c/file:x"]));
         }
