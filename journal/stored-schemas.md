@@ -19,6 +19,8 @@ conflicting builds which join in the same moment are both let in. Backups don't 
 **Guessed wrong.** A node puts off saving its directory for 250 ms, and that seemed too short to matter. The first test on real processes killed a lone node about
 0.2 s after a restore, and it came back with the state but without the backup's schema. A new kind is now saved at once.
 
+That price was [too high](features-15-contradictory-builds.md). The records are now in every shard's log too, and the root shard's log lets new builds in.
+
 ## Who is let in without the check
 An old build lacks the fields that a new one added, so by the plain rule an old node that crashes in mid-deploy could not return.
 

@@ -40,11 +40,13 @@ pub(crate) async fn check_build(args: CheckBuildArgs, cluster: &Connection, scre
         "{name} can't take over the cluster's state, so its nodes would be refused:\n{}",
         explain(&differences)
     );
-    screen.show(&json!({ "schema": id, "running": is_running, "differences": differences }), |_| {
+    let notes = build.notes(&remembered.build, &remembered.kinds);
+    screen.show(&json!({ "schema": id, "running": is_running, "differences": differences, "notes": notes }), |_| {
+        let notes = String::from_iter(notes.iter().map(|note| format!("\nNote: {note}.")));
         if differences.is_empty() {
-            return format!("{name} can take over the cluster's state.");
+            return format!("{name} can take over the cluster's state.{notes}");
         }
-        format!("{name} may join only for as long as some node runs its schema:\n{}", explain(&differences))
+        format!("{name} may join only for as long as some node runs its schema:\n{}{notes}", explain(&differences))
     })
 }
 

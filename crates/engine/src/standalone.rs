@@ -20,6 +20,7 @@ use loom_units::{HashMap, LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
 use self::follow_ups::FollowUps;
 use self::shard::Shard;
 use crate::background::{DeadLetter, ParkedTask, TimerEntry};
+use crate::builds::Builds;
 use crate::engine::Settings;
 use crate::message::{
     AdminOp, BetweenShards, FromGateway, GatewayId, Incoming, Outgoing, Purpose, Request, RequestId, Response,
@@ -41,6 +42,7 @@ const MAX_WAIT: Duration = Duration::from_secs(60);
 /// A world of shards in memory: the real engine and the real protocol between shards, for an application's tests.
 pub struct Standalone {
     application: Arc<dyn Application>,
+    builds: Rc<Builds>,
     layout: Layout,
     routes: Rc<RefCell<Routes>>,
     /// The root's is the first. The other collections name shards by their place here.
@@ -77,6 +79,7 @@ impl Standalone {
         routes.root = Some(ROOT_SHARD);
         let mut world = Self {
             application,
+            builds: Rc::default(),
             layout,
             routes: Rc::new(RefCell::new(routes)),
             shards: Vec::new(),
@@ -94,6 +97,14 @@ impl Standalone {
         };
         world.place_of(ROOT_SHARD);
         world
+    }
+
+    /// The application has become another build, which must mind these.
+    pub fn set_builds(&mut self, builds: Builds) {
+        self.builds = Rc::new(builds);
+        for shard in &mut self.shards {
+            shard.engine.parts.core.builds = self.builds.clone();
+        }
     }
 
     /// Admits and runs one event, then every follow-up that it leads to.
@@ -396,6 +407,7 @@ impl Standalone {
                 shard,
                 term: Term(1),
                 application: self.application.clone(),
+                builds: self.builds.clone(),
                 probe: Arc::default(),
                 stopwatch: None,
                 assumed_cost: Duration::ZERO,

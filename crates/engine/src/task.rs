@@ -73,6 +73,8 @@ pub struct TaskSpec {
     pub deadline: Duration,
     /// Makes one try, from the task's input.
     pub run: fn(TaskRef, Vec<u8>) -> TaskFuture,
+    /// What this build knows of an input: that decoded and encoded again, if it can be.
+    pub recode: fn(&[u8]) -> Option<Vec<u8>>,
 }
 
 /// One try of a task.

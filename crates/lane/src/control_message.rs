@@ -22,12 +22,14 @@ pub(crate) enum Message {
     Salvage(ShardId),
     /// An operator waits for this shard's preferred leader to lead it again.
     EndProbation(ShardId),
+    /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
+    Enroll(String),
 }
 
 impl Message {
     /// Such a message must not delay the vital ones.
     pub(crate) fn may_be_large(&self) -> bool {
-        matches!(self, Self::Rows { .. })
+        matches!(self, Self::Rows { .. } | Self::Enroll(_))
     }
 }
 

@@ -27,7 +27,7 @@ use quote::ToTokens;
 /// | `findable = RULE` | Clients can find it by name alone; the rule says which players may. | not findable |
 /// | `unique` | It is findable, and no two have one name. See `Cx::create_unique` and `Cx::send_named`. | each owner has its own names |
 /// | `version = 2` | Older state goes through its `#[upgrade]` method on first use. | 1 |
-/// | `retired = ["gems"]` | Fields, and kinds of children, whose stored state is abandoned on purpose. | none |
+/// | `retired = ["gems"]` | Fields, kinds of children, and arguments (`"pay.coins"`) whose stored values are abandoned on purpose. | none |
 ///
 /// A rule is a `bool` expression in which `caller` is an `Applicant`. Servers and operators pass every rule.
 ///

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_engine::{CallKind, FieldId, Reach, Scope};
+use loom_engine::{CallKind, FieldId, FindableKinds, Reach, Scope};
 use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 
@@ -248,7 +248,10 @@ pub(crate) fn find(root: &Scope, args: &Payload) -> Invocation {
 }
 
 /// The findable contexts in a child's subtree, as suffixes of the child's path. It is visited only if it may own some.
-pub(crate) fn findable_within<C: Context>(link: impl FnOnce() -> Link) -> Vec<String> {
+pub(crate) fn findable_within<C: Context>(owner: &Scope, link: impl FnOnce() -> Link) -> Vec<String> {
+    if let Some(kinds) = owner.findable_kinds() {
+        return findable_by_schema(&kinds, C::KIND, link);
+    }
     let mut search = FindableSearch { seen: smallvec::SmallVec::new(), found: false };
     C::each_field(&mut search);
     if !search.found {
@@ -262,9 +265,48 @@ pub(crate) fn findable_within<C: Context>(link: impl FnOnce() -> Link) -> Vec<St
 
 /// Runs [`WITHIN`] at the context that `scope` stands for.
 pub(crate) fn list_findable<C: Context>(scope: &Scope) -> Vec<String> {
+    if let Some(kinds) = scope.findable_kinds() {
+        return list_by_schema(&kinds, C::KIND, scope);
+    }
     let mut walk = Walk { scope, suffixes: Vec::from_iter(C::FINDABLE.then(String::new)) };
     C::each_field(&mut walk);
     walk.suffixes
+}
+
+/// Runs [`WITHIN`] at a context of a kind that only another build has.
+pub(crate) fn list_within_unknown(scope: &Scope) -> Invocation {
+    scope.begin(false);
+    let (path, kinds) = (scope.path(), scope.findable_kinds());
+    let Some((kinds, (kind, _))) = kinds.zip(path.last()) else { fail(scope, "this build does not know its kind") };
+    Ok(Ok(encode(&list_by_schema(&kinds, kind, scope))))
+}
+
+/// [`findable_within`], where other builds may have made findable contexts to which this one's types don't lead.
+fn findable_by_schema(kinds: &FindableKinds, kind: &str, link: impl FnOnce() -> Link) -> Vec<String> {
+    if kinds.leads(kind).next().is_none() {
+        return Vec::from_iter(kinds.is_findable(kind).then(String::new));
+    }
+    match link() {
+        Link::Here(scope) => call_here(&scope, CallKind::Returning, || list_by_schema(kinds, kind, &scope)),
+        Link::Elsewhere(remote) => remote.call(WITHIN, vec![EMPTY_MAP]),
+    }
+}
+
+fn list_by_schema(kinds: &FindableKinds, kind: &str, scope: &Scope) -> Vec<String> {
+    let mut suffixes = Vec::from_iter(kinds.is_findable(kind).then(String::new));
+    for kind in kinds.leads(kind) {
+        suffixes.extend(list_children(scope, kind, |link| findable_by_schema(kinds, kind, link)));
+    }
+    suffixes
+}
+
+/// What `within` finds in each child of one kind, as suffixes of their owner's path.
+fn list_children(scope: &Scope, kind: &str, within: impl Fn(&dyn Fn() -> Link) -> Vec<String>) -> Vec<String> {
+    let found = scope.at_once(scope.children(kind), |name| {
+        let within = within(&|| Link::new(scope, scope.reach_child(kind, &name)));
+        within.into_iter().map(move |suffix| format!("/{kind}:{name}{suffix}"))
+    });
+    found.into_iter().flatten().collect()
 }
 
 /// Works out whether any type beneath a type is findable.
@@ -291,10 +333,6 @@ struct Walk<'a> {
 impl<C> FieldVisitor<C> for Walk<'_> {
     fn children<T: Context>(&mut self, _: &'static str) {
         let scope = self.scope;
-        let found = scope.at_once(scope.children(T::KIND), |name| {
-            let within = findable_within::<T>(|| Link::new(scope, scope.reach_child(T::KIND, &name)));
-            within.into_iter().map(move |suffix| format!("/{}:{name}{suffix}", T::KIND))
-        });
-        self.suffixes.extend(found.into_iter().flatten());
+        self.suffixes.extend(list_children(scope, T::KIND, |link| findable_within::<T>(scope, link)));
     }
 }

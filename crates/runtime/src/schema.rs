@@ -2,6 +2,7 @@
 
 use loom_engine::{FieldId, Scope};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
 use crate::context::{EventSchemas, FieldVisitor};
@@ -58,7 +59,7 @@ struct FieldSchemas<'a> {
 }
 
 impl<C> FieldVisitor<C> for FieldSchemas<'_> {
-    fn data<K: JsonSchema, V: JsonSchema>(
+    fn data<K: JsonSchema, V: JsonSchema + DeserializeOwned>(
         &mut self,
         name: &'static str,
         shape: &'static str,

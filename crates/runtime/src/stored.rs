@@ -3,14 +3,19 @@
 //! Types describe themselves in JSON Schema. That is reduced to [`Type`], which has only what decides whether a value can be
 //! read, so that neither a doc comment nor another release of `schemars` makes a new schema.
 
+mod integer_keys;
+
 use std::collections::BTreeMap;
 
 use loom_engine::{FieldId, Scope};
-use loom_protocol::schema::{Build, Field, Kind, Member, ROOT, Type};
+use loom_protocol::schema::{Audience, Build, Field, Kind, Member, Method, ROOT, Type};
 use schemars::{JsonSchema, SchemaGenerator};
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::context::FieldVisitor;
+use self::integer_keys::{Complain, complaint, note_integer_keys};
+use crate::context::{FieldVisitor, MethodSchemas};
+use crate::view::ViewBuilder;
 use crate::{Context, Root};
 
 /// The stored schema of the application whose root is an `R`.
@@ -27,11 +32,23 @@ fn describe_kind<C: Context>(name: &'static str, kinds: &mut BTreeMap<&'static s
     // Entered at once, since a type may own its own kind.
     kinds.insert(name, Kind::default());
     let retired = C::RETIRED.iter().map(|&name| name.to_owned()).collect();
-    let kind = Kind { name: name.to_owned(), version: C::VERSION, unique: C::UNIQUE, retired, ..Kind::default() };
-    let mut fields = Fields { kind, kinds, generator: SchemaGenerator::default() };
+    let (version, unique, findable) = (C::VERSION, C::UNIQUE, C::FINDABLE);
+    let kind = Kind { name: name.to_owned(), version, unique, findable, retired, ..Kind::default() };
+    let mut fields = Fields { kind, kinds, generator: SchemaGenerator::default(), decoders: Vec::new() };
     C::each_field(&mut fields);
-    let Fields { mut kind, generator, .. } = fields;
+    let Fields { mut kind, mut generator, decoders, .. } = fields;
+    let mut methods = MethodSchemas { generator: &mut generator, methods: Vec::new() };
+    C::describe_methods(&mut methods);
+    for method in methods.methods {
+        let (arguments, home) = (reduce(method.arguments.as_value()), method.home.map(str::to_owned));
+        kind.methods.insert(method.name, Method { arguments, is_event: method.is_event, home });
+    }
+    ViewBuilder::new(C::VERSION, C::describe_view).note_audiences(&mut kind);
     kind.types = generator.definitions().iter().map(|(name, schema)| (name.clone(), reduce(schema))).collect();
+    for (field, complain) in decoders {
+        let field = kind.fields.get_mut(field).expect("each decoder is a field's");
+        note_integer_keys(&mut field.value, &mut kind.types, complain);
+    }
     kinds.insert(name, kind);
 }
 
@@ -39,10 +56,11 @@ struct Fields<'a> {
     kind: Kind,
     kinds: &'a mut BTreeMap<&'static str, Kind>,
     generator: SchemaGenerator,
+    decoders: Vec<(&'static str, Complain)>,
 }
 
 impl<C> FieldVisitor<C> for Fields<'_> {
-    fn data<K: JsonSchema, V: JsonSchema>(
+    fn data<K: JsonSchema, V: JsonSchema + DeserializeOwned>(
         &mut self,
         name: &'static str,
         shape: &'static str,
@@ -50,10 +68,17 @@ impl<C> FieldVisitor<C> for Fields<'_> {
     ) {
         let key = Some(reduce(self.generator.subschema_for::<K>().as_value())).filter(|key| *key != Type::Null);
         let value = reduce(self.generator.subschema_for::<V>().as_value());
-        self.kind.fields.insert(name.to_owned(), Field { shape: shape.to_owned(), key, value });
+        self.kind.fields.insert(name.to_owned(), Field { shape: shape.to_owned(), key, value, kept: None });
+        self.decoders.push((name, complaint::<V>));
+        self.kind.audiences.insert(name.to_owned(), Audience::Nobody);
     }
 
-    fn children<T: Context>(&mut self, _: &'static str) {
+    fn keeps(&mut self, name: &'static str, entries: u32) {
+        self.kind.fields.get_mut(name).expect("the field has just been visited").kept = Some(entries);
+    }
+
+    fn children<T: Context>(&mut self, name: &'static str) {
+        self.kind.audiences.insert(name.to_owned(), Audience::Nobody);
         self.kind.owns.insert(T::KIND.to_owned());
         describe_kind::<T>(T::KIND, self.kinds);
     }
@@ -146,14 +171,20 @@ fn reduce_integer(format: &str, schema: &Value) -> Type {
 fn reduce_object(schema: &Value) -> Type {
     let entries = |keyword: &str| schema[keyword].as_object().into_iter().flatten();
     let is_required = |name: &str| schema["required"].as_array().is_some_and(|names| names.iter().any(|it| it == name));
-    let members: BTreeMap<_, _> = entries("properties")
-        .map(|(name, value)| (name.clone(), Member { value: reduce(value), required: is_required(name) }))
-        .collect();
-    let map = |keys, value| Type::Map { keys, value: Box::new(reduce(value)) };
+    let members: BTreeMap<_, _> =
+        entries("properties").map(|(name, value)| (name.clone(), reduce_member(value, is_required(name)))).collect();
+    let map = |keys, value| Type::Map { keys, value: Box::new(reduce(value)), integer: None };
     let mut parts = Vec::from_iter(entries("patternProperties").map(|(keys, value)| map(Some(keys.clone()), value)));
     parts.extend(schema.get("additionalProperties").filter(|value| **value != false).map(|value| map(None, value)));
     if parts.is_empty() || !members.is_empty() {
         parts.push(Type::Struct(members));
     }
     if parts.len() == 1 { parts.remove(0) } else { Type::AllOf(parts) }
+}
+
+fn reduce_member(schema: &Value, required: bool) -> Member {
+    let value = reduce(schema);
+    let is_option = !required && matches!(&value, Type::OneOf(options) if options.contains(&Type::Null));
+    let default = schema.get("default").or(is_option.then_some(&Value::Null)).map(Value::to_string);
+    Member { value, required, default }
 }

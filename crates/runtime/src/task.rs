@@ -9,7 +9,8 @@ use loom_protocol::{CallError, ErrorCode, Path, Payload, Rejection};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::{decode, encode};
+use crate::encoding::{decode, encode, recode};
+use crate::unable::check_arguments;
 
 /// A kind of task. Written by [`#[loom::task]`](macro@crate::task), for a type that has the function's name.
 ///
@@ -187,6 +188,7 @@ impl TaskKinds {
             backoff: T::BACKOFF,
             deadline: T::DEADLINE,
             run: try_once::<T>,
+            recode: recode::<T::Input>,
         };
         self.0.push((TypeId::of::<T>(), spec));
     }
@@ -240,8 +242,13 @@ pub fn is_finish_of<T: TaskKind>(method: &str) -> bool {
 }
 
 /// The input and the result, from that method's arguments.
-pub fn decode_finish<T: TaskKind>(args: &Payload) -> Result<(T::Input, T::Output), CallError> {
-    decode(&args.bytes).map_err(|error| {
+pub fn decode_finish<T: TaskKind>(
+    scope: &Scope,
+    method: &str,
+    args: &Payload,
+) -> Result<(T::Input, T::Output), CallError> {
+    let decoded = decode(&args.bytes).inspect(|decoded| check_arguments(scope, method, args, || encode(decoded)));
+    decoded.map_err(|error| {
         CallError::new(
             ErrorCode::BadRequest,
             format!("the input or the result of `{}` can't be read: {error}", T::NAME),

@@ -8,7 +8,9 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_engine::{Application, DeadLetter, Failure, Layout, Placement, Scope, Standalone, TaskSpec, Undelivered};
+use loom_engine::{
+    Application, Builds, DeadLetter, Failure, Layout, Placement, Scope, Standalone, TaskSpec, Undelivered,
+};
 use loom_protocol::schema::{Kind, explain};
 use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Role};
 use serde::de::DeserializeOwned;
@@ -190,6 +192,7 @@ impl<R: Root> Sandbox<R> {
     pub fn force_upgrade<New: Root>(mut self) -> Sandbox<New> {
         self.earlier_kinds.extend(stored::describe::<R>().kinds);
         *self.code.0.write().expect("nothing panics while the build is replaced") = application::<New>();
+        self.engine.get_mut().set_builds(Builds::new(&stored::describe::<New>(), &self.earlier_kinds));
         Sandbox { engine: self.engine, code: self.code, earlier_kinds: self.earlier_kinds, root: PhantomData }
     }
 

@@ -2,10 +2,30 @@
 
 use std::fmt::Display;
 
-use loom_engine::Scope;
+use loom_engine::{Novelty, Scope};
+use loom_protocol::Payload;
 
 /// Ends an event that this build can't run, naming the context. See [`loom_engine::Failure::Unable`].
 #[cold]
 pub(crate) fn fail(scope: &Scope, reason: impl Display) -> ! {
     scope.give_up(format!("{}: {reason}", scope.path()))
+}
+
+/// Ends an event in which this build would drop `member` from `what`.
+#[cold]
+pub(crate) fn would_lose(scope: &Scope, what: &str, member: &str) -> ! {
+    fail(scope, format_args!("a later build has put `{member}` in {what}, and this build would lose it"))
+}
+
+/// Ends the event unless this build `knows` all of the value that `came`.
+pub(crate) fn check_whole(scope: &Scope, novelty: &Novelty, what: &str, came: &[u8], knows: &[u8]) {
+    novelty.lost(came, knows).inspect(|lost| would_lose(scope, what, lost));
+}
+
+/// Ends the event if its arguments have more than this build `knows`, and it must not be dropped.
+#[inline]
+pub fn check_arguments(scope: &Scope, method: &str, args: &Payload, knows: impl FnOnce() -> Vec<u8>) {
+    if let Some(novelty) = scope.novelty_in_arguments(method) {
+        check_whole(scope, &novelty, &format!("the arguments of `{method}`"), &args.bytes, &knows());
+    }
 }

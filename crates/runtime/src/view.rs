@@ -1,6 +1,9 @@
 //! What `#[visible]`, `#[viewers]` and `#[groups]` make of a context's fields: its view, as gateways render it.
 
+use std::sync::Arc;
+
 use loom_engine::{FieldId, Group, KindView, Shown, ViewField, ViewShape};
+use loom_protocol::schema::{self, Kind};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -58,6 +61,12 @@ impl ViewBuilder {
         self.view
     }
 
+    /// Enters the view's part of the stored schema.
+    pub(crate) fn note_audiences(self, kind: &mut Kind) {
+        kind.audiences.extend(self.view.fields.iter().map(|field| (field.name.to_owned(), field.audience)));
+        kind.grouped = self.view.groups.is_some();
+    }
+
     /// The view's part of `GET /v1/schema`.
     pub(crate) fn describe(&self, generator: &mut SchemaGenerator) -> serde_json::Value {
         let mut fields = serde_json::Map::new();
@@ -77,7 +86,7 @@ impl ViewBuilder {
     /// Makes the keys of a map the context's viewers.
     pub(crate) fn viewers<V: DeserializeOwned + 'static>(&mut self, name: &str, groups: GroupsOf<V>) {
         let of_cell = move |bytes: Option<&[u8]>| Some(groups(&read(bytes?)?));
-        self.view.viewers = Some((FieldId::of(name), Box::new(of_cell)));
+        self.view.viewers = Some((FieldId::of(name), Arc::new(of_cell)));
     }
 
     /// Has a value say who sees the context in its owner's view.
@@ -86,7 +95,7 @@ impl ViewBuilder {
         T: DeserializeOwned + Default + 'static,
     {
         let of_cell = move |bytes: Option<&[u8]>| Some(groups(&read_or_default(bytes)?));
-        self.view.groups = Some((FieldId::of(name), Box::new(of_cell)));
+        self.view.groups = Some((FieldId::of(name), Arc::new(of_cell)));
     }
 
     pub(crate) fn add<T>(
@@ -100,7 +109,12 @@ impl ViewBuilder {
         if is_for_target || matches!((audience, &shape), (Audience::Groups(_), ViewShape::Value(_))) {
             self.restricted.push(name);
         }
-        self.view.fields.push(ViewField { name, is_for_target, shape });
+        let audience = match audience {
+            Audience::Everybody => schema::Audience::Everybody,
+            Audience::Target => schema::Audience::Target,
+            Audience::Groups(_) => schema::Audience::Groups,
+        };
+        self.view.fields.push(ViewField { name, audience, shape });
         self.schemas.push(schema);
     }
 
@@ -110,7 +124,7 @@ impl ViewBuilder {
     {
         let groups = audience.groups();
         let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &read_or_default::<T>(bytes)?, groups);
-        self.add(name, audience, ViewShape::Value(Box::new(show)), Some(SchemaGenerator::subschema_for::<T>));
+        self.add(name, audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<T>));
     }
 }
 

@@ -153,13 +153,18 @@ impl<W: Workload> Simulation<W> {
 
     /// Subscribes on a new connection to a running node, and never again. Only the script judges what comes of it.
     pub fn subscribe(&mut self, node: usize, context: &Path, Start { from, incarnation }: Start) -> ConnectionId {
+        self.send_once(node, ClientMessage::Subscribe { context: context.clone(), from, incarnation })
+    }
+
+    /// Sends any message on a new connection to a running node. Only the script judges what comes of it.
+    pub fn send_once(&mut self, node: usize, message: ClientMessage) -> ConnectionId {
         let connection = self.cluster.connect(node).expect("the node runs");
-        self.cluster.send(connection, ClientMessage::Subscribe { context: context.clone(), from, incarnation });
+        self.cluster.send(connection, message);
         self.listeners.insert(connection.0, Vec::new());
         connection
     }
 
-    /// All that has come on a connection that [`Self::subscribe`] opened.
+    /// All that has come on a connection that [`Self::subscribe`] or [`Self::send_once`] opened.
     pub fn received(&self, connection: ConnectionId) -> &[NodeMessage] {
         &self.listeners[&connection.0]
     }
@@ -432,6 +437,10 @@ impl<W: Workload> Simulation<W> {
                         self.backup_taker.as_mut().filter(|backup_taker| backup_taker.uses(connection))
                     {
                         backup_taker.handle_reply(&mut self.cluster, reply);
+                        continue;
+                    }
+                    if let Some(received) = self.listeners.get_mut(&connection.0) {
+                        received.push(NodeMessage::Reply(reply));
                         continue;
                     }
                     let Some(client) = self.clients.iter_mut().find(|client| client.uses(connection)) else { continue };

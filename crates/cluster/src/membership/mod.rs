@@ -94,6 +94,8 @@ pub enum Action {
     Save(Vec<u8>),
     /// The outcome of [`Membership::init`].
     InitEnded(Result<(), InitError>),
+    /// Ask the root shard's leader to log the kinds of this node's build, and then to [tell](Membership::remember_kind) of them.
+    Enroll,
     /// The node must stop. This tells its operator what to do.
     Halt(String),
 }
@@ -183,7 +185,7 @@ impl Membership {
         &self.state.build
     }
 
-    /// Tells the cluster that it holds state of this kind, which came from a backup.
+    /// Tells the cluster that it holds state of this kind, which came from a backup or is in a shard's log.
     pub fn remember_kind(&mut self, now: Moment, kind: &Kind) {
         self.state.learn(now, Record::Kind(kind.into()));
     }

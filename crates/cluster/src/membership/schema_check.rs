@@ -2,28 +2,36 @@
 //!
 //! A node runs no event until its own record names its schema. That record outlives the process, on its disk and in the
 //! gossip, so a node that restarts with the same schema has passed already, whatever has been deployed meanwhile.
+//!
+//! Gossip suffices to refuse a build, but not to let a new one in: the node may have missed a deploy, or another may be making one
+//! at this moment. So a node asks the root shard to enroll its build, and that shard's leader gossips the kinds which its log has
+//! committed. Either they include this build's, or the build differs from them.
 
 use std::time::Duration;
 
-use loom_protocol::schema::{SchemaId, explain};
+use loom_protocol::schema::{Kind, SchemaId, explain};
 use loom_units::Moment;
 
 use super::Action;
 use super::state::State;
-use crate::Record;
+use crate::{BuildRecord, Record};
 
 /// After all nodes were stopped, this is how long a node waits to hear of another that may still run its schema.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How often a node asks for its build to be enrolled.
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(super) struct SchemaCheck {
     forced: Option<SchemaId>,
     is_over: bool,
+    /// When to ask again, and how many kinds were known at the last time.
+    asking: (Moment, usize),
 }
 
 impl SchemaCheck {
     pub(super) fn new(forced: Option<SchemaId>) -> Self {
-        Self { forced, is_over: false }
+        Self { forced, is_over: false, asking: Default::default() }
     }
 
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
@@ -31,6 +39,9 @@ impl SchemaCheck {
             return Moment::NEVER;
         }
         let (directory, id) = (&state.directory, state.schema);
+        if now < self.asking.0 && directory.kind_count() == self.asking.1 {
+            return self.asking.0;
+        }
         let fellows = || directory.nodes().map(|(_, node)| node).filter(|node| node.schema == Some(id));
         // A deploy may be turned back, and old nodes may be added, for as long as it has not reached every node.
         let is_running = fellows().any(|node| node.is_up());
@@ -52,9 +63,18 @@ impl SchemaCheck {
                 return Moment::NEVER;
             }
         }
+        if !is_running && self.forced != Some(id) && !state.build.kinds.iter().all(|kind| directory.has_kind(kind)) {
+            self.asking = (now + ASK_EVERY, directory.kind_count());
+            state.actions.push_back(Action::Enroll);
+            return self.asking.0;
+        }
         self.is_over = true;
-        for kind in &state.build.clone().kinds {
+        let build = state.build.clone();
+        for kind in &build.kinds {
             state.learn(now, Record::Kind(kind.into()));
+        }
+        if !build.kinds.is_empty() {
+            state.learn(now, Record::Build(BuildRecord { id, kinds: build.kinds.iter().map(Kind::digest).collect() }));
         }
         if state.own.schema != Some(id) {
             state.own.schema = Some(id);

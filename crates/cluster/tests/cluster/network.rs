@@ -152,7 +152,7 @@ impl Network {
                         self.nodes[node].lanes[0].handle_greeted(self.now, &address, id(seed));
                     }
                 }
-                Action::LearnAddress(..) => {}
+                Action::LearnAddress(..) | Action::Enroll => {}
                 Action::Save(saved) => self.nodes[node].saved = Some(saved),
                 Action::InitEnded(outcome) => self.nodes[node].inits.push(outcome),
                 Action::Halt(advice) => {

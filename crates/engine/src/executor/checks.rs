@@ -137,6 +137,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => {
             CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock").into()
         }
+        Known::Nothing if let Some(refusal) = &call_of(job).refusal => CallError::clone(refusal).into(),
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()
         }

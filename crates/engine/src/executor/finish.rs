@@ -28,7 +28,8 @@ impl Executor {
             Err(Failure::Outdated) => unreachable!("the event is run again instead"),
             Err(Failure::Unable(reason)) => Err(Rejection::new("handler_failed", reason)),
             Err(Failure::Refused(error)) => {
-                job.respond_now(&mut parts.core, &Response::Done(error.into()));
+                // A later leader with another build may have applied the call. The commit proves that there is none.
+                job.respond_after_commit(&mut parts.core, error.into());
                 return self.retire(parts, job);
             }
         };

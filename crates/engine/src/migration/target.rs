@@ -118,7 +118,9 @@ impl IncomingMoves {
             return;
         }
         let is_arriving = self.moves.values().any(|incoming| incoming.subtree.overlaps(&offer.prefix));
-        if is_leaving || is_arriving || self.moves.len() >= MAX_MOVES || core.state.map.owns(&offer.prefix) {
+        let is_busy = is_leaving || is_arriving || self.moves.len() >= MAX_MOVES;
+        // Gossip brings the kinds that it lacks in a moment.
+        if is_busy || core.state.map.owns(&offer.prefix) || !core.kinds.has_all(&offer.kinds) {
             return core
                 .outbox
                 .to_shard(offer.attempt.shard, BetweenShards::Accept(offer.attempt, Err(MoveError::Busy)));

@@ -282,6 +282,7 @@ fn open(now: Now, term: Term, records: RecordLimits, retry_window: Duration, sto
     routes.root = Some(SHARD);
     let settings = Settings {
         shard: SHARD,
+        builds: Default::default(),
         term,
         application: Arc::new(Obliging),
         probe: Arc::default(),

@@ -286,6 +286,7 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
             let old = &world.shards[0].engine.parts.core;
             let settings = Settings {
                 shard: old.shard,
+                builds: Default::default(),
                 term: Term(old.term.0 + 1),
                 application: Arc::new(Obliging),
                 probe: Arc::default(),

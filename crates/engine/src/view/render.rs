@@ -1,17 +1,18 @@
 //! Brings a cache in line with the cells that have changed. This is the only place where the application's code runs for a
-//! view. A cell that it can't read, or at which it panics, is hidden.
+//! view. A cell at which it panics is hidden. One that it can't read is reported, and the view is then not shown at all.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use compact_str::{CompactString, ToCompactString};
 use loom_pages::Cells;
-use loom_protocol::Path;
+use loom_protocol::{Path, schema};
 
 use super::cache::{Audience, ViewCache};
 use super::part::{Changed, Dirty, Part};
-use super::spec::{Group, GroupsOfCell, KindView, Shown, ViewField, ViewShape, Views};
+use super::spec::{Group, GroupsOfCell, KindView, Show, Shown, ViewField, ViewShape, Views};
 use crate::state::FieldId;
 use crate::state::layout::{EXISTS, read_counter};
 
@@ -22,6 +23,7 @@ pub(super) struct Renderer<'a> {
     /// By their tops.
     pub(super) parts: &'a BTreeMap<Path, Part>,
     pub(super) cache: &'a mut ViewCache,
+    pub(super) has_met_unreadable: &'a Cell<bool>,
 }
 
 /// The marked cells of a context, if it exists.
@@ -75,7 +77,7 @@ impl Renderer<'_> {
         let cells = cells_of(self.parts, path)?;
         let Some((_, field)) = keys.split_last() else { return Some(Audience::default()) };
         let rule = self.views.at(path).and_then(|view| view.groups.as_ref());
-        let groups = rule.map(|(id, groups)| groups_of(groups, cells.get(&id.prefix())).unwrap_or_default());
+        let groups = rule.map(|(id, groups)| self.groups_of(groups, cells.get(&id.prefix())).unwrap_or_default());
         Some(self.cache.audience_of(field)?.narrowed(groups))
     }
 
@@ -108,10 +110,10 @@ impl Renderer<'_> {
         keys: &mut Vec<CompactString>,
     ) {
         let target = || path.last().map(|(_, name)| Group::named(name)).into_iter().collect();
-        let audience = context.narrowed(field.is_for_target.then(target));
+        let audience = context.narrowed((field.audience == schema::Audience::Target).then(target));
         let prefix = FieldId::of(field.name).prefix();
         if let ViewShape::Value(_) = field.shape {
-            return match show(field, cells, &[], cells.get(&prefix)) {
+            return match self.show(field, cells, &[], cells.get(&prefix)) {
                 Some(shown) => self.cache.put(keys, Some(shown.value), audience.narrowed(shown.groups)),
                 None => self.cache.remove(keys),
             };
@@ -119,7 +121,7 @@ impl Renderer<'_> {
         self.cache.put(keys, None, audience.clone());
         let ViewShape::Children(kind) = field.shape else {
             for (key, value) in cells.scan(&prefix) {
-                self.put_member(show(field, cells, &key[prefix.len()..], Some(value)), &audience, keys);
+                self.put_member(self.show(field, cells, &key[prefix.len()..], Some(value)), &audience, keys);
             }
             return;
         };
@@ -179,7 +181,7 @@ impl Renderer<'_> {
                 }
                 let audience = self.cache.audience_of(keys).expect("a collection is in the cache with its context");
                 for (key, _, new) in changes {
-                    self.put_member(show(field, cells, key, new), &audience, keys);
+                    self.put_member(self.show(field, cells, key, new), &audience, keys);
                 }
             } else {
                 self.render_field(path, field, cells, &context, keys);
@@ -189,38 +191,45 @@ impl Renderer<'_> {
     }
 
     fn render_seat(&mut self, groups: &GroupsOfCell, name: &[u8], value: Option<&[u8]>) {
-        let groups = value.and_then(|value| groups_of(groups, Some(value)));
+        let groups = value.and_then(|value| self.groups_of(groups, Some(value)));
         self.cache.set_seat(&String::from_utf8_lossy(name), groups);
     }
-}
 
-fn groups_of(groups: &GroupsOfCell, value: Option<&[u8]>) -> Option<Vec<Group>> {
-    catch_unwind(AssertUnwindSafe(|| groups(value))).ok().flatten()
+    /// Runs the application's code on a cell that has something to show.
+    fn read<T>(&self, code: impl FnOnce() -> Option<T>) -> Option<T> {
+        let read = catch_unwind(AssertUnwindSafe(code)).ok()?;
+        self.has_met_unreadable.update(|has_met| has_met || read.is_none());
+        read
+    }
+
+    fn groups_of(&self, groups: &GroupsOfCell, value: Option<&[u8]>) -> Option<Vec<Group>> {
+        self.read(|| groups(value))
+    }
+
+    fn show(&self, field: &ViewField, cells: &Cells, key: &[u8], value: Option<&[u8]>) -> Option<Shown> {
+        let show = code_for(field, key, value)?;
+        let shown = self.read(|| show(key, value))?;
+        // A build that kept more entries may have left some.
+        if let ViewShape::Recent(kept, _) = field.shape {
+            let count = count_of(cells.get(&FieldId::of(field.name).prefix()));
+            shown.member.parse().ok().filter(|number: &u64| *number > count.saturating_sub(kept))?;
+        }
+        Some(shown)
+    }
 }
 
 fn count_of(cell: Option<&[u8]>) -> u64 {
     read_counter(cell).and_then(|count| count.try_into().ok()).unwrap_or(0)
 }
 
-/// Shows a cell, whether or not a list still keeps it.
-fn show_any(field: &ViewField, key: &[u8], value: Option<&[u8]>) -> Option<Shown> {
+/// What shows a cell, if it has anything to show.
+fn code_for<'a>(field: &'a ViewField, key: &[u8], value: Option<&[u8]>) -> Option<&'a Show> {
     match &field.shape {
+        ViewShape::Value(show) => Some(show),
         ViewShape::Recent(..) if key.is_empty() => None,
-        ViewShape::Value(show) | ViewShape::Map(show) | ViewShape::Recent(_, show) => {
-            catch_unwind(AssertUnwindSafe(|| show(key, value))).ok().flatten()
-        }
+        ViewShape::Map(show) | ViewShape::Recent(_, show) => value.map(|_| show),
         ViewShape::Children(_) => None,
     }
-}
-
-fn show(field: &ViewField, cells: &Cells, key: &[u8], value: Option<&[u8]>) -> Option<Shown> {
-    let shown = show_any(field, key, value)?;
-    // A build that kept more entries may have left some.
-    if let ViewShape::Recent(kept, _) = field.shape {
-        let count = count_of(cells.get(&FieldId::of(field.name).prefix()));
-        shown.member.parse().ok().filter(|number: &u64| *number > count.saturating_sub(kept))?;
-    }
-    Some(shown)
 }
 
 /// The members of a collection that may have gone when this cell of it changed.
@@ -230,6 +239,10 @@ fn dropped(field: &ViewField, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>
             let (old, new) = (count_of(old), count_of(new));
             (old.saturating_sub(kept) + 1..=new.saturating_sub(kept).min(old)).map(|n| n.to_compact_string()).collect()
         }
-        _ => show_any(field, key, old).map(|shown| shown.member).into_iter().collect(),
+        _ => {
+            let shown =
+                code_for(field, key, old).and_then(|show| catch_unwind(AssertUnwindSafe(|| show(key, old))).ok()?);
+            Vec::from_iter(shown.map(|shown| shown.member))
+        }
     }
 }

@@ -1,6 +1,9 @@
 //! What an application has marked as visible, in a form that needs none of its types.
 
+use std::sync::Arc;
+
 use compact_str::CompactString;
+use loom_protocol::schema::{Audience, Kind, ROOT};
 use loom_protocol::{Encoding, Path, Payload};
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -30,10 +33,10 @@ impl Group {
 }
 
 /// The groups that a stored value gives, or that its default gives. None if it can't be read.
-pub type GroupsOfCell = Box<dyn Fn(Option<&[u8]>) -> Option<Vec<Group>> + Send + Sync>;
+pub type GroupsOfCell = Arc<dyn Fn(Option<&[u8]>) -> Option<Vec<Group>> + Send + Sync>;
 
-/// Shows a cell, given its key within its field and its value. None if there is nothing to show.
-type Show = Box<dyn Fn(&[u8], Option<&[u8]>) -> Option<Shown> + Send + Sync>;
+/// Shows a cell, given its key within its field and its value. None if it can't be read.
+pub(super) type Show = Arc<dyn Fn(&[u8], Option<&[u8]>) -> Option<Shown> + Send + Sync>;
 
 /// A cell as clients see it.
 pub struct Shown {
@@ -46,16 +49,18 @@ pub struct Shown {
 }
 
 /// A field that is marked as visible.
+#[derive(Clone)]
 pub struct ViewField {
     /// Its name.
     pub name: &'static str,
-    /// Whether only the subject that has the context's name sees it.
-    pub is_for_target: bool,
+    /// Who sees it. For groups, its shape says which.
+    pub audience: Audience,
     /// What it holds.
     pub shape: ViewShape,
 }
 
 /// What a visible field holds.
+#[derive(Clone)]
 pub enum ViewShape {
     /// One cell, which has a default.
     Value(Show),
@@ -68,7 +73,7 @@ pub enum ViewShape {
 }
 
 /// The view of one kind of context.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct KindView {
     /// The version of its state that this build can show.
     pub version: u32,
@@ -81,6 +86,26 @@ pub struct KindView {
 }
 
 impl KindView {
+    /// Stands for the version if a build can't tell who may see what. All state is newer than that, so none is shown.
+    const NO_VERSION: u32 = 0;
+
+    /// Hides what a build with `other` hides.
+    fn narrow(&mut self, other: &Kind) {
+        let mut needs_their_code = other.grouped && self.groups.is_none();
+        self.fields.retain_mut(|field| {
+            match other.audiences.get(field.name).filter(|theirs| !theirs.includes(field.audience)) {
+                Some(Audience::Nobody) => return false,
+                Some(Audience::Target) => field.audience = Audience::Target,
+                Some(_) => needs_their_code |= field.audience == Audience::Everybody,
+                None => {}
+            }
+            true
+        });
+        if needs_their_code {
+            self.version = Self::NO_VERSION;
+        }
+    }
+
     fn cells(&self) -> impl Iterator<Item = FieldId> {
         let stored = self.fields.iter().filter(|field| !matches!(field.shape, ViewShape::Children(_)));
         let rules = self.viewers.iter().chain(&self.groups).map(|(id, _)| *id);
@@ -96,7 +121,7 @@ impl KindView {
 }
 
 /// The views of an application.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Views {
     /// The root's kind is written as empty text, as in its path.
     kinds: Vec<(&'static str, KindView)>,
@@ -111,6 +136,23 @@ impl Views {
         if view.cells().next().is_some() || !view.fields.is_empty() {
             self.kinds.push((kind, view));
         }
+    }
+
+    /// These views without what other builds hide. Nothing tells which of two builds is the later, so while both are running, a
+    /// field that has lost its mark is hidden at once, and one that has got a mark is not shown yet.
+    pub fn narrowed(&self, running: &[Kind]) -> Self {
+        let mut views = self.clone();
+        for (kind, view) in &mut views.kinds {
+            let name = if kind.is_empty() { ROOT } else { kind };
+            running.iter().filter(|other| other.name == name).for_each(|other| view.narrow(other));
+        }
+        views
+    }
+
+    /// Whether two [narrowings](Self::narrowed) of the same views have come out alike.
+    pub fn shows_same(&self, other: &Self) -> bool {
+        let marks = |view: &KindView| Vec::from_iter(view.fields.iter().map(|field| (field.name, field.audience)));
+        self.kinds.iter().zip(&other.kinds).all(|((_, a), (_, b))| a.version == b.version && marks(a) == marks(b))
     }
 
     /// Whether the state of this context has a say in who may mirror it.

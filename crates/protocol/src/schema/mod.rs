@@ -3,6 +3,7 @@
 //! A cluster remembers every [`Kind`] of every build that has joined it. Nodes, the `loom` command and the test kit all
 //! ask [`Build::differences`], so they can't disagree.
 
+mod methods;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +13,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use self::types::Comparison;
+pub use self::methods::Method;
+use self::types::{Comparison, members_within};
 pub use self::types::{Member, Type};
 
 /// Every context's event that only upgrades its state. It gives `{"upgraded":…}`, which is whether that was due.
@@ -35,7 +37,7 @@ pub struct Build {
     pub kinds: Vec<Kind>,
 }
 
-/// What the contexts of one kind store.
+/// What the contexts of one kind store, and what else about them a deploy can break.
 ///
 /// ```
 /// # fn example(build: loom_protocol::schema::Build) {
@@ -57,10 +59,50 @@ pub struct Kind {
     pub fields: BTreeMap<String, Field>,
     /// The kinds of their children, which are stored by kind whatever their field is called.
     pub owns: BTreeSet<String>,
-    /// The fields, and kinds of children, that the author has given up.
+    /// The fields, kinds of children, and arguments (as `method.argument`) that the author has given up.
     pub retired: BTreeSet<String>,
     /// What each [`Type::Named`] stands for.
     pub types: BTreeMap<String, Type>,
+    // Earlier releases recorded none of the rest. Their records must be written again just as they were read.
+    /// Whether the directory of names lists them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub findable: bool,
+    /// The methods whose arguments may be stored, in a timer, a follow-up or a task.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub methods: BTreeMap<String, Method>,
+    /// Who sees each field in a mirror.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub audiences: BTreeMap<String, Audience>,
+    /// Whether a `#[groups]` field says who sees them in their owner's view.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub grouped: bool,
+}
+
+/// Who sees a field, of those who see its context.
+///
+/// ```
+/// use loom_protocol::schema::Audience;
+///
+/// assert!(Audience::Everybody.includes(Audience::Target));
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Audience {
+    /// It is not marked as visible.
+    Nobody,
+    /// The subject that has the context's name.
+    Target,
+    /// Those who share a group with an entry.
+    Groups,
+    /// All of them.
+    Everybody,
+}
+
+impl Audience {
+    /// Whether all of `other` are among these, as far as the marks can tell.
+    pub fn includes(self, other: Self) -> bool {
+        self == other || self == Self::Everybody || other == Self::Nobody
+    }
 }
 
 /// A field that holds data.
@@ -80,9 +122,12 @@ pub struct Field {
     pub key: Option<Type>,
     /// The type of its values.
     pub value: Type,
+    /// How many entries it keeps, if it drops the oldest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept: Option<u32>,
 }
 
-/// Tells stored schemas apart. Builds that differ only in their code have the same.
+/// Tells stored schemas apart. Builds that differ only in the bodies of their functions have the same.
 ///
 /// ```
 /// use loom_protocol::schema::{Build, SchemaId};
@@ -134,8 +179,7 @@ pub struct Remembered {
 impl Build {
     /// The id of this schema.
     pub fn id(&self) -> SchemaId {
-        let digest = Sha256::digest(serde_json::to_vec(self).expect("a schema is JSON"));
-        SchemaId(u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")))
+        SchemaId(digest(self))
     }
 
     /// The kind with this name.
@@ -145,20 +189,80 @@ impl Build {
 
     /// What keeps this build from taking over state that may have been stored as any of `earlier`.
     pub fn differences<'a>(&self, earlier: impl IntoIterator<Item = &'a Kind>) -> Vec<Difference> {
-        let mut differences = BTreeSet::new();
-        for old in earlier {
+        let (earlier, mut differences) = (Vec::from_iter(earlier), BTreeSet::new());
+        for &old in &earlier {
             // A kind that is gone shows at its owner, or at that one's.
             if let Some(new) = self.kind(&old.name).filter(|new| *new != old) {
                 differences.extend(new.differences(old));
+                differences.extend(new.changed_arguments(old));
+                differences.extend(new.changed_homes(old, &earlier));
             }
         }
         differences.into_iter().collect()
     }
+
+    /// What its author should know, though it keeps no build out: the fields that this build shows to more viewers than
+    /// `present` does, and the homes that have no effect because of `earlier`.
+    pub fn notes(&self, present: &Self, earlier: &[Kind]) -> Vec<String> {
+        let mut notes = Vec::new();
+        for new in &self.kinds {
+            notes.extend(present.kind(&new.name).into_iter().flat_map(|old| new.revelations(old)));
+            notes.extend(new.idle_homes(earlier));
+        }
+        notes
+    }
+}
+
+fn digest(schema: &impl Serialize) -> u64 {
+    let digest = Sha256::digest(serde_json::to_vec(schema).expect("a schema is JSON"));
+    u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
 }
 
 impl Kind {
+    /// Tells it from every other, of this name too.
+    pub fn digest(&self) -> u64 {
+        digest(self)
+    }
+
+    /// If a build with `other` may store something in `field` that a build with this kind does not read whole, all the members
+    /// of structs that it may store there. What an upgrade converts does not count.
+    pub fn unread_in_field<'a>(&self, other: &'a Self, field: &str) -> Option<Vec<(&'a str, &'a Member)>> {
+        let (own, theirs) = (self.fields.get(field)?, other.fields.get(field)?);
+        let is_read = || own.takes_over(theirs, field, Comparison::new(&self.types, &other.types)).is_ok();
+        (self.version == other.version && !is_read()).then(|| members_within(&theirs.value, &other.types))
+    }
+
+    /// Whether the values of `field` are structs, and not enums, options or collections.
+    pub fn holds_structs(&self, field: &str) -> bool {
+        self.fields.get(field).is_some_and(|field| field.value.is_struct(&self.types))
+    }
+
+    fn title(&self) -> String {
+        if self.name == ROOT { "the root".to_owned() } else { format!("`{}`", self.name) }
+    }
+
+    fn revelations(&self, old: &Self) -> Vec<String> {
+        let (kind, mut revelations) = (self.title(), Vec::new());
+        for (name, is) in &self.audiences {
+            match old.audiences.get(name) {
+                Some(Audience::Nobody) if *is != Audience::Nobody => {
+                    revelations.push(format!("in {kind}, `{name}` has become visible, with all that it holds already"));
+                }
+                Some(was) if !was.includes(*is) => {
+                    revelations.push(format!("in {kind}, `{name}` has become visible to others than before"));
+                }
+                _ => {}
+            }
+        }
+        if old.grouped && !self.grouped {
+            revelations
+                .push(format!("{kind} has lost its `#[groups]`, and is visible to all who see its owner's field"));
+        }
+        revelations
+    }
+
     fn differences(&self, old: &Self) -> Vec<Difference> {
-        let kind = if self.name == ROOT { "the root".to_owned() } else { format!("`{}`", self.name) };
+        let kind = self.title();
         let mut differences = Vec::new();
         let mut add = |change, remedy| differences.push(Difference { change, remedy });
         for child in old.owns.iter().filter(|child| !self.owns.contains(*child) && !self.retired.contains(*child)) {

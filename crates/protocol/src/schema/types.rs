@@ -1,6 +1,6 @@
 //! The types of stored values, and whether one reads every value of another without losing anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,9 @@ pub enum Type {
         keys: Option<String>,
         /// The type of its values.
         value: Box<Type>,
+        /// The type of its keys, if they are integers whose range is known.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        integer: Option<Box<Type>>,
     },
     /// An enum or an option.
     OneOf(Vec<Type>),
@@ -78,7 +81,7 @@ pub enum Type {
 /// use loom_protocol::schema::{Member, Type};
 ///
 /// // The form of `struct Door { open: bool }`.
-/// let open = Member { value: Type::Bool, required: true };
+/// let open = Member { value: Type::Bool, required: true, default: None };
 /// let door = Type::Struct([("open".to_owned(), open)].into());
 /// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +90,41 @@ pub struct Member {
     pub value: Type,
     /// Whether a value without it can't be read.
     pub required: bool,
+    /// What it is in a value without it, in JSON, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub default: Option<String>,
+}
+
+impl Type {
+    /// Stands for an argument whose type has no `JsonSchema`, and which therefore can't be compared.
+    pub fn undescribed() -> Self {
+        Self::Other("undescribed".to_owned())
+    }
+
+    pub(super) fn is_struct(&self, types: &BTreeMap<String, Self>) -> bool {
+        match resolve(self, types) {
+            Self::AllOf(parts) => parts.iter().any(|part| matches!(part, Self::Struct(_))),
+            other => matches!(other, Self::Struct(_)),
+        }
+    }
+}
+
+/// The members of all the structs that a value of this type may hold, at any depth.
+pub(super) fn members_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type>) -> Vec<(&'a str, &'a Member)> {
+    let (mut found, mut open, mut seen) = (Vec::new(), vec![top], BTreeSet::new());
+    while let Some(next) = open.pop() {
+        match next {
+            Type::Named(name) if seen.insert(name) => open.extend(types.get(name)),
+            Type::List { item: inner, .. } | Type::Map { value: inner, .. } => open.push(inner),
+            Type::Tuple(parts) | Type::OneOf(parts) | Type::AllOf(parts) => open.extend(parts),
+            Type::Struct(members) => {
+                found.extend(members.iter().map(|(name, member)| (name.as_str(), member)));
+                open.extend(members.values().map(|member| &member.value));
+            }
+            _ => {}
+        }
+    }
+    found
 }
 
 /// Where and how two types differ.
@@ -129,9 +167,13 @@ impl<'a> Comparison<'a> {
                 self.reads(item, old_item, &format!("{place}[]"))?;
                 min <= old_min && allows(*max, *old_max) && (*was_set || !is_set)
             }
-            (Type::Map { keys, value }, Type::Map { keys: old_keys, value: old_value }) => {
+            (
+                Type::Map { keys, value, integer },
+                Type::Map { keys: old_keys, value: old_value, integer: old_integer },
+            ) => {
                 self.reads(value, old_value, &format!("{place}[]"))?;
-                keys == old_keys
+                let ranges = integer.as_ref().zip(old_integer.as_ref());
+                keys == old_keys && ranges.is_none_or(|(new, old)| self.reads(new, old, place).is_ok())
             }
             (Type::Tuple(parts), Type::Tuple(old_parts)) if parts.len() == old_parts.len() => {
                 for (number, (new, old)) in parts.iter().zip(old_parts).enumerate() {
@@ -209,7 +251,7 @@ fn is_other_variant(new: &Type, old: &Type) -> bool {
         || shared.any(|pair| matches!(pair, (Type::Constant(new), Type::Constant(old)) if new != old))
 }
 
-fn resolve<'a>(named: &'a Type, types: &'a BTreeMap<String, Type>) -> &'a Type {
+pub(super) fn resolve<'a>(named: &'a Type, types: &'a BTreeMap<String, Type>) -> &'a Type {
     match named {
         Type::Named(name) => types.get(name).unwrap_or(&Type::Any),
         other => other,
@@ -259,7 +301,8 @@ impl fmt::Display for Type {
                 });
                 write!(f, "{{ {} }}", shown.collect::<Vec<_>>().join(", "))
             }
-            Self::Map { keys: Some(keys), value } => write!(f, "a map from {keys} to {value}"),
+            Self::Map { integer: Some(keys), value, .. } => write!(f, "a map from {keys} to {value}"),
+            Self::Map { keys: Some(keys), value, .. } => write!(f, "a map from {keys} to {value}"),
             Self::Map { value, .. } => write!(f, "a map from text to {value}"),
             Self::OneOf(options) => write!(f, "{}", list(options, " or ")),
             Self::AllOf(parts) => write!(f, "{}", list(parts, " with ")),

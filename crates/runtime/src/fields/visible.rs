@@ -1,6 +1,7 @@
 //! How each type of field appears in a view.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use loom_engine::ViewShape;
 use schemars::{JsonSchema, SchemaGenerator};
@@ -33,7 +34,7 @@ impl<K: Key + 'static, V: Serialize + DeserializeOwned + JsonSchema + 'static> V
     fn show(name: &'static str, audience: Audience<V>, builder: &mut ViewBuilder) {
         let groups = audience.groups();
         let show = move |key: &[u8], bytes: Option<&[u8]>| shown(K::from_bytes(key)?, &read::<V>(bytes?)?, groups);
-        builder.add(name, &audience, ViewShape::Map(Box::new(show)), Some(SchemaGenerator::subschema_for::<V>));
+        builder.add(name, &audience, ViewShape::Map(Arc::new(show)), Some(SchemaGenerator::subschema_for::<V>));
     }
 }
 
@@ -46,7 +47,7 @@ impl<T: Serialize + DeserializeOwned + JsonSchema + 'static, const N: u32> Visib
             let (number, entry) = read::<(u64, T)>(bytes?)?;
             shown(number, &entry, groups)
         };
-        let shape = ViewShape::Recent(N.into(), Box::new(show));
+        let shape = ViewShape::Recent(N.into(), Arc::new(show));
         builder.add(name, &audience, shape, Some(SchemaGenerator::subschema_for::<T>));
     }
 }

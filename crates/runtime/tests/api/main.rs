@@ -10,6 +10,7 @@ mod limits;
 mod lossy;
 mod nesting;
 mod placement;
+mod rollouts;
 mod stored_schema;
 mod tasks;
 mod ticks;

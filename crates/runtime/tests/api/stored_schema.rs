@@ -188,3 +188,177 @@ fn a_sandbox_refuses_what_a_cluster_would() {
     root!(Second() {});
     Sandbox::<First>::together().upgrade::<Second>();
 }
+
+#[test]
+fn the_integer_keys_of_a_map_within_a_value_may_widen_and_not_narrow() {
+    #[loom::data]
+    #[serde(tag = "is")]
+    enum Deep<K: Ord> {
+        Nothing,
+        Slots { owner: Name, slots: Vec<(Name, Bare, BTreeMap<u8, BTreeMap<K, u8>>)>, next: Option<Box<Deep<K>>> },
+    }
+
+    assert_eq!(verdict!(Value<BTreeMap<u8, u8>> => Value<BTreeMap<u64, u8>>), Ok(()));
+    assert_eq!(verdict!(Map<Name, Deep<i16>> => Map<Name, Deep<i32>>), Ok(()));
+    let narrowed = verdict!(Value<BTreeMap<u64, u8>> => Value<BTreeMap<u8, u8>>);
+    assert_refused(narrowed, "`f` was a map from u64 to u8, and is a map from u8 to u8");
+    assert_refused(verdict!(Map<Name, Deep<i32>> => Map<Name, Deep<i16>>), ".slots[].2[]` was a map from i32");
+}
+
+/// What the check says when the root's methods change, and the new root has these options.
+macro_rules! methods {
+    ({ $($old:tt)* } => ($($options:tt)*) { $($new:tt)* }) => {{
+        #[loom::context]
+        struct Old {}
+
+        #[loom::events]
+        impl Old { $($old)* }
+
+        #[loom::context($($options)*)]
+        struct New {}
+
+        #[loom::events]
+        impl New { $($new)* }
+
+        Sandbox::<Old>::together().check_build::<New>()
+    }};
+}
+
+#[test]
+#[expect(unused_variables, reason = "these methods are only compared")]
+fn arguments_that_may_be_stored_change_only_as_fields_may() {
+    #[loom::task(name = "charge")]
+    async fn in_cents(task: &Task, cents: u32) -> Result<bool, Retry> {
+        Ok(true)
+    }
+
+    #[loom::task(name = "charge")]
+    async fn in_words(task: &Task, words: String) -> Result<bool, Retry> {
+        Ok(true)
+    }
+
+    let taken = [
+        methods!({ #[internal] fn pay(&self, coins: u8) {} } => () {}),
+        methods!({ #[internal] fn pay(&self, coins: u8) {} }
+            => () { #[event] fn pay(&self, note: Option<String>, coins: &u64, #[default] gems: u8) {} }),
+        methods!({ #[internal] fn pay(&self, id: u32) {} } => () { #[internal] fn pay(&self, #[args] all: Bare) {} }),
+        methods!({ #[internal] fn pay(&self, coins: u8) {} } => () { #[internal] fn pay(&self) {} }),
+        methods!({ #[internal] fn pay(&self, coins: Option<u8>) {} } => (retired = ["pay.coins"]) { #[internal] fn pay(&self) {} }),
+    ];
+    for (number, verdict) in taken.into_iter().enumerate() {
+        assert_eq!(verdict, Ok(()), "case {number}");
+    }
+    for (verdict, expected) in [
+        (
+            methods!({ #[internal] fn pay(&self, coins: Option<u8>) {} } => () { #[internal] fn pay(&self, amount: Option<u8>) {} }),
+            "the argument `pay.coins` is gone",
+        ),
+        (
+            methods!({ #[internal] fn pay(&self, coins: u8) {} } => () { #[internal] fn pay(&self, amount: Option<u8>) {} }),
+            "the argument `pay.coins` is gone",
+        ),
+        (
+            methods!({ #[event] fn pay(&self, coins: u8) {} }
+                => (version = 2) { #[event] fn pay(&self, coins: (u8, u8)) {} #[upgrade] fn upgrade(&self, from: u32) {} }),
+            "`pay.coins` was u8, and is (u8, u8)",
+        ),
+        (
+            methods!({ #[internal] fn pay(&self) {} } => () { #[internal] fn pay(&self, coins: u8) {} }),
+            "`retired = [\"pay.coins\"]`",
+        ),
+        (
+            methods!({ #[internal] fn wear(&self, skin: Skin) {} } => () { #[internal] fn wear(&self, skin: Bare) {} }),
+            "`wear.skin.parts` is gone",
+        ),
+        (
+            methods!({ #[on_finished(in_cents)] fn paid(&self) {} } => () { #[on_finished(in_words)] fn paid(&self) {} }),
+            "`charge.finished.input` was u32, and is text",
+        ),
+    ] {
+        assert_refused(verdict, expected);
+    }
+}
+
+#[test]
+fn an_event_keeps_its_home() {
+    #[loom::context]
+    struct AtPayer {}
+
+    #[loom::events]
+    impl AtPayer {
+        #[event(home = _from)]
+        fn pay(_from: Address<Self>, _to: Address<Self>) {}
+    }
+
+    #[loom::context]
+    struct AtPayee {}
+
+    #[loom::events]
+    impl AtPayee {
+        #[event(home = _to)]
+        fn pay(_from: Address<Self>, _to: Address<Self>) {}
+    }
+
+    assert_refused(Sandbox::<AtPayer>::together().check_build::<AtPayee>(), "`pay` no longer has `home = _from`");
+}
+
+#[test]
+fn a_deploy_is_told_of_fields_that_become_visible() {
+    #[loom::context]
+    struct Hidden {
+        secret: Counter,
+        #[visible(to = target)]
+        own: Counter,
+        #[visible]
+        open: Counter,
+    }
+
+    #[loom::context]
+    struct Shown {
+        #[visible]
+        secret: Counter,
+        #[visible]
+        own: Counter,
+        open: Counter,
+        #[visible]
+        fresh: Counter,
+    }
+
+    #[loom::events]
+    impl Hidden {}
+
+    #[loom::events]
+    impl Shown {}
+
+    let notes = loom::application::<Shown>().stored_schema().notes(&loom::application::<Hidden>().stored_schema(), &[]);
+    assert!(
+        notes.len() == 2 && notes[0].contains("`own`") && notes[1].contains("`secret` has become visible"),
+        "{notes:?}"
+    );
+}
+
+#[test]
+fn a_kind_that_was_recorded_before_methods_were_is_read_and_taken_over() {
+    #[loom::context]
+    struct Same {
+        skins: Recent<Skin, 4>,
+        slots: Value<BTreeMap<u8, Option<bool>>>,
+    }
+
+    #[loom::events]
+    impl Same {
+        #[event]
+        fn wear(&self, _skin: Skin) {}
+    }
+
+    let recorded = concat!(
+        r#"{"name":"/","version":1,"unique":false,"fields":{"skins":{"shape":"recent","key":null,"value":{"named":"Skin"}},"#,
+        r#""slots":{"shape":"value","key":null,"value":{"map":{"keys":"^\\d+$","value":{"one_of":["bool","null"]}}}}},"#,
+        r#""owns":[],"retired":[],"types":{"Skin":{"struct":{"id":{"value":{"integer":{"min":0,"max":4294967295}},"#,
+        r#""required":true},"parts":{"value":{"list":{"item":{"named":"Skin"},"min":0,"max":null,"is_set":false}},"#,
+        r#""required":true}}}}}"#
+    );
+    let kind: loom_protocol::schema::Kind = serde_json::from_str(recorded).unwrap();
+    assert_eq!(serde_json::to_string(&kind).unwrap(), recorded);
+    assert_eq!(loom::application::<Same>().stored_schema().differences([&kind]), []);
+}

@@ -168,6 +168,11 @@ impl Cluster {
         self.schedule.now
     }
 
+    /// The same as a right clock shows it.
+    pub fn unix_ms(&self) -> u64 {
+        EPOCH_MS + self.time().0 / 1_000_000
+    }
+
     /// Runs until something reaches the outside world, or else until `limit`.
     pub(crate) fn next_notice(&mut self, limit: Moment) -> Option<Notice> {
         while self.notices.is_empty() {

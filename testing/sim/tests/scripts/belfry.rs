@@ -1,5 +1,6 @@
 //! Three builds of a small application, for the scripts about timers, clocks and upgrades.
 
+use std::marker::PhantomData;
 use std::sync::Arc;
 
 use loom_engine::Application;
@@ -245,19 +246,19 @@ pub(crate) mod heedless {
 }
 
 /// Sends whatever a script says, and leaves the judging to it.
-pub(crate) struct Belfry;
+pub(crate) struct Belfry<R = new::Town>(PhantomData<R>);
 
 pub(crate) type Town = Simulation<Belfry>;
 
-impl Workload for Belfry {
+impl<R: loom::Root> Workload for Belfry<R> {
     type Event = (&'static str, &'static str, Value);
 
     fn new(_: Random) -> Self {
-        Self
+        Self(PhantomData)
     }
 
     fn application() -> Arc<dyn Application> {
-        loom::application::<new::Town>()
+        loom::application::<R>()
     }
 
     fn request((to, event, args): &Self::Event) -> Request {

@@ -360,6 +360,12 @@ impl Tasks {
         if core.earliest_ms() >= deadline_ms {
             return self.park_at_deadline(&task);
         }
+        if let Some(novelty) = core.builds.novelty_in_task(&task.context, spec.name)
+            && let Some(lost) = (spec.recode)(stored.input).and_then(|knows| novelty.lost(stored.input, &knows))
+        {
+            let why = format!("its input has `{lost}`, which this build does not know");
+            return self.postpone(core.now.moment, &task, spec.name.into(), why);
+        }
         let (input, number, interest) = (stored.input.to_vec(), core.random.next_u64(), Arc::new(()));
         let id = TryId { task: task.clone(), number };
         let order = TaskTry { id, spec, input, interest: Arc::downgrade(&interest) };

@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::rc::Rc;
 
 use compact_str::CompactString;
-use loom_engine::{Predecessor, Purpose, Request, RequestId};
+use loom_engine::{Predecessor, Request, RequestId};
 use loom_pages::prefetch;
 use loom_protocol::timing::Cause;
 use loom_protocol::{Outcome, Reply};
@@ -253,7 +253,7 @@ impl OpenCall {
         let request = Rc::make_mut(&mut self.request);
         assert!(after.as_ref().is_none_or(|before| before.seq < request.call.seq), "a call follows an earlier one");
         // An admin operation has nobody to give it up. And once ids repeat, an old response may pass for a new one.
-        self.is_in_doubt |= request.purpose != Purpose::Event || request_id::is_last_sending(request.id);
+        self.is_in_doubt |= !request.purpose.is_event() || request_id::is_last_sending(request.id);
         request.id = request_id::next_sending(request.id);
         request.after = after;
         self.clock.note_sent(uplink.timing());

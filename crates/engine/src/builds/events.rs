@@ -1,0 +1,120 @@
+//! Finds a call's retry record, whichever build took its first copy.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use loom_protocol::schema::{Build, Kind};
+use loom_protocol::{ARGUMENT_DEPTH, Call, CallError, ErrorCode, Path};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use super::{Builds, kind_of};
+use crate::message::Purpose;
+
+/// The events that some other build admits otherwise than this one, by their names and then by their kinds.
+#[derive(Default)]
+pub(super) struct Events(BTreeMap<String, BTreeMap<String, ForeignEvent>>);
+
+struct ForeignEvent {
+    /// Whether this build has it at all.
+    is_known: bool,
+    /// Whether the other takes arguments that this one can't read.
+    takes_more: bool,
+    /// The expression that names the home where its retry records are.
+    home: Option<String>,
+}
+
+impl Events {
+    pub(super) fn new(own: &Build, remembered: &[Kind]) -> Self {
+        let mut events = Self::default();
+        for other in remembered {
+            let kind = own.kind(&other.name);
+            for (name, theirs) in other.methods.iter().filter(|(_, method)| method.is_event) {
+                let event = kind.and_then(|kind| kind.event(name));
+                let takes_more = kind.is_some_and(|kind| kind.unread_in_method(other, name).is_some());
+                if takes_more || event.is_none_or(|event| event.home != theirs.home) {
+                    let home = theirs.home.clone().filter(|_| !other.runs_at_target(name, remembered));
+                    let foreign = ForeignEvent { is_known: event.is_some(), takes_more, home };
+                    let of_name = events.0.entry(name.clone()).or_default();
+                    of_name.entry(other.name.clone()).or_insert(foreign).takes_more |= takes_more;
+                }
+            }
+        }
+        events
+    }
+}
+
+impl Builds {
+    /// A call's purpose, and its home if that is not its target. `admit` gives this build's own
+    /// [verdict](crate::Application::admit).
+    ///
+    /// If another build may have admitted an earlier copy that this one can't, the call is [`Purpose::Unadmitted`].
+    #[inline]
+    pub fn admit(
+        &self,
+        call: &Call,
+        admit: impl FnOnce() -> Result<Option<Path>, CallError>,
+    ) -> Result<(Purpose, Option<Path>), CallError> {
+        let verdict = guarded(admit);
+        let Some(event) = self.foreign_event(call) else { return verdict.map(|home| (Purpose::Event, home)) };
+        match verdict {
+            Ok(home) if event.is_known => Ok((Purpose::Event, home.filter(|_| event.home.is_some()))),
+            Err(error) if event.is_known && !(event.takes_more && error.code == ErrorCode::BadRequest) => Err(error),
+            _ => Ok((Purpose::Unadmitted, event.home.as_ref().and_then(|home| home_of(call, home)))),
+        }
+    }
+
+    /// Why a call that has come [unadmitted](Purpose::Unadmitted) to `home` may not be run there, if it may not.
+    pub(crate) fn refusal(
+        &self,
+        call: &Call,
+        home: Option<&Path>,
+        admit: impl FnOnce() -> Result<Option<Path>, CallError>,
+    ) -> Option<CallError> {
+        let verdict = guarded(admit);
+        match self.admit(call, || verdict.clone()) {
+            Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
+            Ok((Purpose::Event, _)) => {
+                Some(CallError::new(ErrorCode::Unavailable, "the node's build can't tell where this event runs"))
+            }
+            _ => verdict.err().or_else(|| Some(CallError::new(ErrorCode::UnknownEvent, "this build has no such kind"))),
+        }
+    }
+
+    #[inline]
+    fn foreign_event(&self, call: &Call) -> Option<&ForeignEvent> {
+        self.events.0.get(call.event.as_str())?.get(kind_of(&call.to))
+    }
+}
+
+/// Access rules and the decoding of arguments are the author's code, and any client can reach them.
+#[inline]
+fn guarded(admit: impl FnOnce() -> Result<Option<Path>, CallError>) -> Result<Option<Path>, CallError> {
+    catch_unwind(AssertUnwindSafe(admit))
+        .unwrap_or_else(|_| Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")))
+}
+
+/// The home that `expression` names, if that is an argument or a member of one.
+fn home_of(call: &Call, expression: &str) -> Option<Path> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Argument {
+        Address(Path),
+        Struct(BTreeMap<String, Argument>),
+        Other(IgnoredAny),
+    }
+
+    if call.args.is_deeper_than(ARGUMENT_DEPTH) {
+        return None;
+    }
+    let arguments: Argument = call.args.to_value().ok()?;
+    let member = |name: &str| name.trim().trim_start_matches("r#").to_owned();
+    let named = expression.split('.').try_fold(arguments, |outer, name| match outer {
+        Argument::Struct(mut members) => members.remove(&member(name)),
+        _ => None,
+    });
+    match named? {
+        Argument::Address(home) => Some(home).filter(|home| *home != call.to && call.to.contains(home)),
+        _ => None,
+    }
+}

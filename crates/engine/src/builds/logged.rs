@@ -1,0 +1,79 @@
+//! The kinds in a shard's own log.
+//!
+//! A leader logs every kind that it knows before it runs an event, and a move goes only to a shard that has all those of its
+//! source. So whoever leads a shard knows every build that has stored anything there, whatever gossip has told it.
+//!
+//! The root shard's log also puts new builds in an order. One is *enrolled* there only if it can take over all that came before.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use loom_pages::Write;
+use loom_protocol::schema::{Build, Kind};
+
+use super::Builds;
+use crate::state::layout::KINDS_PAGE;
+use crate::state::{Committed, Damaged, Log, read_table};
+
+pub(crate) struct LoggedKinds {
+    /// In JSON, by their digests.
+    kinds: BTreeMap<u64, Rc<str>>,
+    /// Those that were logged in this term and have not been taken, each with its batch.
+    fresh: VecDeque<(u64, Rc<str>)>,
+}
+
+/// The kinds that a shard has committed, apart from those of `known`.
+pub fn read_kinds(committed: &dyn Committed, known: &Builds) -> Result<Vec<Kind>, Damaged> {
+    let logged = LoggedKinds::load(committed)?.kinds;
+    Ok(logged.iter().filter(|(digest, _)| !known.kinds.contains_key(digest)).filter_map(|(_, it)| parse(it)).collect())
+}
+
+/// None if this release can't read it.
+fn parse(json: &str) -> Option<Kind> {
+    serde_json::from_str(json).ok()
+}
+
+impl LoggedKinds {
+    pub(crate) fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
+        let mut kinds = BTreeMap::new();
+        for (digest, json) in read_table(committed, KINDS_PAGE)?.scan(&[]) {
+            let digest = u64::from_be_bytes(digest.try_into().map_err(|_| Damaged)?);
+            kinds.insert(digest, str::from_utf8(json).map_err(|_| Damaged)?.into());
+        }
+        Ok(Self { kinds, fresh: VecDeque::new() })
+    }
+
+    pub(crate) fn add(&mut self, builds: &Builds, log: &mut Log) {
+        for (&digest, json) in &builds.kinds {
+            if self.kinds.insert(digest, json.clone()).is_none() {
+                log.write_table(KINDS_PAGE, Write::Put(&digest.to_be_bytes(), json.as_bytes()));
+                self.fresh.push_back((log.open(), json.clone()));
+            }
+        }
+    }
+
+    /// Logs the kinds of a new build, if it can take over all that are logged.
+    pub(crate) fn enroll(&mut self, build: &Build, log: &mut Log) {
+        if self.has_all(&Vec::from_iter(build.kinds.iter().map(Kind::digest))) {
+            return;
+        }
+        let earlier = Vec::from_iter(self.kinds.values().filter_map(|json| parse(json)));
+        if build.differences(&earlier).is_empty() {
+            self.add(&Builds::new(build, &[]), log);
+        }
+    }
+
+    pub(crate) fn digests(&self) -> Vec<u64> {
+        self.kinds.keys().copied().collect()
+    }
+
+    pub(crate) fn has_all(&self, digests: &[u64]) -> bool {
+        digests.iter().all(|digest| self.kinds.contains_key(digest))
+    }
+
+    /// The next kind that was logged in this term and has committed.
+    #[inline]
+    pub(crate) fn take_committed(&mut self, log: &Log) -> Option<Kind> {
+        parse(&self.fresh.pop_front_if(|(batch, _)| *batch <= log.committed)?.1)
+    }
+}

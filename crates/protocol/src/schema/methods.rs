@@ -1,0 +1,152 @@
+//! The arguments that timers, follow-ups and tasks have stored for a method, and where its retry records are.
+//!
+//! No `#[upgrade]` converts either, so a new `version` excuses nothing here. A method may be removed, since what is pending for
+//! it then waits and loses nothing.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::types::{Comparison, members_within, resolve};
+use super::{Difference, Kind, Member, Type};
+
+/// A method that Loom calls by its name. That which takes a task's result is called `TASK.finished`, and has the arguments
+/// `input` and `result`.
+///
+/// ```
+/// # fn example(kind: loom_protocol::schema::Kind) {
+/// for (name, method) in &kind.methods {
+///     println!("{name} takes {}.", method.arguments);
+/// }
+/// # }
+/// ```
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Method {
+    /// Usually a struct, with a member for each argument.
+    pub arguments: Type,
+    /// Whether clients may call it.
+    pub is_event: bool,
+    /// The expression that names its home.
+    pub home: Option<String>,
+}
+
+impl Kind {
+    /// The event with this name.
+    pub fn event(&self, name: &str) -> Option<&Method> {
+        self.methods.get(name).filter(|method| method.is_event)
+    }
+
+    /// Whether one of `kinds` with this name has the event without a home. Its retry records may then be at its target, so
+    /// that is where it runs in every build.
+    pub fn runs_at_target<'a>(&self, event: &str, kinds: impl IntoIterator<Item = &'a Self>) -> bool {
+        kinds.into_iter().any(|kind| kind.name == self.name && kind.event(event).is_some_and(|it| it.home.is_none()))
+    }
+
+    /// If a build with `other` may pass something to `method` that a build with this kind does not read whole, all the arguments
+    /// and members of structs that it may pass. Those that it has given up do not count.
+    pub fn unread_in_method<'a>(&self, other: &'a Self, method: &str) -> Option<Vec<(&'a str, &'a Member)>> {
+        let theirs = other.methods.get(method).filter(|_| !self.misread_arguments(other, method).is_empty())?;
+        let Some(arguments) = other.arguments(method) else {
+            return Some(members_within(&theirs.arguments, &other.types));
+        };
+        let mut members = Vec::new();
+        for (name, argument) in arguments.iter().filter(|(name, _)| !self.has_given_up(other, method, name)) {
+            members.push((name.as_str(), argument));
+            members.extend(members_within(&argument.value, &other.types));
+        }
+        Some(members)
+    }
+
+    pub(super) fn changed_arguments(&self, old: &Self) -> Vec<Difference> {
+        let misread = old.methods.keys().flat_map(|method| self.misread_arguments(old, method));
+        let difference = |(place, how)| Difference {
+            change: format!("in {}, {how}", self.title()),
+            remedy: format!(
+                "Timers, follow-ups or tasks may have stored the old arguments. Change it back, or add a method with another \
+                 name. If none is pending that matters, declare `retired = [\"{place}\"]`."
+            ),
+        };
+        misread.map(difference).collect()
+    }
+
+    /// What this kind's `method` would lose or misread of the arguments of `old`'s, each with the name to retire it by.
+    fn misread_arguments(&self, old: &Self, method: &str) -> Vec<(String, String)> {
+        let Some((is, was)) = self.methods.get(method).zip(old.methods.get(method)) else { return Vec::new() };
+        if self.retired.contains(method) {
+            return Vec::new();
+        }
+        let compare = |is: &Type, was: &Type, place: String| {
+            let are_described = ![is, was].contains(&&Type::undescribed());
+            let mismatch = Comparison::new(&self.types, &old.types).reads(is, was, &place).err();
+            mismatch.filter(|_| are_described).map(|mismatch| (place, mismatch.to_string()))
+        };
+        let Some((is, was)) = self.arguments(method).zip(old.arguments(method)) else {
+            return Vec::from_iter(compare(&is.arguments, &was.arguments, method.to_owned()));
+        };
+        let mut misread = Vec::new();
+        for name in was.keys().chain(is.keys().filter(|name| !was.contains_key(*name))) {
+            let place = format!("{method}.{name}");
+            let mut add = |how: &str| misread.push((place.clone(), format!("the argument `{place}` {how}")));
+            match (is.get(name), was.get(name)) {
+                _ if self.has_given_up(old, method, name) => {}
+                (None, _) => add("is gone"),
+                (Some(is), was) if is.required && !was.is_some_and(|was| was.required) => {
+                    add("may be missing, and is neither an `Option` nor `#[default]`");
+                }
+                (Some(is), was) => misread.extend(was.and_then(|was| compare(&is.value, &was.value, place))),
+            }
+        }
+        misread
+    }
+
+    /// Whether this kind is known to do without what `other` passes as `argument`. That needs no `retired` if the argument was
+    /// required, and nothing has come in its place. An optional one may just as well be a later build's addition.
+    fn has_given_up(&self, other: &Self, method: &str, argument: &str) -> bool {
+        let is_plainly_removed = self.arguments(method).zip(other.arguments(method)).is_some_and(|(is, was)| {
+            let was_required = was.get(argument).is_some_and(|it| it.required) && !other.has_retired(method, argument);
+            was_required && !is.contains_key(argument) && is.keys().all(|name| was.contains_key(name))
+        });
+        is_plainly_removed || self.has_retired(method, argument)
+    }
+
+    /// None if there is no such method, or its arguments are no plain struct.
+    fn arguments(&self, method: &str) -> Option<&BTreeMap<String, Member>> {
+        if let Type::Struct(all) = resolve(&self.methods.get(method)?.arguments, &self.types) {
+            Some(all)
+        } else {
+            None
+        }
+    }
+
+    fn has_retired(&self, method: &str, argument: &str) -> bool {
+        self.retired.contains(&format!("{method}.{argument}"))
+    }
+
+    pub(super) fn changed_homes(&self, old: &Self, earlier: &[&Self]) -> Vec<Difference> {
+        let mut differences = Vec::new();
+        for name in old.methods.keys().filter(|name| !self.runs_at_target(name, earlier.iter().copied())) {
+            if let (Some(is), Some(Method { home: Some(home), .. })) = (self.event(name), old.event(name))
+                && is.home.as_ref() != Some(home)
+            {
+                differences.push(Difference {
+                    change: format!("in {}, the event `{name}` no longer has `home = {home}`", self.title()),
+                    remedy: "Its retry records are kept there. Change it back, or add an event with another name."
+                        .into(),
+                });
+            }
+        }
+        differences
+    }
+
+    pub(super) fn idle_homes(&self, earlier: &[Self]) -> Vec<String> {
+        let idle = self.methods.iter().filter(|(name, it)| it.home.is_some() && self.runs_at_target(name, earlier));
+        let note = |(name, _)| {
+            format!(
+                "in {}, the `home` of `{name}` has no effect: an earlier build had none, so it goes on running at its \
+                 target, where its retry records are. To move it, give it another name",
+                self.title()
+            )
+        };
+        idle.map(note).collect()
+    }
+}

@@ -1,0 +1,101 @@
+//! How a context's methods describe their arguments, for the stored schema.
+
+use std::marker::PhantomData;
+
+use loom_engine::TASK_FINISHED;
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
+
+use crate::encoding::{decode, encode};
+
+/// Collects the methods of one type of context.
+pub struct MethodSchemas<'a> {
+    pub(crate) generator: &'a mut SchemaGenerator,
+    pub(crate) methods: Vec<MethodSchema>,
+}
+
+pub(crate) struct MethodSchema {
+    pub(crate) name: String,
+    pub(crate) arguments: Schema,
+    pub(crate) is_event: bool,
+    pub(crate) home: Option<&'static str>,
+}
+
+/// The schema of an argument's type.
+type Describe = fn(&mut SchemaGenerator) -> Schema;
+
+/// One argument of a method.
+pub struct ArgumentSchema {
+    name: &'static str,
+    describe: Describe,
+    is_required: bool,
+    default: Option<Value>,
+}
+
+impl ArgumentSchema {
+    /// An argument of type `T`. It has a `default` if it is marked so.
+    pub fn new<T: DeserializeOwned>(name: &'static str, describe: Describe, default: Option<Option<Value>>) -> Self {
+        let is_option = decode::<T>(&encode(&())).is_ok();
+        let is_required = default.is_none() && !is_option;
+        Self { name, describe, is_required, default: default.unwrap_or(is_option.then_some(Value::Null)) }
+    }
+}
+
+/// The default of a `#[default]` argument, if JSON can say it.
+pub fn default_of<T: Default + Serialize>() -> Option<Value> {
+    serde_json::to_value(T::default()).ok()
+}
+
+impl MethodSchemas<'_> {
+    /// Adds a method. `event` is there if it is one, with the expression of its home.
+    pub fn add(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Vec<ArgumentSchema>) {
+        let required = Vec::from_iter(arguments.iter().filter(|it| it.is_required).map(|it| it.name));
+        let mut properties = Map::new();
+        for ArgumentSchema { name, describe, default, .. } in arguments {
+            let mut schema = describe(self.generator);
+            schema.ensure_object().extend(default.map(|default| ("default".to_owned(), default)));
+            properties.insert(name.to_owned(), schema.into());
+        }
+        self.push(name, event, json_schema!({ "type": "object", "properties": properties, "required": required }));
+    }
+
+    /// Adds a method that has an `#[args]` parameter.
+    pub fn add_whole(&mut self, name: &str, event: Option<Option<&'static str>>, describe: Describe) {
+        let arguments = describe(self.generator);
+        self.push(name, event, arguments);
+    }
+
+    /// Adds the method that takes a task's input and its result.
+    pub fn add_finish(&mut self, task: &str, input: Describe, result: Describe) {
+        let argument = |name, describe| ArgumentSchema { name, describe, is_required: true, default: None };
+        self.add(&[task, TASK_FINISHED].concat(), None, vec![argument("input", input), argument("result", result)]);
+    }
+
+    fn push(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Schema) {
+        let (name, is_event, home) = (name.to_owned(), event.is_some(), event.flatten());
+        self.methods.push(MethodSchema { name, arguments, is_event, home });
+    }
+}
+
+/// Asks any type for its schema: the inherent function wins over [`Undescribed`]'s where there is one. What passes only
+/// between contexts needs none.
+pub struct Described<T>(PhantomData<T>);
+
+impl<T: JsonSchema> Described<T> {
+    /// The type's schema.
+    pub fn describe_type(generator: &mut SchemaGenerator) -> Schema {
+        generator.subschema_for::<T>()
+    }
+}
+
+/// The function of [`Described`], for a type that has no schema.
+pub trait Undescribed {
+    /// What becomes [`Type::undescribed`](loom_protocol::schema::Type::undescribed).
+    fn describe_type(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({ "type": "undescribed" })
+    }
+}
+
+impl<T> Undescribed for Described<T> {}

@@ -1,0 +1,383 @@
+//! An old build that meets what a later one has stored or sent keeps it, or refuses the event. It never drops it.
+
+#![expect(dead_code, reason = "some fields are only stored")]
+
+use std::time::Duration;
+
+use loom::Root;
+use loom::testing::{Declined, Sandbox, Value, json};
+
+/// A build whose purses, items and bills have these further members, and whose payments these further arguments.
+macro_rules! build {
+    (
+        $name:ident, kept: $kept:literal, real: $real:ty, members: { $($members:tt)* }, arguments: { $($arguments:tt)* },
+        guest: { $($guest:tt)* }, methods: { $($methods:tt)* }, $($more:item)*
+    ) => {
+        mod $name {
+            use std::collections::{BTreeMap, HashMap};
+
+            use loom::prelude::*;
+
+            #[loom::data]
+            #[derive(Default)]
+            pub(super) struct Purse {
+                pub(super) coins: u32,
+                $($members)*
+            }
+
+            #[loom::data]
+            #[serde(tag = "is")]
+            enum Tagged {
+                Purse { coins: u32, #[serde(flatten)] rest: Rest },
+            }
+
+            #[loom::data]
+            struct Rest {
+                $($members)*
+            }
+
+            #[loom::data]
+            #[derive(Default)]
+            struct Chest {
+                opened: u32,
+                best: Purse,
+                list: Vec<Purse>,
+                named: HashMap<String, Purse>,
+                tagged: Option<Tagged>,
+                weight: $real,
+                counts: BTreeMap<String, u32>,
+            }
+
+            #[loom::task]
+            pub(super) async fn charge(_task: &Task, _bill: Purse) -> Result<Purse, Retry> {
+                unreachable!("the test ends each try")
+            }
+
+            #[loom::context]
+            pub(super) struct Inn {
+                purse: Value<Purse>,
+                #[visible]
+                chest: Value<Chest>,
+                purses: Map<Name, Purse>,
+                #[visible]
+                history: Recent<u64, $kept>,
+                rooms: Children<Room>,
+            }
+
+            #[loom::context(owner = Inn)]
+            pub(super) struct Room {
+                guests: Children<Guest>,
+            }
+
+            #[loom::context(owner = Room)]
+            pub(super) struct Guest {
+                $($guest)*
+            }
+
+            #[loom::events]
+            impl Inn {
+                #[event]
+                fn earn(&self) {
+                    self.purse.update(|purse| purse.coins += 1);
+                    self.purses.update(&loom::name!("a"), |purse| purse.coins += 1);
+                }
+
+                #[event]
+                fn fill(&self, purse: Purse) {
+                    self.purse.set(purse.clone());
+                    self.purses.insert(&loom::name!("a"), purse);
+                }
+
+                #[event]
+                fn pack(&self, chest: Chest) {
+                    self.chest.set(chest);
+                }
+
+                #[event]
+                fn change(&self, how: String) {
+                    let (a, b) = (loom::name!("a"), loom::name!("b"));
+                    match how.as_str() {
+                        "set" => self.purse.set(Purse { coins: 9, ..self.purse.get() }),
+                        "take" => drop(self.purses.insert(&b, self.purse.take())),
+                        "remove" => drop(self.purses.remove(&a).map(|purse| self.purses.insert(&b, purse))),
+                        "hand_out" => drop(self.purses.insert(&b, self.purse.update(std::mem::take))),
+                        "take_all" => drop(self.purses.take()),
+                        "open" => self.chest.update(|chest| {
+                            chest.opened += 1;
+                            chest.list.reverse();
+                            chest.list.insert(0, Purse::default());
+                            chest.counts.remove("gems");
+                        }),
+                        "swap" => self.chest.update(|chest| std::mem::swap(&mut chest.best, &mut chest.list[0])),
+                        "pop" => drop(self.chest.update(|chest| chest.list.pop())),
+                        _ => unreachable!(),
+                    }
+                }
+
+                #[event]
+                fn record(&self, count: u32) -> Vec<u64> {
+                    for _ in 0..count {
+                        self.history.push(self.history.count() + 1);
+                    }
+                    self.history.entries().into_iter().map(|(_, entry)| entry).collect()
+                }
+
+                #[internal]
+                #[allow(unused_variables)]
+                fn pay(&self, coins: u32, $($arguments)*) {
+                    self.purse.update(|purse| purse.coins += coins);
+                }
+
+                #[event]
+                fn bill(&self, cx: &Cx<Self>, bill: Purse) {
+                    cx.start::<charge>(bill);
+                }
+
+                #[on_finished(charge)]
+                fn paid(&self, paid: Purse) {
+                    self.purse.set(paid);
+                }
+
+                #[event]
+                fn check_in(&self, room: Name) {
+                    self.rooms.get_or_create(&room).check_in();
+                }
+
+                #[event]
+                fn change_room(&self, cx: &Cx<Self>, from: Name, to: Name) {
+                    let guest = self.rooms.get_or_create(&from).leave(&cx.address().child(&to));
+                    self.rooms.get_or_create(&to).arrive(guest);
+                }
+
+                #[event]
+                fn close(&self, room: Name) {
+                    self.rooms.delete(&room);
+                }
+
+                $($methods)*
+            }
+
+            #[loom::events]
+            impl Room {
+                #[internal]
+                fn check_in(&self) {
+                    self.guests.create(&loom::name!("ada"));
+                }
+
+                #[internal]
+                fn leave(&self, to: &Address<Room>) -> Parcel<Guest> {
+                    self.guests.detach(&loom::name!("ada"), to).unwrap()
+                }
+
+                #[internal]
+                fn arrive(&self, guest: Parcel<Guest>) {
+                    assert!(self.guests.attach(guest).is_ok());
+                }
+            }
+
+            #[loom::events]
+            impl Guest {}
+
+            $($more)*
+        }
+    };
+}
+
+build!(old, kept: 10, real: f32, members: {}, arguments: {}, guest: {}, methods: {},);
+
+build!(
+    new,
+    kept: 15,
+    real: f64,
+    members: {
+        #[serde(default)]
+        gems: u32,
+        #[serde(default = "three")]
+        lives: u8,
+        motto: Option<String>,
+    },
+    arguments: { #[default] gems: u32, note: Option<String> },
+    guest: { pets: Children<Pet> },
+    methods: {
+        #[event]
+        fn promise(&self, cx: &Cx<Self>, gems: u32) {
+            cx.timer("pay").after(std::time::Duration::from_secs(1)).pay(70, gems, None);
+        }
+
+        #[event]
+        fn adopt(&self, cx: &Cx<Self>, pet: Address<Pet>) -> bool {
+            cx.create_unique(&pet).is_some()
+        }
+    },
+    fn three() -> u8 {
+        3
+    }
+
+    #[loom::context(owner = Guest, unique)]
+    pub(super) struct Pet {}
+
+    #[loom::events]
+    impl Pet {}
+);
+
+/// A world in which the new build has run these events, and that an old node has then taken over.
+fn taken_over(events: &[(&str, Value)]) -> Sandbox<old::Inn> {
+    let inn = Sandbox::<old::Inn>::new().upgrade::<new::Inn>();
+    for (event, args) in events {
+        inn.call("/", event, args.clone()).unwrap();
+    }
+    inn.force_upgrade()
+}
+
+fn purse(coins: u32, gems: u32, lives: u8) -> Value {
+    json!({"coins": coins, "gems": gems, "lives": lives, "motto": null})
+}
+
+fn change(inn: &Sandbox<old::Inn>, how: &str) -> Result<Value, Declined> {
+    inn.call("/", "change", json!({ "how": how }))
+}
+
+#[test]
+fn an_old_build_keeps_the_new_members_of_a_struct_that_it_updates() {
+    // No lives are not the default, though they are zero.
+    for (gems, lives) in [(500, 3), (0, 0), (0, 3)] {
+        let inn = taken_over(&[("fill", json!({"purse": purse(1, gems, lives)}))]);
+        inn.call("/", "earn", json!({})).unwrap();
+        let state = inn.upgrade::<new::Inn>().inspect("/");
+        assert_eq!([&state["purse"], &state["purses"]["a"]], [&purse(2, gems, lives); 2]);
+    }
+}
+
+fn chest(opened: u32, list: &[Value], counts: &Value) -> Value {
+    let named = json!({"x": purse(4, 40, 3), "y": purse(5, 0, 1), "z": purse(6, 0, 3)});
+    let tagged = json!({"is": "Purse", "coins": 7, "gems": 70, "lives": 3, "motto": "hi"});
+    json!({"opened": opened, "best": purse(1, 10, 3), "list": list, "named": named, "tagged": tagged, "weight": 0.1, "counts": counts})
+}
+
+#[test]
+fn it_keeps_those_of_the_parts_that_it_leaves_unchanged() {
+    let (first, second) = (purse(2, 20, 3), purse(3, 30, 0));
+    let packed = chest(0, &[first.clone(), second.clone()], &json!({"gems": 1, "keys": 2}));
+    let inn = taken_over(&[("pack", json!({ "chest": packed }))]);
+    change(&inn, "open").unwrap();
+    let expected = chest(1, &[purse(0, 0, 3), second, first], &json!({"keys": 2}));
+    assert_eq!(inn.upgrade::<new::Inn>().inspect("/")["chest"], expected);
+}
+
+#[test]
+fn it_refuses_to_replace_or_move_a_value_unless_the_new_members_have_their_defaults() {
+    for how in ["set", "take", "remove", "hand_out", "take_all", "swap", "pop"] {
+        let fill = |gems| {
+            let chest = json!({"opened": 0, "best": purse(1, 0, 3), "list": [purse(2, gems, 3)], "named": {}, "weight": 0.5, "counts": {}});
+            taken_over(&[("fill", json!({"purse": purse(1, gems, 3)})), ("pack", json!({ "chest": chest }))])
+        };
+        let declined = change(&fill(5), how).expect_err(how);
+        assert!(declined.code == "handler_failed" && declined.message.contains("`gems`"), "{how}: {declined}");
+        change(&fill(0), how).expect(how);
+    }
+}
+
+#[test]
+fn a_timer_whose_new_argument_is_not_its_default_waits_for_the_new_build() {
+    for (gems, paid_by_old) in [(0, 70), (5, 0)] {
+        let inn = taken_over(&[("promise", json!({ "gems": gems }))]);
+        inn.advance(Duration::from_secs(2));
+        assert_eq!(inn.inspect("/")["purse"]["coins"], paid_by_old);
+        let inn = inn.upgrade::<new::Inn>();
+        inn.advance(Duration::from_secs(60));
+        assert_eq!(inn.inspect("/")["purse"]["coins"], 70);
+    }
+}
+
+#[test]
+fn a_task_with_a_new_member_in_its_input_is_not_tried_by_the_old_build() {
+    let inn = taken_over(&[("bill", json!({"bill": purse(1, 5, 3)}))]);
+    inn.tasks::<old::charge>()[0].fail(loom::Retry::because("the new node has stopped"));
+    inn.advance(Duration::from_secs(5));
+    assert!(inn.tasks::<old::charge>().is_empty());
+
+    // Nor is it handed the input along with a result.
+    let inn = taken_over(&[("bill", json!({"bill": purse(1, 5, 3)}))]);
+    inn.tasks::<old::charge>()[0].finish(old::Purse { coins: 8 });
+    assert_eq!(inn.inspect("/")["purse"]["coins"], 0);
+    let inn = inn.upgrade::<new::Inn>();
+    inn.advance(Duration::from_secs(60));
+    assert_eq!(inn.inspect("/")["purse"]["coins"], 8);
+}
+
+/// Pushes so many entries, and checks that the last `kept` of all `total` are there, in a mirror too.
+#[track_caller]
+fn record<R: Root>(inn: &Sandbox<R>, count: u64, total: &mut u64, kept: u64) {
+    *total += count;
+    let entries = inn.call("/", "record", json!({ "count": count })).unwrap();
+    let expected = Vec::from_iter(total.saturating_sub(kept) + 1..=*total);
+    assert_eq!(entries, json!(expected));
+    let view = inn.view("/").unwrap();
+    let mut shown = Vec::from_iter(view["history"].as_object().unwrap().values().map(|entry| entry.as_u64().unwrap()));
+    shown.sort_unstable();
+    assert_eq!(shown, expected);
+}
+
+#[test]
+fn a_list_whose_bound_changes_keeps_its_newest_entries_through_a_rollout() {
+    for before in [3, 10, 29, 109] {
+        let (inn, mut total) = (Sandbox::<old::Inn>::together(), 0);
+        record(&inn, before, &mut total, 10);
+        let mut inn = inn.upgrade::<new::Inn>();
+        record(&inn, 5, &mut total, 15);
+        for count in [1, 2, 7, 20] {
+            let old = inn.force_upgrade::<old::Inn>();
+            record(&old, count, &mut total, 10);
+            inn = old.upgrade();
+            record(&inn, 1, &mut total, 15);
+        }
+        assert_eq!(inn.inspect("/")["history"]["entries"].as_array().unwrap().len(), 15, "cells were left behind");
+    }
+}
+
+#[test]
+fn an_old_build_tells_the_directory_of_findable_contexts_whose_kind_it_does_not_know() {
+    let found = |inn: &Sandbox<new::Inn>| inn.call("/", "loom.find", json!({"kind": "pet", "name": "rex"})).unwrap();
+    let inn = taken_over(&[("check_in", json!({"room": "a"})), ("adopt", json!({"pet": "/room:a/guest:ada/pet:rex"}))]);
+    inn.call("/", "change_room", json!({"from": "a", "to": "b"})).unwrap();
+    let inn = inn.upgrade::<new::Inn>();
+    assert_eq!(found(&inn), json!({"paths": ["/room:b/guest:ada/pet:rex"]}));
+
+    let inn = inn.force_upgrade::<old::Inn>();
+    inn.call("/", "close", json!({"room": "b"})).unwrap();
+    assert_eq!(found(&inn.upgrade()), json!({"paths": []}));
+}
+
+#[test]
+fn a_view_with_a_value_that_the_build_cannot_read_is_not_shown_without_it() {
+    #[loom::context]
+    struct Narrow {
+        #[visible]
+        scores: loom::Map<u32, u8>,
+    }
+
+    #[loom::events]
+    impl Narrow {}
+
+    #[loom::context]
+    struct Wide {
+        #[visible]
+        scores: loom::Map<u32, u16>,
+    }
+
+    #[loom::events]
+    impl Wide {
+        #[event]
+        fn score(&self, points: u16) {
+            self.scores.insert(&1, points);
+        }
+    }
+
+    let view = |points| {
+        let board = Sandbox::<Wide>::new();
+        board.root().score(points);
+        board.force_upgrade::<Narrow>().view("/")
+    };
+    assert_eq!(view(200), Ok(json!({"scores": {"1": 200}})));
+    assert_eq!(view(300).unwrap_err().code, "unavailable");
+}

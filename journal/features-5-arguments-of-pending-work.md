@@ -1,0 +1,23 @@
+# features-5: a deploy changed or stranded the arguments of pending timers and follow-ups
+
+## How it showed
+`features_renamed_argument`: "the build was let in; a pending timer paid 0 of 70 coins, and is spent". `features_retyped_argument`: the timer waited for good. Both builds are now refused.
+
+## Cause
+The stored schema described only fields. Unknown arguments are ignored, and missing optional ones are filled in.
+
+## Fix
+A kind now has the arguments of each event, internal and `#[on_rejected]` method, and each task's input and result (`protocol/src/schema/methods.rs`). They are compared as fields are, but a
+`version` excuses nothing, since no upgrade converts them. `retired = ["pay.coins"]` gives one up.
+
+A required argument may still just be removed, unless its method gains another, which is what a renaming looks like. An optional one needs `retired`: the remembered kinds have no order, so without
+it a build that has removed the argument could not be told from an old one that must [wait for a node that knows it](features-1-old-node-erases-member.md).
+
+A method may still be removed. Its pending work then waits, shows in `loom waits`, and loses nothing. A type without `JsonSchema`, such as a `Parcel`, is not compared, so no application stops compiling.
+
+## Test
+`stored_schema::arguments_that_may_be_stored_change_only_as_fields_may`, in `runtime/tests/api`, fails on the earlier code. `a_kind_that_was_recorded_before_methods_were_is_read_and_taken_over` pins an old record.
+
+## Cost
+Any method may be sent as a follow-up, so one that never is is held to the same rules. Every schema has a new id, and the id now changes with a method's signature. Records of earlier releases have no methods, so the first
+deploy on this release is not checked for them. A node that ran a build which was being turned back needs `--force-schema` once, since its id is not the one that it last had.

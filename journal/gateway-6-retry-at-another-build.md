@@ -1,0 +1,28 @@
+# gateway-6: a retry at a node of another build was applied twice, or told that it never happened
+
+## How it showed
+| reproduction | before | after |
+| --- | --- | --- |
+| `gateway_retry_at_old_node` | the call got 100, and its retry `unknown_event` | both got 100 |
+| `gateway_retry_at_new_home` | the call got 1, its retry 2, and the purse has 2 coins | both got 1, and it has 1 |
+
+## Cause
+The gateway decided by its own build whether an event exists, whether its arguments decode, and where its record is, before any record was looked for.
+
+## Fix
+The stored schema has each event and its `home` (`engine/src/builds/events.rs`).
+
+- If a remembered build has an event that this one lacks, or takes arguments that this one can't read, the gateway sends the call on *unadmitted*, to the home that that build names. The leader looks for the record.
+  If there is none, it asks its own build's access rule, and runs or refuses the call. This also answers the retry of an event that a finished deploy has removed, which `unavailable` would not.
+- A build that changes or removes a home is refused. One that adds a home to an existing event is let in, but the event goes on running at its target, which gives the same results. `loom check-build` says so.
+- A leader's own `unknown_event` or `bad_request` now waits for a commit, so that a deposed leader can't give it.
+
+## Test
+The simulator's `rollouts::a_retry_gets_its_first_result_at_a_node_of_any_build`, and `stored_schema::an_event_keeps_its_home` in `runtime/tests/api`. Both fail on the earlier code.
+
+## Cost
+Those two errors take a commit when a leader gives them, as they now are for an event that any earlier build had. Requests between nodes have a new purpose.
+
+## What is left
+A gateway knows of other builds by gossip. One that has been cut off since before the deploy still answers `unknown_event`. It can find an unknown event's home only if that is an argument or a member of one.
+Records of earlier releases have no events, so the first deploy on this release is not covered.

@@ -1,0 +1,360 @@
+//! Nodes of different builds side by side: which are let in, and what they make of each other's state, calls and views.
+
+use loom::Root;
+use loom_cluster::Record;
+use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
+use loom_sim::{Shape, Simulation, Violation};
+use serde_json::{Value, json};
+
+use crate::belfry::{Belfry, NORTH};
+use crate::stage::{Verdict, committed, ms, path, stamp};
+
+/// Declares what all builds have: a town of towers, whose root is the `Town` in scope.
+macro_rules! towers {
+    () => {
+        #[loom::context(owner = Town)]
+        struct Tower {
+            coins: Counter,
+            safe: Value<Purse>,
+        }
+
+        #[loom::events]
+        impl Tower {
+            #[event]
+            fn add(&self, coins: i64) -> i64 {
+                self.coins.add(coins);
+                self.coins.get()
+            }
+
+            #[internal]
+            fn swap(&self, purse: Purse) -> Purse {
+                self.safe.update(|safe| std::mem::replace(safe, purse))
+            }
+        }
+    };
+}
+
+mod first {
+    use loom::prelude::*;
+
+    towers!();
+
+    #[loom::data]
+    #[derive(Default)]
+    struct Purse {
+        coins: u32,
+    }
+
+    #[loom::context]
+    pub(super) struct Town {
+        #[visible]
+        purse: Value<Purse>,
+        #[visible]
+        plan: Counter,
+        towers: Children<Tower>,
+    }
+
+    #[loom::events]
+    impl Town {
+        #[event]
+        fn build(&self, tower: Name) {
+            self.towers.create(&tower);
+            self.plan.add(1);
+        }
+
+        #[event]
+        fn swap(&self, tower: Name) {
+            self.purse.update(|purse| *purse = self.towers.get_or_create(&tower).swap(purse.clone()));
+        }
+
+        #[event]
+        fn earn(&self) {
+            self.purse.update(|purse| purse.coins += 1);
+        }
+
+        #[event]
+        fn pay(&self, cx: &Cx<Self>, tower: Address<Tower>) -> Option<i64> {
+            Some(cx.owned(&tower)?.add(1))
+        }
+    }
+}
+
+/// Purses have gems, the plan is secret, `pay` has a home, `reward` is new and `earn` is gone.
+mod second {
+    use loom::prelude::*;
+
+    towers!();
+
+    #[loom::data]
+    #[derive(Default)]
+    struct Purse {
+        coins: u32,
+        #[serde(default)]
+        gems: u32,
+    }
+
+    #[loom::context]
+    #[expect(dead_code, reason = "it only keeps the plan")]
+    pub(super) struct Town {
+        #[visible]
+        purse: Value<Purse>,
+        plan: Counter,
+        towers: Children<Tower>,
+    }
+
+    #[loom::events]
+    impl Town {
+        #[event]
+        fn swap(&self, tower: Name) {
+            self.purse.update(|purse| *purse = self.towers.get_or_create(&tower).swap(purse.clone()));
+        }
+
+        #[event]
+        fn buy(&self, gems: u32) -> Purse {
+            self.purse.update(|purse| purse.gems += gems);
+            self.purse.get()
+        }
+
+        #[event(home = tower)]
+        fn pay(cx: &Cx<Self>, tower: Address<Tower>) -> Option<i64> {
+            Some(cx.owned(&tower)?.add(1))
+        }
+
+        #[event(home = tower)]
+        fn reward(cx: &Cx<Self>, tower: Address<Tower>) -> Option<i64> {
+            Some(cx.owned(&tower)?.add(100))
+        }
+    }
+}
+
+/// A build that adds a level of this type to the first.
+macro_rules! with_level {
+    ($name:ident: $level:ty) => {
+        #[expect(dead_code, reason = "it is only compared")]
+        mod $name {
+            use loom::prelude::*;
+
+            towers!();
+
+            #[loom::data]
+            #[derive(Default)]
+            struct Purse {
+                coins: u32,
+            }
+
+            #[loom::context(retired = ["purse", "plan"])]
+            pub(super) struct Town {
+                level: Value<$level>,
+                towers: Children<Tower>,
+            }
+
+            #[loom::events]
+            impl Town {}
+        }
+    };
+}
+
+with_level!(as_number: u32);
+with_level!(as_text: String);
+
+type Stage = Simulation<Belfry<first::Town>>;
+
+/// Three nodes that run the first build, with the root on node 0.
+fn stage(seed: u64) -> Result<Stage, Violation> {
+    let mut stage = Stage::found(&Shape { tolerate: 1, ..Shape::of(3) }, seed)?;
+    stage.run_for(ms(1500))?;
+    stage.place(&path("/"), 0)?;
+    Ok(stage)
+}
+
+fn restart<R: Root>(stage: &mut Stage, nodes: &[usize]) {
+    stage.cluster.deploy_checked(loom::application::<R>());
+    for &node in nodes {
+        stage.cluster.kill(node);
+        stage.cluster.start(node);
+    }
+}
+
+/// Restarts these nodes one by one, and lets each take its shard back.
+fn roll<R: Root>(stage: &mut Stage, nodes: &[usize]) -> Verdict {
+    for &node in nodes {
+        restart::<R>(stage, &[node]);
+        stage.run_for(ms(8000))?;
+        assert_eq!(stage.cluster.refusal(node), None);
+    }
+    Ok(())
+}
+
+fn refused(stage: &Stage) -> Vec<usize> {
+    (0..3).filter(|&node| stage.cluster.refusal(node).is_some()).collect()
+}
+
+/// The first call of a client.
+fn call(stage: &Stage, client: &str, (to, event, args): (&str, &str, Value)) -> Call {
+    let args = Payload::from_value(Encoding::Json, &args).unwrap();
+    Call { client: client.into(), seq: 1, at: stage.cluster.unix_ms(), ack: 0, to: path(to), event: event.into(), args }
+}
+
+/// What one copy of a call gets at this node.
+fn send(stage: &mut Stage, node: usize, call: &Call) -> Result<Outcome, Violation> {
+    let connection = stage.send_once(node, ClientMessage::Call(call.clone()));
+    let outcome = |stage: &Stage| {
+        stage.received(connection).iter().find_map(|message| match message {
+            NodeMessage::Reply(reply) => Some(reply.outcome.clone()),
+            _ => None,
+        })
+    };
+    stage.run_until("a reply", |stage| outcome(stage).is_some())?;
+    Ok(outcome(stage).unwrap())
+}
+
+fn result(outcome: &Outcome) -> Value {
+    let Outcome::Ok(_, result) = outcome else { panic!("{outcome:?}") };
+    result.to_value().unwrap()
+}
+
+#[test]
+fn a_node_that_missed_a_deploy_and_starts_first_is_not_let_in_with_a_build_that_contradicts_it() -> Verdict {
+    let mut stage = stage(1)?;
+    stage.cluster.kill(0);
+    roll::<as_number::Town>(&mut stage, &[1, 2])?;
+    (1..3).for_each(|node| stage.cluster.kill(node));
+    restart::<as_text::Town>(&mut stage, &[0]);
+    stage.run_for(ms(5000))?;
+    restart::<as_number::Town>(&mut stage, &[1, 2]);
+    stage.run_for(ms(5000))?;
+    assert_eq!(refused(&stage), [0]);
+    // It has left no schema that would keep the right build out.
+    roll::<as_number::Town>(&mut stage, &[0])?;
+    let remembered = stage.insist("stored-schema", json!({}), |answer| answer.status == 200)?;
+    let kinds: Vec<_> = serde_json::from_value(remembered["kinds"].clone()).unwrap();
+    assert_eq!(loom::application::<as_number::Town>().stored_schema().differences(&kinds), []);
+    Ok(())
+}
+
+#[test]
+fn of_two_builds_that_contradict_each_other_and_start_at_once_one_is_let_in() -> Verdict {
+    for (seed, (one, other)) in (0..).zip([(1, 2), (0, 1), (2, 0)]) {
+        let mut stage = stage(seed)?;
+        (0..3).for_each(|node| stage.cluster.set_isolated(node, true));
+        restart::<as_number::Town>(&mut stage, &[one]);
+        restart::<as_text::Town>(&mut stage, &[other]);
+        stage.run_for(ms(1000))?;
+        (0..3).for_each(|node| stage.cluster.set_isolated(node, false));
+        stage.run_for(ms(8000))?;
+        assert!([[one], [other]].iter().any(|node| refused(&stage) == node), "{:?} were refused", refused(&stage));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_leader_keeps_a_new_member_though_gossip_has_not_told_it_of_the_new_build() -> Verdict {
+    let mut stage = stage(1)?;
+    stage.cluster.kill(1);
+    roll::<second::Town>(&mut stage, &[0])?;
+    let buy = call(&stage, "a", ("/", "buy", json!({"gems": 500})));
+    assert_eq!(result(&send(&mut stage, 0, &buy)?), json!({"coins": 0, "gems": 500}));
+
+    stage.cluster.hold(|packet| {
+        let tells_of_gems = |record: &Record| format!("{record:?}").contains("gems");
+        packet.to == 1 && packet.messages().any(|it| it.gossip().is_some_and(|all| all.iter().any(tells_of_gems)))
+    });
+    roll::<first::Town>(&mut stage, &[1])?;
+    // Node 2 misses an entry, so that node 1 must be the next to lead.
+    stage.cluster.set_isolated(2, true);
+    let look = call(&stage, "lag", ("/", "buy", json!({"gems": 0})));
+    assert!(committed(&send(&mut stage, 0, &look)?));
+    stage.cluster.kill(0);
+    stage.cluster.set_isolated(2, false);
+    stage.run_for(ms(3000))?;
+    let earn = call(&stage, "b", ("/", "earn", json!({})));
+    assert!(committed(&send(&mut stage, 1, &earn)?));
+    stage.cluster.stop_holding();
+    roll::<second::Town>(&mut stage, &[0, 1, 2])?;
+    let look = call(&stage, "c", ("/", "buy", json!({"gems": 0})));
+    assert_eq!(result(&send(&mut stage, 0, &look)?), json!({"coins": 1, "gems": 500}));
+    Ok(())
+}
+
+#[test]
+fn a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node() -> Verdict {
+    let swap = |stage: &mut Stage, client| {
+        let swap = call(stage, client, ("/", "swap", json!({"tower": "north"})));
+        send(stage, 0, &swap)
+    };
+    let is_refused = |outcome| matches!(outcome, Outcome::Rejected(_, why) if why.message.contains("`gems`"));
+    let mut stage = stage(1)?;
+    roll::<second::Town>(&mut stage, &[0])?;
+    stage.place(&path(NORTH), 1)?;
+    assert!(committed(&swap(&mut stage, "no gems")?));
+    let buy = call(&stage, "a", ("/", "buy", json!({"gems": 500})));
+    assert!(committed(&send(&mut stage, 0, &buy)?));
+    assert!(is_refused(swap(&mut stage, "to the old node")?));
+
+    stage.place(&path(NORTH), 0)?;
+    assert!(committed(&swap(&mut stage, "within the new node")?));
+    stage.place(&path("/"), 1)?;
+    stage.place(&path(NORTH), 0)?;
+    assert!(is_refused(swap(&mut stage, "from the new node")?));
+    Ok(())
+}
+
+#[test]
+fn a_retry_gets_its_first_result_at_a_node_of_any_build() -> Verdict {
+    let mut stage = stage(1)?;
+    stage.place(&path(NORTH), 1)?;
+    let mut answered = Vec::new();
+    for (node, event) in [(2, "earn"), (2, "pay"), (0, "reward")] {
+        if event == "reward" {
+            roll::<second::Town>(&mut stage, &[0, 1])?;
+        }
+        let call = call(&stage, event, ("/", event, json!({ "tower": NORTH })));
+        let outcome = send(&mut stage, node, &call)?;
+        assert!(committed(&outcome), "{outcome:?}");
+        answered.push((call, stamp(&outcome)));
+    }
+    for is_finished in [false, true] {
+        if is_finished {
+            roll::<second::Town>(&mut stage, &[2])?;
+        }
+        for ((call, first), node) in answered.iter().flat_map(|it| (0..3).map(move |node| (it, node))) {
+            assert_eq!(stamp(&send(&mut stage, node, call)?), *first, "`{}` at n{node}", call.event);
+        }
+    }
+    let count = call(&stage, "count", (NORTH, "add", json!({"coins": 0})));
+    assert_eq!(result(&send(&mut stage, 0, &count)?), 101);
+    // A call that has no earlier copy is refused as ever.
+    let late = call(&stage, "late", ("/", "earn", json!({})));
+    assert!(matches!(send(&mut stage, 2, &late)?, Outcome::Error(error) if error.code == ErrorCode::UnknownEvent));
+    Ok(())
+}
+
+#[test]
+fn an_old_node_stops_showing_a_field_that_has_lost_its_mark() -> Verdict {
+    let mirror =
+        |stage: &mut Stage| stage.send_once(2, ClientMessage::Mirror { id: 0, context: "/".into(), from: None });
+    let view = |stage: &Stage, connection| {
+        let mut view = Value::Null;
+        for message in stage.received(connection) {
+            match message {
+                NodeMessage::Update(update) => {
+                    update.changes.iter().for_each(|change| change.apply(&mut view).unwrap())
+                }
+                NodeMessage::MirrorError { error, .. } => return Err(error.code),
+                _ => {}
+            }
+        }
+        Ok(view)
+    };
+    let mut stage = stage(1)?;
+    let before = mirror(&mut stage);
+    stage.run_for(ms(500))?;
+    assert_eq!(view(&stage, before), Ok(json!({"purse": {"coins": 0}, "plan": 2})));
+
+    roll::<second::Town>(&mut stage, &[1])?;
+    let after = mirror(&mut stage);
+    stage.run_for(ms(500))?;
+    assert_eq!(view(&stage, before), Err(ErrorCode::Unavailable));
+    assert_eq!(view(&stage, after), Ok(json!({"purse": {"coins": 0}})));
+    Ok(())
+}
