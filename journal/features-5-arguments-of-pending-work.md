@@ -8,9 +8,9 @@ The stored schema described only fields. Unknown arguments are ignored, and miss
 
 ## Fix
 A kind now has the arguments of each event, internal and `#[on_rejected]` method, and each task's input and result (`protocol/src/schema/methods.rs`). They are compared as fields are, but a
-`version` excuses nothing, since no upgrade converts them. `retired = ["pay.coins"]` gives one up.
+`version` excuses no retyping or renaming, since no upgrade converts them. `retired = ["pay.coins"]` gives one up.
 
-A required argument may still just be removed, unless its method gains another, which is what a renaming looks like. An optional one needs `retired`: the remembered kinds have no order, so without
+A required argument may still just be removed, unless its method gains another, which is what a renaming looks like. An optional one needs `retired` or a higher `version`: the remembered kinds have no order, so without
 it a build that has removed the argument could not be told from an old one that must [wait for a node that knows it](features-1-old-node-erases-member.md).
 
 A method may still be removed. Its pending work then waits, shows in `loom waits`, and loses nothing. A type without `JsonSchema`, such as a `Parcel`, is not compared, so no application stops compiling.

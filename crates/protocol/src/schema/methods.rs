@@ -1,6 +1,6 @@
 //! The arguments that timers, follow-ups and tasks have stored for a method, and where its retry records are.
 //!
-//! No `#[upgrade]` converts either, so a new `version` excuses nothing here. A method may be removed, since what is pending for
+//! No `#[upgrade]` converts either, so a new `version` excuses no retyping or renaming. A method may be removed, since what is pending for
 //! it then waits and loses nothing.
 
 use std::collections::BTreeMap;
@@ -99,12 +99,13 @@ impl Kind {
         misread
     }
 
-    /// Whether this kind is known to do without what `other` passes as `argument`. That needs no `retired` if the argument was
-    /// required, and nothing has come in its place. An optional one may just as well be a later build's addition.
+    /// Whether this kind is known to do without what `other` passes as `argument`. That needs no `retired` if nothing has
+    /// come in its place, and `other` must be the earlier of the two. Else the argument may just as well be a later build's addition.
     fn has_given_up(&self, other: &Self, method: &str, argument: &str) -> bool {
         let is_plainly_removed = self.arguments(method).zip(other.arguments(method)).is_some_and(|(is, was)| {
             let was_required = was.get(argument).is_some_and(|it| it.required) && !other.has_retired(method, argument);
-            was_required && !is.contains_key(argument) && is.keys().all(|name| was.contains_key(name))
+            let is_later = was_required || self.version > other.version;
+            is_later && !is.contains_key(argument) && is.keys().all(|name| was.contains_key(name))
         });
         is_plainly_removed || self.has_retired(method, argument)
     }

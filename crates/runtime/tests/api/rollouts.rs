@@ -97,7 +97,7 @@ macro_rules! build {
                 fn change(&self, how: String) {
                     let (a, b) = (loom::name!("a"), loom::name!("b"));
                     match how.as_str() {
-                        "set" => self.purse.set(Purse { coins: 9, ..self.purse.get() }),
+                        "set" => self.purse.set(Purse::default()),
                         "take" => drop(self.purses.insert(&b, self.purse.take())),
                         "remove" => drop(self.purses.remove(&a).map(|purse| self.purses.insert(&b, purse))),
                         "hand_out" => drop(self.purses.insert(&b, self.purse.update(std::mem::take))),

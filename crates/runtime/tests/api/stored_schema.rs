@@ -191,11 +191,13 @@ fn a_sandbox_refuses_what_a_cluster_would() {
 
 #[test]
 fn the_integer_keys_of_a_map_within_a_value_may_widen_and_not_narrow() {
+    type Grid<K> = BTreeMap<u8, BTreeMap<K, u8>>;
+
     #[loom::data]
     #[serde(tag = "is")]
     enum Deep<K: Ord> {
         Nothing,
-        Slots { owner: Name, slots: Vec<(Name, Bare, BTreeMap<u8, BTreeMap<K, u8>>)>, next: Option<Box<Deep<K>>> },
+        Slots { owner: Name, slots: Vec<(Name, Bare, Grid<K>)>, next: Option<Box<Deep<K>>> },
     }
 
     assert_eq!(verdict!(Value<BTreeMap<u8, u8>> => Value<BTreeMap<u64, u8>>), Ok(()));
