@@ -15,6 +15,8 @@ namespace Loom
         public double At;
         /// <summary>Set in the last arrival, which has no frame.</summary>
         public string Fault;
+        /// <summary>The fault is that the node has refused the token.</summary>
+        public bool IsRefusal;
     }
 
     /// <summary>
@@ -28,7 +30,8 @@ namespace Loom
         /// <summary>A frame takes no further message once it has this many characters.</summary>
         const int FullFrameLength = 64 << 10;
         const int UsualFrameBytes = 128 << 10;
-        const int LargestFrameBytes = 64 << 20;
+        /// <summary>A result of 64 MiB may be many times as long in JSON.</summary>
+        const int LargestFrameBytes = 1 << 30;
 
         readonly ConcurrentQueue<Arrival> arrivals = new ConcurrentQueue<Arrival>();
         readonly SemaphoreSlim room = new SemaphoreSlim(UnreadFrames);
@@ -66,6 +69,7 @@ namespace Loom
         async Task Run(Dialler dialler, string address, string token)
         {
             string why;
+            var isRefusal = false;
             try
             {
                 var socket = await dialler.Open(address, token, closing.Token);
@@ -74,8 +78,9 @@ namespace Loom
             catch (Exception fault)
             {
                 why = fault.GetBaseException().Message;
+                isRefusal = fault is UnauthorizedAccessException;
             }
-            arrivals.Enqueue(new Arrival { Fault = why });
+            arrivals.Enqueue(new Arrival { Fault = why, IsRefusal = isRefusal });
             closing.Cancel();
         }
 

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from time import monotonic
 
-from ._errors import LoomError
+from ._errors import LoomError, Refused
 from ._link import Link, Message
 from ._pool import OVERDUE, PATIENCE, Pool, backoff
 
@@ -19,6 +19,10 @@ from ._pool import OVERDUE, PATIENCE, Pool, backoff
 MAX_OPEN_CALLS = 4096
 # A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent.
 WIDEST_WINDOW = 256
+# A correction of the clock by less than this may be the network's delay.
+CLOCK_SLACK = 1.0
+MISDATED = "the call was dated by a wrong clock, and an earlier copy of it may have taken effect"
+OTHER_CALLER = "the token is now another caller's, and an earlier copy of the call may have taken effect"
 
 
 @dataclass(slots=True, eq=False)
@@ -57,6 +61,8 @@ class Outbox:
         self._is_paused = False
         self._window = WIDEST_WINDOW
         self._link: Link | None = None
+        # The subject and role under which it last sent. Its event ids are that caller's.
+        self._caller = ""
         # When it last sent a call while it had none in flight.
         self._sent_at = 0.0
         # When it last had an outcome, became busy or changed connection.
@@ -85,6 +91,8 @@ class Outbox:
             self._pool.handle_via(reply["via"], None if error else call.to)
         if reply.get("window") and link is self._link:
             self._window = min(reply["window"], WIDEST_WINDOW)
+        if error and error.get("early") and self._is_misdated(call):
+            error = reply["error"] = {"code": "expired", "message": MISDATED}
         if error and error.get("retry"):
             self._handle_retryable(call, error)
         else:
@@ -95,7 +103,7 @@ class Outbox:
 
     def review(self) -> None:
         """Leaves a connection that gives no answer of any kind, and does whatever else time has made due."""
-        if self._link and self._in_flight() and monotonic() - max(self._progress_at, self._sent_at) > OVERDUE:
+        if self._link and self._in_flight() and self._pool.waited_since(max(self._progress_at, self._sent_at)) > OVERDUE:
             self._pool.suspect(self._link)
             self._use(None)
         self._send()
@@ -105,6 +113,11 @@ class Outbox:
             self._remove(seq).settle(error)
         while self._unsent:
             self._unsent.popleft().settle(error)
+
+    def _is_misdated(self, call: Call) -> bool:
+        # A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+        # It goes only once it is the oldest, so that the next `ack` covers it.
+        return call is next(iter(self._numbered.values())) and call.at / 1000 > self._pool.clock.now() + CLOCK_SLACK
 
     def _in_flight(self) -> int:
         return len(self._numbered) - len(self._due)
@@ -169,6 +182,11 @@ class Outbox:
         if not self._link or self._link.is_closed:
             self._use(self._pool.primary)
         while self._link and self._wait_until is None and (self._due or self._unsent):
+            # Under another caller a call would be a new event. Those behind it could overtake it, so they fail too.
+            if self._caller != self._link.caller and any(call.copies for call in self._numbered.values()):
+                self.abandon(Refused("unauthorized", OTHER_CALLER))
+                return
+            self._caller = self._link.caller
             is_in_doubt = bool(self._due) and next(iter(self._due.values())).copies > 0
             if self._in_flight() >= self._window or not self._link.has_room(self._send, is_in_doubt):
                 return

@@ -25,8 +25,11 @@ use crate::token::TokenSource;
 pub struct Settings {
     pub(crate) addresses: Vec<String>,
     pub(crate) encoding: Encoding,
+    /// Absent until the user has chosen. A token then turns TLS on.
     pub(crate) trust: Option<Trust>,
     pub(crate) token_source: Option<TokenSource>,
+    /// The source always gives the same token, so nothing is gained by waiting for another.
+    pub(crate) is_token_fixed: bool,
     pub(crate) silence: Duration,
     pub(crate) max_connections: usize,
 }
@@ -36,6 +39,8 @@ pub struct Settings {
 pub(crate) enum Trust {
     Authority(Vec<u8>),
     System,
+    /// No TLS.
+    Anybody,
 }
 
 impl Settings {
@@ -46,6 +51,7 @@ impl Settings {
             encoding: Encoding::Binary,
             trust: None,
             token_source: None,
+            is_token_fixed: false,
             silence: Timeouts::STANDARD.silence(),
             max_connections: 64,
         }
@@ -66,24 +72,31 @@ impl Settings {
         Self { trust: Some(Trust::System), ..self }
     }
 
-    /// Presents this token for as long as the client runs.
-    pub fn token(self, token: impl Into<String>) -> Self {
-        let token = token.into();
-        self.token_source(move || std::future::ready(Ok::<_, String>(token.clone())))
+    /// Uses no TLS even with a token, as under `dev`. Anybody on the way can then read the token.
+    pub fn without_tls(self) -> Self {
+        Self { trust: Some(Trust::Anybody), ..self }
     }
 
-    /// Gets tokens from `fetch`: at first, and whenever half of a token's life has passed.
+    /// Presents this token for as long as the client runs. A token turns TLS on, by default with the system's authorities.
+    pub fn token(self, token: impl Into<String>) -> Self {
+        let token = token.into();
+        Self { is_token_fixed: true, ..self.token_source(move || std::future::ready(Ok::<_, String>(token.clone()))) }
+    }
+
+    /// Gets tokens from `fetch`: at first, whenever half of a token's life has passed, and when a node refuses one.
+    /// This turns TLS on too.
     pub fn token_source<F, E>(self, fetch: impl Fn() -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Result<String, E>> + Send + 'static,
         E: Display,
     {
-        Self { token_source: Some(Arc::new(move || fetch().map_err(|error| error.to_string()).boxed())), ..self }
+        let source: TokenSource = Arc::new(move || fetch().map_err(|error| error.to_string()).boxed());
+        Self { token_source: Some(source), is_token_fixed: false, ..self }
     }
 
     /// Leaves a node that has been silent for this long, pings notwithstanding, as soon as another answers. It counts
-    /// fourfold while the network itself seems starved. The default is a second; raise it where one call or result
-    /// takes longer than that to cross the network.
+    /// fourfold while the network itself seems starved. The default is a second. A call or result that takes longer
+    /// than that to cross the network gets through only after a few tries, so raise it where that is usual.
     pub fn silence(self, silence: Duration) -> Self {
         Self { silence, ..self }
     }

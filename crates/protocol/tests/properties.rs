@@ -59,6 +59,7 @@ fn error() -> impl Strategy<Value = CallError> {
         after_ms,
         moved_to: None,
         is_declined: false,
+        is_early: false,
     })
 }
 
@@ -80,18 +81,13 @@ fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
     );
     prop_oneof![
         call.prop_map(ClientMessage::Call),
-        (path(), any::<[Option<u64>; 2]>()).prop_map(|(context, [from, incarnation])| ClientMessage::Subscribe {
-            context,
-            from,
-            incarnation
+        (path(), any::<[Option<u64>; 3]>()).prop_map(|(context, [from, incarnation, cluster])| {
+            ClientMessage::Subscribe { cluster, context, from, incarnation }
         }),
         path().prop_map(ClientMessage::Unsubscribe),
         ".*".prop_map(ClientMessage::Auth),
-        (1..=MAX_MIRROR_ID, ".*", option::of(stamp())).prop_map(|(id, context, from)| ClientMessage::Mirror {
-            id,
-            context,
-            from
-        }),
+        (1..=MAX_MIRROR_ID, ".*", option::of(stamp()), any::<Option<u64>>())
+            .prop_map(|(id, context, from, identity)| ClientMessage::Mirror { identity, id, context, from }),
         (1..=MAX_MIRROR_ID, any::<u64>()).prop_map(|(id, n)| ClientMessage::Sync { id, n }),
         (1..=MAX_MIRROR_ID).prop_map(ClientMessage::Unmirror),
         Just(ClientMessage::Ping),
@@ -104,7 +100,12 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
     let outcome = prop_oneof![
         (stamp(), payload(encoding)).prop_map(|(stamp, result)| Outcome::Ok(stamp, result)),
         (stamp(), rejection).prop_map(|(stamp, rejection)| Outcome::Rejected(stamp, rejection)),
-        (error(), any::<bool>()).prop_map(|(error, is_declined)| CallError { is_declined, ..error }.into()),
+        (error(), any::<[bool; 2]>()).prop_map(|(error, [is_declined, is_early])| CallError {
+            is_declined,
+            is_early,
+            ..error
+        }
+        .into()),
     ];
     let via = (option::of(".+"), any::<Option<u8>>());
     let reply = (".*", any::<u64>(), outcome, via, option::of(stages()), any::<Option<NonZeroU32>>()).prop_map(
@@ -122,8 +123,8 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         .prop_map(|(context, n, stamp, data)| Arc::new(Output { context, n, stamp, data }));
     let change = (vec(".*", 0..4), option::of(payload(encoding)))
         .prop_map(|(keys, value)| Arc::new(Change::new(keys.into_iter().map(Into::into).collect(), value)));
-    let update = (1..=MAX_MIRROR_ID, vec(change, 0..4), option::of(stamp()), any::<Option<u64>>())
-        .prop_map(|(id, changes, stamp, synced)| MirrorUpdate { id, changes, stamp, synced });
+    let update = (1..=MAX_MIRROR_ID, vec(change, 0..4), option::of(stamp()), any::<[Option<u64>; 2]>())
+        .prop_map(|(id, changes, stamp, [synced, identity])| MirrorUpdate { id, changes, stamp, synced, identity });
     prop_oneof![
         1 => update.prop_map(NodeMessage::Update),
         1 => (1..=MAX_MIRROR_ID, error()).prop_map(|(id, error)| NodeMessage::MirrorError { id, error }),
@@ -131,8 +132,9 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         1 => any::<NonZeroU32>().prop_map(NodeMessage::Window),
         1 => output.prop_map(NodeMessage::Output),
         1 => (".*", any::<u64>()).prop_map(|(node, time)| NodeMessage::Hello { node, time }),
-        1 => (path(), any::<[u64; 2]>())
-            .prop_map(|(context, [next, incarnation])| NodeMessage::Subscribed { context, next, incarnation }),
+        1 => (path(), any::<[u64; 2]>(), any::<Option<u64>>()).prop_map(|(context, [next, incarnation], cluster)| {
+            NodeMessage::Subscribed { context, next, incarnation, cluster }
+        }),
         1 => (path(), any::<u64>()).prop_map(|(context, next)| NodeMessage::Gap { context, next }),
         1 => (path(), subscription_error()).prop_map(|(context, error)| NodeMessage::Ended { context, error }),
         1 => (option::of(path()), subscription_error())

@@ -152,8 +152,13 @@ impl<W: Workload> Simulation<W> {
     }
 
     /// Subscribes on a new connection to a running node, and never again. Only the script judges what comes of it.
-    pub fn subscribe(&mut self, node: usize, context: &Path, Start { from, incarnation }: Start) -> ConnectionId {
-        self.send_once(node, ClientMessage::Subscribe { context: context.clone(), from, incarnation })
+    pub fn subscribe(
+        &mut self,
+        node: usize,
+        context: &Path,
+        Start { from, incarnation, cluster }: Start,
+    ) -> ConnectionId {
+        self.send_once(node, ClientMessage::Subscribe { context: context.clone(), from, incarnation, cluster })
     }
 
     /// Sends any message on a new connection to a running node. Only the script judges what comes of it.

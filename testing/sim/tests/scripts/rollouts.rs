@@ -331,8 +331,9 @@ fn a_retry_gets_its_first_result_at_a_node_of_any_build() -> Verdict {
 
 #[test]
 fn an_old_node_stops_showing_a_field_that_has_lost_its_mark() -> Verdict {
-    let mirror =
-        |stage: &mut Stage| stage.send_once(2, ClientMessage::Mirror { id: 0, context: "/".into(), from: None });
+    let mirror = |stage: &mut Stage| {
+        stage.send_once(2, ClientMessage::Mirror { id: 0, context: "/".into(), from: None, identity: None })
+    };
     let view = |stage: &Stage, connection| {
         let mut view = Value::Null;
         for message in stage.received(connection) {
