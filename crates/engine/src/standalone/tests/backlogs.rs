@@ -27,6 +27,7 @@ impl Committed for Counting {
 fn fail_over(world: &mut Standalone) -> Rc<Cell<usize>> {
     let old = &world.shards[0].engine.parts.core;
     let settings = Settings {
+        builds: Default::default(),
         shard: old.shard,
         term: old.term.next(),
         application: Arc::new(Obliging),
