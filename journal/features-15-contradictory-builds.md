@@ -25,4 +25,4 @@ Three scripts in the simulator's `rollouts`: the node that missed a deploy, two 
 ## Cost
 The first node of a new schema waits for one commit of the root shard, and for as long as that has no leader. So do the other nodes of a cluster that is being founded. A restart with a known schema does not wait, nor does `--force-schema`.
 
-Each shard has a new table, `!kinds`, with a copy of every remembered kind. An old data directory lacks it, and the first leader writes it. Gossip has a new sort of record, and an offer of a move has the kinds' digests.
+Each shard that owns anything has a new table, `!kinds`, with a copy of every remembered kind. An old data directory lacks it, and the first leader writes it. Gossip has a new sort of record, and an offer of a move has the kinds' digests.

@@ -20,6 +20,7 @@ pub(crate) struct LoggedKinds {
     kinds: BTreeMap<u64, Rc<str>>,
     /// Those that were logged in this term and have not been taken, each with its batch.
     fresh: VecDeque<(u64, Rc<str>)>,
+    last_added: Rc<Builds>,
 }
 
 /// The kinds that a shard has committed, apart from those of `known`.
@@ -40,10 +41,14 @@ impl LoggedKinds {
             let digest = u64::from_be_bytes(digest.try_into().map_err(|_| Damaged)?);
             kinds.insert(digest, str::from_utf8(json).map_err(|_| Damaged)?.into());
         }
-        Ok(Self { kinds, fresh: VecDeque::new() })
+        Ok(Self { kinds, fresh: VecDeque::new(), last_added: Rc::default() })
     }
 
-    pub(crate) fn add(&mut self, builds: &Builds, log: &mut Log) {
+    /// It costs nothing to add the same again.
+    pub(crate) fn add(&mut self, builds: &Rc<Builds>, log: &mut Log) {
+        if Rc::ptr_eq(&std::mem::replace(&mut self.last_added, builds.clone()), builds) {
+            return;
+        }
         for (&digest, json) in &builds.kinds {
             if self.kinds.insert(digest, json.clone()).is_none() {
                 log.write_table(KINDS_PAGE, Write::Put(&digest.to_be_bytes(), json.as_bytes()));
@@ -59,7 +64,7 @@ impl LoggedKinds {
         }
         let earlier = Vec::from_iter(self.kinds.values().filter_map(|json| parse(json)));
         if build.differences(&earlier).is_empty() {
-            self.add(&Builds::new(build, &[]), log);
+            self.add(&Rc::new(Builds::new(build, &[])), log);
         }
     }
 
