@@ -40,7 +40,11 @@ impl Application for Handler {
     }
 
     fn views(&self) -> Arc<Views> {
-        let field = ViewField { name: "children", is_for_target: false, shape: ViewShape::Children("kind") };
+        let field = ViewField {
+            name: "children",
+            audience: loom_protocol::schema::Audience::Everybody,
+            shape: ViewShape::Children("kind"),
+        };
         let mut views = Views::default();
         views.add("", KindView { version: 1, fields: vec![field], ..KindView::default() });
         Arc::new(views)
