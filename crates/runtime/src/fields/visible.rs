@@ -27,7 +27,7 @@ impl Visible for Counter {
     fn show(name: &'static str, audience: Audience<i64>, builder: &mut ViewBuilder) {
         let groups = audience.groups();
         let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &bytes.map_or(Some(Sum(0)), read)?.0, groups);
-        builder.add(name, &audience, ViewShape::Value(Box::new(show)), Some(SchemaGenerator::subschema_for::<i64>));
+        builder.add(name, &audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<i64>));
     }
 }
 
