@@ -169,6 +169,31 @@ fn a_node_that_was_declared_lost_and_came_back_is_only_down_when_it_next_fails()
     }
 }
 
+#[test]
+fn a_declaration_is_not_held_against_a_node_that_came_back_out_of_the_declarers_reach() {
+    for (is_declarer_cut_off, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut network = Network::founded(20, 1);
+        network.parted = [7].into();
+        network.run(10.0);
+        network.nodes[0].lanes[0].declare_lost(network.now, id(7));
+        network.run(1.0);
+        network.broken_link = Some([0, 7]);
+        network.parted = if is_declarer_cut_off { [0].into() } else { [].into() };
+        if restarts {
+            network.restart(7);
+        }
+        network.run(4.0);
+        assert!(network.directory(12).is_up(id(7)));
+        network.nodes[7].lanes.clear();
+        network.run(5.0);
+        network.parted.clear();
+        network.run(5.0);
+        for node in [0, 12] {
+            assert_eq!(network.directory(node).node(id(7)).unwrap().health, Health::Down);
+        }
+    }
+}
+
 /// Stops all of 40 nodes but these, the seeds among them, and sees that those left find each other.
 fn survivors_meet(survivors: &[usize], are_restarted: bool) {
     let mut network = Network::founded(40, 1);
@@ -240,7 +265,12 @@ fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
 fn a_joining_node_adopts_an_orphan_or_else_founds_a_shard() {
     let mut network = Network::founded(6, 1);
     let record = network.directory(0).shards().find(|shard| shard.preferred_leader == id(5)).unwrap().clone();
-    let orphan = ShardRecord { term: Term(2), leader: id(0), orphaned: true, ..record };
+    let orphan = ShardRecord {
+        term: Term(2),
+        leader: id(0),
+        flags: loom_cluster::ShardFlags { orphaned: true, full: false },
+        ..record
+    };
     network.nodes[0].lanes[0].publish_shard(network.now, orphan.clone());
     let joiners = [network.join(1, 0..3), network.join(1, 0..3)];
     network.run(2.0);

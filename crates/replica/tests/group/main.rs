@@ -2,9 +2,11 @@
 
 mod disk;
 mod elections;
+mod lineages;
 mod open_bugs;
 mod random;
 mod repair;
 mod restarts;
+mod room;
 mod storage;
 mod world;
