@@ -140,3 +140,43 @@ fn a_subscription_that_is_made_again_as_its_refusal_leaves_is_counted_and_can_be
     assert!(matches!(clients.messages(), [(_, NodeMessage::Ended { .. })]));
     assert!(bench.subscriptions.topics.is_empty());
 }
+
+/// A connection learns that it is congested only after a turn, and is dropped if one turn brings it 64 MiB.
+#[test]
+fn one_far_behind_on_many_contexts_gets_all_outputs_and_few_in_any_turn() {
+    const CONTEXTS: u64 = 100;
+    const BEHIND: u64 = 200;
+    const OUTPUT_BYTES: usize = 1000;
+    let Bench { mut subscriptions, mut lane, .. } = Bench::new();
+    let mut awaited = HashMap::default();
+    for name in 0..CONTEXTS {
+        let context: Path = format!("/hall:{name}").parse().unwrap();
+        awaited.insert(context.clone(), 1);
+        subscriptions.subscribe(Moment(0), ConnectionId(1), context, Start { from: Some(1), incarnation: None });
+    }
+    let mut read = 0;
+    for _ in 0..100 {
+        let (clients, mut asked) = (&mut ClientOutbox::default(), VecDeque::new());
+        subscriptions.poll(&mut lane.uplink(Moment(0)), clients);
+        lane.outbox.take_local(&mut asked);
+        for envelope in asked {
+            let Envelope::FromGateway(_, FromGateway::Watch(watch)) = envelope else { continue };
+            let (first, next) = (watch.from.unwrap(), BEHIND + 1);
+            let count = (next - first).min((256usize << 10).div_ceil((watch.rivals + 1) * OUTPUT_BYTES) as u64);
+            let outputs = vec![(Stamp::default(), vec![0; OUTPUT_BYTES].into()); count as usize];
+            read += count;
+            let Watch { context, token, .. } = *watch;
+            let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
+            let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
+            subscriptions.handle_feed(Moment(0), clients, feed);
+        }
+        assert!(clients.len() * OUTPUT_BYTES < 4 << 20, "one turn has {} messages", clients.len());
+        for (_, message) in clients.messages() {
+            if let NodeMessage::Output(output) = message {
+                assert_eq!(awaited.insert(output.context.clone(), output.n + 1), Some(output.n));
+            }
+        }
+    }
+    assert!(awaited.values().all(|&n| n == BEHIND + 1));
+    assert!(read < 2 * CONTEXTS * BEHIND, "the shard has read {read} outputs, most of them in vain");
+}
