@@ -26,7 +26,7 @@ pub(crate) mod cost {
     pub(crate) const REPLAYED_OUTPUT: u64 = MESSAGE / 16;
     /// Checking a token, which every HTTP request needs too.
     pub(crate) const TOKEN: u64 = 4 * MESSAGE;
-    /// Beginning a subscription, which has a shard read a first batch of outputs.
+    /// Beginning a subscription or a mirror, which has a shard read a first batch of outputs or cells.
     pub(crate) const SUBSCRIPTION: u64 = 10 * MESSAGE;
     /// A new connection, with its first request.
     pub(crate) const HANDSHAKE: u64 = 10 * MESSAGE;

@@ -10,13 +10,21 @@ use crate::support::{Fixture, Keys, Socket, Stream, code, eventually};
 const ARENA: &str = "/arena:1";
 
 fn skirmish(nodes: usize, build: &str) -> Fixture {
+    skirmish_with_flags(nodes, build, &[])
+}
+
+fn skirmish_with_flags(nodes: usize, build: &str, flags: &[&str]) -> Fixture {
     let keys = Keys::new();
     let authority = std::fs::read_to_string(loom_keys::authority_certificate(keys.folder.path())).unwrap();
     let options = Options {
         nodes,
         cores: 2,
         allow_faults: false,
-        flags: vec!["--keys".into(), keys.folder.path().to_str().unwrap().into()],
+        flags: [flags, &["--keys", keys.folder.path().to_str().unwrap()]]
+            .concat()
+            .into_iter()
+            .map(String::from)
+            .collect(),
         access: Some(Access { authority, token: keys.token("admin", Role::Operator) }),
         environment: vec![("LOOM_TEST_APP".into(), build.into())],
         ..Options::new(env!("CARGO_BIN_EXE_test-app"))
@@ -259,4 +267,64 @@ fn a_mirror_is_refused_or_ended_by_its_id() {
     let end = player.next().unwrap();
     assert_eq!((&end["id"], code(&end)), (&json!(9), "no_such_context"));
     assert_eq!(end["error"]["moved_to"], "/arena:2/hero:eve");
+}
+
+/// Opens the arena, with a seat for Eve.
+fn open_arena(fixture: &Fixture) -> Socket {
+    let mut server = fixture.socket(0, "server");
+    send(&mut server, "/", "open", json!({"arena": "1"}));
+    send(&mut server, ARENA, "seat", json!({"player": "eve", "squares": [0]}));
+    server
+}
+
+/// Reads up to the end of an update.
+fn read_update(player: &mut Socket) {
+    while player.next().expect("the connection stays open").get("stamp").is_none() {}
+}
+
+#[test]
+fn first_updates_count_against_the_rate_and_live_ones_do_not_however_long() {
+    let fixture = skirmish_with_flags(1, "skirmish", &["--player-rate=10"]);
+    let (mut server, mut player) = (open_arena(&fixture), fixture.player("eve"));
+    let status = || fixture.http("GET /v1/schema", Some(&fixture.keys().token("eve", Role::Player)), "").status;
+    player.send(&json!({"op": "mirror", "id": 1, "context": ARENA}));
+    read_update(&mut player);
+    // The units come into sight together, in one long update.
+    for unit in 0..40 {
+        send(&mut server, ARENA, "place", json!({"unit": unit, "square": 1, "secret": "x".repeat(40_000)}));
+    }
+    send(&mut server, ARENA, "seat", json!({"player": "eve", "squares": [0, 1]}));
+    read_update(&mut player);
+    assert_eq!(status(), 200);
+
+    player.send(&json!({"op": "mirror", "id": 2, "context": ARENA}));
+    read_update(&mut player);
+    assert_eq!(status(), 429);
+}
+
+#[test]
+fn a_connection_has_one_long_update_under_way_at_a_time_and_short_ones_pass_it() {
+    const LONG: u64 = 8;
+    // One update is more than all the memory that the player may take.
+    let fixture = skirmish_with_flags(1, "skirmish", &["--player-mib=2", "--player-rate=0"]);
+    let (mut server, mut player) = (open_arena(&fixture), fixture.player("eve"));
+    send(&mut server, ARENA, "summon", json!({"hero": "eve"}));
+    for unit in 0..60 {
+        send(&mut server, ARENA, "place", json!({"unit": unit, "square": 0, "secret": "x".repeat(40_000)}));
+    }
+    let mirror = |id| json!({"op": "mirror", "id": id, "context": if id > LONG { "/arena:1/hero:eve" } else { ARENA }});
+    player.send(&(1..=LONG + 1).map(mirror).collect());
+
+    let (mut under_way, mut finished) = (None, Vec::new());
+    while finished.len() as u64 <= LONG {
+        let message = player.next().unwrap();
+        assert_eq!(message["op"], "update", "{message}");
+        let id = message["id"].as_u64().unwrap();
+        assert!(id > LONG || *under_way.get_or_insert(id) == id, "{id} began before {under_way:?} had ended");
+        if message.get("stamp").is_some() {
+            under_way.take_if(|long| *long == id);
+            finished.push(id);
+        }
+    }
+    assert_ne!(finished.last(), Some(&(LONG + 1)));
 }
