@@ -7,7 +7,7 @@ use console::style;
 use loom_client::Error;
 use serde_json::json;
 
-use crate::screen::Screen;
+use crate::screen::{Screen, paragraph};
 
 pub(crate) const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the event was rejected.";
 
@@ -31,7 +31,7 @@ pub(crate) fn report(error: &anyhow::Error, screen: Screen) -> ExitCode {
             }
         });
     } else {
-        eprintln!("{} {error:#}", style("error:").for_stderr().red().bold());
+        eprintln!("{} {}", style("error:").for_stderr().red().bold(), paragraph(&format!("{error:#}")));
         next.inspect(|next| eprintln!("{} {next}", style("next:").for_stderr().bold()));
     }
     if matches!(cause, Some(Error::Rejected { .. })) { ExitCode::from(3) } else { ExitCode::FAILURE }

@@ -11,8 +11,9 @@ use crate::screen::{Column, Form, Screen, fields, rows, table, text};
 pub(crate) async fn inspect(context: &Path, stored: bool, cluster: &Connection, screen: Screen) -> Result<()> {
     let query = [("context", context.as_str()), ("stored", if stored { "true" } else { "false" })];
     screen.show(&cluster.operator()?.get("inspect", &query).await?, |answer| {
-        let failure =
-            answer["upgrade_error"].as_str().map(|why| format!(", as it is stored. Its upgrade fails: {why}"));
+        let failure = Some(&answer["upgrade_error"])
+            .filter(|why| why.is_string())
+            .map(|why| format!(", as it is stored. Its upgrade fails: {}", text(why)));
         format!("{context} on {}{}\n{:#}", text(&answer["node"]), failure.unwrap_or_default(), answer["fields"])
     })
 }

@@ -32,7 +32,7 @@ impl Screen {
 
     /// Unlike `println!`, this does not panic when the reader has gone.
     pub(crate) fn print(self, line: impl Display) -> Result<()> {
-        Ok(writeln!(io::stdout(), "{line}")?)
+        Ok(writeln!(io::stdout(), "{}", finish_escaping(&line.to_string()))?)
     }
 
     /// For work of unknown length. Like a bar, it shows only on a terminal, and vanishes when dropped.
@@ -128,10 +128,33 @@ pub(crate) fn count(number: f64) -> HumanCount {
 pub(crate) fn text(value: &Value) -> String {
     match value {
         Value::Null => "-".into(),
-        Value::String(text) => text.clone(),
+        Value::String(text) => escape(text, char::is_control),
         Value::Array(items) => items.iter().map(text).collect::<Vec<_>>().join(", "),
-        other => other.to_string(),
+        other => finish_escaping(&other.to_string()),
     }
+}
+
+/// Text of several lines that may quote a player, without anything that a terminal would obey.
+pub(crate) fn paragraph(text: &str) -> String {
+    escape(text, |character| character.is_control() && character != '\n')
+}
+
+/// Escapes the control characters that JSON leaves as they are. JSON keeps its meaning, and a table its colours.
+fn finish_escaping(text: &str) -> String {
+    escape(text, |character| character.is_control() && character > ' ')
+}
+
+/// Writes the characters that `is_unsafe` picks as JSON would. Any player can get text of its own into an answer.
+fn escape(text: &str, is_unsafe: impl Fn(char) -> bool) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if is_unsafe(character) {
+            escaped += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
 }
 
 /// The items of a list, or none if a node left the list out.
@@ -141,4 +164,24 @@ pub(crate) fn rows(list: &Value) -> &[Value] {
 
 pub(crate) fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
     object.as_object().into_iter().flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    const HOSTILE: &str = "é\x1b]52;c;eA==\x07\r\u{9b}2J\x7f";
+
+    #[test]
+    fn a_players_text_reaches_the_terminal_without_control_characters() {
+        for value in [json!(HOSTILE), json!([HOSTILE, "forged\nline"]), json!({HOSTILE: HOSTILE})] {
+            assert!(!text(&value).contains(char::is_control), "{value}");
+        }
+        assert!(!paragraph(HOSTILE).contains(char::is_control));
+        let printed = finish_escaping(&json!(HOSTILE).to_string());
+        assert!(!printed.contains(char::is_control));
+        assert_eq!(serde_json::from_str::<Value>(&printed).unwrap(), HOSTILE);
+    }
 }
