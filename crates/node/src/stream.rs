@@ -1,18 +1,72 @@
 //! A connection while the acceptor serves it: asynchronous, with or without TLS. It ends up as a lane's [`Socket`].
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Sleep, sleep};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
+use crate::limits::Meter;
 use crate::logging::Throttle;
 use crate::socket::Socket;
 
-pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub(crate) type Stream = Either<Tcp, Box<TlsStream<Tcp>>>;
+
+/// A TCP connection, which is read only as its meter allows, if it has one.
+pub(crate) struct Tcp {
+    socket: TcpStream,
+    meter: Option<Arc<Meter>>,
+    pause: Option<Pin<Box<Sleep>>>,
+}
+
+impl AsyncRead for Tcp {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(cx));
+            self.pause = None;
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
+        if let Some(meter) = &self.meter {
+            let wait = meter.count(buffer.filled().len() - before).inspect_err(|_| buffer.set_filled(before))?;
+            self.pause = (!wait.is_zero()).then(|| Box::pin(sleep(wait)));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Tcp {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
 
 /// The next connection to a port. A failure is mostly a lack of file descriptors, which passes.
 pub(crate) async fn next_connection(listener: &TcpListener) -> (TcpStream, std::net::IpAddr) {
@@ -30,13 +84,19 @@ pub(crate) async fn next_connection(listener: &TcpListener) -> (TcpStream, std::
     }
 }
 
-pub(crate) async fn accept(socket: TcpStream, tls: Option<&Arc<ServerConfig>>) -> io::Result<Stream> {
+pub(crate) async fn accept(
+    socket: TcpStream,
+    tls: Option<&Arc<ServerConfig>>,
+    meter: Option<Arc<Meter>>,
+) -> io::Result<Stream> {
+    let socket = Tcp { socket, meter, pause: None };
     let Some(config) = tls else { return Ok(Either::Left(socket)) };
     Ok(Either::Right(Box::new(TlsAcceptor::from(config.clone()).accept(socket).await?.into())))
 }
 
 pub(crate) async fn connect(socket: TcpStream, tls: Option<&Arc<ClientConfig>>) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
+    let socket = Tcp { socket, meter: None, pause: None };
     let Some(config) = tls else { return Ok(Either::Left(socket)) };
     let name = ServerName::try_from(loom_keys::NODE_NAME).map_err(io::Error::other)?;
     Ok(Either::Right(Box::new(TlsConnector::from(config.clone()).connect(name, socket).await?.into())))
@@ -44,7 +104,7 @@ pub(crate) async fn connect(socket: TcpStream, tls: Option<&Arc<ClientConfig>>) 
 
 /// Takes a connection out of the acceptor's runtime, with whatever its TLS session has buffered.
 pub(crate) fn into_socket(stream: Stream) -> io::Result<Socket> {
-    let (socket, tls) = match stream {
+    let (Tcp { socket, .. }, tls) = match stream {
         Either::Left(socket) => (socket, None),
         Either::Right(secured) => match *secured {
             TlsStream::Client(client) => {

@@ -31,7 +31,7 @@ use tokio::time::timeout;
 
 use self::call::Names;
 use self::upgrade::Upgrade;
-use crate::limits::{Permit, cost};
+use crate::limits::{Meter, Permit, cost};
 use crate::logging::Throttle;
 use crate::node::Node;
 use crate::{clock, stream};
@@ -55,6 +55,8 @@ struct Visit {
     names: Arc<Names>,
     /// Absent on an insecure node.
     by_address: Option<Permit>,
+    /// Likewise.
+    meter: Option<Arc<Meter>>,
     has_had_request: AtomicBool,
     /// Set once a request was granted an upgrade.
     upgrade: Mutex<Option<Upgrade>>,
@@ -86,7 +88,8 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
         let (socket, from) = stream::next_connection(&listener).await;
         if let Some((permit, by_address)) = permits(&node, from) {
             let (has_had_request, upgrade) = Default::default();
-            let visit = Visit { node: node.clone(), names: names.clone(), by_address, has_had_request, upgrade };
+            let meter = by_address.as_ref().map(|by_address| Arc::new(Meter::new(by_address)));
+            let visit = Visit { node: node.clone(), names: names.clone(), by_address, meter, has_had_request, upgrade };
             tokio::spawn(visit.serve(socket, permit));
         } else if let Some(skipped) = REFUSALS.pass() {
             tracing::warn!(%from, skipped, "refused a client: over the open-file limit, or --address-connections");
@@ -106,7 +109,9 @@ impl Visit {
             by_address.account().pay(cost::HANDSHAKE).await;
         }
         let tls = self.node.tls().map(|tls| &tls.for_clients);
-        let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, stream::accept(socket, tls)).await else { return };
+        let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, stream::accept(socket, tls, self.meter.clone())).await else {
+            return;
+        };
         let service = service_fn(|request| async { Ok::<_, Infallible>(self.serve_request(request).await) });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -121,7 +126,7 @@ impl Visit {
     }
 
     /// Answers a request, and charges it to its sender, or else to its address.
-    async fn serve_request(&self, request: Request) -> Response {
+    async fn serve_request(&self, mut request: Request) -> Response {
         let is_first = !self.has_had_request.swap(true, Relaxed);
         let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
         let head_bytes = headers.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len());
@@ -135,7 +140,16 @@ impl Visit {
             }
         }
 
+        let mut serving = None;
+        if let Some(meter) = &self.meter {
+            match &sender {
+                Ok(sender) => serving = Some(meter.begin_serving(&sender.permit, head_bytes)),
+                Err(_) => meter.note_stranger(),
+            }
+            request.extensions_mut().insert(meter.clone());
+        }
         let (head, body) = self.respond(request, sender.as_ref().map_err(Clone::clone)).await.into_parts();
+        drop(serving);
         let Ok(mut body) = body.collect().await.map(|whole| whole.to_bytes());
         let bytes = (head_bytes + body.len()) as u64;
         match (sender, &self.by_address) {
@@ -235,6 +249,7 @@ fn require_operator(sender: &Sender) -> Result<&Sender, CallError> {
 }
 
 async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<Vec<u8>, CallError> {
+    let meter = request.extensions().get::<Arc<Meter>>().cloned();
     let read = async {
         let (mut incoming, mut body, mut length) = (request.into_body(), Vec::new(), 0);
         while length <= limit + MAX_DISCARDED_BYTES
@@ -242,6 +257,9 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<Ve
         {
             let data = frame.ok()?.into_data().unwrap_or_default();
             length += data.len();
+            if let Some(meter) = &meter {
+                meter.note_body(data.len());
+            }
             sender.permit.account().pay(cost::FRAME + data.len() as u64).await;
             if length <= limit {
                 body.extend_from_slice(&data);

@@ -1,6 +1,7 @@
 //! Finds each caller's [`Account`] and counts its connections, so that none can crowd out the others.
 
 mod account;
+mod meter;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 
 use self::account::{Account, BURST};
 pub(crate) use self::account::{Quota, cost};
+pub(crate) use self::meter::Meter;
 use crate::clock;
 
 /// A connection's memory is counted in whole steps of this size, so that most messages change no shared count.

@@ -1,0 +1,117 @@
+//! Counts the raw bytes that are read from an HTTP connection, beneath TLS.
+//!
+//! Much can be sent that never becomes part of a request: TLS records without data, empty lines, a head that does not end.
+//! Until a request has shown a token, its bytes count against the rate and the memory of its address. From then on, those
+//! that carry none of its data count against its sender.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::account::Account;
+use super::{Permit, cost};
+use crate::clock;
+
+/// A request's own cost pays for this many bytes, which are enough for a TLS handshake and a usual head.
+const FREE_BYTES: usize = 4 << 10;
+/// A head may share a whole TLS record with the start of its body. Its token is looked at without a wait for the address.
+const UNPAUSED_BYTES: usize = FREE_BYTES + (17 << 10);
+/// The most that may be read for a request with a token, beyond twice its size. It allows for reading ahead.
+const MAX_SPARE_BYTES: usize = 256 << 10;
+/// A buffer grows by doubling, and is kept for the next request.
+const MEMORY_PER_BYTE: usize = 2;
+
+/// One connection's.
+pub(crate) struct Meter {
+    address: Arc<Account>,
+    reading: Mutex<Reading>,
+}
+
+#[derive(Default)]
+struct Reading {
+    /// What has been read for the present request.
+    raw_bytes: usize,
+    /// While a request with a token is served: how much of its head and its body has come.
+    data_bytes: Option<usize>,
+    /// What the connection counts for in its address's memory.
+    memory_bytes: usize,
+    /// The part of that which earlier requests have left in its buffer.
+    kept_bytes: usize,
+}
+
+/// A request with a token is being served. Dropping this charges its sender, who so gains nothing by hanging up.
+pub(crate) struct Serving<'a> {
+    meter: &'a Meter,
+    sender: &'a Account,
+}
+
+impl Meter {
+    pub(crate) fn new(by_address: &Permit) -> Self {
+        Self { address: by_address.account.clone(), reading: Mutex::default() }
+    }
+
+    /// Counts one read. Returns how long the next must wait, or an error if the connection must be closed.
+    pub(crate) fn count(&self, bytes: usize) -> io::Result<Duration> {
+        let mut reading = self.reading.lock();
+        reading.raw_bytes += bytes;
+        if let Some(data_bytes) = reading.data_bytes {
+            let is_padded = reading.raw_bytes > 2 * data_bytes + MAX_SPARE_BYTES;
+            return if is_padded { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(Duration::ZERO) };
+        }
+        if reading.raw_bytes <= FREE_BYTES {
+            return Ok(Duration::ZERO);
+        }
+        let now = clock::moment();
+        self.address.charge(now, bytes.min(reading.raw_bytes - FREE_BYTES) as u64 * cost::TLS_BYTE);
+        let memory_bytes = reading.raw_bytes * MEMORY_PER_BYTE;
+        if memory_bytes > reading.memory_bytes {
+            self.address.change_memory(std::mem::replace(&mut reading.memory_bytes, memory_bytes), memory_bytes);
+            if self.address.is_too_much_memory(memory_bytes) {
+                return Err(io::ErrorKind::QuotaExceeded.into());
+            }
+        }
+        Ok(if reading.raw_bytes > UNPAUSED_BYTES { self.address.debt(now) } else { Duration::ZERO })
+    }
+
+    /// A request's head has come, without a token that is good for it.
+    pub(crate) fn note_stranger(&self) {
+        let mut reading = self.reading.lock();
+        reading.raw_bytes = 0;
+        reading.kept_bytes = reading.memory_bytes;
+    }
+
+    /// A request's head has come, with a token. Its address gets back what it has paid for the request.
+    pub(crate) fn begin_serving<'a>(&'a self, sender: &'a Permit, head_bytes: usize) -> Serving<'a> {
+        let mut reading = self.reading.lock();
+        self.address.refund(reading.raw_bytes.saturating_sub(FREE_BYTES) as u64 * cost::TLS_BYTE);
+        reading.kept_bytes = reading.kept_bytes.max(head_bytes.saturating_sub(FREE_BYTES) * MEMORY_PER_BYTE);
+        self.address.change_memory(reading.memory_bytes, reading.kept_bytes);
+        reading.memory_bytes = reading.kept_bytes;
+        reading.data_bytes = Some(head_bytes);
+        Serving { meter: self, sender: &sender.account }
+    }
+
+    /// So much more of the body has come.
+    pub(crate) fn note_body(&self, bytes: usize) {
+        if let Some(data_bytes) = &mut self.reading.lock().data_bytes {
+            *data_bytes += bytes;
+        }
+    }
+}
+
+impl Drop for Serving<'_> {
+    fn drop(&mut self) {
+        let mut reading = self.meter.reading.lock();
+        let data_bytes = reading.data_bytes.take().unwrap_or(0);
+        let spare_bytes = std::mem::take(&mut reading.raw_bytes).saturating_sub(data_bytes + FREE_BYTES);
+        self.sender.charge(clock::moment(), spare_bytes as u64 * cost::TLS_BYTE);
+    }
+}
+
+impl Drop for Meter {
+    fn drop(&mut self) {
+        self.address.change_memory(self.reading.get_mut().memory_bytes, 0);
+    }
+}
