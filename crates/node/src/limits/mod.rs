@@ -110,7 +110,7 @@ impl ConnectionLimits {
 }
 
 /// One IPv6 host commonly has a whole /64.
-fn host(address: IpAddr) -> IpAddr {
+pub(crate) fn host(address: IpAddr) -> IpAddr {
     match address {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         v4 => v4,

@@ -9,6 +9,7 @@ pub(crate) mod frame;
 pub(crate) mod handshake;
 mod link;
 mod links;
+mod places;
 mod retransmission;
 
 pub(crate) use dialling::{greet, serve, spread_quarantine};

@@ -1,6 +1,7 @@
 //! Each attack of the `hostile` program, by a player and by a stranger at once; and what an offender is told.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -270,4 +271,49 @@ fn strangers_get_no_more_handshakes_at_the_peer_port_than_their_rate() {
     }
     assert!(f64::from(HANDSHAKES) * HANDSHAKE < 100.0 * (11.0 + start.elapsed().as_secs_f64()));
     assert_eq!(fixture.player("bystander").count(), 1);
+}
+
+#[test]
+fn bytes_that_belong_to_no_request_count_against_their_address() {
+    const RATE: f64 = 100.0;
+    let fixture = Fixture::secure(1, &[&format!("--address-rate={RATE}")]);
+    let (mut stream, start) = (fixture.connect(0), Instant::now());
+    // Empty lines before a head are skipped, so that they would be in no request's size.
+    let padding = "\r\n".repeat(25_000);
+    for _ in 0..6 {
+        stream.write_all(format!("{padding}GET /livez HTTP/1.1\r\nHost: node\r\n\r\n").as_bytes()).unwrap();
+    }
+    let answers = exchange(stream, b"GET /livez HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n");
+    assert_eq!(String::from_utf8(answers).unwrap().matches("HTTP/1.1 200").count(), 7);
+    // Each such byte counts sixteenfold, but for a few thousand in each request.
+    assert!(6.0 * 45_000.0 * 16.0 / 4096.0 < RATE * (10.0 + start.elapsed().as_secs_f64()));
+}
+
+#[test]
+fn unfinished_heads_count_against_their_address() {
+    let fixture = Fixture::secure(1, &["--address-mib=1"]);
+    let mut strangers: Vec<_> = (0..60).map(|_| fixture.connect(0)).collect();
+    let head = format!("GET /livez HTTP/1.1\r\nConnection: close\r\nX: {}", "a".repeat(60_000));
+    for stranger in &mut strangers {
+        let _closed_already = stranger.write_all(head.as_bytes()).and_then(|()| stranger.flush());
+    }
+    assert_eq!(fixture.player("bystander").count(), 1);
+    let answered = strangers.into_iter().filter_map(|stranger| exchange(stranger, b"\r\n\r\n").pop()).count();
+    assert!(answered * head.len() < 2 << 20, "{answered} heads were kept");
+}
+
+#[test]
+fn silent_strangers_at_the_peer_port_make_way_for_a_newcomer() {
+    let fixture = Fixture::secure(1, &[]);
+    loom_local::allow_many_sockets();
+    let port: SocketAddr = fixture.cluster.peer_address(0).parse().unwrap();
+    let connect_from = |host| {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
+        socket.connect(&port.into()).unwrap();
+        socket
+    };
+    let _strangers: Vec<_> = [2, 3].into_iter().cycle().take(1024).map(connect_from).collect();
+    let alert = exchange(connect(&port.to_string(), None), b"this is not TLS");
+    assert!(!alert.is_empty(), "the newcomer was not even read");
 }
