@@ -88,9 +88,9 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
         let (socket, from) = stream::next_connection(&listener).await;
         if let Some((permit, by_address)) = permits(&node, from) {
             let (has_had_request, upgrade) = Default::default();
-            let meter = by_address.as_ref().map(|by_address| Arc::new(Meter::new(by_address)));
+            let meter = by_address.as_ref().map(|by_address| Arc::new(node.connection_limits.meter(by_address)));
             let visit = Visit { node: node.clone(), names: names.clone(), by_address, meter, has_had_request, upgrade };
-            tokio::spawn(visit.serve(socket, permit));
+            tokio::spawn(visit.serve_until_evicted(socket, permit));
         } else if let Some(skipped) = REFUSALS.pass() {
             tracing::warn!(%from, skipped, "refused a client: over the open-file limit, or --address-connections");
         }
@@ -104,6 +104,20 @@ fn permits(node: &Node, from: IpAddr) -> Option<(Permit, Option<Permit>)> {
 }
 
 impl Visit {
+    async fn serve_until_evicted(self, socket: TcpStream, permit: Permit) {
+        let meter = self.meter.clone();
+        let eviction = async {
+            match meter {
+                Some(meter) => meter.eviction().await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            () = self.serve(socket, permit) => {}
+            () = eviction => {}
+        }
+    }
+
     async fn serve(self, socket: TcpStream, permit: Permit) {
         if let Some(by_address) = &self.by_address {
             by_address.account().pay(cost::HANDSHAKE).await;

@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::account::Account;
+use super::strangers::Strangers;
 use super::{Permit, cost};
 use crate::clock;
 
@@ -18,14 +20,20 @@ use crate::clock;
 const FREE_BYTES: usize = 4 << 10;
 /// A head may share a whole TLS record with the start of its body. Its token is looked at without a wait for the address.
 const UNPAUSED_BYTES: usize = FREE_BYTES + (17 << 10);
+/// Beyond that it pauses after each read even without a debt, so that its address's burst is not spent in one turn.
+const LEAST_PAUSE: Duration = Duration::from_millis(1);
 /// The most that may be read for a request with a token, beyond twice its size. It allows for reading ahead.
 const MAX_SPARE_BYTES: usize = 256 << 10;
-/// A buffer grows by doubling, and is kept for the next request.
-const MEMORY_PER_BYTE: usize = 2;
+/// HTTP's buffer grows by doubling and is kept for the next request, and TLS has one of its own.
+const MEMORY_PER_BYTE: usize = 3;
 
 /// One connection's.
 pub(crate) struct Meter {
     address: Arc<Account>,
+    strangers: Arc<Strangers>,
+    /// Its number among those.
+    serial: u64,
+    eviction: Arc<Notify>,
     reading: Mutex<Reading>,
 }
 
@@ -48,8 +56,15 @@ pub(crate) struct Serving<'a> {
 }
 
 impl Meter {
-    pub(crate) fn new(by_address: &Permit) -> Self {
-        Self { address: by_address.account.clone(), reading: Mutex::default() }
+    pub(super) fn new(address: Arc<Account>, strangers: Arc<Strangers>) -> Self {
+        let eviction = Arc::new(Notify::new());
+        let serial = strangers.add(eviction.clone());
+        Self { address, strangers, serial, eviction, reading: Mutex::default() }
+    }
+
+    /// Waits until the connection must be closed, to make room for others that have shown no token either.
+    pub(crate) async fn eviction(&self) {
+        self.eviction.notified().await;
     }
 
     /// Counts one read. Returns how long the next must wait, or an error if the connection must be closed.
@@ -67,12 +82,13 @@ impl Meter {
         self.address.charge(now, bytes.min(reading.raw_bytes - FREE_BYTES) as u64 * cost::TLS_BYTE);
         let memory_bytes = reading.raw_bytes * MEMORY_PER_BYTE;
         if memory_bytes > reading.memory_bytes {
+            self.strangers.grow(self.serial, memory_bytes - reading.memory_bytes);
             self.address.change_memory(std::mem::replace(&mut reading.memory_bytes, memory_bytes), memory_bytes);
             if self.address.is_too_much_memory(memory_bytes) {
                 return Err(io::ErrorKind::QuotaExceeded.into());
             }
         }
-        Ok(if reading.raw_bytes > UNPAUSED_BYTES { self.address.debt(now) } else { Duration::ZERO })
+        Ok(if reading.raw_bytes > UNPAUSED_BYTES { self.address.debt(now).max(LEAST_PAUSE) } else { Duration::ZERO })
     }
 
     /// A request's head has come, without a token that is good for it.
@@ -84,6 +100,7 @@ impl Meter {
 
     /// A request's head has come, with a token. Its address gets back what it has paid for the request.
     pub(crate) fn begin_serving<'a>(&'a self, sender: &'a Permit, head_bytes: usize) -> Serving<'a> {
+        self.strangers.remove(self.serial);
         let mut reading = self.reading.lock();
         self.address.refund(reading.raw_bytes.saturating_sub(FREE_BYTES) as u64 * cost::TLS_BYTE);
         reading.kept_bytes = reading.kept_bytes.max(head_bytes.saturating_sub(FREE_BYTES) * MEMORY_PER_BYTE);
@@ -112,6 +129,7 @@ impl Drop for Serving<'_> {
 
 impl Drop for Meter {
     fn drop(&mut self) {
+        self.strangers.remove(self.serial);
         self.address.change_memory(self.reading.get_mut().memory_bytes, 0);
     }
 }

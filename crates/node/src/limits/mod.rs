@@ -2,6 +2,7 @@
 
 mod account;
 mod meter;
+mod strangers;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use self::account::{Account, BURST};
 pub(crate) use self::account::{Quota, cost};
 pub(crate) use self::meter::Meter;
+use self::strangers::Strangers;
 use crate::clock;
 
 /// A connection's memory is counted in whole steps of this size, so that most messages change no shared count.
@@ -25,6 +27,8 @@ const MEMORY_STEP_BYTES: usize = 4 << 10;
 pub(crate) struct Limits {
     pub(crate) client_connections: usize,
     pub(crate) peer_handshakes: usize,
+    /// For all HTTP connections that have never shown a token.
+    pub(crate) strangers_bytes: usize,
     pub(crate) address: Quota,
     pub(crate) player: Quota,
     /// For operators too.
@@ -36,6 +40,7 @@ pub(crate) struct Limits {
 pub(crate) struct ConnectionLimits {
     limits: Limits,
     accounts: Mutex<Accounts>,
+    strangers: Arc<Strangers>,
 }
 
 /// An account outlives its connections until it is settled, or else connecting again would renew its burst.
@@ -63,7 +68,7 @@ pub(crate) struct Permit {
 
 impl ConnectionLimits {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self { limits, accounts: Mutex::default() }
+        Self { limits, accounts: Mutex::default(), strangers: Arc::new(Strangers::new(limits.strangers_bytes)) }
     }
 
     /// For every connection, as long as it lasts.
@@ -74,6 +79,11 @@ impl ConnectionLimits {
     /// For a connection that no token stands for.
     pub(crate) fn permit_for_address(&self, address: IpAddr) -> Option<Permit> {
         self.permit(Holder::Address(host(address)), self.limits.address)
+    }
+
+    /// For an HTTP connection, which has this permit for its address.
+    pub(crate) fn meter(&self, by_address: &Permit) -> Meter {
+        Meter::new(by_address.account.clone(), self.strangers.clone())
     }
 
     /// For a connection to the peer port that has not shown a node's certificate yet.

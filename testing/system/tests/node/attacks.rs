@@ -317,3 +317,16 @@ fn silent_strangers_at_the_peer_port_make_way_for_a_newcomer() {
     let alert = exchange(connect(&port.to_string(), None), b"this is not TLS");
     assert!(!alert.is_empty(), "the newcomer was not even read");
 }
+
+#[test]
+fn the_oldest_connections_without_a_token_make_way_whatever_their_addresses_may_take() {
+    let fixture = Fixture::secure(1, &["--memory-mib=64", "--address-mib=1000", "--address-rate=0"]);
+    let mut strangers: Vec<_> = (0..200).map(|_| fixture.connect(0)).collect();
+    let head = format!("GET /livez HTTP/1.1\r\nConnection: close\r\nX: {}", "a".repeat(60_000));
+    for stranger in &mut strangers {
+        let _closed_already = stranger.write_all(head.as_bytes()).and_then(|()| stranger.flush());
+    }
+    assert_eq!(fixture.player("bystander").count(), 1);
+    assert!(exchange(strangers.remove(0), b"\r\n\r\n").is_empty(), "the oldest is closed");
+    assert!(!exchange(strangers.pop().unwrap(), b"\r\n\r\n").is_empty(), "the newest is served");
+}
