@@ -1,0 +1,25 @@
+# gateway-7: long live updates were charged to the player who watched
+
+## How it showed
+
+In `gateway_changes_are_charged` a player only reads and pings, while a server changes 200 KB of the view 20 times a second. Before: "a ping waited 9.7 s,
+and he was disconnected with `overloaded`". After: "in 40 s he read 159935 changes, a ping waited 0.0 s, and he was not disconnected".
+
+## Cause
+
+The connection guessed from a message whether it was part of a snapshot, and took any message without a stamp for one. That is every message of a long update
+but its last.
+
+## Fix
+
+The gateway says what the client has asked for: `Driver::note_first_update`, with the size of a mirror's first update. Nothing else of a mirror is charged,
+not even the snapshot after a handover to another lane. It is charged whole when it is built, so ending the mirror after one message saves nothing.
+
+## Test
+
+`mirrors::first_updates_count_against_the_rate_and_live_ones_do_not_however_long` in the `node` system tests. Without the fix the player was refused with 429
+after a live update.
+
+## Cost
+
+None in format. A large first update puts its player in debt at once, for 5 s at most, where it did so message by message.
