@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use compact_str::CompactString;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 
 use super::fields::Fields;
+use super::scanner::{Scanner, unquote};
 use crate::message::{mirror_id, window_of};
 use crate::refusal::{checked_call, malformed};
 use crate::timing::{Cause, Span, Stage, Stages};
@@ -26,14 +26,19 @@ impl Fields<'_> {
             Ok("call") => return self.call().map(ClientMessage::Call),
             Ok("subscribe") => path("context", self.context).and_then(|context| {
                 let incarnation = optional("incarnation", self.incarnation, number)?;
-                Ok(ClientMessage::Subscribe { context, from: optional("from", self.from, number)?, incarnation })
+                let (from, cluster) =
+                    (optional("from", self.from, number)?, optional("cluster", self.cluster, number)?);
+                Ok(ClientMessage::Subscribe { context, from, incarnation, cluster })
             }),
             Ok("unsubscribe") => path("context", self.context).map(ClientMessage::Unsubscribe),
-            Ok("mirror") => self.id().map(|id| ClientMessage::Mirror {
-                id,
-                context: string("context", self.context).unwrap_or_default().into(),
-                // A stamp that this node can't read is one that it can't resume from.
-                from: string("from", self.from).ok().and_then(|from| from.parse().ok()),
+            Ok("mirror") => self.id().and_then(|id| {
+                Ok(ClientMessage::Mirror {
+                    id,
+                    context: string("context", self.context).unwrap_or_default().into(),
+                    // A stamp that this node can't read is one that it can't resume from.
+                    from: string("from", self.from).ok().and_then(|from| from.parse().ok()),
+                    identity: optional("identity", self.identity, number)?,
+                })
             }),
             Ok("sync") => self.id().and_then(|id| Ok(ClientMessage::Sync { id, n: number("n", self.n)? })),
             Ok("unmirror") => self.id().map(ClientMessage::Unmirror),
@@ -91,6 +96,7 @@ impl Fields<'_> {
                 context: context()?,
                 next: number("next", self.next)?,
                 incarnation: optional("incarnation", self.incarnation, number)?.unwrap_or(0),
+                cluster: optional("cluster", self.cluster, number)?,
             },
             "gap" => NodeMessage::Gap { context: context()?, next: number("next", self.next)? },
             "update" => NodeMessage::Update(MirrorUpdate {
@@ -98,6 +104,7 @@ impl Fields<'_> {
                 changes: optional("changes", self.changes, changes)?.unwrap_or_default(),
                 stamp: optional("stamp", self.stamp, |_, _| self.stamp())?,
                 synced: optional("synced", self.synced, number)?,
+                identity: optional("identity", self.identity, number)?,
             }),
             "error" if is_given(self.id) => NodeMessage::MirrorError { id: self.id()?, error: self.error()? },
             "error" if self.ended == Some("true") => NodeMessage::Ended { context: context()?, error: self.error()? },
@@ -131,7 +138,7 @@ impl Fields<'_> {
     }
 
     fn error(&self) -> Result<CallError, Fault> {
-        let Reason { code, message, retry, after_ms, moved_to, taken } = reason("error", self.error)?;
+        let Reason { code, message, retry, after_ms, moved_to, taken, early } = reason("error", self.error)?;
         let known = ErrorCode::ALL.into_iter().find(|known| known.as_str() == code);
         Ok(CallError {
             code: known.unwrap_or(ErrorCode::unknown(retry)),
@@ -139,6 +146,7 @@ impl Fields<'_> {
             after_ms,
             moved_to: moved_to.map(Box::new),
             is_declined: taken == Some(false),
+            is_early: early == Some(true),
         })
     }
 }
@@ -154,6 +162,7 @@ struct Reason {
     after_ms: Option<u32>,
     moved_to: Option<Path>,
     taken: Option<bool>,
+    early: Option<bool>,
 }
 
 fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {
@@ -162,11 +171,10 @@ fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {
 
 /// Each span is an array, to which later versions may add.
 fn stages(name: &str, raw: Option<&str>) -> Result<Arc<Stages>, Fault> {
-    let spans: Vec<Vec<&RawValue>> =
-        serde_json::from_str(raw.unwrap_or("null")).map_err(|error| format!("`{name}`: {error}"))?;
     let mut stages = Stages::default();
-    for items in spans {
-        let item = |at: usize| items.get(at).map(|item| item.get());
+    for span in items(name, raw)? {
+        let items = items(name, Some(span))?;
+        let item = |at: usize| items.get(at).copied();
         let (stage, cause) = (Stage::from_name(&string(name, item(0))?), Cause::from_name(&string(name, item(1))?));
         let span = Span::new(stage, cause, string(name, item(2))?.into(), number(name, item(3))?);
         stages.push(match optional(name, item(4), string)? {
@@ -178,15 +186,21 @@ fn stages(name: &str, raw: Option<&str>) -> Result<Arc<Stages>, Fault> {
 }
 
 fn changes(name: &str, raw: Option<&str>) -> Result<Vec<Arc<Change>>, Fault> {
-    let fault = |error| format!("`{name}`: {error}");
-    let lists: Vec<Vec<&RawValue>> = serde_json::from_str(raw.unwrap_or("null")).map_err(fault)?;
     let mut changes = Vec::new();
-    for items in lists {
+    for change in items(name, raw)? {
+        let items = items(name, Some(change))?;
         let keys: Vec<CompactString> =
-            serde_json::from_str(items.first().map_or("null", |keys| keys.get())).map_err(fault)?;
-        changes.push(Arc::new(Change::new(keys.into(), items.get(1).map(|value| payload(value.get())))));
+            serde_json::from_str(items.first().unwrap_or(&"null")).map_err(|error| format!("`{name}`: {error}"))?;
+        changes.push(Arc::new(Change::new(keys.into(), items.get(1).copied().map(payload))));
     }
     Ok(changes)
+}
+
+/// The texts of an array's items.
+fn items<'a>(name: &str, raw: Option<&'a str>) -> Result<Vec<&'a str>, Fault> {
+    let mut items = Vec::new();
+    let scanned = Scanner::new(raw.unwrap_or("null").as_bytes()).items(|it| it.value().map(|item| items.push(item)));
+    scanned.map(|()| items).map_err(|_| format!("`{name}` must be an array of arrays"))
 }
 
 /// Many JSON libraries write an absent field as `null`.
@@ -203,10 +217,6 @@ fn optional<'a, T>(
 }
 
 fn string<'a>(name: &str, raw: Option<&'a str>) -> Result<Cow<'a, str>, Fault> {
-    let unquote = |raw: &'a str| match raw.strip_prefix('"')?.strip_suffix('"')? {
-        plain if !plain.as_bytes().contains(&b'\\') => Some(Cow::Borrowed(plain)),
-        _ => serde_json::from_str(raw).ok().map(Cow::Owned),
-    };
     raw.and_then(unquote).ok_or_else(|| format!("`{name}` must be a string"))
 }
 

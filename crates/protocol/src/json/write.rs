@@ -9,7 +9,7 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
     let mut text = Text(out);
     match message {
         ClientMessage::Call(call) => return write_call(call, out),
-        ClientMessage::Subscribe { context, from, incarnation } => {
+        ClientMessage::Subscribe { context, from, incarnation, cluster } => {
             text.path(r#"{"op":"subscribe","context":"#, context);
             if let Some(from) = from {
                 text.number(r#","from":"#, *from);
@@ -17,13 +17,19 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
             if let Some(incarnation) = incarnation {
                 text.number(r#","incarnation":"#, *incarnation);
             }
+            if let Some(cluster) = cluster {
+                text.number(r#","cluster":"#, *cluster);
+            }
         }
         ClientMessage::Unsubscribe(context) => text.path(r#"{"op":"unsubscribe","context":"#, context),
-        ClientMessage::Mirror { id, context, from } => {
+        ClientMessage::Mirror { id, context, from, identity } => {
             text.number(r#"{"op":"mirror","id":"#, (*id).into());
             text.string(r#","context":"#, context);
             if let Some(from) = from {
                 text.string(r#","from":"#, &from.to_string());
+            }
+            if let Some(identity) = identity {
+                text.number(r#","identity":"#, *identity);
             }
         }
         ClientMessage::Sync { id, n } => {
@@ -60,11 +66,14 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             text.number(r#","time":"#, *time);
         }
         NodeMessage::Window(calls) => text.number(r#"{"op":"window","calls":"#, calls.get().into()),
-        NodeMessage::Subscribed { context, next, incarnation } => {
+        NodeMessage::Subscribed { context, next, incarnation, cluster } => {
             text.path(r#"{"op":"subscribed","context":"#, context);
             text.number(r#","next":"#, *next);
             if *incarnation > 0 {
                 text.number(r#","incarnation":"#, *incarnation);
+            }
+            if let Some(cluster) = cluster {
+                text.number(r#","cluster":"#, *cluster);
             }
         }
         NodeMessage::Output(output) => {
@@ -233,6 +242,9 @@ impl Text<'_> {
         if let Some(synced) = update.synced {
             self.number(r#","synced":"#, synced);
         }
+        if let Some(identity) = update.identity {
+            self.number(r#","identity":"#, identity);
+        }
     }
 
     fn stages(&mut self, stages: &Stages) {
@@ -259,6 +271,9 @@ impl Text<'_> {
         }
         if error.is_declined {
             self.literal(r#","taken":false"#);
+        }
+        if error.is_early {
+            self.literal(r#","early":true"#);
         }
         if let Some(path) = &error.moved_to {
             self.path(r#","moved_to":"#, path);

@@ -33,7 +33,7 @@ impl Bench {
             Moment(0),
             connection,
             Path::root(),
-            Start { from: Some(from), incarnation: None },
+            Start { from: Some(from), ..Start::default() },
         );
         connection
     }
@@ -52,7 +52,7 @@ impl Bench {
             let incarnation = Incarnation { number: 0, first: 0, end: None };
             let feed =
                 Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
-            self.subscriptions.handle_feed(Moment(0), clients, feed);
+            self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
         }
         for (connection, message) in clients.messages() {
             if let NodeMessage::Output(output) = message {
@@ -152,7 +152,7 @@ fn one_far_behind_on_many_contexts_gets_all_outputs_and_few_in_any_turn() {
     for name in 0..CONTEXTS {
         let context: Path = format!("/hall:{name}").parse().unwrap();
         awaited.insert(context.clone(), 1);
-        subscriptions.subscribe(Moment(0), ConnectionId(1), context, Start { from: Some(1), incarnation: None });
+        subscriptions.subscribe(Moment(0), ConnectionId(1), context, Start { from: Some(1), ..Start::default() });
     }
     let mut read = 0;
     for _ in 0..100 {
@@ -168,7 +168,7 @@ fn one_far_behind_on_many_contexts_gets_all_outputs_and_few_in_any_turn() {
             let Watch { context, token, .. } = *watch;
             let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
             let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
-            subscriptions.handle_feed(Moment(0), clients, feed);
+            subscriptions.handle_feed(&lane.uplink(Moment(0)), clients, feed);
         }
         assert!(clients.len() * OUTPUT_BYTES < 4 << 20, "one turn has {} messages", clients.len());
         for (_, message) in clients.messages() {
