@@ -28,8 +28,8 @@ now pauses for a millisecond after each read. Counting memory twofold left +46 M
 ## Test
 
 In the `node` system tests, `attacks::bytes_that_belong_to_no_request_count_against_their_address` and `unfinished_heads_count_against_their_address` failed
-without the fix. `the_oldest_connections_without_a_token_make_way_whatever_their_addresses_may_take` checks the bound on all addresses; it was written with
-that bound, and not run without it. The sender's side of the meter has no test of its own.
+without the fix. `the_oldest_connections_without_a_token_make_way_whatever_their_addresses_may_take` checks the bound on all addresses; it fails when
+that bound is set out of reach. The sender's side of the meter has no test of its own.
 
 ## Cost
 
