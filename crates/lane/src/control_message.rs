@@ -1,5 +1,6 @@
 //! What one lane's control says to another's.
 
+use loom_cluster::RuleRecord;
 use loom_engine::{DeadLetterId, DeadLetterListing, TaskListing, TaskRef};
 use loom_protocol::Path;
 use loom_units::{GenerationId, NodeId, ShardId, Term};
@@ -22,6 +23,14 @@ pub(crate) enum Message {
     Salvage(ShardId),
     /// An operator waits for this shard's preferred leader to lead it again.
     EndProbation(ShardId),
+    /// Asks a node, on behalf of another's drain, to answer if it is not draining itself.
+    AskIfStaying(TaskId),
+    /// That answer.
+    Staying(TaskId),
+    /// Asks a node to take in `rule`, if there is one, and to answer once its disk has all the rules that it knows.
+    SaveRule { task_id: TaskId, target: String, rule: Option<RuleRecord> },
+    /// That answer, with the node's rule for the target.
+    SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
 }
 
 impl Message {

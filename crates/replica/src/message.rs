@@ -4,6 +4,8 @@ use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::budget::{Fullness, Room};
+use crate::lineages::Rejoined;
 use crate::log::Position;
 use crate::saved::Manifest;
 use crate::{RecoveryStatus, SegmentPart};
@@ -20,6 +22,8 @@ pub struct Message {
     /// The sender's term; in a pre-vote and its grant, the term that would follow.
     pub(crate) term: Term,
     pub(crate) recovery_status: RecoveryStatus,
+    /// That of the sender's flush mark. It is the same throughout a generation.
+    pub(crate) lineage: u64,
     pub(crate) body: Body,
 }
 
@@ -116,6 +120,11 @@ pub(crate) enum Body {
 }
 
 impl Body {
+    /// Whether it counts only from the lineage that last rejoined. A recovery election is open to any.
+    pub(crate) fn needs_lineage(&self) -> bool {
+        matches!(self, Self::Vote { .. } | Self::Ack(_) | Self::Mismatch { .. } | Self::WantChunk { .. })
+    }
+
     /// Whether it tells of a vote, the sender's own as a candidate included, which must be on the disk first.
     pub(crate) fn needs_flush(&self) -> bool {
         match self {
@@ -171,8 +180,13 @@ pub(crate) struct Ack {
     pub(crate) is_ready_to_lead: bool,
     /// How many bytes it takes beyond `flushed`.
     pub(crate) credit: u64,
-    /// Whether that credit is only meant for checkpoints and elections.
-    pub(crate) is_disk_full: bool,
+    /// How many it would take if nothing waited for its disk.
+    pub(crate) most_credit: usize,
+    pub(crate) fullness: Fullness,
+    /// Whether its own log has used up its credit, so that it can't be sent the manifest which would trim that.
+    pub(crate) wants_snapshot: bool,
+    /// What its disk can take of checkpoints.
+    pub(crate) room: Room,
 }
 
 /// A replica's account of itself: a request to rejoin, and what a recovery election is planned from.
@@ -187,6 +201,12 @@ pub(crate) struct Status {
     pub(crate) committed: Position,
     /// The nodes that an operator has declared lost.
     pub(crate) lost: Vec<NodeId>,
+    /// The furthest entry that an append of this term has asked it about.
+    pub(crate) probed: Position,
+    /// How the *receiver's* node last rejoined, by the sender's log.
+    pub(crate) receiver: Option<Rejoined>,
+    /// Whether it has been told that the shard has had a leader.
+    pub(crate) is_founded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::schema::{Build, Kind, SchemaId};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now};
 
 pub use founding::InitError;
 pub use message::Message;
@@ -158,6 +158,13 @@ impl Membership {
         self.state.former = Some(former);
     }
 
+    /// Tells it the cluster's time, before the first turn and whenever that may have been revised.
+    pub fn set_time(&mut self, now: Now) {
+        if self.state.time.replace(now).is_none() && self.speaker.is_some() {
+            self.state.publish_own(now.moment);
+        }
+    }
+
     /// Whether the node belongs to a cluster but has lost its saved directory, and no other node has told it all again.
     pub fn has_lost_log(&self) -> bool {
         self.state.has_lost_log()
@@ -215,10 +222,25 @@ impl Membership {
         }
     }
 
-    /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more.
-    pub fn set_rule(&mut self, now: Moment, target: String, place: Option<Place>) {
+    /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more. Returns its record.
+    ///
+    /// It outranks the rule that this node knows of. By the time, it also outranks an earlier one that has yet to be heard
+    /// of, such as that of a call which failed.
+    pub fn set_rule(&mut self, now: Now, target: String, place: Option<Place>) -> RuleRecord {
         let version = self.directory().rule(&target).map_or(0, |rule| rule.version).saturating_add(1);
-        self.state.learn(now, Record::Rule(RuleRecord { target, version, place }));
+        let rule = RuleRecord { target, version: version.max(now.unix_ms), place };
+        self.handle_rule(now.moment, rule.clone());
+        rule
+    }
+
+    /// A rule that has come ahead of gossip.
+    pub fn handle_rule(&mut self, now: Moment, rule: RuleRecord) {
+        self.state.learn(now, Record::Rule(rule));
+    }
+
+    /// Whether every rule in the directory has been in an [`Action::Save`].
+    pub fn has_saved_rules(&self) -> bool {
+        self.speaker.as_ref().is_some_and(|speaker| !speaker.saver.has_unsaved_rules(&self.state))
     }
 
     /// Tells the cluster about a shard that this lane leads.
@@ -328,7 +350,11 @@ impl Membership {
 /// Merges a delta's records, and returns the stretch of our history that its sender need not be told.
 fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, crate::Cursor) {
     let (before, own_version) = (state.directory.cursor(), state.own.version);
-    for record in delta.records.drain(..) {
+    let mut published_ms = delta.published_ms.iter().copied();
+    for mut record in delta.records.drain(..) {
+        if let Record::Node(node) = &mut record {
+            node.published_ms = published_ms.next().unwrap_or(0);
+        }
         state.learn(now, record);
     }
     let refuted = state.own.version != own_version;

@@ -94,6 +94,7 @@ impl Executor {
             clock: parts.core.state.totals.clock,
             draws: Vec::new(),
             spent: Spent::default(),
+            loose_parcels: 0,
         };
         branch.answer(&mut parts.core, PrepareResult::Returned(returned, job.history.run_times.total()));
         self.retire(parts, job);

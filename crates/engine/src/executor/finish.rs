@@ -119,6 +119,7 @@ impl Executor {
             clock: core.state.totals.clock,
             draws: footprint.draws.risen(),
             spent: footprint.spent,
+            loose_parcels: footprint.loose_parcels.0,
         };
         self.note_run(core, &mut job, began);
         let (branch, took) = (job.branch().expect("it is still one"), job.history.run_times.total());

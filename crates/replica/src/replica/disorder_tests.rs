@@ -158,7 +158,10 @@ impl Disorder {
             19..=23 => Body::RecoveryVote,
             24..=33 => Body::Ack(Ack {
                 credit: 1 << 20,
-                is_disk_full: false,
+                most_credit: 1 << 20,
+                fullness: crate::Fullness::Roomy,
+                wants_snapshot: false,
+                room: crate::budget::Room::AMPLE,
                 agreed: self.index(),
                 flushed: self.index(),
                 members_version: self.index(),
@@ -173,6 +176,9 @@ impl Disorder {
                     last,
                     committed: last,
                     lost: Vec::new(),
+                    probed: last,
+                    receiver: None,
+                    is_founded: false,
                 }))
             }
         }
@@ -187,6 +193,7 @@ impl Disorder {
             to_generation: self.replica.outbox.generation,
             term,
             recovery_status: statuses[self.random.below(3) as usize],
+            lineage: 1,
             body: self.body(term),
         };
         self.replica.handle_message(self.now, NodeId(2 + self.random.below(3)), message);

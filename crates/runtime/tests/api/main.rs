@@ -10,6 +10,8 @@ mod limits;
 mod lossy;
 mod nesting;
 mod placement;
+mod restores;
+mod round_trips;
 mod stored_schema;
 mod tasks;
 mod ticks;
