@@ -152,6 +152,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             job.respond_now(core, &Response::Postponed("its receiver is being restored".into()));
             return Err(Stop::Over);
         }
+        Known::Nothing if let Some(refusal) = &call_of(job).refusal => CallError::clone(refusal).into(),
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()
         }

@@ -12,6 +12,7 @@ mod nesting;
 mod old_gateways;
 mod placement;
 mod restores;
+mod rollouts;
 mod round_trips;
 mod stored_schema;
 mod tasks;
