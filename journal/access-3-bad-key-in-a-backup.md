@@ -27,3 +27,9 @@ Cells of unknown kinds are still stored, since nothing reads them. A retry recor
 ## Cost
 
 A restore sends its file to the cluster twice. That was not timed.
+
+## A second opinion
+
+The reproduction passes. By reading, the vetting refuses no backup that a node has written: only values of over 64 KiB are split between parts, and it decodes none of those.
+
+The garbled retry record is still open, as restore-3: `a_garbled_retry_record_is_found_before_anything_is_written` is expected to fail. A record can be split between parts, so that `VET` never sees it whole.

@@ -25,3 +25,7 @@ checks that every address in the file is empty, and not only the root. `SECURITY
 ## Cost
 
 None beyond that of [vetting](access-3-bad-key-in-a-backup.md).
+
+## A second opinion
+
+The reproduction passes. By reading, no other way for a part to write outside the extent was found.

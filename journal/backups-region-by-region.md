@@ -24,3 +24,8 @@ restores is refused. Only one snapshot of the whole world avoids that.
 ## Cost
 
 The file's header may have one more field. Other files are as before.
+
+## A second opinion
+
+The guide still advised this, and said too little of its price. A payment or a context that passes between two files' stamps can be restored at both ends or at neither, and no dead letter
+tells of it. That follows from the two stamps, and no restore can mend it. The guide now says so, and says when the procedure is sound.

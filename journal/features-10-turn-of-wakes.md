@@ -24,3 +24,7 @@ the longest turn indexes about as many timers as one event may set.
 ## Cost
 
 A restore of large contexts takes more events.
+
+## A second opinion
+
+The change was read, and its test passes. The reproduction counts elections, and was not run again on a machine that was too busy for that.

@@ -27,3 +27,8 @@ it is late, which is a whole window. Other calls with those dates are still refu
 ## Cost
 
 None.
+
+## A second opinion
+
+The check was wrong: it asked for a timer up to 15 s before it was due. It now waits until the old cluster's clock would have reached the time of the backup, and the same 10 s from then.
+Its control is unchanged. It passes with the fix, and at f884216 it still fails, with "the restore stopped halfway … refused (expired) …; its timer sleeps".

@@ -47,3 +47,15 @@ is never released now: at most 128 for a pair of contexts, which change no answe
 
 Removing the old records in a first pass needs a walk over every address of the subtree, misses the floors at aliases, and lets late duplicates in. Refusing until the addresses are empty
 would mean a wait of two retry windows, and discarding their dead letters.
+
+## A second opinion
+
+The three reproductions pass. The new guard `features_soak_in_place` deletes and restores a region of 14,000 contexts three times in its own cluster of five nodes, amid
+moves and kills, with payments on their way by address, by name, after changes of owner and to another region. Each backup but the first is of a cluster that has been restored. No payment was lost or repeated.
+
+Two things broke, and were mended: [a follow-up from outside was overwritten](follow-up-into-half-a-context.md), and [a restored floor was swept too soon](restored-floor-swept.md).
+
+Two are open, each with a test in `crates/runtime/tests/api/restores.rs` that is expected to fail.
+
+- restore-1: what an interrupted restore has loaded is listed by no owner. So it can't be deleted, and a second restore is `not_empty`. In a cluster that is in use, "start again in a new one" is no way out.
+- restore-2: a view of the subtree's root can show it before its owner lists it.

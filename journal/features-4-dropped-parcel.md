@@ -37,3 +37,10 @@ The check was first made in `Run::conclude`, after the application had returned.
 that succeeds: `a_cluster_under_any_faults_gives_the_answers_of_one_shard` failed, since its generated programs drop parcels. That test is unchanged.
 
 `Drop` can't tell: a parcel is dropped whenever it has been encoded for another shard, and by every unwinding. A plain count is fooled by a copy.
+
+## A second opinion
+
+The reproduction passes. No valid event was found that the check rejects. The test now also has, on one shard and on many, a parcel that is attached elsewhere after its first attaching was undone, and
+a context that changes owner twice in one event, so that the dry run does not see the first change. A run that still lacks an answer is suspended whatever `Scope::end` says.
+
+The changed test of a circle is as strict as before. It now asserts that each of the two addresses forwards to the other.

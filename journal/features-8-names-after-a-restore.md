@@ -33,3 +33,10 @@ loses a race for a name releases the others.
 
 Buckets have a new field, which is empty outside a restore, and each change of a name reads it. A restore sends three events for each name, and not two.
 An owner that exists when the restore begins must stay where it is until the end, which is one more reason to keep clients away.
+
+## A second opinion
+
+Both reproductions pass, and in `features_soak_in_place` no name of a restored context was free afterwards.
+
+The condition under Cost was a way to double a name: an owner that left between the vetting and `ADOPT` was created again at its old path. The command now sends `REJOIN` to a unique owner that it
+found present, which rejects if that is gone, and the restore stops. The test is `an_owner_that_has_left_during_a_restore_is_not_created_again`. It tests the event; the race in the command was not run.

@@ -25,3 +25,7 @@ At an unknown kind, `admit` refuses every name with `.`, `^` or `$` but the publ
 ## Cost
 
 None.
+
+## A second opinion
+
+Both reproductions pass. By the same route a server could still [call internal methods](internal-method-through-an-old-gateway.md) in a rollout, which is mended.

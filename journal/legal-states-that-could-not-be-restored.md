@@ -29,3 +29,10 @@ One new cell, at the root only, which is never backed up.
 ## Considered and not done
 
 Not running the upgrade on an empty root would skip it for a root of version 1 whose fields all have their defaults. Undoing it after each read would show its random numbers and its time anew each time.
+
+## A second opinion
+
+Its tests pass. Two cases are open, each with a test in `crates/runtime/tests/api/restores.rs` that is expected to fail.
+
+- restore-4: a root whose upgrade creates children is `not_empty` once anything has read it.
+- tasks-1: a context whose state is full of tasks can't be deleted until some have ended, since the deletion writes each again as an orphan.

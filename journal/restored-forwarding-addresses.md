@@ -19,3 +19,7 @@ It kept the date that it had in the backup, and the sweep drops those that are o
 ## Cost
 
 A restored forwarding address lasts for a window from the end of the restore.
+
+## A second opinion
+
+Its test passes. The sweep had the same fault with [restored floors](restored-floor-swept.md).

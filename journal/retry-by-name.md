@@ -23,3 +23,7 @@ A dead letter keeps its last redirect, which for a name is the alias's answer of
 ## Cost
 
 None.
+
+## A second opinion
+
+The reproduction passes. By reading, nothing was found against the fix.

@@ -68,7 +68,10 @@ impl Drive {
                 let copy = rmp_serde::from_slice(&rmp_serde::to_vec(&parcel).unwrap()).unwrap();
                 assert!(z.receive(parcel).is_ok() && a.receive(copy).is_ok());
             }
-            "bounce" => assert!(a.receive(z.hand_back(parcel).err().unwrap()).is_ok()),
+            "bounce" => {
+                let copy = rmp_serde::from_slice(&rmp_serde::to_vec(&parcel).unwrap()).unwrap();
+                assert!(z.receive_and_regret(parcel).is_err() && a.receive(copy).is_ok());
+            }
             "there-and-back" => {
                 assert!(z.receive(parcel).is_ok());
                 let parcel = z.give(&name("b"), &cx.address().child(&name("a"))).ok().unwrap();
@@ -126,14 +129,6 @@ impl Folder {
     #[internal]
     fn give_and_regret(&self, folder: &Name, to: &Address<Self>) -> Result<(), Refusal> {
         self.give(folder, to).and(Err(Refusal::Full))
-    }
-
-    /// Its error undoes the attaching, and holds the parcel.
-    #[internal]
-    fn hand_back(&self, folder: Parcel<Self>) -> Result<(), Parcel<Self>> {
-        let copy = rmp_serde::from_slice(&rmp_serde::to_vec(&folder).unwrap()).unwrap();
-        assert!(self.receive(folder).is_ok());
-        Err(copy)
     }
 
     #[internal]
