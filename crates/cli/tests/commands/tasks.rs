@@ -112,7 +112,11 @@ pub(crate) fn a_payment_whose_node_is_killed_is_credited_once_and_the_clock_lose
     keys.extend(provider.pay_until(&loom, ADA, 100));
     assert!(keys.len() >= 3 && keys.iter().all(|key| *key == keys[0]), "{keys:?}");
 
-    cluster.kill(cluster.host_of(ADA).unwrap());
+    // A failover can be over within a period, and the clock is to miss some.
+    let host = cluster.host_of(ADA).unwrap();
+    cluster.pause(host);
+    std::thread::sleep(Duration::from_millis(5 * PERIOD_MS));
+    cluster.kill(host);
     buy(&loom, ADA, 1);
     assert!(!provider.pay_until(&loom, ADA, 101).contains(&keys[0]));
     let clock: Clock = serde_json::from_value(loom.json(&format!("call {ADA} clock"))["ok"].take()).unwrap();
