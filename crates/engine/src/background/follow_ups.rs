@@ -35,6 +35,7 @@ use crate::state::{Slot, State};
 /// The most follow-ups in flight from one queue.
 const MAX_WINDOW: usize = 128;
 const RESEND_AFTER: Duration = Duration::from_millis(500);
+const MOST_DOUBLINGS: u32 = 2;
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 /// The most queues that are served in one turn, and the most senders whose pages are searched.
 const QUEUES_PER_TURN: usize = 512;
@@ -90,6 +91,10 @@ struct Queue {
     is_in_line: bool,
     /// When to start over, for want of an answer.
     deadline: Moment,
+    /// An error has brought that forward.
+    was_refused: bool,
+    /// How often its timeout has been doubled, because none of its answers came in time.
+    doublings: u32,
     window: Window,
 }
 
@@ -185,6 +190,9 @@ impl Queue {
 
     fn note_timeout(&mut self, in_flight: &mut InFlight<QueueId>) {
         self.window.note_timeout();
+        if !std::mem::take(&mut self.was_refused) {
+            self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+        }
         for sent in &mut self.sent {
             sent.is_overdue = true;
             in_flight.stop_counting(sent.request);
@@ -472,7 +480,7 @@ impl FollowUps {
             }
             if place == 0 {
                 queue.route = Some((destination.clone(), shard));
-                queue.deadline = resend_at(core);
+                queue.deadline = resend_at(core, queue.doublings);
             }
             if pending.redirect.is_some() {
                 // An earlier leader may have been the one to send it there.
@@ -525,7 +533,7 @@ impl FollowUps {
                 sent.outcome = Some(outcome);
                 self.in_flight.stop_counting(request);
                 queue.window.note_outcome();
-                queue.deadline = resend_at(core);
+                queue.deadline = resend_at(core, queue.doublings);
                 self.active.push(id);
             }
             Response::Postponed(reason) => {
@@ -557,6 +565,7 @@ impl FollowUps {
             | Response::Misnumbered(_) => {
                 if !sent.is_overdue {
                     queue.deadline = queue.deadline.min(now + RETRY_AFTER);
+                    queue.was_refused = true;
                 }
             }
         }
@@ -602,8 +611,8 @@ impl FollowUps {
 }
 
 /// When what is sent now is overdue. Its answer takes a commit here and one there.
-fn resend_at(core: &Core) -> Moment {
-    core.now.moment + RESEND_AFTER.max(core.commit_latency.allowance(0))
+fn resend_at(core: &Core, doublings: u32) -> Moment {
+    core.now.moment + (RESEND_AFTER * (1 << doublings)).max(core.commit_latency.allowance(0))
 }
 
 /// Changes how many follow-ups the sender at `slot` has pending.
