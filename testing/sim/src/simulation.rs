@@ -48,6 +48,8 @@ pub struct Simulation<W: Workload> {
     /// The connections that a script opened to subscribe, and what came on each.
     listeners: BTreeMap<u64, Vec<NodeMessage>>,
     retry_window: Duration,
+    /// The bound on one client's retry records.
+    record_bytes: u64,
     /// Calls sent before this may be refused as expired, for the clocks of two machines have been wrong.
     pub(crate) clocks_right_since: Moment,
     /// Machines that will never run again.
@@ -77,6 +79,7 @@ impl<W: Workload> Simulation<W> {
             mirrorers: Vec::new(),
             listeners: BTreeMap::new(),
             retry_window: shape.tuning.retry_window,
+            record_bytes: shape.tuning.records.server_bytes,
             clocks_right_since: Moment(0),
             destroyed: Vec::new(),
             has_faults: false,
@@ -404,7 +407,12 @@ impl<W: Workload> Simulation<W> {
     }
 
     fn await_replies(&mut self) -> Result<(), Violation> {
-        self.run_until("replies", |this| this.clients.iter().all(|client| client.open_calls() == 0))
+        let verdict = self.run_until("replies", |this| this.clients.iter().all(|client| client.open_calls() == 0));
+        let mut waiting = self.clients.iter().filter(|client| client.open_calls() > 0);
+        if verdict.is_err() && waiting.all(|client| client.is_kept_out_by_floors(&self.exchanges, self.record_bytes)) {
+            return verdict.map_err(|violation| Violation::new("floors", violation.evidence));
+        }
+        verdict
     }
 
     fn await_readiness(&mut self) -> Result<(), Violation> {

@@ -150,3 +150,25 @@ fn an_idle_shard_writes_nothing() {
 fn an_idle_shard_writes_nothing_though_it_has_a_subscriber() {
     assert_eq!(idle_writes(true).unwrap(), 0, "raft-12: packets with new entries");
 }
+
+/// Whether a client that acknowledges all it can is still served after calling so many addresses, if forty records fit.
+fn is_served_after_calling(addresses: u32) -> Result<bool, Violation> {
+    let mut shape = Shape::of(7);
+    shape.tuning.records.server_bytes = 40 * 256;
+    let mut stage = stage_in(&shape)?;
+    let client = stage.add_client(Some(GATEWAY));
+    let calls: Vec<_> = (0..60).map(|call| stage.submit(client, look(100 + call % addresses))).collect();
+    stage.run_for(ms(10_000))?;
+    Ok(calls.iter().all(|&call| stage.outcome(call).is_some()))
+}
+
+#[test]
+fn an_ack_frees_a_client_that_has_called_few_addresses() {
+    assert!(is_served_after_calling(3).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "floors-1")]
+fn an_ack_frees_a_client_that_has_called_many_addresses() {
+    assert!(is_served_after_calling(60).unwrap(), "floors-1: its floors fill its bound, and no `ack` frees them");
+}

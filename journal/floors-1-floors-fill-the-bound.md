@@ -1,0 +1,19 @@
+# floors-1: a client that has called very many addresses is kept out, and no `ack` frees it
+
+**This bug is open.**
+
+## How it showed
+The simulator's nemesis had been made to replace a client before it had called many addresses, after a seed had failed. With that change taken back, seed 3000000155 ends with a
+client that acknowledges all it can, and is still refused with `overloaded` 30 s after the last fault.
+
+## Cause
+An `ack` turns a client's records at a home into a *floor*, which must stay for a window, so that a late duplicate is not applied again. A floor counts 256 bytes against its subject's bound.
+So floors alone can fill the bound: 48 of them in that seed, and 262,144 for a player on real nodes. P34 promises that an `ack` frees the bound. Nothing is lost, and the client is served again when the oldest floors expire.
+
+## What would fix it
+An `ack` holds for all homes, so one floor for each client and shard could take the place of that client's others. It would have to go along with every move and be in every backup, as the expired dates are.
+That has not been tried.
+
+## Test
+`open_bugs::an_ack_frees_a_client_that_has_called_many_addresses` is expected to fail. The nemesis stays as it first was. A run that ends only with such clients fails `floors` in place of `progress`,
+and CI expects that of seed 3000000155 and of no other.
