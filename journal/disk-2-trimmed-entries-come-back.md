@@ -32,3 +32,13 @@ what must still be noticed. The simulator's disk brings entries back with `Harm:
 
 A trim writes about 30 bytes more. One case is left in a log of format 4, and errs towards stale: the entry at the checkpoint's index came back in an overwritten version, the next is of
 a later term, and the last state was written before that index was known to be committed.
+
+## A second opinion
+
+`disk_restart_idle_shard` passes. Trims that empty a log held against racing purges and restarts ([disk-1](disk-1-no-space-then-kill.md#a-second-opinion)).
+
+One thing broke. A salvage gives up committed entries, so "the state had it committed" does not prove that an entry was the checkpoint's. A log from before a salvage, put back beside a later page store
+after a reboot, came up unverified and not stale, with the entries that had been given up. Now the next entry's term must not be earlier than the checkpoint's.
+`so_is_one_whose_committed_entries_a_salvage_has_given_up` failed before.
+
+The case that is left in format 4 was not tried. It needs overwritten entries and costs only the rebuilding of that replica, and nothing on its disk tells it from a log that was rewound.

@@ -132,6 +132,27 @@ fn a_log_from_before_its_checkpoint_is_stale_even_after_a_reboot() {
 }
 
 #[test]
+fn so_is_one_whose_committed_entries_a_salvage_has_given_up() {
+    let roomy = loom_replica::Settings { checkpoint_log_bytes: 1 << 20, tail_bytes: 1 << 30, ..small_settings() };
+    let mut world = World::five_with(roomy);
+    let before = ALL.map(|node| world.directory(node));
+    world.write(60);
+    let DataDirectory { state, entries, .. } = world.directory(0);
+    ALL.into_iter().zip(before).for_each(|(node, directory)| world.restart_with(node, directory));
+    world.salvage();
+    world.run(8000);
+    let checkpointed = world.view(0).checkpointed;
+    assert!(
+        entries.contains_key(&checkpointed) && entries.contains_key(&(checkpointed + 2)),
+        "{checkpointed} {:?}",
+        entries.keys()
+    );
+    world.power_off(0);
+    world.restart_with(0, DataDirectory { state, entries, ..world.directory(0) });
+    assert_eq!(world.recovery_status(0), Some(RecoveryStatus::Stale));
+}
+
+#[test]
 fn an_idle_only_replica_keeps_its_segments_when_its_manifest_is_missing() {
     let mut world = World::founding(1, 1, small_settings());
     world.write(10);
