@@ -37,3 +37,12 @@ The group tests `a_bad_sector_that_nobody_reads_is_found_and_repaired` and `a_le
 
 Reads that fail at all nodes for over five seconds can now cost a shard its spare replicas, until they have been rebuilt. The repeated read is made on the lane, like the scrub's.
 A split vote while another replica stands in for a healthy preferred leader also counts as a strike. A node still does not start if it can't read its log.
+
+## A second opinion
+
+`disk_bad_sector_scrub` and `disk_bad_sector_snapshot` pass, but the staggered tries broke. All reads of segments failed at five real nodes for 35 s. Three replicas gave up within 12 s, and the shard
+had not served 40 s after the reads worked again. Followers judged by the cluster's record of who is healthy, which a leader that can't read does not renew. The group test told them at once.
+
+So the tries are no longer staggered. After five, a replica says in its acknowledgements that it has a bad sector. The leader lets one at a time give up, itself first, and only while the other voters make a healthy quorum.
+`they_do_so_even_if_the_cluster_goes_on_taking_all_for_healthy` failed before. In three more runs of the same outage two replicas gave up, and the shard served again by itself.
+It costs a byte in each `append` and `ack`.

@@ -150,6 +150,8 @@ pub struct Append {
     /// committed.
     pub rejoin_grant: Option<LogIndex>,
     pub(crate) succession: Succession,
+    /// Whether the shard can spare the receiver, should it still have a bad sector.
+    pub(crate) may_give_up: bool,
 }
 
 /// How likely a leader thinks it that a follower will lead next. No promise rests on it.
@@ -175,6 +177,8 @@ pub(crate) struct Ack {
     pub(crate) agreed: LogIndex,
     /// And up to here that is durable.
     pub(crate) flushed: LogIndex,
+    /// Whether its disk keeps failing a read.
+    pub(crate) has_bad_sector: bool,
     pub(crate) members_version: LogIndex,
     /// Whether it could serve almost at once.
     pub(crate) is_ready_to_lead: bool,

@@ -133,7 +133,15 @@ impl Disorder {
         let rejoin_grant = if self.one_in(2) { Some(self.index()) } else { None };
         let succession =
             [Succession::None, Succession::Successor, Succession::Transferee][self.random.below(3) as usize];
-        Append { previous, entries, committed: self.index(), settled_version: self.index(), rejoin_grant, succession }
+        Append {
+            previous,
+            entries,
+            committed: self.index(),
+            settled_version: self.index(),
+            rejoin_grant,
+            succession,
+            may_give_up: false,
+        }
     }
 
     fn body(&mut self, term: Term) -> Body {
@@ -164,6 +172,7 @@ impl Disorder {
                 room: crate::budget::Room::AMPLE,
                 agreed: self.index(),
                 flushed: self.index(),
+                has_bad_sector: false,
                 members_version: self.index(),
                 is_ready_to_lead: self.one_in(2),
             }),

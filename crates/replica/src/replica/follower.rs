@@ -63,6 +63,9 @@ impl Replica {
     pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: Term, append: Append) {
         self.follow(now, from, term);
         self.note_succession(now, append.succession);
+        if append.may_give_up {
+            self.give_up_on_bad_sector();
+        }
         self.following.probed = self.following.probed.max(append.previous);
         self.settled_version = self.settled_version.max(append.settled_version);
         if let Some(index) = append.rejoin_grant.filter(|_| !self.may_acknowledge()) {
@@ -149,6 +152,7 @@ impl Replica {
                 Body::Ack(Ack {
                     agreed,
                     flushed,
+                    has_bad_sector: self.has_bad_sector(),
                     members_version: self.members.version,
                     is_ready_to_lead,
                     credit,

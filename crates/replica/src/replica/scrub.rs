@@ -36,7 +36,7 @@ impl Replica {
 
     /// A replica that finds damage gives up its vote and all its pages, so it looks only while the shard can do without
     /// it. An only replica gives up nothing, and its operator had better know.
-    pub(super) fn can_be_spared(&self, now: Moment) -> bool {
+    fn can_be_spared(&self, now: Moment) -> bool {
         let healthy = self.lead.as_ref().map_or(self.scrub.healthy_by_hearsay, |lead| lead.healthy);
         self.has_living_leader(now) && (healthy > self.members.quorum() || self.members.voters.len() == 1)
     }

@@ -67,6 +67,8 @@ pub(crate) struct World {
     pub(crate) unreliability: u64,
     /// Longer messages are lost.
     pub(crate) longest_message: usize,
+    /// How many replicas the cluster is said to take for healthy, if that is not the leader's latest count.
+    pub(crate) hearsay: Option<usize>,
     pub(crate) sent: BTreeMap<&'static str, u64>,
     /// The latest membership that any replica has applied.
     pub(crate) members: Members,
@@ -127,6 +129,7 @@ impl World {
             loses: Box::new(|_, _, _| false),
             unreliability: 0,
             longest_message: usize::MAX,
+            hearsay: None,
             sent: BTreeMap::new(),
             members: Members::default(),
             confirmed: BTreeSet::new(),
@@ -419,7 +422,7 @@ impl World {
     fn poll(&mut self, node: usize) {
         let (now, mut out) = (self.now, Vec::new());
         let leader = self.leader().and_then(|leader| self.nodes[leader].replica.as_ref());
-        let healthy = leader.map_or(0, Replica::healthy_replicas);
+        let healthy = self.hearsay.unwrap_or(leader.map_or(0, Replica::healthy_replicas));
         self.replica(node).handle_healthy_replicas(healthy);
         let checkpoint_at = make_checkpoints(now, self.replica(node));
         self.nodes[node].poll_at = self.replica(node).poll(now, &mut out).min(checkpoint_at);
