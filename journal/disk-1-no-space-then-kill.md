@@ -50,3 +50,13 @@ recovery of the log, during which writes wait and reads of old entries fail and 
 
 The first version of the test failed calls only in unbroken runs, and did not notice when this fix was taken out. The bug needs a truncation and a flush to
 succeed between two failed writes.
+
+## A second opinion
+
+It held.
+
+- `disk_no_space_then_kill` passes. So do four more runs each of `disk_errors_in_log` (262 failed calls, 114 cuts), `disk_power_five` (57 cuts) and `disk_power_one` (142 cuts).
+- Nodes ran under load on file systems in memory of 128 MiB, which another program filled to the last byte again and again. They were killed while full or just after, and also started while full.
+  In 59 rounds at one node and 50 at three, nothing was lost or set aside.
+- `purges_that_race_with_writes_change_nothing` is new. It purges on one thread while another appends, overwrites, trims, clears and removes at random, with failing writes at half of the seeds, and compares ten
+  restarts with a model. Over 1,400 seeds found no difference. A purge that meets an overwritten or cleared log can trip an assertion of the engine. That is caught, and costs a recovery of the log.

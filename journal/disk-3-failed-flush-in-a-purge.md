@@ -23,3 +23,7 @@ In `disk_copy_is_not_flushed` the reviewer saw 1 of 2 replicas come back. (Our o
 ## Cost
 
 That of disk-1.
+
+## A second opinion
+
+It held. `disk_copy_is_not_flushed` passes, and so do the runs with failing calls that [disk-1](disk-1-no-space-then-kill.md#a-second-opinion) lists.

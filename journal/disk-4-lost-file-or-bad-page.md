@@ -42,3 +42,11 @@ About 60 bytes in each batch, one more flush for each new file and for each purg
 Damage to the very last batch before a power loss, or damage that spares nothing after it, still passes for a torn write. The bytes on the disk are the same in both cases. Only a second flush
 before every acknowledgement could tell them apart, and that would double each commit's wait for the disk; it was not built. The replicas come back unverified, so this loses data only with
 `tolerate` 0. `damage_to_the_very_last_batch_is_noticed_after_a_power_loss` shows it, and is expected to fail.
+
+## A second opinion
+
+It held. Both reproductions pass, and none of the power cuts and full disks that [disk-1](disk-1-no-space-then-kill.md#a-second-opinion) lists had a sound log taken for damaged.
+`nothing_is_cut_off_after_a_failed_read` asserts what it did before.
+
+The very last batch was not tried again. A second flush before each acknowledgement is a fix that is left to try, perhaps only with `tolerate` 0.
+A file that was lost before the conversion has none, since format 4 leaves the same gaps by itself. `a_file_that_was_lost_before_the_conversion_is_missed` shows that, and is expected to fail.

@@ -24,3 +24,7 @@ In `disk_flushes_fail_for_a_second` the node ended with -6. Now it runs, and cat
 ## Cost
 
 A start reads up to two files of 32 MiB from the disk that it might have had in the cache.
+
+## A second opinion
+
+It held. `disk_flushes_fail_for_a_second` passes, and so do the runs with failing calls that [disk-1](disk-1-no-space-then-kill.md#a-second-opinion) lists.

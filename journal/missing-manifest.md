@@ -9,3 +9,5 @@
 **Test.** `an_idle_only_replica_keeps_its_segments_when_its_manifest_is_missing`, which fails without the fix.
 
 **Cost.** None.
+
+**A second opinion.** The change was read and its test was run, and nothing was found. No other experiment was aimed at it.

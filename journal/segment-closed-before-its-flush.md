@@ -10,3 +10,5 @@ log be trimmed.
 **Test.** `a_segment_stays_open_from_its_write_until_its_flush`, which fails without the fix. `disk_errors_in_pages` still passes.
 
 **Cost.** Up to four more descriptors for each replica that is writing a checkpoint.
+
+**A second opinion.** The change was read and its test was run, and nothing was found. No other experiment was aimed at it.

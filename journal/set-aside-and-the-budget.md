@@ -10,3 +10,5 @@ that room which an operator makes there is noticed.
 **Test.** `what_is_set_aside_counts_against_the_budget_once_and_until_it_is_removed`, which fails without the fix.
 
 **Cost.** Availability. A node whose old and new files don't fit `--disk-mib` together now counts as full before it has been rebuilt. It needs a larger budget, or an operator who moves `set-aside` elsewhere.
+
+**A second opinion.** The change was read and its test was run, and nothing was found. No other experiment was aimed at it.

@@ -56,7 +56,9 @@ impl Extent {
     /// What the directory's files prove. Fails with [`io::ErrorKind::InvalidData`] if some of that is not there.
     pub(crate) fn recover(listing: &Listing) -> io::Result<Self> {
         let record = unless_missing(fs::read(listing.directory.join(RECORD)))?;
-        let is_of_format_4 = record.as_ref().is_some_and(|record| record.len() <= POSITIONS_BYTES);
+        // A power loss during the conversion may have left the new length without the new bytes.
+        let is_of_format_4 =
+            record.as_ref().is_some_and(|record| record.iter().skip(POSITIONS_BYTES).all(|&byte| byte == 0));
         let record = record.unwrap_or_default();
         let tag = RandomState::new().hash_one(0);
         let mut extent = Self { first_files: [1; _], flushed: Default::default(), tag, is_of_format_4 };

@@ -13,6 +13,10 @@ use crate::given_up;
 use crate::shared::{RETRY_INTERVAL, Shared};
 use crate::store::Unflushed;
 
+/// Shrinking the log may copy all that is live in it. So it rests for at least this long, and so many times as long as it took.
+const SHRINK_INTERVAL: Duration = Duration::from_secs(1);
+const SHRINK_REST_FACTOR: u32 = 10;
+
 pub(crate) enum Request {
     Pages(ShardId, PageJob),
     PurgeLog,
@@ -30,6 +34,9 @@ pub(crate) struct StoreWriter {
     /// A purge that is asked for before this is skipped. The log asks again as it grows.
     next_purge: Instant,
     next_reclaim: Instant,
+    next_shrink: Instant,
+    /// How many batches the log had written when it was last shrunk. Without another, nothing more can have been trimmed.
+    shrunk_at_flushes: Option<u64>,
 }
 
 /// One shard's open jobs.
@@ -48,6 +55,8 @@ impl StoreWriter {
             purge_spacing,
             next_purge: Instant::now(),
             next_reclaim: Instant::now(),
+            next_shrink: Instant::now(),
+            shrunk_at_flushes: None,
         }
     }
 
@@ -87,6 +96,9 @@ impl StoreWriter {
                 if Instant::now() >= self.next_reclaim {
                     self.purge_log();
                 }
+                if Instant::now() >= self.next_reclaim.max(self.next_shrink) {
+                    self.shrink_log();
+                }
                 self.shared.is_reclaim_asked.store(false, Ordering::Relaxed);
             }
         }
@@ -103,6 +115,19 @@ impl StoreWriter {
         // An operator may have made room there.
         self.shared.usage.measure_set_aside();
         self.next_purge = Instant::now() + self.purge_spacing;
+    }
+
+    fn shrink_log(&mut self) {
+        let (began, flushes) = (Instant::now(), self.shared.counters.log_flushes.load(Ordering::Relaxed));
+        if self.shrunk_at_flushes == Some(flushes) {
+            return;
+        }
+        match self.shared.log.shrink() {
+            Ok(()) => self.shrunk_at_flushes = Some(flushes),
+            Err(error) => tracing::warn!(%error, "the log was not shrunk this time"),
+        }
+        self.shared.usage.measure_log();
+        self.next_shrink = Instant::now() + SHRINK_INTERVAL.max(began.elapsed() * SHRINK_REST_FACTOR);
     }
 
     fn take_turn(&mut self, place: usize) {

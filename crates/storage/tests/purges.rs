@@ -214,6 +214,30 @@ fn a_few_large_entries_are_purged_like_many_small_ones() {
     });
 }
 
+#[test]
+fn so_are_their_copies_beside_many_small_ones_that_live_on() {
+    let machine = Machine::new();
+    let node = Running::new(Options { log_files_per_lane: 16, budget_bytes: 32 << 20, ..machine.options() });
+    log_idle(&node, append(1..=30, 1, 1));
+    for index in 1..=8 {
+        let entries = vec![LogEntry { index: LogIndex(index), term: Term(1), data: vec![1; 2 << 20].into() }];
+        node.log(LogJob::Append { entries, state: Bytes::new(), mark: FlushMark { lineage: 7, serial: index } });
+        let holder = log_files(&machine, "raftlog").pop().unwrap();
+        node.log(LogJob::Trim(LogIndex(index - 1)));
+        // The file goes once its entry has been copied, unless the log is too small to be purged.
+        eventually("the entry is not copied", || {
+            node.disk.reclaim_log();
+            !holder.exists() || log_bytes(&machine) < 8 << 20
+        });
+    }
+    node.log(LogJob::Trim(LogIndex(8)));
+    eventually("the log takes over a quarter of the budget", || {
+        node.disk.reclaim_log();
+        log_bytes(&machine) < 8 << 20
+    });
+    assert_eq!(node.disk.read_entries(IDLE, LogIndex(30)..LogIndex(31), 1).unwrap(), [entry(30, 1)]);
+}
+
 fn identity(format: u32) -> String {
     let body = format!("format {format}\nnode n1\n");
     format!("{body}checksum {:08x}\n", crc32fast::hash(body.as_bytes()))
@@ -228,8 +252,14 @@ fn make_format_4(machine: &Machine) {
 #[test]
 fn a_directory_of_format_4_is_converted_with_all_that_its_kills_and_full_disks_left() {
     for is_next_file_reused in [false, true] {
-        check_conversion(is_next_file_reused);
+        check_conversion(is_next_file_reused, 40);
     }
+}
+
+/// A file system may store a file's new length before its new bytes.
+#[test]
+fn a_conversion_is_repeated_if_a_power_loss_has_left_only_the_length_of_its_record() {
+    check_conversion(false, 68);
 }
 
 #[test]
@@ -247,11 +277,22 @@ fn a_conversion_keeps_the_files_that_the_record_of_flushes_has_not_heard_of() {
     assert_eq!(machine.start().disk.saved_replicas().unwrap()[0].entries, Some(LogIndex(1)..=LogIndex(401)));
 }
 
-fn check_conversion(is_next_file_reused: bool) {
+/// A known issue. The files before the gap are just like those that format 4 had purged, and kept for reuse.
+#[test]
+#[should_panic(expected = "disk-4")]
+fn a_file_that_was_lost_before_the_conversion_is_missed() {
+    let machine = with_trimmed_log();
+    make_format_4(&machine);
+    fs::remove_file(&log_files(&machine, "raftlog")[1]).unwrap();
+    assert!(!machine.start().disk.set_aside().is_empty(), "disk-4: nobody misses the file");
+}
+
+fn check_conversion(is_next_file_reused: bool, record_bytes: u64) {
     let machine = with_trimmed_log();
     let before = copy(&machine);
     write_and_await_purge(&machine, &machine.start());
     make_format_4(&machine);
+    fs::File::options().write(true).open(machine.path("data/log/FLUSHED")).unwrap().set_len(record_bytes).unwrap();
     // Files that waited for reuse lie before a gap.
     let leaked = machine.path("data/log/0000000000000001.raftlog");
     fs::copy(&log_files(&before, "raftlog")[0], &leaked).unwrap();

@@ -14,7 +14,7 @@ const IDLE: ShardId = ShardId(0x200);
 const REMOVED: ShardId = ShardId(0x300);
 
 /// Each shard's state and entries.
-type Contents = BTreeMap<ShardId, (Bytes, Vec<LogEntry>)>;
+pub(super) type Contents = BTreeMap<ShardId, (Bytes, Vec<LogEntry>)>;
 
 fn append(shard: ShardId, indexes: RangeInclusive<u64>, term: u64) -> Job {
     let state = format!("{indexes:?} of {term}").into();
@@ -54,7 +54,7 @@ fn expected(batches: u64) -> Contents {
     contents
 }
 
-fn contents(log: &Log) -> Result<Contents, DiskError> {
+pub(super) fn contents(log: &Log) -> Result<Contents, DiskError> {
     let read = |replica: LoggedReplica| {
         let range = replica.entries.map_or(LogIndex(1)..LogIndex(1), |range| *range.start()..range.end().next());
         Ok((replica.shard, (replica.state, log.entries(replica.shard, range, usize::MAX)?)))
@@ -63,7 +63,7 @@ fn contents(log: &Log) -> Result<Contents, DiskError> {
 }
 
 /// In memory if possible, since there are many flushes.
-fn temporary() -> (TempDir, PathBuf) {
+pub(super) fn temporary() -> (TempDir, PathBuf) {
     let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     let log = directory.path().join("log");
     (directory, log)
@@ -77,11 +77,11 @@ fn open(directory: &Path) -> Result<Log, DiskError> {
 }
 
 /// The engine has a cache for each thread, which does not tell one log from another.
-fn on_own_thread<T: Send>(body: impl FnOnce() -> T + Send) -> T {
+pub(super) fn on_own_thread<T: Send>(body: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| scope.spawn(body).join().unwrap())
 }
 
-fn until_done<T>(attempt: impl FnMut() -> Result<T, DiskError>) -> T {
+pub(super) fn until_done<T>(attempt: impl FnMut() -> Result<T, DiskError>) -> T {
     let mut outcomes = std::iter::repeat_with(attempt).take(20);
     let outcome = outcomes.find(|outcome| !matches!(outcome, Err(DiskError::Unavailable(_))));
     outcome.expect("the log does not recover").expect("a failure was taken for damage")

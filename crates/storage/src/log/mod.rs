@@ -128,6 +128,20 @@ impl Log {
         })
     }
 
+    /// Gives back what purges leave, for a disk that is short of room: the spare files, and the copies of trimmed entries.
+    /// The engine counts those and does not weigh them, so beside many small copies that live on it keeps large ones for good.
+    pub(crate) fn shrink(&self) -> Result<(), DiskError> {
+        self.change(|Opened { engine, files }| {
+            let remove_purged = || files.remove_purged(0).map_err(|error| classify(&error));
+            remove_purged()?;
+            if files.live_bytes().map_err(|error| classify(&error))?[REWRITE] > self.purge_bytes / 4 {
+                // It panics at any failure, which then costs a recovery.
+                engine.purge_manager().must_rewrite_rewrite_queue();
+            }
+            remove_purged()
+        })
+    }
+
     /// What the log may take even when it is empty: the spare files, and each queue's last.
     pub(crate) fn kept_bytes(&self) -> u64 {
         self.purge_bytes * 3 / 2 + 2 * self.config.target_file_size.0
@@ -303,6 +317,8 @@ fn convert(error: raft_engine::Error) -> DiskError {
 
 #[cfg(test)]
 mod failure_tests;
+#[cfg(test)]
+mod race_tests;
 
 #[cfg(test)]
 mod tests {

@@ -80,6 +80,10 @@ impl LogFiles {
             has_failed_read: AtomicBool::new(false),
         }));
         (0..QUEUES.len()).try_for_each(|queue| files.remove_unused_end(queue, &listing))?;
+        // Such a file must not come back once the record is of the new format.
+        if extent.is_of_format_4 {
+            flush_listing(directory)?;
+        }
         files.remove_purged(0)?;
         Ok(files)
     }
