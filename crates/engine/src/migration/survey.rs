@@ -43,8 +43,8 @@ enum Phase {
         /// Those of the round before.
         earlier: Option<Reports>,
     },
-    /// Going through the pages whose owner changes.
-    Adjusting { map: Map, scans: Vec<Scan>, given_up: GivenUp },
+    /// Going through the pages whose owner changes. `erased_in` is the last batch that has erased any.
+    Adjusting { map: Map, scans: Vec<Scan>, given_up: GivenUp, erased_in: u64 },
 }
 
 type Reports = BTreeMap<ShardId, MapReport>;
@@ -127,17 +127,22 @@ impl Survey {
                 let map = true_map(&core.state.map, core.shard, reports, round.number);
                 let changed = changed_subtrees(&core.state.map, &map);
                 let scans = changed.iter().map(|prefix| Scan::new(&core.state, page_key(prefix))).collect();
-                self.phase = Phase::Adjusting { map, scans, given_up: GivenUp::default() };
+                self.phase = Phase::Adjusting { map, scans, given_up: GivenUp::default(), erased_in: 0 };
             }
-            Phase::Adjusting { map, scans, given_up } => match scans.last_mut() {
+            Phase::Adjusting { map, scans, given_up, erased_in } => match scans.last_mut() {
                 Some(scan) if !scan.is_ready(&core.state) => return SurveyProgress::Waiting,
                 Some(scan) => {
                     let keys: Vec<_> = std::iter::from_fn(|| scan.next(&mut core.state)).take(ERASE_BUDGET).collect();
                     keys.iter().for_each(|key| adjust_page(core, map, key, given_up));
+                    if core.state.log.bytes() > 0 {
+                        *erased_in = core.state.log.open();
+                    }
                     if keys.len() < ERASE_BUDGET {
                         scans.pop();
                     }
                 }
+                // An owned page is loaded from the committed ones, which have the old copy until then.
+                None if core.state.log.committed < *erased_in => return SurveyProgress::Waiting,
                 None => {
                     finish(core, background, map, given_up);
                     return SurveyProgress::Done;

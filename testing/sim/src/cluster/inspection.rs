@@ -90,8 +90,8 @@ impl Cluster {
             if leadership == *last || term < last.term {
                 continue;
             }
-            // Only an operator's salvage begins an era, and that is meant to give up commits.
-            let is_salvaged = term.era() > last.term.era();
+            // A salvage is meant to give up commits. An era that no operator has asked for excuses nothing.
+            let is_salvaged = term.era() > last.term.era() && self.salvaged.contains(&shard);
             let is_successor = if term == last.term {
                 node == last.node
             } else {

@@ -53,6 +53,8 @@ pub struct Cluster {
     network: Network,
     /// Every shard that was ever served.
     leaderships: HashMap<ShardId, Leadership>,
+    /// The shards that an operator has asked to have salvaged.
+    salvaged: Vec<ShardId>,
     audits: HashMap<ShardId, Audit>,
     connections: HashMap<ConnectionId, Connection>,
     /// Numbers connections and operators' requests.
@@ -105,6 +107,7 @@ impl Cluster {
             machines: Vec::new(),
             network: Network { latency, ..Network::default() },
             leaderships: HashMap::default(),
+            salvaged: Vec::new(),
             audits: HashMap::default(),
             connections: HashMap::default(),
             last_number: 0,

@@ -1,20 +1,33 @@
 //! A salvage that gives up a move. Such a run has lost events, so the checks of `finish` don't apply.
 
-use loom_protocol::Outcome;
-use loom_sim::{Harm, Shape, Violation};
-use loom_units::ShardId;
+use loom_protocol::{Outcome, Path};
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{Harm, Shape, Simulation, Violation, node_name};
+use loom_units::{Random, ShardId};
 use serde_json::json;
 
 use crate::stage::*;
 
-/// Moves room 0 from its node to that of room 1, and then salvages the shard of `room` to before that. Returns the two shards.
-fn move_and_forget(room: u32) -> Result<(Stage, [ShardId; 2]), Violation> {
-    let mut shape = Shape::of(12);
+fn shape_of(nodes: usize) -> Shape {
+    let mut shape = Shape::of(nodes);
     shape.tuning.is_balancing_off = true;
     // The audit of checkpoints holds them against the whole history, so none may cover what is to be given up.
     shape.tuning.replicas = Default::default();
     shape.tuning.resident_bytes = 1 << 30;
-    let mut stage = stage_in(&shape)?;
+    shape
+}
+
+/// Moves room 0 from its node to that of room 1, and then salvages the shard of `room` to before that. Returns the two shards.
+fn move_and_forget(room: u32) -> Result<(Stage, [ShardId; 2]), Violation> {
+    move_and_forget_after(room, |_, _| Ok(()))
+}
+
+/// The same after a `prelude`, which is given the node of room 1, and is not forgotten.
+fn move_and_forget_after(
+    room: u32,
+    prelude: impl FnOnce(&mut Stage, usize) -> Verdict,
+) -> Result<(Stage, [ShardId; 2]), Violation> {
+    let mut stage = stage_in(&shape_of(12))?;
     // The two shards then have no node in common.
     stage.place(&room_path(0), 5)?;
     let source = stage.shard_of(look(0))?;
@@ -31,6 +44,7 @@ fn move_and_forget(room: u32) -> Result<(Stage, [ShardId; 2]), Violation> {
     }
     let (node, target) = target.expect("some shard is far enough away");
     let shards = [source, target];
+    prelude(&mut stage, node)?;
     let voters = stage.cluster.voters(shards[room as usize]);
     stage.run_for(ms(500))?;
     let (lost, away) = voters.split_at(3);
@@ -83,4 +97,146 @@ fn a_target_that_forgets_a_move_owns_the_subtree_all_the_same() -> Verdict {
     }
     assert!(committed(&stage.call(walk(1, 1))?));
     Ok(())
+}
+
+#[test]
+fn a_call_that_waits_for_the_survey_does_not_find_the_old_copy_of_a_forgotten_subtree() -> Verdict {
+    let (mut stage, _) = move_and_forget_after(1, |stage, node| {
+        // A move that is called off leaves its copy at the target. The node that was asked would try again.
+        hold_all!(stage, BetweenShards::Stored(..));
+        stage.ask(SPARE, "move", json!({"context": room_path(0), "node": node_name(node)}));
+        stage.await_held()?;
+        stage.cluster.kill(SPARE);
+        stage.cluster.start(SPARE);
+        stage.run_for(ms(5000))?;
+        stage.release_all();
+        stage.run_for(ms(1000))?;
+        assert_ne!(stage.shard_of(look(0))?, stage.shard_of(look(1))?);
+        // The survey is not to end before the call has come.
+        hold_all!(stage, BetweenShards::Surveyed(..));
+        Ok(())
+    })?;
+    let early = stage.send(look(0));
+    stage.run_for(ms(3000))?;
+    stage.release_all();
+    let outcome = stage.reply(early)?;
+    assert!(matches!(&outcome, Outcome::Rejected(_, why) if why.code == "no_such_context"), "{outcome:?}");
+    Ok(())
+}
+
+/// The branches that a grove starts with, owners first.
+fn branches() -> Vec<Path> {
+    let beneath = ["", "/branch:c", "/branch:d", "/branch:c/branch:a", "/branch:d/branch:a"];
+    ["a", "b"].iter().flat_map(|top| beneath.map(|rest| path(&format!("/branch:{top}{rest}")))).collect()
+}
+
+/// For so many ticks: events across shards, with timers and follow-ups, and moves. Nobody waits for their ends.
+fn stir(grove: &mut Simulation<Grove>, random: &mut Random, ticks: u64) -> Verdict {
+    let (branches, nodes) = (branches(), grove.cluster.size() as u64);
+    for _ in 0..ticks {
+        let mut any_branch = || branches[random.below(branches.len() as u64) as usize].clone();
+        let (called, moved, id) = (any_branch(), any_branch(), random.next_u64() >> 32);
+        if random.below(4) == 0 {
+            let steps = vec![Step::Mix(id), Step::Arm(id, random.below(3000)), Step::Send(id, id % 2)];
+            let client = grove.add_client(None);
+            grove.submit(client, GroveEvent::Run(called, vec![Step::Mix(id), Step::Each(steps)]));
+        }
+        if random.below(3) == 0 {
+            let context = if random.below(10) == 0 { Path::root() } else { moved };
+            let goal = node_name(random.below(nodes) as usize);
+            grove.ask(random.below(nodes) as usize, "move", json!({"context": context, "node": goal}));
+        }
+        grove.run_for(ms(1 + random.below(6)))?;
+    }
+    Ok(())
+}
+
+/// Two nodes stop in the midst of all that, and later three others lose their disks. Nodes crash during the salvage.
+fn salvage_amid_work(seed: u64) -> Verdict {
+    let mut random = Random(seed);
+    let nodes = 5 + random.below(4) as usize;
+    let mut grove = Simulation::<Grove>::found(&shape_of(nodes), seed)?;
+    let mut victims: Vec<usize> = (0..nodes).collect();
+    victims.sort_by_cached_key(|_| random.next_u64());
+    let (away, lost) = victims[..5].split_at(2);
+    for &node in away {
+        stir(&mut grove, &mut random, 60)?;
+        grove.cluster.kill(node);
+    }
+    stir(&mut grove, &mut random, 400)?;
+    lost.iter().for_each(|&node| grove.cluster.harm(node, Harm::Wipe));
+    victims[..5].iter().for_each(|&node| grove.cluster.start(node));
+    // A crash may end a salvage that has not begun, so the last is left alone.
+    for has_crash in [true, true, false] {
+        grove.run_for(ms(3000))?;
+        let status = grove.insist("status", json!({}), |answer| answer.status == 200)?;
+        for shard in status["shards"].as_array().unwrap() {
+            grove.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+        }
+        let (ticks, crashed) = (random.below(150), random.below(nodes as u64) as usize);
+        stir(&mut grove, &mut random, ticks)?;
+        if has_crash {
+            grove.cluster.kill(crashed);
+            grove.cluster.start(crashed);
+        }
+    }
+    grove.run_for(ms(5000))?;
+
+    // What was lost can be deleted and created again by its owner.
+    for branch in branches() {
+        let (owner, name) = (branch.parent().unwrap(), branch.as_str().rsplit(':').next().unwrap().to_owned());
+        if !committed(&grove.call(GroveEvent::Run(branch.clone(), Vec::new()))?) && !owner.is_root() {
+            let outcome =
+                grove.call(GroveEvent::Run(owner.clone(), vec![Step::Delete(name.clone()), Step::Create(name)]))?;
+            assert!(committed(&outcome) || !committed(&grove.call(GroveEvent::Run(owner, Vec::new()))?), "{outcome:?}");
+            assert_eq!(committed(&grove.call(GroveEvent::Run(branch.clone(), Vec::new()))?), committed(&outcome));
+        }
+        let mut owners = Vec::new();
+        for node in 0..nodes {
+            let client = grove.add_client(Some(node));
+            let handle = grove.submit(client, GroveEvent::Run(branch.clone(), vec![Step::Each(vec![Step::Add(1)])]));
+            owners.push(stamp(&grove.reply(handle)?).shard);
+        }
+        assert!(owners.iter().all(|&owner| owner == owners[0]), "{branch} is on {owners:?}");
+    }
+    assert_eq!(grove.cluster.wrong_account(), None);
+    Ok(())
+}
+
+/// It runs two seeds, or those in `$SEEDS`.
+#[test]
+fn after_a_salvage_amid_moves_events_and_crashes_each_context_has_one_owner() -> Verdict {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..2".into());
+    let (first, last) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..last.parse().unwrap()).try_for_each(|seed| {
+        println!("seed {seed}");
+        salvage_amid_work(seed)
+    })
+}
+
+#[test]
+#[should_panic(expected = "cluster-4: a salvaged shard waits for one that can't be salvaged")]
+fn a_shard_that_has_lost_every_disk_does_not_keep_other_salvaged_shards_from_serving() {
+    let mut stage = lose_a_whole_shard_and_salvage().unwrap();
+    let outcome = stage.call(walk(0, 0));
+    assert!(outcome.as_ref().is_ok_and(committed), "cluster-4: a salvaged shard waits for one that can't be salvaged");
+}
+
+/// All five disks of one shard are lost, and with them most of those of room 0's shard.
+fn lose_a_whole_shard_and_salvage() -> Result<Stage, Violation> {
+    let mut stage = stage_in(&shape_of(12))?;
+    let spared = stage.shard_of(look(0))?;
+    let holders = stage.cluster.voters(spared);
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    let ids = status["shards"].as_array().unwrap().iter().map(|shard| shard["id"].as_str().unwrap());
+    let shards: Vec<ShardId> = ids.map(|id| ShardId(u64::from_str_radix(id, 16).unwrap())).collect();
+    let shared = |voters: &Vec<usize>| voters.iter().filter(|node| holders.contains(node)).count();
+    let lost = shards.iter().map(|&shard| stage.cluster.voters(shard)).find(|it| (3..5).contains(&shared(it))).unwrap();
+    lost.iter().for_each(|&node| stage.cluster.harm(node, Harm::Wipe));
+    lost.iter().for_each(|&node| stage.cluster.start(node));
+    stage.run_for(ms(3000))?;
+    for shard in shards {
+        stage.insist("salvage", json!({"shard": format!("{:016x}", shard.0)}), |answer| answer.status == 200)?;
+    }
+    Ok(stage)
 }
