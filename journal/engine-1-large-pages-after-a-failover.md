@@ -23,3 +23,7 @@ Pages are still built on the lane, and not in a side job. So the lane's other co
 
 ## Cost
 Sorting takes 24 bytes for each write, for as long as the page is being built.
+
+## A second opinion
+The three reproductions were answered after 0.8, 1.4 and 0.5 s. `engine_failover_larger_map` has 6,000,000 entries: at f884216 it had "no outcome after 30.1 s, 46 new terms", and now
+its answer "after 4.9 s, 1 new terms", on a crowded machine. With `LONG_RUN_BYTES` at 1, so that every unsorted run is applied by key, 900 seeds of the simulator passed. Nothing broke.

@@ -52,3 +52,16 @@ has no such links. Each lane now publishes the members of its shards.
   for those 2 s, and then fail over. Events that share a lane with a slow one wait for it, as they always did.
 - **Speed.** Two atomic stores for each turn. While a turn is long, ten short connections a second to each of the other replicas' nodes.
 - **Protocol.** The handshake has a new purpose, and its version is 7.
+
+## A second opinion
+The three reproductions passed. On nodes of 1 to 4 lanes, 13 events of 1.7 s on nine shards caused no new term. A change of owner of 100,000 contexts across shards took 2.5 s, and one of 30 MB
+took 3.5 and 8.2 s with 560 to 620 MB at one node, all with no new term.
+
+| a call's wait, in seconds, when its leader | f884216 | now |
+| --- | --- | --- |
+| is killed, idle or in a long handler | 0.02 to 0.08 | 0.04 to 0.07 |
+| is paused | 0.52, 0.54 | 0.55, 0.56 |
+| is paused 0.3 s into a long handler | 0.22, 0.23 | 0.50, 0.53 |
+| has reads that hang for 20 s | 1.12 | 1.20 |
+
+The third row differs because the timeout now counts from the pause, and no longer from the start of the handler. Nothing broke.

@@ -25,3 +25,9 @@ deadlines don't allow for runs. Afterwards `engine_slow_callee` took 1.1 s and `
 - A slow callee still runs three times: in the attempt that runs out, in the dry run, and in the attempt that commits.
 - Each branch reads the clock twice and copies its result once. An event whose handlers are slow holds its locks that much longer if a shard that it needs falls silent.
 - `Prepare` and its answers have one more field each (version 7 of the peer protocol).
+
+## A second opinion
+Both reproductions passed, and so did two larger copies that had no outcome in 30 s at f884216: `engine_slower_callee` (1.2 s) after 3.7 s, and `engine_delete_more_apart` (300,000 contexts) after 8.9 s,
+with no new term. With half of all branches queued and not run at once, 900 seeds of the simulator passed.
+
+100,000 `cx.owned` in one `at_once` on another shard, which had no outcome, now end with no new term. They took 8.4 s, and 27.8 s on a crowded machine, where 12,500 take 0.3 s. Most of that is the caller's.

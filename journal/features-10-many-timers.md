@@ -18,3 +18,7 @@ Afterwards "the longest wait of a call was 0.1 s", and the restore had "0 new te
 
 ## Cost
 None that was measured. No format has changed.
+
+## A second opinion
+`features_turn_of_buckets` had a longest wait of 0.4 s. `features_turn_of_more_wakes` has 5,120,000 timers: at f884216 it had 40 new terms and "the restore stopped halfway", and now the restore ended, with one new term on a
+crowded machine. With one bucket and one entry to a turn, 900 seeds of the simulator passed. Nothing broke.

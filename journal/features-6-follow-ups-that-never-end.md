@@ -25,3 +25,10 @@ ones under new ids while their earlier sendings still waited at the receiver, wh
 
 ## Cost
 One shard can send another about 1,024 follow-ups for each two commits. No format has changed.
+
+## A second opinion
+Both reproductions passed. The simulator never fills a shard's line, so it was built with room for 2 follow-ups, one queue and one sender to a turn, and a timeout of 8 ms in every other term. Then 900 seeds passed:
+300 of the caravan, 200 of the realm, 200 with old builds and hanging handlers, and 200 ordinary ones. On real nodes, two senders of 50,000 follow-ups each were moved four times, and then the receivers' leader was killed.
+Exactly 100,000 arrived. Nothing broke.
+
+By reading, there is one more cost: a line is first come, first served. So a follow-up to a shard waits behind all queues that a wide fan-out has put in that shard's line.
