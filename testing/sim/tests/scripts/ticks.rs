@@ -48,6 +48,8 @@ fn each_period_is_fired_or_counted_once_through_a_move_a_failover_and_a_day_with
     for node in 0..5 {
         town.cluster.skew_clock(node, 0);
     }
+    // Until the nodes have heard each other's clocks again, the cluster's is wrong, and a call may be refused as too old.
+    town.run_for(ms(300))?;
     let skipped = skipped(&mut town, start_ms)?;
     assert!(skipped.iter().any(|&missed| missed >= 1_728_000) && skipped.len() < 1000, "{skipped:?}");
     Ok(())
