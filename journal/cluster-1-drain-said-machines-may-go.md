@@ -31,3 +31,9 @@ To demand that no replica is left would have made every drain in a cluster of fi
 ## Cost
 A drain that would be unsafe is refused, after 8 s, and its node goes on draining until it is restarted. One that leaves replicas takes a round trip more.
 One whose replicas can move now waits until they have. There are two new messages between nodes.
+
+## A second opinion
+The three reproductions passed again, one of them with zones. Four of five nodes were drained while four others joined, at three paces, and each was destroyed as soon as it was answered. That held, and is a script now.
+
+`--drain-on-stop 20` was tried on real nodes. Three of five at once stopped after 8 s with the warning. Three of five, 3 s apart: two drained, and the third waited its 20 s. Whole clusters of five and seven
+stopped within a second of their last signal. Each time the data was there after a restart.

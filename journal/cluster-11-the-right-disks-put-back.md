@@ -19,3 +19,6 @@ without a leader that is still there to fence them. It failed before the fix.
 
 ## Cost
 None in speed or format. If a leader had named the wrong disks' lineages, the right ones come back unverified, and the shard needs all five nodes for a recovery election.
+
+## A second opinion
+The reproduction passed again. It looks at `status` straight after its read, when two shards were still unavailable. Run again with a wait, the cluster became whole.

@@ -23,3 +23,7 @@ at least the time, so that a change which got 503 does not come up later and bea
 ## Cost
 A change takes two round trips and a flush, about 75 ms since its task is looked at every 25 ms. It gets 503 if most of those nodes can't be reached. There are two new messages between nodes.
 Saved rules keep their format.
+
+## A second opinion
+The reproduction passed again. Rules were set and withdrawn at all nodes in turn while all five of the root shard's nodes were drained; those were then destroyed, and the rest lost power.
+Exactly the last rule was left. That is a script now.

@@ -45,3 +45,16 @@ The group tests' audit of checkpoints knows one history, so it is off after a sa
 A majority of old disks, on machines that have not rebooted, that reach each other and no later replica, are a whole group by all
 that they can see. They serve their old state until they hear of the later era, and what they confirm meanwhile ends in `given-up`. That is
 more old disks at once than a shard tolerates.
+
+## A second opinion
+The three reproductions passed again. Two salvages in a row held, with a disk from before each put back, and so did a full disk and restarts during the copy. Both are tests now.
+So is the rule in `review_status`, whose removal no test had noticed. The dashboard and the TypeScript client read no term, and no arithmetic on terms was found that 2^59 upsets.
+
+What broke, and was mended:
+- [A change of members that a salvage gives up](salvage-across-a-change-of-members.md), in two ways, and [a shard with nothing left](salvage-of-a-shard-with-nothing-left.md).
+- A copy that ran out of room stayed on the disk, which it had just filled. It is now removed between tries (`a_full_disk_only_delays_writes`).
+- Copies did not count against `--disk-mib` (`a_copy_of_what_a_salvage_gave_up_is_taken_from_the_budget`). Both tests fail without their fix.
+- The group tests forgave the loss of any write once the era rose, also in `three_lost_disks_wait_for_an_operator`, where none may be lost. Now they forgive only after
+  `World::salvage`, and only what lies beyond the best survivor's log. The random test passed 1,500 further seeds with that.
+
+The majority of old disks is shown by `a_majority_of_disks_from_before_a_salvage_that_reach_only_each_other_serves_nothing`, which is expected to fail.

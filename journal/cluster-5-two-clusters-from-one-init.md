@@ -22,3 +22,6 @@ then one seed that is not up yet would stop a founding that the protocol allows.
 
 ## Cost
 `init` at a node that is no seed gets 412 while exactly half of the seeds are silent.
+
+## A second opinion
+The reproduction passed again. The founding by wiped seeds is real: `wiped_nodes_with_most_of_the_seeds_found_nothing_while_all_others_are_out_of_reach` shows it, and is expected to fail.

@@ -19,3 +19,6 @@ so a large cluster with one dead machine does not keep visiting its seeds.
 
 ## Cost
 While a seed is down, each node dials it once a second.
+
+## A second opinion
+The reproduction passed again. The changes to the tests' network only add faults, which no older test turns on. Nothing else was tried.

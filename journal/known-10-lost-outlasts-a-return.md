@@ -28,3 +28,7 @@ There was no reproduction on real processes.
 Gossip carries 6 more bytes with each node's record. Nothing stored has changed. If a node's clock is some seconds ahead, and it dies just after it has started, `lost` may
 have to be said twice. If it is far off, and the node comes back out of the declarer's reach and fails again before it has published anything by the cluster's time, the
 declaration still stands for its 30 s.
+
+## A second opinion
+The black-box drills `an_old_declaration_is_not_held_against_a_node`, `lost_right_after_restarts` and `all_reboot_and_one_stays_away` passed. The case of a clock that is far off is real:
+`a_declaration_is_not_held_against_a_node_that_came_back_out_of_reach_with_a_wrong_clock` shows it, and is expected to fail. No fix was tried.

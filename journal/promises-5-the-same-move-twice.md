@@ -18,3 +18,6 @@ It remembers up to eight, as a waiting call does. One that must make way gets a 
 
 ## Cost
 None.
+
+## A second opinion
+The reproduction passed again. Nothing else was tried.

@@ -39,10 +39,12 @@ In `crates/replica/tests/group/lineages.rs`. These failed before the fix, with a
 `the_formats_stay_as_they_are` reads a manifest's old bytes, as a record and as an entry.
 That random test passed 11,300 further seeds, and the two older ones 6,000 each.
 
-No test notices the removal of `review_own_log`, by which a replica finds the entry in its own log. A `status` nearly always tells it first.
-
 ## Cost
 - Each message between replicas is up to 10 bytes longer, a `status` about 30, and a manifest about 22 for each member.
 - A rejoin in a new lineage takes one more round trip. A start reads the entries beyond the known commit.
 - There is a new kind of log entry, and manifests have a new last field. Old manifests are still read; an old build can't read the new.
 - A change of machine that was made under an older build is not on record, so that first machine's disk must still be wiped.
+
+## A second opinion
+Both reproductions passed again. No way round the lineages was found. `a_replica_whose_own_log_names_another_lineage_of_its_node_is_no_longer_trusted` now fails
+if `review_own_log` is taken out. The golden bytes are as strict as before: the old manifest's are still there, and must decode to the same value.

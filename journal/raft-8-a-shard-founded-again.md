@@ -18,3 +18,7 @@ what a directory would.
 
 ## Cost
 A founding that a restart has interrupted goes on only once the node's directory is settled. A `status` is one byte longer.
+
+## A second opinion
+The drills `founding` and `founding_is_cut_short` passed. The [salvage of a shard with nothing left](salvage-of-a-shard-with-nothing-left.md) is a second way to start among empty replicas. It needs an
+operator, and `a_shard_that_has_lost_every_disk_goes_on_empty_only_once_it_is_salvaged` shows that five empty ones wait until then.

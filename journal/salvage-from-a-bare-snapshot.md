@@ -9,7 +9,7 @@ or a recovery election always finds a longer log, but a salvage took the best th
 
 ## Fix
 A replica whose log does not hold its own manifest takes no part in a salvage. If another voter has a log, it keeps a copy of its contents in `given-up` and
-goes on as an empty one, so that the next best wins. Otherwise it logs why, changes nothing, and the shard goes on waiting.
+goes on as an empty one, so that the next best wins. Otherwise it at first logged why and changed nothing, but see the second opinion.
 
 ## Test
 `a_salvage_does_not_go_on_from_a_snapshot_that_is_ahead_of_its_log` and `a_snapshot_that_is_ahead_of_its_log_is_not_served_even_if_nothing_else_is_left`, in
@@ -17,3 +17,7 @@ goes on as an empty one, so that the next best wins. Otherwise it logs why, chan
 
 ## Cost
 Such a salvage gives up more writes, or can't be done at all, where it used to serve a state that no order of events gives.
+
+## A second opinion
+A shard that had only such a snapshot waited for good, and with it every other salvaged shard, since those need its map. Now that replica always keeps a copy and gives way, and the shard
+[goes on empty](salvage-of-a-shard-with-nothing-left.md). The second test was changed to match: the copy must be the snapshot, and the shard must hold none of its writes.

@@ -186,7 +186,7 @@ impl Consensus {
     /// voters, and nothing follows it until all of them have answered a recovery election.
     pub(crate) fn found(&mut self, entry: LogEntry) {
         assert_eq!(self.log().last(), Position::default(), "only an empty log can be founded");
-        assert_eq!(entry.term, self.term(), "the founding entry is of another term");
+        assert!(entry.term <= self.term(), "the founding entry is of a later term");
         let index = entry.index;
         self.push(entry);
         // `raft` did not append this entry, and must be told that its own would start after it.

@@ -22,20 +22,28 @@ pub(crate) fn preserve(shared: &Shared, shard: ShardId, entries: Range<LogIndex>
     let copy = directory.join(format!("{:016x}-{term}-{}", shard.0, entries.end.previous()));
     if !copy.try_exists()? {
         let draft = copy.with_extension("new");
-        unless_missing(fs::remove_dir_all(&draft))?;
-        fs::create_dir_all(&draft)?;
-        for file in unless_missing(fs::read_dir(shared.stores.path(shard)))?.into_iter().flatten() {
-            let file = file?;
-            link_or_copy(&file.path(), &draft.join(file.file_name()))?;
+        if let Err(error) = write_draft(shared, shard, entries, &draft) {
+            // It may have taken the last of the disk, which the node's other replicas need.
+            fs::remove_dir_all(&draft).ok();
+            return Err(error);
         }
-        write_entries(shared, shard, entries, &draft.join("entries"))?;
-        flush_listing(&draft)?;
         fs::rename(&draft, &copy)?;
     }
     flush_listing(&directory)?;
     flush_listing(shared.directory.path())?;
     tracing::error!(path = %copy.display(), "a replica that was given up is kept until an operator removes it");
     Ok(())
+}
+
+fn write_draft(shared: &Shared, shard: ShardId, entries: Range<LogIndex>, draft: &Path) -> io::Result<()> {
+    unless_missing(fs::remove_dir_all(draft))?;
+    fs::create_dir_all(draft)?;
+    for file in unless_missing(fs::read_dir(shared.stores.path(shard)))?.into_iter().flatten() {
+        let file = file?;
+        link_or_copy(&file.path(), &draft.join(file.file_name()))?;
+    }
+    write_entries(shared, shard, entries, &draft.join("entries"))?;
+    flush_listing(draft)
 }
 
 fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {

@@ -92,6 +92,22 @@ fn a_wiped_node_founds_nothing() {
     assert!(all_up(&network));
 }
 
+/// It is still open: by all that they can see, they are new, and one seed is not up yet.
+#[test]
+#[should_panic(expected = "cluster-5")]
+fn wiped_nodes_with_most_of_the_seeds_found_nothing_while_all_others_are_out_of_reach() {
+    let mut network = Network::founded(10, 1);
+    let wiped = [0, 1, 3, 4, 5];
+    network.parted = wiped.into();
+    wiped.into_iter().for_each(|node| network.nodes[node].lanes.clear());
+    network.run(1.0);
+    wiped.into_iter().for_each(|node| network.wipe(node));
+    network.run(2.0);
+    network.init(1, 2);
+    network.run(5.0);
+    assert_ne!(network.nodes[1].inits, [Ok(())], "cluster-5: there are two clusters");
+}
+
 #[test]
 fn nodes_that_lost_their_logs_found_nothing() {
     for remembers_id in [true, false] {
@@ -192,6 +208,29 @@ fn a_declaration_is_not_held_against_a_node_that_came_back_out_of_the_declarers_
             assert_eq!(network.directory(node).node(id(7)).unwrap().health, Health::Down);
         }
     }
+}
+
+/// It is still open: only the time in a node's record shows that it has lived since.
+#[test]
+#[should_panic(expected = "known-10")]
+fn a_declaration_is_not_held_against_a_node_that_came_back_out_of_reach_with_a_wrong_clock() {
+    let mut network = Network::founded(20, 1);
+    network.nodes[7].lanes.clear();
+    network.run(10.0);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(7));
+    network.run(1.0);
+    network.broken_link = Some([0, 7]);
+    network.nodes[7].clock_ahead_ms = 3_600_000;
+    network.restart(7);
+    network.run(4.0);
+    assert!(network.directory(12).is_up(id(7)));
+    network.nodes[7].lanes.clear();
+    network.run(10.0);
+    assert_eq!(
+        network.directory(12).node(id(7)).unwrap().health,
+        Health::Down,
+        "known-10: nobody has declared it lost"
+    );
 }
 
 /// Stops all of 40 nodes but these, the seeds among them, and sees that those left find each other.

@@ -18,6 +18,7 @@ pub(crate) struct Node {
     pub(crate) halted: Option<String>,
     pub(crate) peers: BTreeSet<NodeId>,
     pub(crate) sent: usize,
+    pub(crate) clock_ahead_ms: u64,
 }
 
 pub(crate) struct Network {
@@ -149,8 +150,9 @@ impl Network {
     fn turn(&mut self, node: usize) {
         let now = self.now;
         let mut actions = Vec::new();
+        let unix_ms = now.0 / 1_000_000 + self.nodes[node].clock_ahead_ms;
         for lane in &mut self.nodes[node].lanes {
-            lane.set_time(Now { moment: now, unix_ms: now.0 / 1_000_000 });
+            lane.set_time(Now { moment: now, unix_ms });
             lane.turn(now);
             actions.extend(std::iter::from_fn(|| lane.poll_action()));
         }

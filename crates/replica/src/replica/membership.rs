@@ -138,8 +138,9 @@ impl Replica {
     /// Not before every voter holds the change. Until then some may still count on the removed replica, and its erasure
     /// would be one more lost disk to them.
     pub(super) fn tell_if_removed(&mut self, node: NodeId) {
-        // A salvage may have given up the change.
-        let is_settled = self.settled_version >= self.members.version && !self.has_missed_salvage(self.term());
+        // A salvage may have given up the change, unless this replica has applied what came after that.
+        let is_of_this_era = self.log().position(self.applied()).term.era() == self.term().era();
+        let is_settled = self.settled_version >= self.members.version && is_of_this_era;
         if !self.members.contains(node) && is_settled {
             self.send(node, Body::Removed { version: self.members.version });
         }
@@ -148,6 +149,11 @@ impl Replica {
     pub(super) fn handle_removed(&mut self, now: Moment, term: Term, version: LogIndex) {
         if term.era() < self.term().era() {
             return;
+        }
+        if self.is_in_doubt(term, self.log().last().index) {
+            // The salvage is committed without this disk. It may have given up the entry by which this node joined, so
+            // their versions can't be compared.
+            return self.give_up_contents(now, "it is no member since a salvage");
         }
         // A membership from before this replica joined leaves it out too. Replay may yet show that it joined again.
         let is_replaying = self.applied() < self.committed() && self.committed() > version;
@@ -158,11 +164,7 @@ impl Replica {
             && !self.members.contains(self.host.node);
         if version >= self.members.version && (version > self.rejoined_at || sees_it_too) && !is_replaying {
             tracing::info!(shard = ?self.shard, "this replica was removed from its group");
-            if self.is_in_doubt(term, self.log().last().index) {
-                self.give_up_contents(now, "it was removed after a salvage");
-            } else {
-                self.destroy_at(now);
-            }
+            self.destroy_at(now);
         }
     }
 }

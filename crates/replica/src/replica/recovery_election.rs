@@ -10,6 +10,7 @@ use super::{Lifecycle, Replica};
 use crate::log::{FOUNDING, Position};
 use crate::message::{Body, Status};
 use crate::outbox::LastStatus;
+use crate::saved::Contents;
 use crate::{RecoveryElectionView, RecoveryStatus, payload};
 
 /// A recovery election in progress.
@@ -25,6 +26,13 @@ impl RecoveryElection {
     pub(super) fn names(&self, node: NodeId) -> bool {
         self.named.contains(&node)
     }
+}
+
+/// An operator's leave to go on without what is lost.
+pub(super) struct Salvage {
+    /// The shard's voters, by the directory. A survivor may know only earlier ones, and an empty replica knows none.
+    voters: Vec<NodeId>,
+    least_era: u64,
 }
 
 /// What a replica has been told of its shard's founding. Its log can't tell: the first commit may have come without its
@@ -62,34 +70,62 @@ impl Replica {
     }
 
     /// An operator's declaration to go on from the best log that is left, which may lack commits, because more replicas
-    /// are stale than the group tolerates. It does nothing unless [`RecoveryElectionView::needs_salvage`].
+    /// are stale than the group tolerates. It does nothing unless [`RecoveryElectionView::needs_salvage`], or all the
+    /// voters are empty. The shard then goes on empty, for which the first of them must have a replica to be told.
     ///
-    /// Tell each of the shard's *current* voters. Replicas don't pass this on: to one that was replaced long ago, its
+    /// Tell each of the shard's *current* `voters`. Replicas don't pass this on: to one that was replaced long ago, its
     /// erased fellows look just the same, and it would revive its old state.
     ///
     /// The shard goes on in a new [era](Term::era), so that it uses no term again that the lost disks have used. That is
     /// `least_era` or a later one, which should be beyond any that those disks may know and the others don't.
-    pub fn salvage(&mut self, now: Moment, least_era: u64) {
+    pub fn salvage(&mut self, now: Moment, voters: &[NodeId], least_era: u64) {
+        let salvage = Salvage { voters: voters.to_vec(), least_era };
+        if self.members.version == LogIndex::NONE {
+            if voters.first() == Some(&self.host.node) && self.leader().is_none() {
+                (self.campaign.salvage, self.heard) = (Some(salvage), now);
+            }
+            return;
+        }
         let is_needed =
             self.recovery_election_view(now).is_some_and(|recovery_election| recovery_election.needs_salvage);
         if !is_needed || self.lifecycle != Lifecycle::Running {
             return;
         }
         // A snapshot has images of writes up to its manifest. Without the log up to there, it has some events in part.
-        let reason = "it has only part of some events, so a salvage can't go on from it";
-        let has_log = |node: &NodeId| {
-            self.outbox
-                .contact(*node)
-                .and_then(|contact| contact.last_status)
-                .is_some_and(|status| status.last > FOUNDING)
-        };
         if self.consensus.holds(self.store.saved().entry) {
-            self.campaign.salvage_era = Some(least_era);
-        } else if self.members.voters.iter().any(has_log) {
-            self.give_up_contents(now, reason);
+            self.campaign.salvage = Some(salvage);
         } else {
-            tracing::error!(shard = ?self.shard, reason, "no other replica is left. Put a disk back, or restore a backup");
+            self.give_up_contents(now, "it has only part of some events, so a salvage can't go on from it");
         }
+    }
+
+    /// An empty replica that was told to salvage asks the other voters what they hold. If that is nothing, it writes the
+    /// first entry again. That only tells it who the voters are: it still needs the vote of each, as in any salvage.
+    pub(super) fn poll_empty_salvage(&mut self, now: Moment) -> Moment {
+        let salvage = self.campaign.salvage.as_ref().filter(|_| self.lifecycle == Lifecycle::Running);
+        let Some(voters) = salvage.map(|salvage| salvage.voters.clone()) else { return Moment::NEVER };
+
+        let others: Vec<_> = voters.iter().copied().filter(|&node| node != self.host.node).collect();
+        let statuses: Vec<_> = others.iter().filter_map(|&node| self.recent_status(now, node)).collect();
+        let has_entries = self.log().last() > Position::default();
+        if has_entries || statuses.iter().any(|status| status.has_leader || status.last > Position::default()) {
+            self.campaign.salvage = None;
+            return Moment::NEVER;
+        }
+        if statuses.len() == others.len() {
+            if self.contents == Contents::Whole {
+                tracing::error!(shard = ?self.shard, "no replica is left, so the salvaged shard goes on empty");
+                self.write_first_entry(now, &voters);
+                return now;
+            } else if self.contents == Contents::Damaged || self.incoming.is_some() {
+                self.clear(now);
+            }
+        }
+        if now >= self.campaign.status_at {
+            self.campaign.status_at = now + self.host.settings.heartbeat * 2;
+            others.into_iter().for_each(|node| self.send_status(node, true));
+        }
+        self.campaign.status_at
     }
 
     /// Whether the shard has had a leader, by a directory that has learnt what the cluster knows. Only a replica that has
@@ -129,7 +165,7 @@ impl Replica {
     pub(super) fn send_status(&mut self, to: NodeId, asks: bool) {
         let status = Status {
             asks,
-            is_voter: self.members.voters.contains(&self.host.node),
+            is_voter: self.members.voters.contains(&self.host.node) || self.is_salvaging_empty(),
             has_leader: self.leader().is_some(),
             last: self.log().last(),
             committed: self.log().position(self.committed()),
@@ -139,6 +175,10 @@ impl Replica {
             is_founded: self.founding == Founding::Over,
         };
         self.send(to, Body::Status(Box::new(status)));
+    }
+
+    fn is_salvaging_empty(&self) -> bool {
+        self.members.version == LogIndex::NONE && self.campaign.salvage.is_some()
     }
 
     pub(super) fn handle_status(&mut self, now: Moment, from: NodeId, term: Term, status: &Status) {
@@ -157,8 +197,8 @@ impl Replica {
             self.lose_leader(now);
         }
         if let Some(contact) = self.outbox.contact_mut(from) {
-            let Status { last, has_leader, probed, .. } = *status;
-            contact.last_status = Some(LastStatus { at: now, last, has_leader, probed });
+            let Status { last, is_voter, has_leader, probed, .. } = *status;
+            contact.last_status = Some(LastStatus { at: now, last, is_voter, has_leader, probed });
             contact.lost.clone_from(&status.lost);
         }
         self.fence_if_recovering(from);
@@ -174,17 +214,19 @@ impl Replica {
         }
     }
 
+    fn recent_status(&self, now: Moment, node: NodeId) -> Option<LastStatus> {
+        let status = self.outbox.contact(node)?.last_status;
+        status.filter(|status| now - status.at < self.host.settings.election_timeout * 2)
+    }
+
     fn tally(&self, now: Moment) -> Tally {
         let (last, probed) = (self.log().last(), self.following.probed);
-        let own = LastStatus { at: now, last, has_leader: self.leader().is_some(), probed };
-        let is_recent = |last_status: &LastStatus| now - last_status.at < self.host.settings.election_timeout * 2;
+        let own = LastStatus { at: now, last, is_voter: true, has_leader: self.leader().is_some(), probed };
         let mut tally = Tally { lost: self.campaign.lost.clone(), ..Tally::default() };
         for &node in &self.members.voters {
             let known = match self.outbox.contact(node) {
                 _ if node == self.host.node => Some((self.recovery_status, own)),
-                contact => {
-                    contact.and_then(|contact| contact.recovery_status.zip(contact.last_status.filter(is_recent)))
-                }
+                contact => contact.and_then(|contact| contact.recovery_status.zip(self.recent_status(now, node))),
             };
             let Some((recovery_status, last_status)) = known else {
                 tally.absent.push(node);
@@ -217,7 +259,12 @@ impl Replica {
     /// The recovery election that this replica can hold now, if any.
     fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
         let mut tally = self.tally(now);
-        let accepts_loss = self.campaign.salvage_era.is_some() && tally.absent.is_empty();
+        // A better replica may have become a voter by an entry that this one lacks.
+        let is_better = |&node: &NodeId| {
+            self.recent_status(now, node).is_some_and(|status| status.is_voter && status.last > self.log().last())
+        };
+        let may_salvage = self.campaign.salvage.as_ref().is_some_and(|salvage| !salvage.voters.iter().any(is_better));
+        let accepts_loss = may_salvage && tally.absent.is_empty();
         let may_omit = tally.absent.iter().all(|node| tally.lost.contains(node));
         let is_allowed = accepts_loss || may_omit && self.is_within_tolerance(&tally);
         let has_best_log = self.log().last() >= tally.best && self.is_good_enough(self.log().last(), accepts_loss);
@@ -251,7 +298,9 @@ impl Replica {
     pub(super) fn try_recovery_election(&mut self, now: Moment) -> bool {
         let Some(recovery_election) = self.plan_recovery_election(now) else { return false };
         // Statuses have already raised this replica's term to the highest of theirs.
-        if let Some(least_era) = self.campaign.salvage_era.filter(|_| recovery_election.accepts_loss) {
+        if let Some(&Salvage { least_era, .. }) =
+            self.campaign.salvage.as_ref().filter(|_| recovery_election.accepts_loss)
+        {
             self.become_follower(now, Term::first_of_era(least_era.max(self.term().era() + 1)));
             tracing::warn!(shard = ?self.shard, era = self.term().era(), "salvaging, which may give up confirmed writes");
         }

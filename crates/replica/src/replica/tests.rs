@@ -142,6 +142,21 @@ fn a_recovery_election_is_granted_only_for_a_higher_term_and_a_log_as_good() {
 }
 
 #[test]
+fn a_replica_whose_own_log_names_another_lineage_of_its_node_is_no_longer_trusted() {
+    for (committed, expected) in [(2, RecoveryStatus::Unverified), (3, RecoveryStatus::Stale)] {
+        let mut bench = Bench::new();
+        bench.tell(2, append(at(1, 1), &[2], 2, Some(2)));
+        bench.flush();
+        assert_eq!(bench.replica.recovery_status, RecoveryStatus::Trusted);
+        let Body::Append(mut fence) = append(at(2, 2), &[2], committed, None) else { unreachable!() };
+        fence.entries[0].1 = payload::encode_lineages(&[(NodeId(1), !bench.replica.writer.lineage())]);
+        bench.tell(2, Body::Append(fence));
+        bench.flush();
+        assert_eq!(bench.replica.recovery_status, expected);
+    }
+}
+
+#[test]
 fn a_rejoin_grant_ends_with_the_message_that_changes_the_term() {
     let mut bench = Bench::new();
     assert_eq!(bench.tell(2, append(at(1, 1), &[], 1, Some(3))), ["ack"]);

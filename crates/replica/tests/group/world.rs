@@ -77,6 +77,8 @@ pub(crate) struct World {
     least_disks: usize,
     /// The latest term that has served, as the cluster's directory would know it.
     served_term: Term,
+    /// Once an operator has asked for a salvage: the last entry that some voter had, up to which nothing may be given up.
+    salvage_keeps: Option<(Term, LogIndex)>,
     step: u64,
     network: BTreeMap<u64, Vec<(usize, usize, Vec<u8>)>>,
 }
@@ -134,6 +136,7 @@ impl World {
             proposed: BTreeMap::new(),
             least_disks: voters / 2 + 1,
             served_term: Term::NONE,
+            salvage_keeps: None,
             step: 0,
             network: BTreeMap::new(),
         };
@@ -250,9 +253,19 @@ impl World {
         self.nodes.iter().for_each(|node| node.disk.skips_audit.set(true));
         self.run(1500);
         let now = self.now;
-        for node in self.members.voters.clone().into_iter().map(number) {
+        let voters = self.members.voters.clone();
+        let is_in_use = |&node: &usize| self.nodes[node].replica.is_some() && self.view(node).applied > LogIndex::NONE;
+        let last_entry = |node| self.directory(node).entries.pop_last().map(|(index, entry)| (entry.term, index));
+        let best = voters.iter().copied().map(number).filter(is_in_use).filter_map(last_entry).max();
+        // If one is under way already, its own first entry is the best.
+        self.salvage_keeps = self.salvage_keeps.into_iter().chain([best.unwrap_or_default()]).min();
+        for node in voters.iter().copied().map(number) {
+            if self.nodes[node].replica.is_none() && !self.nodes[node].is_down && id(node) == voters[0] {
+                self.nodes[node].replica = Some(Replica::empty(now, self.host(node), SHARD, self.random.next_u64()));
+                self.replica(node).handle_founding(true);
+            }
             if self.nodes[node].replica.is_some() {
-                self.replica(node).salvage(now, 0);
+                self.replica(node).salvage(now, &voters, 0);
             }
         }
     }

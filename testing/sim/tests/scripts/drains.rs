@@ -77,3 +77,29 @@ fn a_node_that_is_cut_off_does_not_say_that_it_is_drained() -> Verdict {
     assert_eq!(drain(&mut stage, 0)?.0, 503);
     Ok(())
 }
+
+#[test]
+fn machines_that_are_drained_while_others_join_may_be_destroyed_as_soon_as_each_is_answered() -> Verdict {
+    for gap in [0, 300, 1500] {
+        let mut stage = stage_in(&Shape::of(5))?;
+        let ask = |node| (node, stage.ask(4, "drain", json!({"node": node_name(node)})));
+        let mut open: Vec<_> = (0..4).map(ask).collect();
+        for round in 0..1200 {
+            if stage.cluster.size() < 9 && round * 50 >= gap * (stage.cluster.size() - 4) {
+                stage.cluster.add_node(1);
+            }
+            stage.run_for(ms(50))?;
+            let is_answered = |&mut (_, request): &mut _| stage.answer(request).is_some();
+            for (node, request) in open.extract_if(.., is_answered).collect::<Vec<_>>() {
+                assert_eq!(stage.answer(request).unwrap().status, 200, "{:?}", stage.answer(request));
+                stage.destroy(node);
+            }
+            if open.is_empty() {
+                break;
+            }
+        }
+        assert!(open.is_empty());
+        assert_is_served(&mut stage)?;
+    }
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! A change of a placement rule that has been answered holds, at whichever node it was made.
 
-use loom_sim::{Violation, node_name};
+use loom_sim::{Shape, Violation, node_name};
 use serde_json::{Value, json};
 
 use crate::stage::*;
@@ -56,4 +56,25 @@ fn a_node_that_is_cut_off_changes_no_rule() -> Verdict {
     stage.run_for(ms(3000))?;
     assert_eq!(ask(&mut stage, FIRST, json!({}))?.1, json!({"rules": []}));
     stage.finish()
+}
+
+#[test]
+fn rules_that_change_while_all_their_keepers_are_replaced_outlast_those() -> Verdict {
+    let mut stage = stage_in(&Shape::of(5))?;
+    (0..5).for_each(|_| _ = stage.cluster.add_node(1));
+    stage.run_for(ms(1000))?;
+    let drains: Vec<_> = (0..5).map(|node| stage.ask(9, "drain", json!({"node": node_name(node)}))).collect();
+    let mut room = 10;
+    while drains.iter().any(|&drain| stage.answer(drain).is_none()) {
+        room += 1;
+        assert_eq!(ask(&mut stage, room as usize % 10, pin(room))?.0, 200);
+        assert_eq!(ask(&mut stage, (room as usize + 3) % 10, withdrawal(room - 1))?.0, 200);
+    }
+    assert!(drains.iter().all(|&drain| stage.answer(drain).unwrap().status == 200));
+    (0..5).for_each(|node| stage.destroy(node));
+    (5..10).for_each(|node| stage.cluster.power_off(node));
+    (5..10).for_each(|node| stage.cluster.start(node));
+    stage.run_for(ms(3000))?;
+    assert_eq!(ask(&mut stage, 7, json!({}))?.1, json!({"rules": [pin(room)]}));
+    Ok(())
 }

@@ -84,3 +84,43 @@ fn a_target_that_forgets_a_move_owns_the_subtree_all_the_same() -> Verdict {
     assert!(committed(&stage.call(walk(1, 1))?));
     Ok(())
 }
+
+/// Every disk of the shard that has `context` is wiped, and each shard that has lost too many is salvaged.
+fn lose_every_disk_of(context: &str) -> Result<Stage, Violation> {
+    let mut shape = Shape::of(12);
+    shape.tuning.is_balancing_off = true;
+    shape.tuning.replicas = Default::default();
+    shape.tuning.resident_bytes = 1 << 30;
+    let mut stage = stage_in(&shape)?;
+    stage.run_for(ms(500))?;
+    let place = stage.insist("where", json!({"context": context}), |answer| answer.status == 200)?;
+    let voters = stage.cluster.voters(ShardId(u64::from_str_radix(place["shard"].as_str().unwrap(), 16).unwrap()));
+    voters.iter().for_each(|&node| stage.cluster.kill(node));
+    voters.iter().for_each(|&node| stage.cluster.harm(node, Harm::Wipe));
+    voters.iter().for_each(|&node| stage.cluster.start(node));
+    stage.run_for(ms(3000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    for shard in status["shards"].as_array().unwrap() {
+        stage.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+    }
+    stage.insist("status", json!({}), |answer| answer.body["tolerates"] == 2)?;
+    Ok(stage)
+}
+
+#[test]
+fn a_shard_that_has_lost_every_disk_goes_on_empty_and_holds_up_no_other() -> Verdict {
+    let mut stage = lose_every_disk_of(room_path(0).as_str())?;
+    for outcome in looks(&mut stage)? {
+        assert!(matches!(&outcome, Outcome::Rejected(_, why) if why.code == "no_such_context"), "{outcome:?}");
+    }
+    assert!(committed(&stage.call(walk(1, 1))?));
+    Ok(())
+}
+
+#[test]
+fn a_root_shard_that_goes_on_empty_takes_nothing_from_the_others() -> Verdict {
+    let mut stage = lose_every_disk_of("/")?;
+    assert!(looks(&mut stage)?.iter().all(committed));
+    assert!(committed(&stage.call(walk(1, 1))?));
+    Ok(())
+}
