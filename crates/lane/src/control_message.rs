@@ -31,12 +31,14 @@ pub(crate) enum Message {
     SaveRule { task_id: TaskId, target: String, rule: Option<RuleRecord> },
     /// That answer, with the node's rule for the target.
     SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
+    /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
+    Enroll(String),
 }
 
 impl Message {
     /// Such a message must not delay the vital ones.
     pub(crate) fn may_be_large(&self) -> bool {
-        matches!(self, Self::Rows { .. })
+        matches!(self, Self::Rows { .. } | Self::Enroll(_))
     }
 }
 
