@@ -34,6 +34,7 @@ One whose replicas can move now waits until they have. There are two new message
 
 ## A second opinion
 The three reproductions passed again, one of them with zones. Four of five nodes were drained while four others joined, at three paces, and each was destroyed as soon as it was answered. That held, and is a script now.
+So did five of six real nodes in three zones, while six more joined.
 
 `--drain-on-stop 20` was tried on real nodes. Three of five at once stopped after 8 s with the warning. Three of five, 3 s apart: two drained, and the third waited its 20 s. Whole clusters of five and seven
 stopped within a second of their last signal. Each time the data was there after a restart.

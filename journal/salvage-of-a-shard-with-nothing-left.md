@@ -18,5 +18,7 @@ The entry has the founding's term, and not one of the new era. So if the salvage
 In the simulator, `salvaged_moves::a_shard_that_has_lost_every_disk_goes_on_empty_and_holds_up_no_other` and `a_root_shard_that_goes_on_empty_takes_nothing_from_the_others`. Both failed before.
 In `crates/replica/tests/group/lineages.rs`: every disk lost and one put back later, every replica damaged, and a voter that is away.
 
+On eight real nodes, five were wiped and the advice of `status` was followed. After ten salvages, two of them of empty shards, `tolerates` was 2 again, and five of six regions were found. The sixth had been on the wiped shard.
+
 ## Cost
 None in speed or format. A salvage now gives up a shard whose replicas are all damaged, where it did nothing. Their files are then removed like any that are set aside.
