@@ -21,7 +21,16 @@ Afterwards "20 of 20 arrived", and on a crowded machine "100% had arrived after 
 
 ## An attempt that failed
 At first only a queue's first follow-up kept its id. `follow_ups_to_a_slow_receiver_are_not_crowded_out_by_their_own_duplicates` then failed: the late answer let the queue send the next
-ones under new ids while their earlier sendings still waited at the receiver, whose errors made the queue start over. With all ids kept, that script passes as it was.
+ones under new ids while their earlier sendings still waited at the receiver, whose errors made the queue start over. With all ids kept, that script passed as it was,
+but only just: with twelve other seeds its 15 s of work took 29 to 33 s, and four missed its deadline. Timeouts that came too soon still made most of the receiver's work. So a queue whose
+answers don't come in time now doubles its timeout, up to 2 s, and a receiver's queue no longer answers a repeat under the same id with `superseded`. All twelve then took 23 to 27 s.
 
 ## Cost
 One shard can send another about 1,024 follow-ups for each two commits. No format has changed.
+
+## A second opinion
+Both reproductions passed. The simulator never fills a shard's line, so it was built with room for 2 follow-ups, one queue and one sender to a turn, and a timeout of 8 ms in every other term. Then 900 seeds passed:
+300 of the caravan, 200 of the realm, 200 with old builds and hanging handlers, and 200 ordinary ones. On real nodes, two senders of 50,000 follow-ups each were moved four times, and then the receivers' leader was killed.
+Exactly 100,000 arrived. Nothing broke.
+
+By reading, there is one more cost: a line is first come, first served. So a follow-up to a shard waits behind all queues that a wide fan-out has put in that shard's line.
