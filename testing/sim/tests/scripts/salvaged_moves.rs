@@ -215,7 +215,6 @@ fn after_a_salvage_amid_moves_events_and_crashes_each_context_has_one_owner() ->
 }
 
 #[test]
-#[should_panic(expected = "cluster-4: a salvaged shard waits for one that can't be salvaged")]
 fn a_shard_that_has_lost_every_disk_does_not_keep_other_salvaged_shards_from_serving() {
     let mut stage = lose_a_whole_shard_and_salvage().unwrap();
     let outcome = stage.call(walk(0, 0));
@@ -243,11 +242,7 @@ fn lose_a_whole_shard_and_salvage() -> Result<Stage, Violation> {
 
 /// Every disk of the shard that has `context` is wiped, and each shard that has lost too many is salvaged.
 fn lose_every_disk_of(context: &str) -> Result<Stage, Violation> {
-    let mut shape = Shape::of(12);
-    shape.tuning.is_balancing_off = true;
-    shape.tuning.replicas = Default::default();
-    shape.tuning.resident_bytes = 1 << 30;
-    let mut stage = stage_in(&shape)?;
+    let mut stage = stage_in(&shape_of(12))?;
     stage.run_for(ms(500))?;
     let place = stage.insist("where", json!({"context": context}), |answer| answer.status == 200)?;
     let voters = stage.cluster.voters(ShardId(u64::from_str_radix(place["shard"].as_str().unwrap(), 16).unwrap()));
