@@ -43,9 +43,8 @@ meanwhile. It also has the owner delete each lost context and create it again, w
 - **Broke, and mended: a lost subtree came back from an old copy.** In 6 seeds of 297 an account of retry records went wrong. The survey erased what an earlier stay or a failed move had left, and took the subtree over before that had
   committed. A call that was waiting then loaded the old pages, and the leader served a state that its log did not have. The survey now waits for that commit.
   `a_call_that_waits_for_the_survey_does_not_find_the_old_copy_of_a_forgotten_subtree` fails without that. Those six seeds then passed, and so did 600 runs of the test as it now is. CI runs two.
-- **Broke, and open: a shard that has lost all its disks holds up every salvaged shard for good.** `salvage` does nothing for such a shard, so it never answers a survey. Without the survey the others served again.
+- **Broke, and mended since: a shard that had lost all its disks held up every salvaged shard for good.** `salvage` did nothing for such a shard, so it never answered a survey. Without the survey the others served again.
   `a_shard_that_has_lost_every_disk_does_not_keep_other_salvaged_shards_from_serving` showed it. To skip that shard would be unsafe, since its disks may be put back. It can
   [now be salvaged](salvage-of-a-shard-with-nothing-left.md), and the test passes.
-  The cure is to let `salvage` found it again in a new era, once all its voters have said that they are empty. Its own survey would then take over what it had.
 - **By reading:** a descendant of a lost context that lives on another shard survives, but its owner no longer lists it. Deleting the owner leaves it, and creating it again finds its old state.
 - The simulator's `succession` check excused any new era. It now excuses one only at a shard that an operator has asked to have salvaged.
