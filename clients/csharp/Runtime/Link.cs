@@ -51,6 +51,7 @@ namespace Loom
         public double DialledAt { get; private set; }
         public double OpenedAt { get; private set; } = double.PositiveInfinity;
         public double UsedAt { get; private set; }
+        public bool HasBeenPrimary { get; set; }
         /// <summary>For how many times the allowed silence nothing has come.</summary>
         public int Silences { get; private set; }
         /// <summary>The subject and role of the token that was presented last.</summary>

@@ -223,8 +223,8 @@ namespace Loom
         void LeaveSilent(Link link)
         {
             link.Close("the node is silent");
-            // Connections that fall silent together count once.
-            if (link.OpenedAt < fellSilentAt) return;
+            // It comes to the primary next, and a node that flaps does not. Connections that fall silent together count once.
+            if (!link.HasBeenPrimary || link.OpenedAt < fellSilentAt) return;
             fellSilentAt = Clock.Now - link.Silences * Silence;
             // The quiet before the ping was silence too.
             stalls = fellSilentAt - link.OpenedAt < Overdue + PatienceUnderStrain * Silence ? stalls + 1 : 0;
@@ -261,6 +261,7 @@ namespace Loom
                 var isBetter = isAlike ? link.Node.SuspectUntil < Primary.Node.SuspectUntil : IsResponsive(link);
                 if (Primary == null || isBetter) Primary = link;
             }
+            if (Primary != null) Primary.HasBeenPrimary = true;
         }
 
         void NoteStrain() => strainedUntil = Clock.Now + StrainLasts;

@@ -57,6 +57,7 @@ class Link:
         self.is_closed = False
         self.dialled_at = self.used_at = monotonic()
         self.opened_at = math.inf
+        self.has_been_primary = False
         # For how many times the allowed silence nothing has come.
         self.silences = 0
         # The subject and role of the token that was presented last.

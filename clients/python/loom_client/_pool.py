@@ -228,8 +228,8 @@ class Pool:
 
     def _count_stall(self, link: Link) -> None:
         # A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened.
-        # Connections that fall silent together count once.
-        if link.opened_at < self._fell_silent_at:
+        # It comes to the primary next, and a node that flaps does not. Connections that fall silent together count once.
+        if not link.has_been_primary or link.opened_at < self._fell_silent_at:
             return
         self._fell_silent_at = monotonic() - link.silences * self.silence
         # The quiet before the ping was silence too.
@@ -261,6 +261,8 @@ class Pool:
                 key=lambda link: (not self.is_responsive(link), self._nodes[link.address].suspect_until),
                 default=None,
             )
+            if self.primary:
+                self.primary.has_been_primary = True
 
     def _note_strain(self) -> None:
         self._strained_until = monotonic() + STRAIN_LASTS

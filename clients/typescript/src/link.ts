@@ -47,6 +47,7 @@ export class Link {
   readonly dialledAt = performance.now();
   openedAt = Infinity;
   usedAt = performance.now();
+  hasBeenHome = false;
   /** For how many times the allowed silence nothing has come. */
   silences = 0;
   /** The subject and role of the token that was presented last. */

@@ -225,8 +225,8 @@ export class Pool implements LinkOwner {
 
   /** A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened. */
   private countStall(link: Link): void {
-    // Connections that fall silent together count once.
-    if (link.openedAt < this.fellSilentAt) return;
+    // It comes to the home link next, and a node that flaps does not. Links that fall silent together count once.
+    if (!link.hasBeenHome || link.openedAt < this.fellSilentAt) return;
     const silence = this.options.silenceMs ?? 1000;
     this.fellSilentAt = performance.now() - link.silences * silence;
     // The quiet before the ping was silence too.
@@ -249,6 +249,7 @@ export class Pool implements LinkOwner {
       const open = this.links().filter((link) => link.state === "open");
       open.sort((a, b) => this.nodeOf(a).suspectUntil - this.nodeOf(b).suspectUntil);
       this.home = open.find((link) => this.isResponsive(link)) ?? open[0];
+      if (this.home) this.home.hasBeenHome = true;
     }
     const isConnected = this.home !== undefined && this.isResponsive(this.home);
     // Later, so that the listener may throw, or use the client, without upsetting the pool.

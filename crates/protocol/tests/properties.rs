@@ -9,6 +9,7 @@ use proptest::collection::{btree_map, vec};
 use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::select;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 
 fn stages() -> impl Strategy<Value = Arc<Stages>> {
@@ -157,6 +158,37 @@ fn frame<M>(encoding: Encoding, messages: &[M], append: fn(Encoding, &M, &mut Ve
     out.split_off(start.0)
 }
 
+/// JSON with odd spacing, scalars and keys, in which a few bytes may have been replaced, added or taken out.
+fn nearly_json() -> impl Strategy<Value = Vec<u8>> {
+    let string = || r#""(op|call|seq|args|\$serde_json::private::RawValue|\\u006fp|\\ud800|\\"|\\\\|é|[\]},:])?""#;
+    let leaf = prop_oneof![string(), r"null|true|false|-?(0|17|1\.5|1e999|18446744073709551616)"];
+    let text = leaf.prop_recursive(3, 16, 3, move |inner| {
+        let value = (r"[ \t\r\n]?", inner, r"[ \t\r\n]?").prop_map(|(before, text, after)| before + &text + &after);
+        let member = (string(), value.clone()).prop_map(|(key, value)| format!("{key}:{value}"));
+        prop_oneof![
+            vec(value, 0..4).prop_map(|items| format!("[{}]", items.join(","))),
+            vec(member, 0..4).prop_map(|members| format!("{{{}}}", members.join(","))),
+        ]
+    });
+    let byte = select(&b"[]{},:\"\\ \n\x0c\0\xff0-.et"[..]);
+    (text, vec((any::<prop::sample::Index>(), 0..2_usize, option::of(byte)), 0..3)).prop_map(|(text, damage)| {
+        let mut frame = text.into_bytes();
+        for (place, removed, added) in damage {
+            let at = place.index(frame.len() + 1);
+            frame.splice(at..frame.len().min(at + removed), added);
+        }
+        frame
+    })
+}
+
+/// An `Option<f64>` reads `null` as `None`.
+#[test]
+#[should_panic(expected = "clients-13")]
+fn a_result_with_nan_does_not_reach_a_json_client_as_null() {
+    let seen = Payload::from_value(Encoding::Binary, &Some(f64::NAN)).unwrap().to_json();
+    assert!(!matches!(seen, Ok(Value::Null)), "clients-13: NaN has become `null`, without an error");
+}
+
 proptest! {
     #[test]
     fn client_messages_survive((encoding, sent) in batch(client_message)) {
@@ -209,6 +241,20 @@ proptest! {
         }
         encoding.decode_client_frame(&frame, drop);
         let _ = encoding.decode_node_frame(&frame, drop);
+    }
+
+    #[test]
+    fn a_frame_is_broken_exactly_if_it_is_not_json(frame in nearly_json()) {
+        let is_json = str::from_utf8(&frame).is_ok_and(|text| serde_json::from_str::<IgnoredAny>(text).is_ok());
+        let (mut cursor, mut messages) = (FrameCursor::new(Encoding::Json), 0);
+        while !cursor.is_finished() {
+            messages += usize::from(cursor.step(&frame).message.is_some());
+        }
+        prop_assert_eq!(cursor.is_broken(), !is_json, "{}", frame.escape_ascii());
+        if is_json {
+            let items = serde_json::from_slice::<Vec<IgnoredAny>>(&frame).map_or(1, |items| items.len());
+            prop_assert_eq!(messages, items, "{}", frame.escape_ascii());
+        }
     }
 
     #[test]

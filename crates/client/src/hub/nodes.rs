@@ -80,6 +80,8 @@ struct Node {
     state: State,
     /// The subject and role of the token that its connection presented last.
     caller: Option<Arc<str>>,
+    /// Whether its present connection has been the primary.
+    has_been_primary: bool,
     frame: Vec<u8>,
     calls_in_frame: u32,
     /// The calls on this connection that have had no reply. A node answers each copy once.
@@ -319,6 +321,7 @@ impl Nodes {
         node.calls_in_frame = 0;
         node.in_flight = 0;
         node.window = None;
+        node.has_been_primary = false;
         self.unflushed.retain(|other| *other != index);
         self.choose_primary(now);
     }
@@ -410,6 +413,9 @@ impl Nodes {
         if !self.has_sound_primary(now) {
             let open = self.whole_nodes().filter(|&node| self.nodes[node].is_open());
             self.primary = open.min_by_key(|&node| (!self.is_responsive(now, node), self.nodes[node].suspect_until));
+            if let Some(primary) = self.primary {
+                self.nodes[primary].has_been_primary = true;
+            }
         }
     }
 
@@ -425,15 +431,15 @@ impl Nodes {
                 && silences >= allowed
             {
                 self.nodes[node].state = State::Changing;
-                self.count_stall(now, since, silences);
+                self.count_stall(now, node, since, silences);
             }
         }
     }
 
     /// A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened.
-    fn count_stall(&mut self, now: Moment, opened_at: Moment, silences: u32) {
-        // Connections that fall silent together count once.
-        if opened_at < self.fell_silent_at {
+    fn count_stall(&mut self, now: Moment, node: NodeIndex, opened_at: Moment, silences: u32) {
+        // It comes to the primary next, and a node that flaps does not. Connections that fall silent together count once.
+        if !self.nodes[node].has_been_primary || opened_at < self.fell_silent_at {
             return;
         }
         let silence = self.transport.settings.silence;

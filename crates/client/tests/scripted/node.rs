@@ -56,6 +56,12 @@ impl Node {
         }
     }
 
+    pub(crate) async fn refuse_token(&self) {
+        let (stream, _) = tokio::time::timeout(GIVE_UP, self.listener.accept()).await.unwrap().unwrap();
+        let refuse = |_: &Request, _| Err(Response::builder().status(401).body(()).unwrap().map(|()| None));
+        assert!(tokio_tungstenite::accept_hdr_async(stream, refuse).await.is_err());
+    }
+
     pub(crate) async fn fail_handshake(&self) {
         let (stream, _) = self.listener.accept().await.unwrap();
         assert!(tokio_rustls::TlsAcceptor::from(self.tls.clone().unwrap()).accept(stream).await.is_err());

@@ -1,7 +1,7 @@
 //! Clients that are slow, never read, or want too much, beside one that keeps its service.
 
 use std::io::Write;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use loom_protocol::Role;
 use serde_json::json;
@@ -102,4 +102,21 @@ fn each_caller_has_limits_of_its_own() {
     let strangers: Vec<_> = (0..12).filter_map(|_| fixture.try_socket(0, None).ok()).collect();
     assert!((1..=8).contains(&strangers.len()));
     assert_eq!(bystander.count(), 7);
+}
+
+/// The lane's buffers get 16 MiB, the player may have 64, and a connection may take nothing for 15 s.
+#[test]
+#[should_panic(expected = "clients-8")]
+fn a_result_that_is_larger_than_a_lanes_buffers_waits_for_a_slow_reader() {
+    let fixture = Fixture::secure(1, &["--memory-mib=128", "--handler-limit-ms=20000"]);
+    let mut reader = fixture.player("reader");
+    reader.count();
+    let call = reader.prepare("/", "answer", json!({"bytes": 40 << 20}));
+    reader.send(&call);
+    let patience = Instant::now() + Duration::from_secs(10);
+    while Instant::now() < patience && fixture.metric("loom_clients_evicted_total") == 0.0 {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let reply = reader.next().expect("clients-8: the connection was dropped with its reply");
+    assert_eq!(code(&reply), "no error");
 }

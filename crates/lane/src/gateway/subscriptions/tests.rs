@@ -50,8 +50,18 @@ impl Bench {
             let outputs = vec![output; (NEXT - first).min(OUTPUTS_PER_FEED) as usize];
             let existence = self.existence.clone();
             let incarnation = Incarnation { number: 0, first: 0, end: None };
-            let feed =
-                Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
+            let feed = Feed {
+                context,
+                token,
+                era: 0,
+                current: 0,
+                existence,
+                incarnation,
+                oldest: 1,
+                next: NEXT,
+                first,
+                outputs,
+            };
             self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
         }
         for (connection, message) in clients.messages() {

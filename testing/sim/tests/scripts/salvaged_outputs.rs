@@ -1,0 +1,93 @@
+//! A salvage that gives up outputs. Such a run has lost events, so the checks of `finish` don't apply.
+
+use emberfall_check::Event;
+use loom_lane::Start;
+use loom_protocol::{ErrorCode, NodeMessage};
+use loom_sim::{Harm, Shape, Violation};
+use serde_json::json;
+
+use crate::stage::*;
+
+/// Subscribes to room 0. Returns the messages of the first second.
+fn subscribe(stage: &mut Stage, node: usize, start: Start) -> Result<Vec<NodeMessage>, Violation> {
+    let connection = stage.subscribe(node, &room_path(0), start);
+    stage.run_until("an answer", |stage| !stage.received(connection).is_empty())?;
+    stage.run_for(ms(1000))?;
+    Ok(stage.received(connection).to_vec())
+}
+
+/// Where a client resumes that has had all of room 0's outputs so far.
+fn place_now(stage: &mut Stage, node: usize) -> Result<Start, Violation> {
+    match subscribe(stage, node, Start { cluster: Some(0), ..Start::default() })?[..] {
+        [NodeMessage::Subscribed { next, incarnation, cluster, .. }] => {
+            Ok(Start { from: Some(next), incarnation: Some(incarnation), cluster })
+        }
+        ref other => panic!("{other:?}"),
+    }
+}
+
+fn emit(stage: &mut Stage, count: usize) -> Verdict {
+    for _ in 0..count {
+        let say = Event::Say { room: room(0), player: name(0), text: "hello".into() };
+        assert!(committed(&stage.call(say)?));
+    }
+    Ok(())
+}
+
+/// Gives up three outputs of room 0, whose numbers five new ones then pass. Returns the places before and after the salvage.
+fn forget_outputs() -> Result<(Stage, [Start; 2]), Violation> {
+    let mut shape = Shape::of(7);
+    shape.tuning.is_balancing_off = true;
+    // The audit of checkpoints holds them against the whole history, so none may cover what is to be given up.
+    shape.tuning.replicas = Default::default();
+    shape.tuning.resident_bytes = 1 << 30;
+    let mut stage = stage_in(&shape)?;
+    let shard = stage.shard_of(look(0))?;
+    let (leader, mut voters) = (stage.cluster.leader(shard).unwrap(), stage.cluster.voters(shard));
+    voters.sort_by_key(|&node| node != leader);
+    let (lost, away) = voters.split_at(3);
+    stage.run_for(ms(500))?;
+    away.iter().for_each(|&node| stage.cluster.kill(node));
+    emit(&mut stage, 3)?;
+    let before = place_now(&mut stage, leader)?;
+
+    lost.iter().for_each(|&node| stage.cluster.kill(node));
+    lost.iter().for_each(|&node| stage.cluster.harm(node, Harm::Wipe));
+    voters.iter().for_each(|&node| stage.cluster.start(node));
+    stage.run_for(ms(3000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    for shard in status["shards"].as_array().unwrap() {
+        stage.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+    }
+    assert!(committed(&stage.call(look(0))?));
+    let after = place_now(&mut stage, away[0])?;
+    assert!(after.from < before.from, "no output was given up");
+    emit(&mut stage, 5)?;
+    Ok((stage, [before, after]))
+}
+
+fn has_ended(heard: &[NodeMessage]) -> bool {
+    matches!(heard, [NodeMessage::Subscribed { .. }, NodeMessage::Ended { error, .. }] if error.code == ErrorCode::NoSuchContext)
+}
+
+#[test]
+fn a_subscription_from_before_a_salvage_ends_and_one_from_after_it_resumes() -> Verdict {
+    let (mut stage, [before, after]) = forget_outputs()?;
+    for node in 0..7 {
+        let heard = subscribe(&mut stage, node, before)?;
+        assert!(has_ended(&heard), "{heard:?}");
+        let heard = subscribe(&mut stage, node, after)?;
+        assert!(matches!(heard.last(), Some(NodeMessage::Output(_))), "{heard:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "clients-7")]
+fn a_subscription_from_before_a_salvage_ends_though_its_context_has_moved_on() {
+    let (mut stage, [before, _]) = forget_outputs().unwrap();
+    for node in 0..7 {
+        stage.place(&room_path(0), node).unwrap();
+        assert!(has_ended(&subscribe(&mut stage, node, before).unwrap()), "clients-7: outputs are skipped");
+    }
+}
