@@ -15,3 +15,7 @@ does.
 
 ## Cost
 Rust programs that give `dev` a token must now call `without_tls`.
+
+## A second opinion
+Nothing else in the project gave `dev` a token without TLS. The commands of the guide's second section, `loom --as` with `call`, `status`
+and `watch`, the README's demo, `emberfall play` and `cargo xtask packages` were run, in development builds, and work.

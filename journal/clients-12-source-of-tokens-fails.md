@@ -20,3 +20,12 @@ for a mirror, which fail without the fix. TypeScript's `client.test.ts` has a so
 
 ## Cost
 A token's last second is not used if it can't be replaced. A source that succeeds, but gives an expired token, still gets calls refused.
+
+## A second opinion
+The reproduction passes. One route is still open. A client judges by its own clock whether it renews in time. If the network then holds up a
+call and the `auth` behind it until the old token has expired, the node refuses that call and applies the next. If the refusal is lost too,
+the call is sent again and takes effect second. `a_call_that_met_an_expired_token_is_not_overtaken_if_its_refusal_is_lost` plays this on a
+real node, gets the places 2 and 1, and is expected to fail. It takes a renewal in a token's last seconds.
+
+A node could close the connection at such an `auth`, but it invites a late one, and other clients may rely on that. The fix to try is for
+the clients to send `ping` after `auth`, and to hold back new calls until its `hello`.

@@ -25,3 +25,8 @@ result with NaN still reaches a JSON client as `null`.
 
 ## What was considered and not done
 `BigInteger` would need a reference to another assembly in every project that copies the C# sources.
+
+## A second opinion
+`clients_floats` passes in all four clients. NaN in a result still becomes `null`, which
+`a_result_with_nan_does_not_reach_a_json_client_as_null` shows, and is expected to fail. JSON has no such number. Rejecting the event would
+refuse results that binary clients get correctly, and would not help a view.

@@ -14,3 +14,6 @@ The source ran in a link's task, which died without telling the hub.
 
 ## Cost
 None.
+
+## A second opinion
+Its test passes. It was read, and not attacked further.

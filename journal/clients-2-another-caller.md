@@ -21,3 +21,6 @@ Calls that are open when the caller changes end without a known outcome. Only th
 ## What was considered and not done
 Closing the client at a token of another caller would be simpler, but a guest who signs in is an ordinary thing, and mirrors already cope
 with it.
+
+## A second opinion
+The reproduction passes in all four clients. A reading of the Rust and TypeScript outboxes found no other route.

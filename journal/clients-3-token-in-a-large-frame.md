@@ -17,3 +17,6 @@ keep the limit of 64 KiB. It fails for TypeScript without the fix.
 
 ## Cost
 One more round trip when the TypeScript client connects with a token.
+
+## A second opinion
+The reproduction gives 600 of 600 on one connection in all four clients. Nothing broke.

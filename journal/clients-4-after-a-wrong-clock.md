@@ -26,3 +26,7 @@ Other people's clients must learn the field to gain from it.
 ## What was considered and not done
 A final error from the node would help every client. But it would change the protocol, and one leader whose clock is behind would refuse
 good calls for good, while another copy may yet be applied.
+
+## A second opinion
+Both reproductions pass. The changed tests are as strict as before: the scripts check `at` only on a call's first copy, but every later
+copy must equal that one; `stumble` asks for more; and the Rust scripted node drops only the message `ping`, which no test there awaits.

@@ -19,3 +19,7 @@ The script "a token that nodes refuse is replaced", which fails without the fix;
 ## Cost
 One more round trip when TypeScript connects with a token. A client that has connected once, and whose only token is then refused, still
 keeps trying: its calls wait, and it reports that it is not connected.
+
+## A second opinion
+Both reproductions pass. The wait of a client whose only token is refused after it has connected is still open, and is shown by
+`a_call_fails_when_the_only_token_is_refused_after_the_client_has_connected`, which is expected to fail.

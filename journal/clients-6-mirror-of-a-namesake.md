@@ -30,3 +30,8 @@ other's path. And a mirror ends, where it could have followed, if a namesake has
 ## What was considered and not done
 The path's incarnation would do for resuming. But following would need the incarnation at the new path, which the old path's shard never
 learns, and the count starts again at a path that has long been empty.
+
+## A second opinion
+The reproduction passes in all four clients. The end of a mirror after a namesake has come and left is still open, and is shown by
+`a_mirror_is_led_to_its_context_though_a_namesake_has_come_and_left`, which is expected to fail. By reading, the bound of 32 hops also ends
+the mirror of a context that has moved on more often than that while its client was away. The error then has the next path.

@@ -22,3 +22,9 @@ buffers is unchanged: a reply that is larger than that by itself, an eighth of t
 
 ## What was considered and not done
 A lower limit on results would have been a weaker promise.
+
+## A second opinion
+The reproduction passes. The test's socket has lost its limit on frames, which makes no test weaker: a frame over it passed for a closed
+connection. By reading, a slow reader keeps an evicted connection only while it takes bytes, and within the bound on a lane's buffers. That
+bound still drops a reply that is larger by itself, which `a_result_that_is_larger_than_a_lanes_buffers_waits_for_a_slow_reader` shows, and
+is expected to fail.

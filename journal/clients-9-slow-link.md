@@ -21,3 +21,12 @@ ends. Each large message may still cost a few tries.
 ## What was considered and not done
 Allowing for the bytes that are owed would slow every failover with a large call open, and a client does not know the size of a reply. A
 browser can't see part of a frame.
+
+## A second opinion
+**The fix brought a new bug.** One node that flaps, and that `via` keeps leading back to, counted as a stall each time. After three, the
+client bore the silence of *any* node for eight times as long, so a failure of its sound primary held up all its calls. The script "a node
+that flaps beside a sound home does not slow the next failover" failed in all four clients. Now only a connection that has been the primary
+counts, since a large message always comes to that one next. The script passes, and `clients_slow_link` still needs three reconnects.
+
+Still open: after four primaries in a row have fallen silent, each within ten seconds of opening, the fifth is borne for 16 s, even if all
+messages are small. `a_fifth_primary_in_a_row_that_falls_silent_is_left_within_ten_seconds` shows it, and is expected to fail.

@@ -18,3 +18,6 @@ run without its fix.
 
 ## Cost
 None.
+
+## A second opinion
+The commands of the guide's second section were run on `dev`, with the tavern built from the packages, and work.

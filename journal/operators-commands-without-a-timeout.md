@@ -15,3 +15,6 @@ While a `POST` is open, its node is probed every second on other connections. Af
 
 ## Cost
 One small request a second during a long command. Behind a load balancer the probes may reach another node, and then prove nothing.
+
+## A second opinion
+Its test passes. It was read, and not attacked further.

@@ -117,6 +117,23 @@ fn a_token_expires_on_an_open_socket_unless_it_is_renewed() {
     assert_eq!(renewed.count(), 1);
 }
 
+/// A client that renews in time is in this position if the network holds up what it has sent, and then loses the replies.
+#[test]
+#[should_panic(expected = "clients-12")]
+fn a_call_that_met_an_expired_token_is_not_overtaken_if_its_refusal_is_lost() {
+    let fixture = Fixture::secure(1, &[]);
+    let short = || fixture.keys().token_for("ada", Role::Player, Duration::from_secs(3));
+    let mut socket = std::iter::repeat_with(short).find_map(|token| fixture.try_socket(0, Some(&token)).ok()).unwrap();
+    eventually("the token to expire", || code(&socket.subscribe("/")) == "unauthorized");
+    let [first, second] = [(); 2].map(|()| socket.prepare("/", "count", json!({})));
+    socket.send(&json!([first, {"op": "auth", "token": fixture.keys().token("ada", Role::Player)}, second]));
+    while socket.next().is_some_and(|reply| reply["seq"] != 2) {}
+
+    let mut socket = fixture.player("ada");
+    let [first, second] = [first, second].map(|call| socket.settle(&call).unwrap()["ok"].as_u64());
+    assert!(first < second, "clients-12: the calls took the places {first:?} and {second:?}");
+}
+
 #[test]
 fn nothing_without_the_clusters_certificate_passes_for_a_node() {
     let mut fixture = Fixture::secure(3, &[]);

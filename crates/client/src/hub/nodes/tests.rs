@@ -97,3 +97,16 @@ async fn dials_that_hang_are_followed_by_ever_fewer_and_the_silent_node_is_left_
     silent(&mut nodes, 7000, 0, LONGEST_SILENCE);
     assert!(!nodes.nodes[0].is_open());
 }
+
+/// Primaries that fail one after another look like a large message on a slow link.
+#[tokio::test]
+#[should_panic(expected = "clients-9")]
+async fn a_fifth_primary_in_a_row_that_falls_silent_is_left_within_ten_seconds() {
+    let mut nodes = connected(6);
+    for (node, at, silences) in [(0, 5000, 4), (1, 10_000, 4), (2, 15_000, 4), (3, 24_000, 8)] {
+        silent(&mut nodes, at, node, silences);
+        open(&mut nodes, at + 10, node + 1);
+    }
+    silent(&mut nodes, 35_000, 4, 10);
+    assert!(!nodes.is_sound(ms(35_000), 4), "clients-9: a node that has been silent for 10 s is still used");
+}
