@@ -177,7 +177,8 @@ fn one_far_behind_on_many_contexts_gets_all_outputs_and_few_in_any_turn() {
             read += count;
             let Watch { context, token, .. } = *watch;
             let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
-            let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
+            let feed =
+                Feed { context, token, era: 0, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
             subscriptions.handle_feed(&lane.uplink(Moment(0)), clients, feed);
         }
         assert!(clients.len() * OUTPUT_BYTES < 4 << 20, "one turn has {} messages", clients.len());
