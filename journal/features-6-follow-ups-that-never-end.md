@@ -22,8 +22,10 @@ Afterwards "20 of 20 arrived", and on a crowded machine "100% had arrived after 
 ## An attempt that failed
 At first only a queue's first follow-up kept its id. `follow_ups_to_a_slow_receiver_are_not_crowded_out_by_their_own_duplicates` then failed: the late answer let the queue send the next
 ones under new ids while their earlier sendings still waited at the receiver, whose errors made the queue start over. With all ids kept, that script passed as it was,
-but only just: with twelve other seeds its 15 s of work took 29 to 33 s, and four missed its deadline. Timeouts that came too soon still made most of the receiver's work. So a queue whose
-answers don't come in time now doubles its timeout, up to 2 s, and a receiver's queue no longer answers a repeat under the same id with `superseded`. All twelve then took 23 to 27 s.
+but only just: with twelve other seeds its 15 s of work took 29 to 33 s, and four missed its deadline. Timeouts that came too soon still made most of the receiver's work. So a queue now doubles
+its timeout, up to 2 s, whenever an outcome comes only after one. All twelve then took 23 to 27 s, and the script now runs them all. Doubling at every timeout did as well, but left a link idle
+for 2 s after it had healed, and `one_that_outlasts_the_forwarding_address_is_kept_and_can_be_sent_on` failed. A receiver's queue also no longer answers a repeat under the same id with `superseded`.
+That was found by reading, and no test notices it.
 
 ## Cost
 One shard can send another about 1,024 follow-ups for each two commits. No format has changed.

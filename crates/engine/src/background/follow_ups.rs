@@ -93,7 +93,10 @@ struct Queue {
     deadline: Moment,
     /// An error has brought that forward.
     was_refused: bool,
-    /// How often its timeout has been doubled, because none of its answers came in time.
+    /// It has timed out since its last outcome.
+    has_timed_out: bool,
+    /// How often its timeout has been doubled, because an outcome came only after one. Silence alone says nothing of how slow
+    /// the receiver is, and a link that has healed should not be left idle.
     doublings: u32,
     window: Window,
 }
@@ -190,9 +193,7 @@ impl Queue {
 
     fn note_timeout(&mut self, in_flight: &mut InFlight<QueueId>) {
         self.window.note_timeout();
-        if !std::mem::take(&mut self.was_refused) {
-            self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
-        }
+        self.has_timed_out |= !std::mem::take(&mut self.was_refused);
         for sent in &mut self.sent {
             sent.is_overdue = true;
             in_flight.stop_counting(sent.request);
@@ -533,6 +534,8 @@ impl FollowUps {
                 sent.outcome = Some(outcome);
                 self.in_flight.stop_counting(request);
                 queue.window.note_outcome();
+                queue.doublings =
+                    MOST_DOUBLINGS.min(queue.doublings + u32::from(std::mem::take(&mut queue.has_timed_out)));
                 queue.deadline = resend_at(core, queue.doublings);
                 self.active.push(id);
             }
