@@ -1,0 +1,13 @@
+# What the fixes since f884216 cost together
+
+Each bug's page says what its fix costs in availability and formats. Most could not be timed alone, so the trade benchmark was run before and after all that touch an event's path.
+
+`emberfall play scenarios/trade.toml --server-cpus 0-7 --load-cpus 8-19 --rate-scale 0.43 --seconds 20`, with the nodes' files in memory, on an otherwise idle machine of 32 cores.
+The two builds took turns, three runs each. Every run served 258,000 trades a second, and passed its checks.
+
+| build | CPU for each event, µs | worst p99 of 10 s, ms |
+| --- | --- | --- |
+| f884216 | 23.4, 21.7, 21.8 | 17.4, 9.7, 9.6 |
+| 1bd8b49 | 22.7, 22.9, 23.0 | 10.9, 9.9, 10.8 |
+
+The median cost has risen by 5%, which is within the spread of the older build's runs. The first of those was held up by its runner. Trades stay on one shard, so this says nothing of events across shards.
