@@ -23,10 +23,12 @@ pub(crate) struct LoggedKinds {
     last_added: Rc<Builds>,
 }
 
-/// The kinds that a shard has committed, apart from those of `known`.
+/// The kinds that a shard has committed, apart from those that the cluster is `known` to remember.
+///
+/// They may be the reader's own: the leader that logged them may have stopped before it told anybody.
 pub fn read_kinds(committed: &dyn Committed, known: &Builds) -> Result<Vec<Kind>, Damaged> {
     let logged = LoggedKinds::load(committed)?.kinds;
-    Ok(logged.iter().filter(|(digest, _)| !known.kinds.contains_key(digest)).filter_map(|(_, it)| parse(it)).collect())
+    Ok(logged.iter().filter(|(digest, _)| !known.remembered.contains(digest)).filter_map(|(_, it)| parse(it)).collect())
 }
 
 /// None if this release can't read it.

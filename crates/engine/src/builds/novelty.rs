@@ -28,11 +28,13 @@ type Counts<'a> = BTreeMap<&'a str, i64>;
 impl Novelty {
     /// From the members of each build of which this one does not read all. None if there is no such build.
     pub(super) fn of(builds: &[Vec<(&str, &Member)>], is_struct: bool) -> Option<Rc<Self>> {
-        let mut defaults: BTreeMap<&str, BTreeSet<&String>> = BTreeMap::new();
+        let mut defaults: BTreeMap<&str, BTreeSet<Option<&String>>> = BTreeMap::new();
         for (name, member) in builds.iter().flatten() {
-            defaults.entry(name).or_default().extend(&member.default);
+            // A default that the schema does not give agrees with no other.
+            defaults.entry(name).or_default().extend((!member.required).then_some(member.default.as_ref()));
         }
-        let agreed = |all: BTreeSet<&String>| serde_json::from_str(all.first().filter(|_| all.len() == 1)?).ok();
+        let agreed =
+            |all: BTreeSet<Option<&String>>| serde_json::from_str((*all.first().filter(|_| all.len() == 1)?)?).ok();
         let members = defaults.into_iter().map(|(name, all)| (name.to_owned(), agreed(all))).collect();
         (!builds.is_empty()).then(|| Rc::new(Self { members, is_struct }))
     }

@@ -95,6 +95,7 @@ impl Executor {
             draws: Vec::new(),
             spent: Spent::default(),
             loose_parcels: 0,
+            partly_read: Default::default(),
         };
         branch.answer(&mut parts.core, PrepareResult::Returned(returned, job.history.run_times.total()));
         self.retire(parts, job);

@@ -121,6 +121,7 @@ impl Executor {
             draws: footprint.draws.risen(),
             spent: footprint.spent,
             loose_parcels: footprint.loose_parcels.0,
+            partly_read: footprint.partly_read.clone(),
         };
         self.note_run(core, &mut job, began);
         let (branch, took) = (job.branch().expect("it is still one"), job.history.run_times.total());

@@ -62,6 +62,36 @@ macro_rules! build {
                 #[visible]
                 history: Recent<u64, $kept>,
                 rooms: Children<Room>,
+                packets: Children<Packet>,
+            }
+
+            #[loom::context(owner = Inn)]
+            pub(super) struct Packet {
+                purse: Value<Purse>,
+                purses: Map<Name, Purse>,
+                past: Recent<Purse, 2>,
+            }
+
+            #[loom::events]
+            impl Packet {
+                #[internal]
+                fn wrap(&self, purse: Purse) {
+                    self.purse.set(purse.clone());
+                    self.purses.insert(&loom::name!("a"), purse.clone());
+                    self.past.push(purse);
+                }
+
+                #[internal]
+                fn content(&self, how: &str) -> Option<Purse> {
+                    match how {
+                        "value" => Some(self.purse.get()),
+                        "update" => Some(self.purse.update(|purse| purse.clone())),
+                        "map" => self.purses.get(&loom::name!("a")),
+                        "entries" => self.purses.entries().pop().map(|(_, purse)| purse),
+                        "recent" => self.past.entries().pop().map(|(_, purse)| purse),
+                        _ => None,
+                    }
+                }
             }
 
             #[loom::context(owner = Inn)]
@@ -109,9 +139,33 @@ macro_rules! build {
                             chest.counts.remove("gems");
                         }),
                         "swap" => self.chest.update(|chest| std::mem::swap(&mut chest.best, &mut chest.list[0])),
+                        "assign" => self.purse.update(|purse| *purse = Purse::default()),
                         "pop" => drop(self.chest.update(|chest| chest.list.pop())),
                         _ => unreachable!(),
                     }
+                }
+
+                #[event]
+                fn wrap(&self, purse: Purse) {
+                    self.packets.get_or_create(&loom::name!("gift")).wrap(purse);
+                }
+
+                #[event]
+                fn unwrap(&self, how: String) {
+                    let content = self.packets.get("gift").unwrap().content(&how);
+                    self.packets.delete("gift");
+                    self.purse.set(content.unwrap_or_default());
+                }
+
+                #[event]
+                fn copy(&self) {
+                    self.purses.insert(&loom::name!("copy"), self.purse.get());
+                }
+
+                #[event]
+                #[allow(unused_variables)]
+                fn tip(&self, coins: u32, $($arguments)*) {
+                    self.purse.update(|purse| purse.coins += coins);
                 }
 
                 #[event]
@@ -275,6 +329,111 @@ fn it_refuses_to_replace_or_move_a_value_unless_the_new_members_have_their_defau
         assert!(declined.code == "handler_failed" && declined.message.contains("`gems`"), "{how}: {declined}");
         change(&fill(0), how).expect(how);
     }
+}
+
+#[test]
+fn it_refuses_to_delete_a_context_out_of_which_it_has_read_a_value_without_its_new_members() {
+    for world in [Sandbox::<new::Inn>::together, Sandbox::new] {
+        let unwrap = |gems, how| {
+            let inn = world();
+            inn.call("/", "wrap", json!({"purse": purse(1, gems, 3)})).unwrap();
+            inn.force_upgrade::<old::Inn>().call("/", "unwrap", json!({ "how": how }))
+        };
+        for how in ["value", "update", "map", "entries", "recent"] {
+            let declined = unwrap(5, how).expect_err(how);
+            assert!(declined.code == "handler_failed" && declined.message.contains("`gems`"), "{how}: {declined}");
+            unwrap(0, how).expect(how);
+        }
+        unwrap(5, "unseen").unwrap();
+    }
+}
+
+/// Two members have one name, and the schema has the default of only one.
+#[test]
+fn a_member_is_not_taken_to_have_the_default_of_its_namesake() {
+    macro_rules! build {
+        ($name:ident { $($members:tt)* } $($more:item)*) => {
+            mod $name {
+                use loom::prelude::*;
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Pet {
+                    #[serde(default)]
+                    lives: u8,
+                }
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Hero {
+                    pet: Option<Pet>,
+                    coins: u32,
+                    $($members)*
+                }
+
+                #[loom::context]
+                pub(super) struct Camp {
+                    hero: Value<Hero>,
+                }
+
+                #[loom::events]
+                impl Camp {
+                    #[event]
+                    fn earn(&self) {
+                        self.hero.update(|hero| hero.coins += 1);
+                    }
+                }
+
+                $($more)*
+            }
+        };
+    }
+    build!(old {});
+    build!(new { #[serde(default = "three", skip_serializing_if = "is_three")] lives: u8 }
+        fn three() -> u8 { 3 }
+        fn is_three(lives: &u8) -> bool { *lives == 3 }
+    );
+
+    let camp = Sandbox::<new::Camp>::new();
+    camp.call("/", "earn", json!({})).unwrap();
+    let camp = camp.force_upgrade::<old::Camp>();
+    camp.call("/", "earn", json!({})).unwrap();
+    assert_eq!(camp.upgrade::<new::Camp>().inspect("/")["hero"], json!({"pet": null, "coins": 2, "lives": 0}));
+}
+
+#[test]
+#[should_panic(expected = "features-1")]
+fn a_value_that_is_assigned_within_an_update_does_not_get_the_new_members_of_the_old_one() {
+    let inn = taken_over(&[("fill", json!({"purse": purse(1, 5, 3)}))]);
+    let is_refused = change(&inn, "assign").is_err();
+    let stored = inn.upgrade::<new::Inn>().inspect("/")["purse"].clone();
+    assert!(is_refused || stored == purse(0, 0, 3), "features-1: the empty purse is {stored}");
+}
+
+#[test]
+#[should_panic(expected = "features-1")]
+fn a_copy_has_the_new_members_of_its_original() {
+    let inn = taken_over(&[("fill", json!({"purse": purse(1, 5, 3)}))]);
+    let is_refused = inn.call("/", "copy", json!({})).is_err();
+    let copy = inn.upgrade::<new::Inn>().inspect("/")["purses"]["copy"].clone();
+    assert!(is_refused || copy == purse(1, 5, 3), "features-1: the copy is {copy}");
+}
+
+#[test]
+#[should_panic(expected = "features-1")]
+fn no_event_fails_because_a_later_build_has_added_a_member() {
+    let inn = taken_over(&[("fill", json!({"purse": purse(1, 5, 3)}))]);
+    let declined = ["set", "take", "remove"].map(|how| change(&inn, how).err());
+    assert!(declined.iter().all(Option::is_none), "features-1: {declined:?}");
+}
+
+#[test]
+#[should_panic(expected = "features-1")]
+fn a_call_is_not_confirmed_without_its_new_argument() {
+    let inn = taken_over(&[]);
+    inn.call("/", "tip", json!({"coins": 1, "gems": 0})).unwrap();
+    let outcome = inn.call("/", "tip", json!({"coins": 1, "gems": 5}));
+    assert!(outcome.is_err(), "features-1: a handler that knows of no gems has confirmed the call");
 }
 
 #[test]

@@ -282,6 +282,44 @@ fn arguments_that_may_be_stored_change_only_as_fields_may() {
 }
 
 #[test]
+#[should_panic(expected = "features-5")]
+#[expect(unused_variables, reason = "these methods are only compared")]
+fn an_argument_without_a_schema_may_not_be_retyped() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Coins(u32);
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Words(String);
+
+    let verdict =
+        methods!({ #[internal] fn pay(&self, sum: Coins) {} } => () { #[internal] fn pay(&self, sum: Words) {} });
+    assert!(verdict.is_err(), "features-5: the build is let in");
+}
+
+#[test]
+#[should_panic(expected = "features-5")]
+#[expect(unused_variables, reason = "these methods are only compared")]
+fn the_integer_keys_of_an_argument_may_not_narrow() {
+    let verdict = methods!({ #[internal] fn pay(&self, sums: BTreeMap<u64, u8>) {} }
+        => () { #[internal] fn pay(&self, sums: BTreeMap<u8, u8>) {} });
+    assert!(verdict.is_err(), "features-5: the build is let in");
+}
+
+#[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn the_integer_keys_within_an_untagged_enum_may_not_narrow() {
+    #[loom::data]
+    #[serde(untagged)]
+    enum Slots<K: Ord> {
+        Count(u8),
+        Each(BTreeMap<K, u8>),
+    }
+
+    let verdict = verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>);
+    assert!(verdict.is_err(), "narrowed-integer-keys: the build is let in");
+}
+
+#[test]
 fn an_event_keeps_its_home() {
     #[loom::context]
     struct AtPayer {}

@@ -3,7 +3,8 @@
 use loom::Root;
 use loom_cluster::Record;
 use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
-use loom_sim::{Shape, Simulation, Violation};
+use loom_sim::{Harm, Shape, Simulation, Violation};
+use loom_units::ShardId;
 use serde_json::{Value, json};
 
 use crate::belfry::{Belfry, NORTH};
@@ -358,4 +359,130 @@ fn an_old_node_stops_showing_a_field_that_has_lost_its_mark() -> Verdict {
     assert_eq!(view(&stage, before), Err(ErrorCode::Unavailable));
     assert_eq!(view(&stage, after), Ok(json!({"purse": {"coins": 0}})));
     Ok(())
+}
+
+/// Checks that each of these nodes has been let in with the second build, and serves.
+fn serve_gems(stage: &mut Stage, nodes: &[usize], when: &str) -> Verdict {
+    for &node in nodes {
+        let buy = call(stage, &format!("at {node}"), ("/", "buy", json!({"gems": 1})));
+        let outcome = send(stage, node, &buy)?;
+        assert!(committed(&outcome), "{when}, n{node} says {outcome:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_build_is_let_in_though_the_leader_that_logged_it_stops_before_it_has_told_anybody() -> Verdict {
+    let mut stage = stage(1)?;
+    let tells_of_gems = |record: &Record| format!("{record:?}").contains("gems");
+    stage
+        .cluster
+        .hold(move |packet| packet.messages().any(|it| it.gossip().is_some_and(|all| all.iter().any(tells_of_gems))));
+    restart::<second::Town>(&mut stage, &[0, 1, 2]);
+    stage.run_until("the build is logged", |stage| !stage.cluster.held().is_empty())?;
+    let leader = stage.cluster.held()[0].from;
+    stage.cluster.kill(leader);
+    stage.cluster.stop_holding();
+    stage.run_for(ms(8000))?;
+    serve_gems(&mut stage, &Vec::from_iter((0..3).filter(|&node| node != leader)), "without that leader")
+}
+
+#[test]
+fn a_cluster_that_restarts_at_once_on_a_new_build_serves_with_two_nodes_down() -> Verdict {
+    for down in [[0, 1], [3, 4]] {
+        let mut stage = Stage::found(&Shape::of(5), 1)?;
+        stage.run_for(ms(1500))?;
+        stage.place(&path("/"), 0)?;
+        let earn = call(&stage, "earn", ("/", "earn", json!({})));
+        let root = ShardId(stamp(&send(&mut stage, 0, &earn)?).shard);
+        assert_eq!(stage.cluster.voters(root).len(), 5);
+        (0..5).for_each(|node| stage.cluster.kill(node));
+        let up = Vec::from_iter((0..5).filter(|node| !down.contains(node)));
+        restart::<second::Town>(&mut stage, &up);
+        stage.run_for(ms(8000))?;
+        serve_gems(&mut stage, &up, &format!("without {down:?}"))?;
+    }
+    Ok(())
+}
+
+/// The salvaged shard waits for the maps of the others, whose nodes wait for it to let their build in.
+#[test]
+fn the_root_shard_is_salvaged_though_no_node_has_been_let_in_yet() -> Verdict {
+    let mut shape = Shape::of(7);
+    // The audit of checkpoints holds them against the whole history, so none may cover what is to be given up.
+    shape.tuning.replicas = Default::default();
+    shape.tuning.resident_bytes = 1 << 30;
+    let mut stage = Stage::found(&shape, 1)?;
+    stage.run_for(ms(1500))?;
+    let earn = call(&stage, "earn", ("/", "earn", json!({})));
+    let root = ShardId(stamp(&send(&mut stage, 0, &earn)?).shard);
+    let voters = stage.cluster.voters(root);
+    (0..7).for_each(|node| stage.cluster.kill(node));
+    voters[..3].iter().for_each(|&node| stage.cluster.harm(node, Harm::Wipe));
+    restart::<second::Town>(&mut stage, &[0, 1, 2, 3, 4, 5, 6]);
+    stage.run_for(ms(3000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    // It does nothing to a shard that does not need it.
+    for shard in status["shards"].as_array().unwrap() {
+        stage.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+    }
+    stage.run_for(ms(8000))?;
+    serve_gems(&mut stage, &[0, 1, 2, 3, 4, 5, 6], "after the salvage")
+}
+
+/// Node 0 gets the second build. Node 1, which has the first and leads the north tower, is told of that only if it `hears`.
+fn with_one_new_node(hears: bool) -> Result<Stage, Violation> {
+    let mut stage = stage(1)?;
+    stage.place(&path(NORTH), 1)?;
+    let tells_of_gems = |record: &Record| format!("{record:?}").contains("gems");
+    stage.cluster.hold(move |packet| {
+        let tells = packet.messages().any(|it| it.gossip().is_some_and(|all| all.iter().any(tells_of_gems)));
+        !hears && packet.to == 1 && tells
+    });
+    // Node 1 must not lead the root shard meanwhile, whose log would tell it.
+    stage.cluster.set_isolated(1, true);
+    let earn = call(&stage, "lag", ("/", "earn", json!({})));
+    assert!(committed(&send(&mut stage, 0, &earn)?));
+    restart::<second::Town>(&mut stage, &[0]);
+    stage.cluster.set_isolated(1, false);
+    stage.run_for(ms(12_000))?;
+    Ok(stage)
+}
+
+/// Whether the gems outlast an event that hands them to the old node and takes them back.
+fn gems_outlast_a_call(hears: bool) -> Result<bool, Violation> {
+    let mut stage = with_one_new_node(hears)?;
+    let buy = call(&stage, "a", ("/", "buy", json!({"gems": 500})));
+    assert!(committed(&send(&mut stage, 0, &buy)?));
+    for client in ["there", "back"] {
+        let swap = call(&stage, client, ("/", "swap", json!({"tower": "north"})));
+        send(&mut stage, 0, &swap)?;
+    }
+    let look = call(&stage, "b", ("/", "buy", json!({"gems": 0})));
+    Ok(result(&send(&mut stage, 0, &look)?)["gems"] == 500)
+}
+
+/// Whether the old node's answer to the retry of a new event is anything but that there is no such event.
+fn retry_is_not_denied(hears: bool) -> Result<bool, Violation> {
+    let mut stage = with_one_new_node(hears)?;
+    let buy = call(&stage, "a", ("/", "buy", json!({"gems": 500})));
+    assert!(committed(&send(&mut stage, 0, &buy)?));
+    Ok(!matches!(send(&mut stage, 1, &buy)?, Outcome::Error(error) if error.code == ErrorCode::UnknownEvent))
+}
+
+#[test]
+fn an_old_node_that_has_heard_of_the_new_build_loses_no_member_and_denies_no_event() {
+    assert!(gems_outlast_a_call(true).unwrap() && retry_is_not_denied(true).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "features-1")]
+fn a_call_that_outruns_the_gossip_about_its_build_loses_no_member() {
+    assert!(gems_outlast_a_call(false).unwrap(), "features-1: the old node has dropped the gems");
+}
+
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn a_gateway_that_has_not_heard_of_the_new_build_does_not_deny_its_events() {
+    assert!(retry_is_not_denied(false).unwrap(), "gateway-6: the retry of an applied call got `unknown_event`");
 }
