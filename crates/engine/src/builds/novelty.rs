@@ -58,7 +58,9 @@ impl Novelty {
         let mut merged = Vec::new();
         self.merge((came, knows), new, in_place && self.is_struct, &mut merged);
         let kept = self.surplus(&merged, new);
-        unknown.iter().find(|(name, count)| kept.get(*name) < Some(count)).map_or(Ok(merged), |(name, _)| Err(name))
+        // More than that has been kept if an item of a set was taken for another, which has all its members and more.
+        let wrong = unknown.keys().chain(kept.keys()).find(|name| kept.get(*name) != unknown.get(*name));
+        wrong.map_or(Ok(merged), |name| Err(name))
     }
 
     /// The names that are more often in `whole` than in `part`, each with how much more.

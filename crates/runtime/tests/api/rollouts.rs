@@ -348,6 +348,50 @@ fn it_refuses_to_delete_a_context_out_of_which_it_has_read_a_value_without_its_n
     }
 }
 
+/// The new member comes first, so the builds put the items in different orders. One item also leaves a member out.
+#[test]
+fn an_item_of_a_set_is_not_taken_for_another() {
+    macro_rules! build {
+        ($name:ident { $($members:tt)* }) => {
+            mod $name {
+                use loom::prelude::*;
+
+                #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+                pub(super) struct Ring {
+                    $($members)*
+                    #[serde(skip_serializing_if = "Option::is_none")]
+                    stone: Option<u8>,
+                }
+
+                #[loom::context]
+                pub(super) struct Hand {
+                    rings: Value<std::collections::BTreeSet<Ring>>,
+                }
+
+                #[loom::events]
+                impl Hand {
+                    #[event]
+                    fn wear(&self, more: Vec<Ring>) {
+                        self.rings.update(|rings| rings.extend(more));
+                    }
+                }
+            }
+        };
+    }
+    build!(old {});
+    build!(new {
+        #[serde(default)]
+        luck: i8,
+    });
+
+    let (hand, rings) = (Sandbox::<new::Hand>::new(), json!([{"luck": -1, "stone": 2}, {"luck": 0}]));
+    hand.call("/", "wear", json!({ "more": rings })).unwrap();
+    let hand = hand.force_upgrade::<old::Hand>();
+    // It may refuse.
+    drop(hand.call("/", "wear", json!({"more": []})));
+    assert_eq!(hand.upgrade::<new::Hand>().inspect("/")["rings"], rings);
+}
+
 /// Two members have one name, and the schema has the default of only one.
 #[test]
 fn a_member_is_not_taken_to_have_the_default_of_its_namesake() {
