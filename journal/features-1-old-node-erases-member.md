@@ -38,3 +38,14 @@ during a rollout, where there used to be a loss. It takes a member that is not a
 ## What is left
 - `update(|value| *value = other)` on an old node leaves the old value's new members with `other`, since that can't be told from a change in place.
 - A shard learns only by gossip of a build that has never written there. A follow-up or a call that outruns that gossip is not checked.
+
+## A second opinion
+`features_new_member` still passes. Three more ways to lose or change a value were found and mended. Each has a test in `runtime/tests/api/rollouts.rs` that failed before.
+
+- **An old node read a value out of a child, deleted the child and stored the value elsewhere.** The member was gone, and the event was `ok`. A run now notes each context in which it has read a value that is not whole, also in
+  its calls to other shards, and deleting such a context is rejected. That costs each read a look at the list that is empty for the latest build, and the answer to a call between shards has one more member.
+- **A member was taken to have its namesake's default,** if the schema lacks its own, as with `skip_serializing_if`. A default that is not known now agrees with no other.
+- **An item of a set was taken for another** that the old build sorts into its place, and was stored with that one's members. A write must now keep exactly what is unknown, and no more.
+
+What is still open has tests that are expected to fail, there and in the simulator's `rollouts`: an assignment within `update`, a copy (which lacks the member, while the original keeps it), a call that outruns the gossip,
+a call's new argument, and the rejection of `set`, `take` and `remove`. The last breaks the promise of a rollout with no failed event, but is better than the loss that it replaces.

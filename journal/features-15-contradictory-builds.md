@@ -26,3 +26,11 @@ Three scripts in the simulator's `rollouts`: the node that missed a deploy, two 
 The first node of a new schema waits for one commit of the root shard, and for as long as that has no leader. So do the other nodes of a cluster that is being founded. A restart with a known schema does not wait, nor does `--force-schema`.
 
 Each shard that owns anything has a new table, `!kinds`, with a copy of every remembered kind. An old data directory lacks it, and the first leader writes it. Gossip has a new sort of record, and an offer of a move has the kinds' digests.
+
+## A second opinion
+`features_schemas_by_gossip` still passes, but the fix had brought a hang. If the root shard's leader logged a new build and stopped before it had told anybody, and the next leader had the same build, that one passed over the logged kinds
+as its own. Nobody ever gossiped them, so no node of that build was let in. A whole cluster that restarts on a new build could so stay `unavailable` for good. A leader now passes over only what gossip has.
+`a_build_is_let_in_though_the_leader_that_logged_it_stops_before_it_has_told_anybody` failed before.
+
+Two more scripts in `rollouts` pass: five nodes are killed and three come back with a new build, and the root shard is salvaged before any node has been let in. The survey and the enrolment don't wait for each other.
+The data directories of `old_data` open, and `upheaval::upgrades` passes.

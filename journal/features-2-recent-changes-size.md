@@ -19,3 +19,6 @@ Rewriting the whole ring at once was the other option. That one event could pass
 
 ## Cost
 One more read for each push, and up to two more writes during the first round after a change. A smaller `N` frees no storage, which it did not before either.
+
+## A second opinion
+`features_longer_history` still passes. A reading found no loss with displaced entries, with a size that changes again, or with a new `version`. Nothing was changed.

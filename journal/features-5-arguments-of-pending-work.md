@@ -21,3 +21,10 @@ A method may still be removed. Its pending work then waits, shows in `loom waits
 ## Cost
 Any method may be sent as a follow-up, so one that never is is held to the same rules. Every schema has a new id, and the id now changes with a method's signature. Records of earlier releases have no methods, so the first
 deploy on this release is not checked for them. A node that ran a build which was being turned back needs `--force-schema` once, since its id is not the one that it last had.
+
+## A second opinion
+Both reproductions still pass. The guide used to ask nothing for the removal of an argument, and now asks for `retired` in two cases. Both are needed. A removal together with an addition is how the renaming of this bug looks. And since the remembered kinds
+have no order, a build without an optional argument is either taken for an old one, whose timers then wait for good, or for a later one, and old nodes then drop new arguments. The refusal comes before any event, and names the line to add.
+To lift the second case, the root shard's log would have to record and gossip the order of builds.
+
+An argument without a `JsonSchema` may still be retyped, and the integer keys in an argument may narrow. Each has a test in `stored_schema.rs` that is expected to fail.

@@ -15,3 +15,6 @@ neither fails nor forgets a name. The names of a kind that was retired are now f
 
 ## Cost
 None for a build that has all findable kinds. Any other visits the contexts that may own such children, as the build that has them does.
+
+## A second opinion
+`features_new_unique_kind` still passes. By reading, no client can send the two built-in methods that now run at unknown kinds. Nothing was changed.

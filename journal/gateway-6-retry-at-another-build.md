@@ -26,3 +26,9 @@ Those two errors take a commit when a leader gives them, as they now are for an 
 ## What is left
 A gateway knows of other builds by gossip. One that has been cut off since before the deploy still answers `unknown_event`. It can find an unknown event's home only if that is an argument or a member of one.
 Records of earlier releases have no events, so the first deploy on this release is not covered.
+
+## A second opinion
+Both reproductions still pass. On three processes, a player sent a servers' new event to the old node, for contexts that exist, that don't, and in the directory of names, also with a server's client and `seq`. Each was refused, nothing ran, and he got nobody's record.
+The refusal does show which node leads the path's shard, by its `via`, and takes a commit there.
+
+The gateway that has not heard of the new build has a script in `rollouts` that is expected to fail.

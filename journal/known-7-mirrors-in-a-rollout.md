@@ -25,3 +25,6 @@ The simulator's `rollouts::an_old_node_stops_showing_a_field_that_has_lost_its_m
 ## Cost
 Nothing says which of two builds is the later. So an existing field that gets a mark is shown only once the last old node is gone, and if groups are taken off a field, only old nodes serve its view until then.
 A deploy that changes marks restarts mirrors. One unreadable value makes its whole view unavailable.
+
+## A second opinion
+This was only read, and its tests run. A stranger gets `forbidden` for an unreadable view as for any other. A value that can be stored is never too deep to be shown, so no player can make a view unavailable in that way. Nothing was changed.

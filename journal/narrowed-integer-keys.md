@@ -15,3 +15,6 @@ The ranges are compared if both builds have one. An untagged enum complains in o
 
 ## Cost
 A few decodings when a node starts. A map's type has one more optional member in the stored schema.
+
+## A second opinion
+The two cases that are not compared, in an untagged enum and in an argument, now have tests in `stored_schema.rs` that are expected to fail. Nothing else was changed.
