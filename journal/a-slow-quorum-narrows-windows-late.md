@@ -31,3 +31,7 @@ the two rules.
 ## Cost
 
 Windows also narrow during a stall of the log that then passes. They widen again within a second.
+
+## A second opinion
+
+The test passed in each of five runs on a busy machine. By reading, a stall only narrows windows, and declines no call. Throughput under saturation was not measured.

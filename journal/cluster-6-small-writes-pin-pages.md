@@ -37,3 +37,12 @@ over more than its share twice loads those pages twice.
 ## What is left
 
 The pages that one event writes, or locks for an event of another shard, or holds references to, all stay resident until it ends.
+
+## A second opinion
+
+No way to a stale slot was found, by reading every holder of one or by these runs. With the engine changed so that *every* page that a run loads is passing, and is let go at the next load,
+400 seeds of the simulator passed (over 8,000 evictions within runs), and so did 150 of the storm test (over 1,000). `references_and_undone_writes_stay_right_while_a_run_lets_pages_go` is new: it keeps
+references beyond their calls, and undoes writes, within `at_once`.
+
+`engine_model` failed twice with `handler_failed`. In the event that was examined, a method swallowed an error and so dropped a parcel, which is [now rejected](features-4-dropped-parcel.md). The model
+did not know that, and does now. The one run since then passed. `cluster_memory_cold_writes` takes 122 MB, and `cluster_memory_wide_read` 117.

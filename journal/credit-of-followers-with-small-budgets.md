@@ -25,3 +25,7 @@ Two smaller findings of the review of replication.
 ## Cost
 
 `ack` has two more fields.
+
+## A second opinion
+
+Both tests hold. But one entry or chunk could exceed any credit, and the disk's budget with it: see [lineage-1](lineage-1-one-entry-overruns-a-small-disk.md).

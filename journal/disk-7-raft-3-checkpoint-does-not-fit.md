@@ -42,3 +42,11 @@ Afterwards `disk_full_checkpoint` gives "after 30 rounds, pages take 53 and the 
 
 `ack` has three more numbers. Nothing that is stored has changed. On a small or nearly full disk, checkpoints come more often, events wait for some of
 them, and a page may have more deltas to read. With a large disk, none of the bounds on disk is reached.
+
+## A second opinion
+
+A split of retry records, a large entry and a large chunk could each still overrun a small disk: see [lineage-1](lineage-1-one-entry-overruns-a-small-disk.md). By reading, the removal of abandoned segments is safe
+across restarts, snapshots and salvages: it takes only those of earlier terms that the latest manifest does not list, and an older manifest's are not among them. The replica's random tests, which have all three, pass, and the planted bugs are still caught.
+
+`disk_full_checkpoint`, `disk_full_of_pages` and `raft_checkpoint_room` pass. `a_full_disk_refuses_writes_and_loses_nothing` fitted 268 to 274 vaults in six runs on a busy machine, where it demands 129. It takes any
+refusal of three seconds for a full disk, and no call among the first 150 was refused for over 0.6 s. So a failure at 121 points to a starved machine. It was not run on a quiet one.

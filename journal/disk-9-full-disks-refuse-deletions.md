@@ -37,3 +37,15 @@ the reserve free. `ack` and the gossiped record of a shard have changed.
 
 Each leader admits one large event by the room of its whole lane. So several shards that each get such an event at the same moment can still use up the credit
 of a small disk, which then needs a larger `--disk-mib`. So can another program that takes the whole reserve.
+
+## A second opinion
+
+Timers, follow-ups, a task's result and a call from another shard now have scripts on full disks, one with a failover. They wait, run once when there is room, and hold up no read or deletion. Two things broke, and were mended:
+
+- **A result was not counted,** though its retry record holds it. So a read could log any amount. It now counts towards the largest event
+  (`an_event_whose_result_would_not_fit_in_its_retry_record_is_refused_until_there_is_room`, which failed before).
+- **A timer or task that was too large was woken only when the limit passed a power of two,** so it could wait for good with room enough. It is now woken as soon as it fits
+  (`a_timer_that_is_too_large_for_the_disks_fires_as_soon_as_it_fits`; found by reading).
+
+Large events at several shards at once do stop them all: `large_events_that_come_to_several_shards_at_once_leave_room_for_deletions` is expected to fail.
+The largest event follows a *lane's* budget. It is at most a sixth of that, so by arithmetic one of 64 MiB needs about 400 MiB free for each lane.

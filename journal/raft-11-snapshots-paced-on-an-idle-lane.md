@@ -26,3 +26,7 @@ was not tried.
 ## Cost
 
 None.
+
+## A second opinion
+
+That a snapshot starts from nothing after its leader restarts is now shown by `a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived`, which is expected to fail.

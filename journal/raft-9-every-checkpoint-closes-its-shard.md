@@ -31,3 +31,7 @@ whole range failed `waits`. One failed `leftovers`, which is [raft-11](raft-11-s
 ## Cost
 
 A tail can pass its share of memory by what the events that have begun still write.
+
+## A second opinion
+
+The seven seeds still pass, and so did 400 fresh ones.

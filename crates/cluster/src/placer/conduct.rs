@@ -28,8 +28,10 @@ struct Conduct {
     node_generation: GenerationId,
     doubted_until: Moment,
     healthy: bool,
-    /// When `healthy` last changed, or the replica last made headway with a snapshot.
+    /// When `healthy` last changed, or the replica last made headway with a snapshot or with the log.
     since: Moment,
+    /// Its lag then. Only a smaller one is headway, so a replica that gets entries but loses ground is still given up.
+    lag: u64,
     last_reachable: Moment,
 }
 
@@ -38,15 +40,17 @@ impl ConductLog {
         self.replicas.retain(|&node, _| view.members.contains(node));
         for replica in &view.replicas {
             let node_generation = directory.node(replica.node).map_or(GenerationId::default(), |node| node.generation);
+            let lag = replica.lag;
             let fresh =
-                Conduct { node_generation, doubted_until: now, healthy: false, since: now, last_reachable: now };
+                Conduct { node_generation, doubted_until: now, healthy: false, since: now, lag, last_reachable: now };
             let conduct = self.replicas.entry(replica.node).or_insert(fresh);
             if std::mem::replace(&mut conduct.node_generation, node_generation) != node_generation {
                 conduct.doubted_until = now + DOUBT_AFTER_RESTART;
             }
             let healthy = replica.healthy && now >= conduct.doubted_until;
-            if healthy != conduct.healthy || (replica.reachable && replica.receiving_snapshot) {
-                (conduct.healthy, conduct.since) = (healthy, now);
+            let makes_headway = replica.receiving_snapshot || !healthy && lag < conduct.lag;
+            if healthy != conduct.healthy || (replica.reachable && makes_headway) {
+                (conduct.healthy, conduct.since, conduct.lag) = (healthy, now, lag);
             }
             if replica.reachable {
                 conduct.last_reachable = now;

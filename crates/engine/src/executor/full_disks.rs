@@ -7,16 +7,28 @@ use super::Executor;
 use crate::core::{Core, Growth};
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
-use crate::message::{Mode, Response};
+use crate::message::{Failure, Mode, Response};
 use crate::parts::Parts;
 use crate::state::Blocker;
+
+type RunResult = Result<Vec<u8>, Failure>;
+
+/// How much of a result goes into a retry record.
+#[inline]
+fn recorded_bytes(job: &Job, result: &RunResult) -> usize {
+    match (&job.origin, result) {
+        (Origin::Call(_), Ok(result)) => result.len(),
+        _ => 0,
+    }
+}
 
 impl Executor {
     /// Whether the disks have space for a run that has finished, whose own effects are those of the write set from `mark` on.
     #[inline]
-    pub(super) fn fits_on_disks(&self, core: &Core, job: &Job, mark: usize) -> bool {
-        let limits = &core.log_limits;
-        if limits.growth >= Growth::Events && self.runner.footprint.spent.written_bytes <= limits.event_bytes {
+    pub(super) fn fits_on_disks(&self, core: &Core, job: &Job, mark: usize, result: &RunResult) -> bool {
+        let (limits, recorded) = (&core.log_limits, recorded_bytes(job, result));
+        if limits.growth >= Growth::Events && self.runner.footprint.spent.written_bytes + recorded <= limits.event_bytes
+        {
             return true;
         }
         let (written, removed) = core.state.write_set.sizes_since(mark);
@@ -25,13 +37,18 @@ impl Executor {
             Growth::None if matches!(job.origin, Origin::Call(_)) => written < removed,
             Growth::None | Growth::Records => written <= removed,
         };
-        is_admitted && written <= limits.event_bytes
+        is_admitted && written + recorded <= limits.event_bytes
     }
 
     /// Undoes a run that does not fit. A client is told to try again, and any other job waits for space.
     #[cold]
-    pub(super) fn refuse_growth(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
-        parts.core.state.roll_back(0);
+    pub(super) fn refuse_growth(&mut self, parts: &mut Parts, mut job: Lent<Job>, mark: usize, result: &RunResult) {
+        let core = &mut parts.core;
+        let bytes = core.state.write_set.sizes_since(mark).0 + recorded_bytes(&job, result);
+        if bytes > core.log_limits.event_bytes {
+            core.awaited_event_bytes = Some(core.awaited_event_bytes.map_or(bytes, |least| least.min(bytes)));
+        }
+        core.state.roll_back(0);
         if job.is_branch() {
             // Its coordinator takes this shard for a silent one, and so lets go of its locks while it waits.
             return self.park(parts, job, Some(Blocker::DiskSpace));

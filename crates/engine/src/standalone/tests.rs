@@ -6,6 +6,7 @@ mod heat;
 mod limits_of_a_context;
 mod mirrors;
 mod outputs;
+mod room;
 mod snapshot_reads;
 
 use std::rc::Rc;

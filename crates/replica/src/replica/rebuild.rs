@@ -28,11 +28,19 @@ pub(super) struct Incoming {
     has_last: bool,
     /// What they hold, until the disk is ready for it.
     waiting: Vec<SegmentPart>,
+    /// The size of the parts in the open job, which the disk's measure may not show yet.
+    writing_bytes: usize,
     /// The chunks that have overtaken another, by number: each one's part, and whether it is the last.
     early: BTreeMap<u64, (Option<SegmentPart>, bool)>,
     /// Whether it has refused credit since the last new chunk, so that the leader may be waiting for more.
     has_refused_credit: bool,
     step: Step,
+}
+
+impl Incoming {
+    fn waiting_bytes(&self) -> usize {
+        self.waiting.iter().map(|part| part.data.len()).sum()
+    }
 }
 
 /// What the disk is doing for a snapshot.
@@ -135,6 +143,7 @@ impl Replica {
                     received: 0,
                     has_last: false,
                     waiting: Vec::new(),
+                    writing_bytes: 0,
                     early: BTreeMap::new(),
                     has_refused_credit: false,
                     step: Step::Clearing,
@@ -160,9 +169,12 @@ impl Replica {
     fn advance_snapshot(&mut self) {
         let incoming = self.incoming.as_mut().expect("a snapshot is being received");
         let mut job = None;
-        if incoming.step == Step::Idle && (incoming.has_last || !incoming.waiting.is_empty()) {
+        // A chunk is at least one block, which can be far larger than its credit. It then waits here, and the credit ends.
+        let fits = self.host.budget.has_free(&self.host.settings, incoming.waiting_bytes());
+        if incoming.step == Step::Idle && fits && (incoming.has_last || !incoming.waiting.is_empty()) {
             incoming.step = if incoming.has_last { Step::Saving } else { Step::Writing };
             let record = if incoming.has_last { Some(saved::encode(&incoming.base)) } else { None };
+            incoming.writing_bytes = incoming.waiting_bytes();
             job = Some(PageJob::Write { parts: std::mem::take(&mut incoming.waiting), record });
         }
         self.ask_for_chunks();
@@ -174,14 +186,15 @@ impl Replica {
     /// A heartbeat has come. Nothing else would tell the leader that the disk has room again.
     pub(super) fn renew_snapshot_credit(&mut self) {
         if self.incoming.as_ref().is_some_and(|incoming| incoming.has_refused_credit) {
-            self.ask_for_chunks();
+            self.advance_snapshot();
         }
     }
 
     fn ask_for_chunks(&mut self) {
-        let Some(incoming) = self.incoming.as_mut().filter(|incoming| !incoming.has_last) else { return };
-        let waiting_bytes = incoming.waiting.iter().map(|part| part.data.len()).sum();
-        let credit = self.host.budget.credit(&self.host.settings, waiting_bytes, 0) as u64;
+        let is_unfinished = |incoming: &&mut Incoming| !incoming.has_last || incoming.step == Step::Idle;
+        let Some(incoming) = self.incoming.as_mut().filter(is_unfinished) else { return };
+        let waiting_bytes = incoming.waiting_bytes();
+        let credit = self.host.budget.credit(&self.host.settings, waiting_bytes, incoming.writing_bytes) as u64;
         incoming.has_refused_credit |= credit == 0;
         let ((term, snapshot), number) = (incoming.id, incoming.received);
         if let Some(leader) = self.leader().filter(|_| term == self.term()) {
@@ -191,6 +204,7 @@ impl Replica {
 
     pub(super) fn finish_snapshot_step(&mut self, now: Moment) {
         let incoming = self.incoming.as_mut().expect("a snapshot's jobs are forgotten together with it");
+        incoming.writing_bytes = 0;
         if std::mem::replace(&mut incoming.step, Step::Idle) != Step::Saving {
             return self.advance_snapshot();
         }

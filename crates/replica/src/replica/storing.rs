@@ -297,7 +297,7 @@ impl Replica {
                 let may_wait = self.host.budget.may_retain_log() || peer.matched >= keeping_up;
                 holds < index
                     && may_wait
-                    && !peer.wants_snapshot
+                    && !peer.needs_snapshot()
                     && retained
                         <= peer
                             .snapshot_bytes

@@ -4,8 +4,7 @@
 
 use loom_lane::Start;
 use loom_sim::workloads::{Caravan, Grove, GroveEvent, Seat, Step};
-use loom_sim::{Shape, Simulation, Violation};
-use serde_json::json;
+use loom_sim::{Harm, Shape, Simulation, Violation};
 
 use crate::budgets::{BUDGET_BYTES, grove, grow};
 use crate::stage::*;
@@ -36,53 +35,88 @@ fn a_shard_serves_after_a_power_loss_of_all_though_one_follower_is_full() {
     assert!(serves_after_a_power_loss(Some(BUDGET_BYTES)).unwrap(), "raft-5: all five are back, and nothing is served");
 }
 
-/// Whether a lost replica is made up for within five minutes, while the shard runs an event in each `interval_ms`.
-///
-/// The shard's pages take about a minute at the pace of repair, as 2 GiB do at the usual pace.
-fn is_repaired_under_load(interval_ms: u64) -> Result<bool, Violation> {
-    let mut shape = Shape::of(6);
-    shape.tuning.resident_bytes = 1 << 30;
-    let replicas = &mut shape.tuning.replicas;
-    replicas.snapshot_bytes_per_second = 2 << 10;
-    replicas.message_bytes = 1 << 10;
-    replicas.memory_bytes = 320 << 10;
-    replicas.checkpoint_log_bytes = 16 << 10;
-    replicas.retained_log_bytes = 1 << 30;
-    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
-    let event = || GroveEvent::Run(branch.clone(), vec![Step::Add(1)]);
-    grove.place(&branch, FIRST)?;
-    let shard = grove.shard_of(event())?;
-    // A client that is pinned sends no `ack`, so its retry records fill pages.
-    let filler = grove.add_client(Some(FIRST));
-    for _ in 0..4000 {
-        grove.submit(filler, event());
-        grove.run_for(ms(1))?;
+/// Whether small disks take a deletion after five shards have each been sent a large event, one in each `interval_ms`.
+fn deletes_after_large_events(interval_ms: u64) -> Result<bool, Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
+    shape.tuning.replicas.message_bytes = 4 << 10;
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    let branches =
+        ["/branch:b", "/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
+    for (node, branch) in branches.into_iter().enumerate() {
+        grove.place(&path(branch), node)?;
+        grove.cluster.limit_disk(node, Some(2 << 20));
+    }
+    grove.run_for(ms(500))?;
+    for (node, branch) in branches.into_iter().enumerate() {
+        let client = grove.add_client(Some(node));
+        grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Noise((280 << 10) + node)]));
+        grove.run_for(ms(interval_ms))?;
     }
     grove.run_for(ms(2000))?;
-    let victim = grove.cluster.voters(shard)[1];
-    grove.destroy(victim);
-    let (client, began) = (grove.add_client(Some(FIRST)), grove.cluster.time());
-    while grove.cluster.time() - began < ms(300_000) {
-        for _ in 0..5000 / interval_ms {
-            grove.submit(client, event());
-            grove.run_for(ms(interval_ms))?;
+    let client = grove.add_client(Some(FIRST));
+    let deletion = grove.submit(client, GroveEvent::Run(path(branches[1]), vec![Step::Delete("a".into())]));
+    grove.run_for(ms(10_000))?;
+    Ok(grove.outcome(deletion).is_some())
+}
+
+#[test]
+fn large_events_that_come_one_after_another_leave_room_for_deletions() {
+    assert!(deletes_after_large_events(1000).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "disk-9")]
+fn large_events_that_come_to_several_shards_at_once_leave_room_for_deletions() {
+    assert!(deletes_after_large_events(0).unwrap(), "disk-9: the disks are used up, and nothing is served");
+}
+
+/// Whether a replica that has most of a snapshot keeps that, if its leader then `restarts` or does not.
+fn keeps_most_of_a_snapshot(restarts: bool) -> Result<bool, Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.replicas.checkpoint_log_bytes = 16 << 10;
+    shape.tuning.replicas.message_bytes = 4 << 10;
+    shape.tuning.replicas.snapshot_bytes_per_second = 50 << 10;
+    shape.tuning.replicas.retained_log_bytes = 1 << 20;
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    grove.place(&branch, FIRST)?;
+    let client = grove.add_client(Some(SPARE));
+    for leaf in 0..100 {
+        let steps = vec![Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(3000 + leaf)])];
+        let handle = grove.submit(client, GroveEvent::Run(branch.clone(), steps));
+        grove.reply(handle)?;
+    }
+    grove.cluster.kill(SECOND);
+    grove.cluster.harm(SECOND, Harm::Wipe);
+    grove.cluster.start(SECOND);
+    let mut most = 0;
+    for _ in 0..300 {
+        // Snapshots are paced only while there are events.
+        grove.submit(client, GroveEvent::Run(branch.clone(), vec![Step::Add(1)]));
+        grove.run_for(ms(50))?;
+        let bytes = grove.cluster.disk_bytes(SECOND);
+        if restarts && most < 200 << 10 && bytes >= 200 << 10 {
+            grove.cluster.kill(FIRST);
+            grove.cluster.start(FIRST);
         }
-        if grove.insist("status", json!({}), |answer| answer.status == 200)?["tolerates"] == 2 {
-            return Ok(true);
+        most = most.max(bytes);
+        if most >= 200 << 10 && bytes < 100 << 10 {
+            return Ok(false);
         }
     }
-    Ok(false)
+    assert!(most > 300_000, "the snapshot did not end");
+    Ok(true)
 }
 
 #[test]
-fn a_large_shard_is_repaired_while_it_is_quiet() {
-    assert!(is_repaired_under_load(2500).unwrap());
+fn a_snapshot_that_is_not_interrupted_is_sent_once() {
+    assert!(keeps_most_of_a_snapshot(false).unwrap());
 }
 
 #[test]
-#[should_panic(expected = "raft-6")]
-fn a_large_shard_is_repaired_while_it_is_busy() {
-    assert!(is_repaired_under_load(100).unwrap(), "raft-6: the shard is still a replica short after five minutes");
+#[should_panic(expected = "raft-11")]
+fn a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived() {
+    assert!(keeps_most_of_a_snapshot(true).unwrap(), "raft-11: the snapshot has started over from nothing");
 }
 
 /// The longest wait in ms at a shard whose preferred leader, which only follows, loses power so long after it has

@@ -1,6 +1,6 @@
 //! What a shard admits fits its disks and its memory, however few bytes it logs for the pages that it changes.
 
-use loom_protocol::Path;
+use loom_protocol::{Outcome, Path};
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Shape, Simulation, Violation, node_name};
 use serde_json::{Value, json};
@@ -47,6 +47,28 @@ impl Orchard {
         let request = self.grove.ask(SPARE, "status", json!({}));
         self.grove.run_until("the status", |grove| grove.answer(request).is_some())?;
         Ok(self.grove.answer(request).unwrap().body.clone())
+    }
+
+    /// Leaves each disk so little that it is full, but not overfull. A full disk cleans, so that takes a few tries.
+    fn shrink_disks(&mut self) -> Verdict {
+        for _ in 0..3 {
+            for node in 0..NODES {
+                let bytes = self.grove.cluster.disk_bytes(node);
+                self.grove.cluster.limit_disk(node, Some(bytes * 10 / 9));
+            }
+            self.grove.run_for(ms(3000))?;
+        }
+        assert!(self.status()?["advice"].to_string().contains("disks are full"));
+        Ok(())
+    }
+
+    fn lift_limits(&mut self) {
+        (0..NODES).for_each(|node| self.grove.cluster.limit_disk(node, None));
+    }
+
+    fn letters(&mut self, postbox: u64) -> Result<usize, Violation> {
+        let Outcome::Ok(_, letters) = self.grove.call(GroveEvent::Letters(postbox))? else { panic!("a read failed") };
+        Ok(letters.to_value::<Vec<Value>>().unwrap().len())
     }
 
     #[track_caller]
@@ -196,5 +218,92 @@ fn one_event_reads_a_world_that_is_larger_than_memory_a_part_at_a_time() -> Verd
             grove.outcome(handle).is_some()
         })?;
     }
+    orchard.grove.finish()
+}
+
+#[test]
+fn timers_and_follow_ups_wait_while_the_disks_are_full_and_then_run_once() -> Verdict {
+    for fails_over in [false, true] {
+        let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 300)?;
+        let shard = orchard.grove.shard_of(GroveEvent::Run(orchard.branch.clone(), Vec::new()))?;
+        orchard.run(vec![Step::Arm(2, 20_000), Step::Arm(5, 20_000)])?;
+        orchard.grove.run_for(ms(9000))?;
+        orchard.shrink_disks()?;
+        // It removes more than it adds, but its follow-up does not.
+        orchard.run(vec![Step::Delete("0".into()), Step::Send(6, 1)])?;
+        orchard.grove.run_for(ms(4000))?;
+        if let Some(leader) = orchard.grove.cluster.leader(shard).filter(|_| fails_over) {
+            orchard.grove.cluster.kill(leader);
+            orchard.grove.cluster.start(leader);
+            orchard.grove.run_for(ms(2000))?;
+        }
+        assert_eq!((orchard.letters(0)?, orchard.letters(1)?), (0, 0));
+        orchard.lift_limits();
+        orchard.grove.run_for(ms(25_000))?;
+        // One timer rings twice, and the letter comes back once.
+        assert_eq!((orchard.letters(0)?, orchard.letters(1)?), (3, 2));
+        assert!(orchard.grove.dead_letters()?.is_empty());
+        orchard.grove.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_event_that_would_grow_another_full_shard_waits_and_holds_up_no_read_or_deletion() -> Verdict {
+    let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 300)?;
+    orchard.grove.run_for(ms(9000))?;
+    orchard.grove.place(&path("/branch:a/branch:c"), SECOND)?;
+    orchard.shrink_disks()?;
+    let at_c = |steps| Step::Call("c".into(), steps);
+    let steps = vec![Step::Delete("0".into()), at_c(vec![Step::Mix(1), Step::Noise(2 * LEAF_BYTES)])];
+    let client = orchard.grove.add_client(Some(SPARE));
+    let growing = orchard.grove.submit(client, GroveEvent::Run(orchard.branch.clone(), steps));
+    for steps in [
+        vec![Step::Call("0".into(), vec![Step::Tally]), at_c(vec![Step::Digest])],
+        vec![at_c(vec![Step::Delete("a".into())])],
+    ] {
+        orchard.grove.run_for(ms(3000))?;
+        let began = orchard.grove.cluster.time();
+        orchard.run(steps)?;
+        assert!(orchard.grove.cluster.time() - began < ms(1000), "{:?}", orchard.grove.cluster.time() - began);
+    }
+    assert!(orchard.grove.outcome(growing).is_none());
+    orchard.lift_limits();
+    assert!(committed(&orchard.grove.reply(growing)?));
+    orchard.grove.finish()
+}
+
+#[test]
+fn an_event_whose_result_would_not_fit_in_its_retry_record_is_refused_until_there_is_room() -> Verdict {
+    let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 0)?;
+    orchard.run((0..100).map(|leaf| Step::Create(leaf.to_string())).collect())?;
+    orchard.run(vec![Step::Each(vec![Step::Mix(1)])])?;
+    // Each digest takes nine bytes.
+    let (client, steps) = (orchard.grove.add_client(Some(SPARE)), vec![Step::Each(vec![Step::Digest; 900])]);
+    let large = orchard.grove.submit(client, GroveEvent::Run(orchard.branch.clone(), steps));
+    orchard.grove.run_for(ms(1000))?;
+    orchard.run(grow(100))?;
+    assert!(orchard.grove.outcome(large).is_none());
+    orchard.lift_limits();
+    assert!(committed(&orchard.grove.reply(large)?));
+    orchard.grove.finish()
+}
+
+#[test]
+fn a_follower_keeps_to_its_budget_though_one_entry_and_one_block_are_larger() -> Verdict {
+    const SMALL_DISK_BYTES: u64 = 400 << 10;
+    let mut orchard = Orchard::plant(1 << 30, None, 0)?;
+    orchard.grove.run_for(ms(2000))?;
+    orchard.grove.cluster.limit_disk(SECOND, Some(SMALL_DISK_BYTES));
+    orchard.grove.run_for(ms(500))?;
+    let steps = vec![Step::Noise(2 * SMALL_DISK_BYTES as usize)];
+    orchard.grove.submit(orchard.client, GroveEvent::Run(orchard.branch.clone(), steps));
+    for _ in 0..300 {
+        orchard.grove.run_for(ms(10))?;
+        let bytes = orchard.grove.cluster.disk_bytes(SECOND);
+        assert!(bytes <= SMALL_DISK_BYTES, "it has {bytes}");
+    }
+    orchard.run(grow(0))?;
+    orchard.lift_limits();
     orchard.grove.finish()
 }

@@ -114,3 +114,20 @@ fn a_result_that_meets_an_old_build_waits_and_is_not_fetched_again() -> Verdict 
     assert_eq!((credits(&mut stage)?, stage.cluster.outside_calls().len()), (1, 1));
     Ok(())
 }
+
+#[test]
+fn a_result_that_comes_while_the_disks_are_full_waits_and_is_credited_once() -> Verdict {
+    let mut stage = stage(Provider::Steady(ms(280)))?;
+    stage.run_for(ms(3000))?;
+    commit(&mut stage, ArcadeEvent::Buy(ADA, vec![1]))?;
+    for node in 0..7 {
+        let bytes = stage.cluster.disk_bytes(node);
+        stage.cluster.limit_disk(node, Some(bytes * 10 / 9));
+    }
+    stage.run_for(ms(5000))?;
+    (0..7).for_each(|node| stage.cluster.limit_disk(node, None));
+    stage.finish()?;
+    assert_eq!(credits(&mut stage)?, 1);
+    assert!(stage.parked_tasks()?.is_empty());
+    Ok(())
+}

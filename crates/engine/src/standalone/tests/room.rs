@@ -1,0 +1,89 @@
+//! Runs that are larger than the memory or the disks that they are given.
+
+use super::bench::*;
+use super::*;
+use crate::{CallKind, LogLimits, MemoryLimits, Reach};
+
+#[test]
+fn a_timer_that_is_too_large_for_the_disks_fires_as_soon_as_it_fits() {
+    let mut world = world_of(|scope, method, bytes| match method {
+        "start" => {
+            let (method, args) = ("store".into(), args(&bytes));
+            let timer = Timer { due: 0, every: None, method, args, by_later_clock: None, never_skips: false };
+            scope.set_timer_after("store", 100, timer);
+        }
+        _ => scope.put(FieldId::of("field"), &[], &vec![0; bytes as usize]),
+    });
+    commit(&mut world, "start", 100_000);
+    // The world's own clock would not go on while an event waits.
+    world.now.moment = world.now.moment + Duration::from_secs(1);
+    world.now.unix_ms += 1000;
+    let (timer, _) = world.timers.first().unwrap();
+    world.shards[0].engine.parts.background.timers.allow_next(timer);
+    for (event_bytes, has_fired) in [(70_000, false), (90_000, false), (110_000, true)] {
+        world.shards[0].engine.handle_log_limits(LogLimits { event_bytes, ..LogLimits::NONE });
+        settle(&mut world);
+        let state = &mut world.shards[0].engine.parts.core.state;
+        let root = state.open(&Path::root()).unwrap();
+        assert_eq!(state.pages[root].cells.bytes() > 100_000, has_fired, "with room for {event_bytes} bytes");
+    }
+}
+
+#[test]
+fn references_and_undone_writes_stay_right_while_a_run_lets_pages_go() {
+    const CHILDREN: u64 = 200;
+    fn reach(scope: &Scope, number: u64) -> Scope {
+        let Some(Reach::Here(child)) = scope.child("kind", &number.to_string()) else { panic!("it is missing") };
+        child
+    }
+    fn store(child: &Scope, number: u64) {
+        child
+            .call_here(CallKind::Returning, || child.put(FieldId::of("field"), &[], &number.to_be_bytes().repeat(100)));
+    }
+    fn check(child: &Scope, number: u64) {
+        let stored = child.get(FieldId::of("field"), &[], |value| value.map(<[u8]>::to_vec));
+        assert_eq!(stored, Some(number.to_be_bytes().repeat(100)));
+    }
+    fn changed(number: u64) -> u64 {
+        if number % 10 == 9 { number + 1000 } else { number }
+    }
+
+    let mut world = world_of(|scope, method, _| match method {
+        "plant" => (0..CHILDREN).for_each(|number| {
+            scope.create_child("kind", &number.to_string());
+            store(&reach(scope, number), number);
+        }),
+        "change" => {
+            let mut kept = Vec::new();
+            scope.at_once(0..CHILDREN, |number| {
+                let child = reach(scope, number);
+                check(&child, number);
+                match number % 10 {
+                    9 => kept.push((number, child.clone())),
+                    5 => drop(scope.undo_on_error(|| {
+                        store(&child, 0);
+                        drop(child);
+                        (number + 1..CHILDREN).for_each(|later| check(&reach(scope, later), later));
+                        Err::<(), ()>(())
+                    })),
+                    _ => {}
+                }
+            });
+            for (number, child) in kept {
+                check(&child, number);
+                store(&child, changed(number));
+            }
+        }
+        _ => (0..CHILDREN).for_each(|number| check(&reach(scope, number), changed(number))),
+    });
+    let engine = &mut world.shards[0].engine;
+    engine.handle_memory_limits(MemoryLimits { resident_bytes: 8 << 10, ..MemoryLimits::NONE });
+    engine.handle_log_limits(LogLimits { kept_bytes: 0, ..LogLimits::NONE });
+    for method in ["plant", "change", "check"] {
+        commit(&mut world, method, 0);
+        settle(&mut world);
+        world.shards[0].engine.parts.core.state.evict(0, usize::MAX / 2);
+    }
+    // Each pass over the later children has had to load them again.
+    assert!(world.shards[0].engine.parts.core.state.pages_read() > 5 * CHILDREN);
+}

@@ -1,0 +1,42 @@
+# lineage-1: one large entry, or one chunk, overruns a small disk
+
+## How it showed
+
+The script `a_leader_whose_disk_alone_is_full_hands_over_…` passed only by its seed. Of the seeds 1 to 40 of its shape, 14 failed at f884216, and 8 with the
+fixes of [disk-7](disk-7-raft-3-checkpoint-does-not-fit.md) merged, the script's own among them. Five had about 260,000 bytes on a disk of 204,800. In three, the node "still leads".
+
+## Cause
+
+There were three ways past the budget, and one mistake in the script.
+
+1. **Retry records.** When those in a context's own page reach 128 KiB, they all move to a page of their own, in one batch of 322 KB. That happens after the event has been
+   admitted, and nothing counted it. This was the entry of 101 KB in the two seeds that were traced. It was no move.
+2. **One entry is always sent,** however little credit a follower has left.
+3. **So is one chunk of a snapshot,** which holds at least a block, and a block at least a cell. The follower also gave credit for the room of chunks that it was still writing.
+4. The script stopped once another node's disk held one and a half budgets, and then demanded that the small node does not lead. But up to 60% of that is garbage in a busy moment.
+   In those three seeds the data at rest took 131 to 162 KB, so the node had room, and was rightly handed the lead again.
+
+## Fix
+
+1. A page of retry records takes at most a 128th of a lane's budget, at the leader and at a quorum. So a split fits the last quarter of the reserve. With 16 MiB a lane, nothing changes.
+2. Each `ack` says how large an entry the disk can take. The leader holds a larger one back, and keeps no log for that follower, which gets a snapshot.
+3. A follower keeps a chunk in memory that would take from the last quarter of the reserve, and gives no credit until there is room. It counts the chunks that it is writing.
+4. The script goes on as before, and again until the data at rest exceed the budget. Its seed, its limits and its assertions are the same.
+
+## Test
+
+In the simulator's scripts: `budgets::retry_records_that_outgrow_their_page_do_not_overrun_a_small_disk` (263,898 bytes without 1)
+and `room::a_follower_keeps_to_its_budget_though_one_entry_and_one_block_are_larger`
+(450,683 of 409,600 without 3; it was not run without 2). The seeds 1 to 100 of the script's shape all pass.
+
+## Attempts that failed
+
+Holding entries back at followers changed none of the five seeds, since the node led. Counting the chunks that are being written, without holding one back, left 5 of 160 seeds up to 2,732 bytes over. To hold one back only if it exceeds all that is free left 12 of 320.
+
+## Cost
+
+`ack` has two more numbers. Nothing that is stored has changed. On a very small disk, retry records have more pages. While a follower holds back the last chunk of a snapshot, its leader sends that again every election timeout.
+
+## What is left
+
+Three of those twelve seeds still fail, by up to 2,627 bytes on a disk of 204,800: 145, 221 and 275. They were not traced. So about one change of timing in a hundred may still fail either script.
