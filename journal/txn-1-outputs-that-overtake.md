@@ -23,3 +23,13 @@ To wait behind every intent would be simpler. But then each arrival at a busy ro
 
 ## Cost
 In those two cases outputs wait for a commit or two, and are logged twice. No format changed.
+
+## A second opinion
+
+The reproduction passes, but there was a third way for an event's cells to be on a shard without its locks: **a change of owner.** One event writes a child and emits at its sibling, whose shard hears
+of the decision late. A second gives the child to that sibling. A third, now local, writes the child and emits, and its output came first.
+
+A parcel that an event across shards plants now counts as a takeover. The script `outputs_keep_that_order_when_a_change_of_owner_has_made_the_second_event_local` failed before. It compares the stamps itself,
+because the simulator's checker knows cells by their paths and does not see this conflict.
+
+The cost: a local event's outputs also wait for the intents that emit at its context and are older than the latest arrival at its shard. That was not measured.
