@@ -27,3 +27,11 @@ It plays the shard by hand, so the shard's use of `rivals` is exercised only by 
 ## Cost
 
 `Watch`, a message between nodes, has a new field. Delivering a feed costs one more hash look-up for each subscriber. Speed was not measured.
+
+## A second opinion
+
+The reproduction passes. With **large single outputs** nothing was lost, but the work grew with the square of the number of contexts: every answer has one output at least, and all but 2 MiB of each round were thrown away.
+For 600 contexts with one output of 500 KB each, catching up took 14 to 20 s on a busy machine.
+
+A poll now stops asking for a connection once the first outputs of the last answers add up to a turn's worth. `large_outputs_of_many_contexts_are_not_read_again_and_again` read 4,100 outputs for 200 before.
+The same case now takes 6 to 10 s. The first question and each second's renewal still read an output of every context, so the node's memory rose by 280 to 790 MB, where it rose by 280 to 550.

@@ -180,3 +180,33 @@ fn one_far_behind_on_many_contexts_gets_all_outputs_and_few_in_any_turn() {
     assert!(awaited.values().all(|&n| n == BEHIND + 1));
     assert!(read < 2 * CONTEXTS * BEHIND, "the shard has read {read} outputs, most of them in vain");
 }
+
+/// An answer has at least one output, however many others are being read.
+#[test]
+fn large_outputs_of_many_contexts_are_not_read_again_and_again() {
+    const CONTEXTS: usize = 200;
+    let Bench { mut subscriptions, mut lane, .. } = Bench::new();
+    for name in 0..CONTEXTS {
+        let context = format!("/hall:{name}").parse().unwrap();
+        subscriptions.subscribe(Moment(0), ConnectionId(1), context, Start { from: Some(1), ..Start::default() });
+    }
+    let (mut read, mut delivered) = (0, 0);
+    for round in 0..100 {
+        let (now, clients, mut asked) = (Moment(0) + round * PAUSE, &mut ClientOutbox::default(), VecDeque::new());
+        subscriptions.poll(&mut lane.uplink(now), clients);
+        lane.outbox.take_local(&mut asked);
+        for envelope in asked {
+            let Envelope::FromGateway(_, FromGateway::Watch(watch)) = envelope else { continue };
+            let Watch { context, token, from, .. } = *watch;
+            let (first, next) = (from.unwrap_or(2), 2);
+            let outputs = Vec::from_iter((first..next).map(|_| (Stamp::default(), vec![0; 500_000].into())));
+            read += outputs.len();
+            let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
+            let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
+            subscriptions.handle_feed(&lane.uplink(now), clients, feed);
+        }
+        delivered += clients.messages().iter().filter(|(_, message)| matches!(message, NodeMessage::Output(_))).count();
+    }
+    assert_eq!(delivered, CONTEXTS);
+    assert!(read < 3 * CONTEXTS, "the shard has read {read} outputs, most of them in vain");
+}
