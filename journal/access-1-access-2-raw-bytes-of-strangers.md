@@ -29,7 +29,7 @@ now pauses for a millisecond after each read. Counting memory twofold left +46 M
 
 In the `node` system tests, `attacks::bytes_that_belong_to_no_request_count_against_their_address` and `unfinished_heads_count_against_their_address` failed
 without the fix. `the_oldest_connections_without_a_token_make_way_whatever_their_addresses_may_take` checks the bound on all addresses; it fails when
-that bound is set out of reach. The sender's side of the meter has no test of its own.
+that bound is set out of reach.
 
 ## Cost
 
@@ -39,4 +39,20 @@ during an attack, and must then connect again.
 ## What is left
 
 The peer port and the signals still share the acceptor's thread, so many addresses together can delay them. The strangers' memory is beside the node's budget and
-not a part of it. A player's HTTP bodies and unsent replies are bounded by his 16 connections, and not by `--player-mib`.
+not a part of it. A player's open HTTP calls and unsent replies are bounded by his 16 connections, and not by `--player-mib`.
+
+## A second opinion
+
+Both reproductions pass, and so do the `flood_`, `forget_`, `deep_` and `namesake_` checks. Four things broke, and are mended. Each test failed before.
+
+| what was tried | before | after | test |
+| --- | --- | --- | --- |
+| A stranger asks for the dashboard's script on 1,000 connections, and reads nothing. TLS keeps 64 KiB for each. | +81 MB | +23 MB | `responses_that_a_stranger_does_not_read_count_against_its_address` |
+| An honest caller sends its body in chunks of 4 or 16 bytes. | 400, as padding | 200 | `a_body_in_small_chunks_is_not_taken_for_padding` |
+| A player pipelines 100 calls of 30 KB. What was read ahead counted sixteenfold. | 79 were served | all | `pipelined_calls_cost_what_they_would_one_by_one` |
+| 900 players behind one proxy keep their connections open, and have heads of 12 KB. | 424 of 1,800 calls were cut off | none | `long_heads_with_a_token_leave_nothing_on_their_address` |
+
+The last three came with the meter. A chunk now has an allowance, what was read ahead is refunded, and a head with a token leaves nothing on its address. 900 calls of 200 KB at once from one address were served throughout.
+
+A body now counts against its sender's memory while it arrives (`a_players_bodies_count_against_its_memory`, which failed before). Open HTTP calls, their unsent replies, and the buffers of
+idle connections that have shown a token are still bounded only by the numbers of connections.

@@ -26,6 +26,15 @@ pub(crate) struct Tcp {
     pause: Option<Pin<Box<Sleep>>>,
 }
 
+impl Tcp {
+    fn count_if_full(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if let (Poll::Pending, Some(meter)) = (&written, &self.meter) {
+            meter.note_unsent()?;
+        }
+        written
+    }
+}
+
 impl AsyncRead for Tcp {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         if let Some(pause) = &mut self.pause {
@@ -44,7 +53,8 @@ impl AsyncRead for Tcp {
 
 impl AsyncWrite for Tcp {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+        let written = Pin::new(&mut self.socket).poll_write(cx, bytes);
+        self.count_if_full(written)
     }
 
     fn poll_write_vectored(
@@ -52,7 +62,8 @@ impl AsyncWrite for Tcp {
         cx: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, slices);
+        self.count_if_full(written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -118,4 +129,38 @@ pub(crate) fn into_socket(stream: Stream) -> io::Result<Socket> {
         },
     };
     Ok(Socket::new(socket.into_std()?, tls))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::limits::{ConnectionLimits, Limits, Quota};
+
+    /// Writes to a connection that is not read, and whose address may take less than the buffer of TLS.
+    #[tokio::test]
+    async fn responses_that_a_stranger_does_not_read_count_against_its_address() {
+        let limits = ConnectionLimits::new(Limits {
+            client_connections: 1,
+            peer_handshakes: 0,
+            strangers_bytes: usize::MAX,
+            address: Quota { memory_bytes: 32 << 10, ..Quota::UNLIMITED },
+            player: Quota::UNLIMITED,
+            server: Quota::UNLIMITED,
+            player_calls: 0,
+            player_subscriptions: 0,
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _stranger = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, from) = next_connection(&listener).await;
+        let by_address = limits.permit_for_address(from).unwrap();
+        let meter = Arc::new(limits.meter(&by_address));
+        meter.note_stranger();
+        let mut stream = accept(socket, None, Some(meter)).await.unwrap();
+        let write = async { while stream.write_all(&[0; 16 << 10]).await.is_ok() {} };
+        tokio::time::timeout(Duration::from_secs(10), write).await.expect("the connection is closed");
+    }
 }

@@ -265,7 +265,8 @@ fn require_operator(sender: &Sender) -> Result<&Sender, CallError> {
 async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<Vec<u8>, CallError> {
     let meter = request.extensions().get::<Arc<Meter>>().cloned();
     let read = async {
-        let (mut incoming, mut body, mut length) = (request.into_body(), Vec::new(), 0);
+        let (mut incoming, mut body, mut length) = (request.into_body(), Ok(Vec::new()), 0);
+        let mut memory = sender.permit.body_memory();
         while length <= limit + MAX_DISCARDED_BYTES
             && let Some(frame) = incoming.frame().await
         {
@@ -275,14 +276,20 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<Ve
                 meter.note_body(data.len());
             }
             sender.permit.account().pay(cost::FRAME + data.len() as u64).await;
-            if length <= limit {
-                body.extend_from_slice(&data);
+            if let Ok(kept) = &mut body
+                && length <= limit
+            {
+                kept.extend_from_slice(&data);
+                if let Err(error) = memory.set(length) {
+                    body = Err(error);
+                    memory = sender.permit.body_memory();
+                }
             }
         }
         Some((body, length))
     };
     match timeout(BODY_LIMIT, read).await {
-        Ok(Some((body, length))) if length <= limit => Ok(body),
+        Ok(Some((body, length))) if length <= limit => body,
         Ok(Some(_)) => Err(CallError::new(ErrorCode::TooLarge, "the request's body is too large")),
         _ => Err(CallError::new(ErrorCode::BadRequest, "the request's body did not arrive whole")),
     }

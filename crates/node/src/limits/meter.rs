@@ -24,6 +24,10 @@ const UNPAUSED_BYTES: usize = FREE_BYTES + (17 << 10);
 const LEAST_PAUSE: Duration = Duration::from_millis(1);
 /// The most that may be read for a request with a token, beyond twice its size. It allows for reading ahead.
 const MAX_SPARE_BYTES: usize = 256 << 10;
+/// Each chunk of a body may take this many more: for its size and its line breaks, and for a TLS record around each part.
+const CHUNK_BYTES: usize = 80;
+/// TLS keeps up to this much of responses that the socket does not take.
+const UNSENT_BYTES: usize = 64 << 10;
 /// HTTP's buffer grows by doubling and is kept for the next request, and TLS has one of its own.
 const MEMORY_PER_BYTE: usize = 3;
 
@@ -43,9 +47,15 @@ struct Reading {
     raw_bytes: usize,
     /// While a request with a token is served: how much of its head and its body has come.
     data_bytes: Option<usize>,
+    /// In how many chunks that body has come.
+    chunks: usize,
+    /// What senders have paid for as carrying no data. It may yet prove to be the start of a pipelined request.
+    spare_bytes: usize,
+    /// Whether the latest request came without a token.
+    is_stranger: bool,
     /// What the connection counts for in its address's memory.
     memory_bytes: usize,
-    /// The part of that which earlier requests have left in its buffer.
+    /// The part of that which earlier requests without a token have left in its buffers.
     kept_bytes: usize,
 }
 
@@ -72,7 +82,7 @@ impl Meter {
         let mut reading = self.reading.lock();
         reading.raw_bytes += bytes;
         if let Some(data_bytes) = reading.data_bytes {
-            let is_padded = reading.raw_bytes > 2 * data_bytes + MAX_SPARE_BYTES;
+            let is_padded = reading.raw_bytes > 2 * data_bytes + reading.chunks * CHUNK_BYTES + MAX_SPARE_BYTES;
             return if is_padded { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(Duration::ZERO) };
         }
         if reading.raw_bytes <= FREE_BYTES {
@@ -81,6 +91,17 @@ impl Meter {
         let now = clock::moment();
         self.address.charge(now, bytes.min(reading.raw_bytes - FREE_BYTES) as u64 * cost::TLS_BYTE);
         let memory_bytes = reading.raw_bytes * MEMORY_PER_BYTE;
+        self.grow_to(&mut reading, memory_bytes)?;
+        Ok(if reading.raw_bytes > UNPAUSED_BYTES { self.address.debt(now).max(LEAST_PAUSE) } else { Duration::ZERO })
+    }
+
+    /// The socket takes no more for now. Returns an error if the connection must be closed.
+    pub(crate) fn note_unsent(&self) -> io::Result<()> {
+        let mut reading = self.reading.lock();
+        if reading.is_stranger { self.grow_to(&mut reading, UNSENT_BYTES) } else { Ok(()) }
+    }
+
+    fn grow_to(&self, reading: &mut Reading, memory_bytes: usize) -> io::Result<()> {
         if memory_bytes > reading.memory_bytes {
             self.strangers.grow(self.serial, memory_bytes - reading.memory_bytes);
             self.address.change_memory(std::mem::replace(&mut reading.memory_bytes, memory_bytes), memory_bytes);
@@ -88,13 +109,14 @@ impl Meter {
                 return Err(io::ErrorKind::QuotaExceeded.into());
             }
         }
-        Ok(if reading.raw_bytes > UNPAUSED_BYTES { self.address.debt(now).max(LEAST_PAUSE) } else { Duration::ZERO })
+        Ok(())
     }
 
     /// A request's head has come, without a token that is good for it.
     pub(crate) fn note_stranger(&self) {
         let mut reading = self.reading.lock();
         reading.raw_bytes = 0;
+        reading.is_stranger = true;
         reading.kept_bytes = reading.memory_bytes;
     }
 
@@ -103,16 +125,19 @@ impl Meter {
         self.strangers.remove(self.serial);
         let mut reading = self.reading.lock();
         self.address.refund(reading.raw_bytes.saturating_sub(FREE_BYTES) as u64 * cost::TLS_BYTE);
-        reading.kept_bytes = reading.kept_bytes.max(head_bytes.saturating_sub(FREE_BYTES) * MEMORY_PER_BYTE);
         self.address.change_memory(reading.memory_bytes, reading.kept_bytes);
         reading.memory_bytes = reading.kept_bytes;
         reading.data_bytes = Some(head_bytes);
+        reading.chunks = 0;
+        reading.is_stranger = false;
         Serving { meter: self, sender: &sender.account }
     }
 
-    /// So much more of the body has come.
+    /// Another chunk of the body has come.
     pub(crate) fn note_body(&self, bytes: usize) {
-        if let Some(data_bytes) = &mut self.reading.lock().data_bytes {
+        let mut reading = self.reading.lock();
+        reading.chunks += 1;
+        if let Some(data_bytes) = &mut reading.data_bytes {
             *data_bytes += bytes;
         }
     }
@@ -122,7 +147,11 @@ impl Drop for Serving<'_> {
     fn drop(&mut self) {
         let mut reading = self.meter.reading.lock();
         let data_bytes = reading.data_bytes.take().unwrap_or(0);
-        let spare_bytes = std::mem::take(&mut reading.raw_bytes).saturating_sub(data_bytes + FREE_BYTES);
+        let raw_bytes = std::mem::take(&mut reading.raw_bytes);
+        let spare_bytes = raw_bytes.saturating_sub(data_bytes + FREE_BYTES);
+        let read_ahead = data_bytes.saturating_sub(raw_bytes).min(reading.spare_bytes);
+        reading.spare_bytes = reading.spare_bytes + spare_bytes - read_ahead;
+        self.sender.refund(read_ahead as u64 * cost::TLS_BYTE);
         self.sender.charge(clock::moment(), spare_bytes as u64 * cost::TLS_BYTE);
     }
 }

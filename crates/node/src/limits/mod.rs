@@ -150,17 +150,12 @@ impl Permit {
     /// Notes how much memory its connection takes. An error says that the connection must be closed for it.
     #[inline]
     pub(crate) fn set_memory(&mut self, bytes: usize) -> Result<(), CallError> {
-        let bytes = bytes - bytes % MEMORY_STEP_BYTES;
-        if bytes != self.memory_bytes {
-            self.account.change_memory(self.memory_bytes, bytes);
-            self.memory_bytes = bytes;
-        }
-        if bytes > 0 && self.account.is_too_much_memory(bytes) {
-            let mib = self.account.quota().memory_bytes >> 20;
-            let why = format!("this caller's connections may take {mib} MiB of a node's memory");
-            return Err(CallError::new(ErrorCode::Overloaded, why));
-        }
-        Ok(())
+        set_memory(&self.account, &mut self.memory_bytes, bytes)
+    }
+
+    /// For the body of the request that has this permit.
+    pub(crate) fn body_memory(&self) -> BodyMemory<'_> {
+        BodyMemory { account: &self.account, bytes: 0 }
     }
 
     /// What to tell a caller that has gone beyond its rate.
@@ -179,4 +174,39 @@ impl Drop for Permit {
         self.account.change_memory(self.memory_bytes, 0);
         self.account.remove_connection();
     }
+}
+
+/// An HTTP body, which counts against its sender's memory until this is dropped.
+pub(crate) struct BodyMemory<'a> {
+    account: &'a Account,
+    bytes: usize,
+}
+
+impl BodyMemory<'_> {
+    /// An error says that the request must be refused for it.
+    pub(crate) fn set(&mut self, bytes: usize) -> Result<(), CallError> {
+        set_memory(self.account, &mut self.bytes, bytes)
+    }
+}
+
+impl Drop for BodyMemory<'_> {
+    fn drop(&mut self) {
+        self.account.change_memory(self.bytes, 0);
+    }
+}
+
+/// Replaces what is `counted` for one connection of the account.
+#[inline]
+fn set_memory(account: &Account, counted: &mut usize, bytes: usize) -> Result<(), CallError> {
+    let bytes = bytes - bytes % MEMORY_STEP_BYTES;
+    if bytes != *counted {
+        account.change_memory(*counted, bytes);
+        *counted = bytes;
+    }
+    if bytes > 0 && account.is_too_much_memory(bytes) {
+        let mib = account.quota().memory_bytes >> 20;
+        let why = format!("this caller's connections may take {mib} MiB of a node's memory");
+        return Err(CallError::new(ErrorCode::Overloaded, why));
+    }
+    Ok(())
 }

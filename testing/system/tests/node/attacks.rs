@@ -1,6 +1,6 @@
 //! Each attack of the `hostile` program, by a player and by a stranger at once; and what an offender is told.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::SocketAddr;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -329,4 +329,66 @@ fn the_oldest_connections_without_a_token_make_way_whatever_their_addresses_may_
     assert_eq!(fixture.player("bystander").count(), 1);
     assert!(exchange(strangers.remove(0), b"\r\n\r\n").is_empty(), "the oldest is closed");
     assert!(!exchange(strangers.pop().unwrap(), b"\r\n\r\n").is_empty(), "the newest is served");
+}
+
+/// The head of a player's call over HTTP, with more `headers`.
+fn head_of_call(fixture: &Fixture, player: &str, headers: &str) -> String {
+    let token = fixture.keys().token(player, Role::Player);
+    format!("POST /v1/call HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n{headers}\r\n\r\n")
+}
+
+/// A call that is filled up with spaces.
+fn body_of_call(bytes: usize) -> String {
+    let call = json!({"to": "/", "event": "whoami", "args": {}}).to_string();
+    " ".repeat(bytes - call.len()) + &call
+}
+
+fn count_of(status: u16, answers: &[u8]) -> usize {
+    String::from_utf8_lossy(answers).matches(&format!("HTTP/1.1 {status}")).count()
+}
+
+#[test]
+fn a_body_in_small_chunks_is_not_taken_for_padding() {
+    let fixture = Fixture::secure(1, &[]);
+    let mut stream = fixture.connect(0);
+    let head = head_of_call(&fixture, "ann", "Connection: close\r\nTransfer-Encoding: chunked");
+    stream.write_all(head.as_bytes()).unwrap();
+    // Each is a TLS record of its own, as when a client sends JSON while it writes it.
+    for byte in body_of_call(20_000).chars() {
+        let _closed_already = stream.write_all(format!("1\r\n{byte}\r\n").as_bytes());
+    }
+    assert_eq!(count_of(200, &exchange(stream, b"0\r\n\r\n")), 1);
+}
+
+#[test]
+fn pipelined_calls_cost_what_they_would_one_by_one() {
+    const CALLS: usize = 100;
+    const BYTES: usize = 30_000;
+    // The calls take less than half of its burst.
+    let fixture = Fixture::secure(1, &["--player-rate=300"]);
+    let call = head_of_call(&fixture, "ann", &format!("Content-Length: {BYTES}")) + &body_of_call(BYTES);
+    let calls = call.repeat(CALLS) + "GET /no-such-page HTTP/1.1\r\nConnection: close\r\n\r\n";
+    assert_eq!(count_of(200, &exchange(fixture.connect(0), calls.as_bytes())), CALLS);
+}
+
+#[test]
+fn long_heads_with_a_token_leave_nothing_on_their_address() {
+    let fixture = Fixture::secure(1, &["--address-mib=1"]);
+    let headers = format!("Cookie: {}\r\nContent-Length: 100", "a".repeat(12_000));
+    let mut kept_open = Vec::new();
+    for player in 0..60 {
+        let (mut stream, mut status) = (fixture.connect(0), [0; 12]);
+        let call = head_of_call(&fixture, &format!("p{player}"), &headers) + &body_of_call(100);
+        let answer = stream.write_all(call.as_bytes()).and_then(|()| stream.read_exact(&mut status));
+        assert!(answer.is_ok(), "player {player} was cut off");
+        kept_open.push(stream);
+    }
+}
+
+#[test]
+fn a_players_bodies_count_against_its_memory() {
+    let fixture = Fixture::secure(1, &["--player-mib=1"]);
+    let token = fixture.keys().token("ann", Role::Player);
+    let status = |bytes| fixture.http("POST /v1/call", Some(&token), &body_of_call(bytes)).status;
+    assert_eq!([2 << 20, 600_000, 600_000].map(status), [429, 200, 200]);
 }
