@@ -22,3 +22,8 @@ it; the reproduction was.
 ## Cost
 
 A reason of several lines is shown in a table as one, with `\u000a` for each break.
+
+## A second opinion
+
+The reproduction passes. By reading, no other place prints a player's text as it is, though an error's message keeps its line breaks.
+`loom why` had come to ask for the call that another waited for by the *escaped* name of its client, which finds nothing if that has a control character. It asks by the true name again. That has no test.

@@ -70,7 +70,7 @@ fn longest_awaited(call: &Value) -> Option<Vec<(&'static str, String)>> {
     spans.into_iter().find_map(|span| {
         let on = span["on"].as_str()?;
         match on.strip_prefix("call ") {
-            Some(seq) => Some(vec![("client", text(&call["client"])), ("seq", seq.to_owned())]),
+            Some(seq) => Some(vec![("client", call["client"].as_str()?.to_owned()), ("seq", seq.to_owned())]),
             None if on.starts_with("attempt ") && span["cause"] != "other_shard" => {
                 Some(vec![("attempt", on.to_owned())])
             }
