@@ -14,3 +14,7 @@ It reads the page as every other read of the run does.
 
 ## Cost
 None.
+
+## A second opinion
+
+It was read, and its test passes. Nothing was found.

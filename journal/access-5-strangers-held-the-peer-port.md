@@ -26,3 +26,7 @@ Each connection to the peer port costs a pass over at most 1,024 places.
 
 Someone with hundreds of addresses can hold fewer places at each than a node with many lanes needs at once, and so have some of its dials closed and repeated.
 The port should still be behind a firewall. The chart has no network policy.
+
+## A second opinion
+
+The reproduction passes, and its test passed ten times out of ten on a busy machine. By reading, the peer port has no meter, so a stranger's bytes there are bounded only by the 4 s of each handshake.

@@ -18,3 +18,7 @@ Every new event goes through `Executor::begin`, which counts it: those of timers
 
 ## Cost
 One event in eight of those kinds updates a table.
+
+## A second opinion
+
+The reproduction passes: after 4 s the busiest node had 53 of 200 arenas. Nothing else was tried.

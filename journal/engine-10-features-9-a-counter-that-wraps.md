@@ -19,3 +19,7 @@ It wraps at both ends of `i64`. A sum that an earlier release stored as a `u64` 
 
 ## Cost
 None. Old cells are still read.
+
+## A second opinion
+
+`engine_counter_wraps` passes. Nothing else was tried.

@@ -21,3 +21,7 @@ They get the retryable error that any call from the future gets.
 
 ## Cost
 Such a refusal may log a few bytes, and keep a floor for up to two windows more.
+
+## A second opinion
+
+The reproduction passes. By reading, only the engine says `expired`, so no gateway refuses a call without the log knowing of it.

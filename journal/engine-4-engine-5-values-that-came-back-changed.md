@@ -37,3 +37,14 @@ A value that an earlier release stored unreadably stays so.
 ## Cost
 One decoding and one comparison for each write of a type that is not exact, and a comparison for each such call. This was not measured. Events that used to
 change a value silently are now rejected. That includes a type that is derived by hand with a skipped field, if its `==` looks at that field. No format changed.
+
+## A second opinion
+
+The three reproductions pass. No false rejection was found: `sound_values_of_generic_and_foreign_types_are_taken` stores generic enums around foreign types and NaNs,
+JSON numbers at every limit, times, a heap, and a skipped field in a type without `==`. `api/lossy.rs` is as strict as before: it has every case that it had, and compares both placements.
+
+**Still wrong:** a variant that is written just like an earlier one comes back as that one, if it is inside a type without `==`, beside a NaN in a foreign type, or written through `cx.former`.
+Three tests in `api/round_trips.rs` show that, and are expected to fail. Serde does not tell a serializer which variant of an untagged enum it has, so no encoder can see the difference.
+A bound of `PartialEq` on `cx.former` would close the third case, but would keep upgrades that only read from compiling. It was not tried.
+
+An unreadable entry can be removed by naming its field as one of JSON values. The guide now says so, and `an_entry_that_can_not_be_read_can_be_removed_as_json` tests it with an entry of another type.

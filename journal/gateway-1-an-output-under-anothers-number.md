@@ -19,3 +19,7 @@ Once the list has been begun, every output of the batch is added. `Outputs::publ
 
 ## Cost
 None.
+
+## A second opinion
+
+The reproduction passes, with 830,046 right outputs. By reading, nothing trips the new assertion: the end of an incarnation empties the list, and a move or the end of a watch drops it.

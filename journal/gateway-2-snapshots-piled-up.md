@@ -32,3 +32,8 @@ A long update waits for the connection's earlier long ones. A `mirror` counts as
 An update is still a copy and not a cursor, and is counted by its size in messages, which is less than it takes in memory. So a player can hold one update of
 the largest view that he may see on each of his sockets until the next review, a second later, and two of them for as long as he keeps reading a little. Mirrors that
 he has opened are served also while he is in debt.
+
+## A second opinion
+
+The reproduction passes, with +71 MB. For 25 s one socket at a node of three lanes opened 1,036 mirrors of large and small views that kept changing, ended them at random, reused 215 ids, and was handed over three times.
+At each of 86 checks every open mirror answered its `sync` and equalled the stored state. The two new `node` tests passed ten times out of ten on a busy machine.

@@ -18,3 +18,7 @@ Both lookups now go through one function, which skips prefixes that are too long
 
 ## Cost
 None.
+
+## A second opinion
+
+The reproduction passes: the other player waited 0.04 s on a busy machine. Nothing else was tried.

@@ -23,3 +23,8 @@ after a live update.
 ## Cost
 
 None in format. A large first update puts its player in debt at once, for 5 s at most, where it did so message by message.
+
+## A second opinion
+
+The reproduction passes. A player can get uncharged snapshots by calling contexts of another lane until his connection is handed over: three handovers in 25 s brought 32.
+That was left, since charging them would stall honest players. `SECURITY.md` says so.

@@ -20,3 +20,10 @@ there, and `no_such_context` for a path that the rule admits.
 
 ## Cost
 A seated player who was away while the context was deleted or changed owner gets `forbidden`, and must find the new path by name. So may one whose seat had not been copied when a view proved too large.
+
+## A second opinion
+
+The reproduction passes. Two new tests in `api/views.rs` cover views that are too large or too new: a seated player is told so, and a stranger gets what he gets for a missing context. Both passed at once.
+The protocol lists `forbidden` as a refusal without ranking it against `no_such_context`, and the changed test still demands the latter where the rule admits the player. So it is as strict as before.
+
+By reading, a stranger can still tell that a context exists from how long his refusal takes, or from `unavailable` if its view is stuck. `SECURITY.md` says so.

@@ -16,3 +16,7 @@ a read of the count, or of the whole state. So it waits for those intents, and a
 
 ## Cost
 Near a limit, events at that context wait for each other. An intent's effects are summed when it is made and when it is resolved. No format changed.
+
+## A second opinion
+
+It was read, and nothing was found. Its tests, the simulator's scripts and the storm pass, so none of them trips the assertion that an intent locks every page that it writes.

@@ -18,3 +18,7 @@ The other remedy was to put the copy off until older intents are resolved. That 
 
 ## Cost
 A shard that has mirrored views looks through each write set twice. A part is copied again in the two cases above.
+
+## A second opinion
+
+Its two tests pass, and so does the simulator with the change that txn-1 needed. By reading, the change of owner that got past txn-1's fix does no harm here, since a parcel's lists and cells are both looked at.

@@ -1,7 +1,8 @@
 //! What a handler stores or hands on comes back the same, or its event is rejected.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::time::Duration;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet};
+use std::time::{Duration, SystemTime};
 
 use loom::prelude::*;
 use loom::testing::{Sandbox, json};
@@ -55,6 +56,35 @@ struct Cargo {
     foreign: Option<Foreign>,
 }
 
+#[loom::data]
+#[serde(tag = "shape", content = "parts")]
+enum Pair<A, B> {
+    Both(A, Vec<B>),
+    Neither,
+}
+
+/// Sound values of generic types, and of types that Loom has no comparison of its own for.
+#[loom::data]
+struct Oddities {
+    generic: Pair<Foreign, Option<f32>>,
+    nested: Pair<Pair<u8, u8>, Pair<f64, ()>>,
+    json: loom::testing::Value,
+    times: (Duration, SystemTime),
+    by_number: HashMap<i8, Option<Option<u8>>>,
+    shared: Cow<'static, str>,
+}
+
+/// Has no `==`, so its skipped field is its own business.
+#[derive(Default, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+#[serde(crate = "loom::serde")]
+#[schemars(crate = "loom::schemars")]
+struct Cached {
+    sum: u32,
+    #[serde(skip)]
+    #[allow(dead_code)]
+    scratch: u32,
+}
+
 const SOUND: [&str; 4] = ["plain", "NaN", "NaN in a hash map", "NaN in a foreign type"];
 const LOSSY: [&str; 9] = [
     "alike",
@@ -84,6 +114,7 @@ fn sample(what: &str) -> Cargo {
         "longer with NaN" => value.prizes = vec![Prize::High { x: f64::NAN, z: 2.0 }],
         "alike in a hash map" => value.by_name = many(Prize::Gems(1)),
         "alike in a foreign type" => value.foreign = Some(Foreign(1.0, Prize::Gems(1))),
+        "alike in a foreign type with NaN" => value.foreign = Some(Foreign(f64::NAN, Prize::Gems(1))),
         _ => value.foreign = Some(Foreign(f64::NAN, Prize::High { x: 1.0, z: 2.0 })),
     }
     value
@@ -106,6 +137,9 @@ struct Depot {
     map: Map<Name, Cargo>,
     recent: Recent<Cargo, 2>,
     opaque: Value<Option<Opaque>>,
+    oddities: Value<Option<Oddities>>,
+    heap: Value<BinaryHeap<u32>>,
+    cached: Value<Cached>,
 }
 
 #[loom::context(owner = Depot, placement = Apart)]
@@ -148,8 +182,36 @@ impl Depot {
             "send" => cx.send(&cx.address()).receive(value),
             "set a timer" => cx.timer("later").after(Duration::from_secs(1)).receive(value),
             "start" => drop(cx.start::<appraise>(value)),
+            "set a former field" => cx.former::<Value<Cargo>>("retired").set(value),
             _ => self.opaque.set(Some(Opaque((0..20).collect(), value))),
         }
+    }
+
+    /// Leaves an entry as earlier releases did: one that is no `Cargo`.
+    #[event]
+    fn feign_unreadable(&self, cx: &Cx<Self>) {
+        cx.former::<Map<Name, String>>("map").insert(&name("a"), "no cargo".into());
+    }
+
+    #[event]
+    fn discard(&self, cx: &Cx<Self>) {
+        cx.former::<Map<Name, loom::testing::Value>>("map").remove(&name("a"));
+    }
+
+    #[event]
+    fn keep_oddities(&self) {
+        let numbers = json!([1, -1, 1.0, -0.0, 1e300, u64::MAX, i64::MIN, null, {"": {}}]);
+        let oddities = Oddities {
+            generic: Pair::Both(Foreign(f64::INFINITY, Prize::Gold(1)), vec![Some(f32::NAN), None]),
+            nested: Pair::Both(Pair::Neither, vec![Pair::Both(0.1, vec![()])]),
+            json: numbers,
+            times: (Duration::new(1, 2), SystemTime::UNIX_EPOCH),
+            by_number: [(-1, Some(None)), (2, None)].into(),
+            shared: Cow::Borrowed("text"),
+        };
+        self.oddities.set(Some(oddities));
+        self.heap.set((0..50).map(|number| number * 7 % 50).collect());
+        self.cached.set(Cached { sum: 1, scratch: 2 });
     }
 
     #[internal]
@@ -207,4 +269,37 @@ fn a_type_that_can_not_be_compared_is_judged_by_how_it_is_written() {
     for what in ["longer", "skipped", "unreadable", "longer with NaN"] {
         assert!(!succeeds("set an opaque one", what), "{what}");
     }
+}
+
+#[test]
+fn sound_values_of_generic_and_foreign_types_are_taken() {
+    Sandbox::<Depot>::together().root().keep_oddities();
+}
+
+#[test]
+fn an_entry_that_can_not_be_read_can_be_removed_as_json() {
+    let depot = Sandbox::<Depot>::together();
+    let insert = || depot.call("/", "handle", json!({"how": "insert", "what": "plain"}));
+    depot.root().feign_unreadable();
+    assert_eq!(insert().unwrap_err().code, "handler_failed");
+    depot.root().discard();
+    insert().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "engine-5")]
+fn a_variant_that_is_written_like_another_is_refused_in_a_type_without_equality() {
+    assert!(!succeeds("set an opaque one", "alike"), "engine-5: gems were stored, and come back as gold");
+}
+
+#[test]
+#[should_panic(expected = "engine-5")]
+fn so_it_is_beside_a_nan_in_a_foreign_type() {
+    assert!(!succeeds("set", "alike in a foreign type with NaN"), "engine-5: gems were stored, and come back as gold");
+}
+
+#[test]
+#[should_panic(expected = "engine-5")]
+fn so_it_is_in_a_former_field() {
+    assert!(!succeeds("set a former field", "alike"), "engine-5: gems were stored, and come back as gold");
 }

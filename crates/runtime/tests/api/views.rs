@@ -270,3 +270,85 @@ fn a_player_without_a_seat_does_not_learn_whether_an_arena_exists() {
         assert_eq!(refusal("/arena:8"), refusal(ARENA));
     }
 }
+
+/// Two builds of a world of tables, whose views are small unless they are filled.
+macro_rules! tables {
+    ($build:ident, [$($version:tt)*], [$($upgrade:tt)*]) => {
+        mod $build {
+            use loom::prelude::*;
+
+            #[loom::context]
+            pub(super) struct Inn {
+                tables: Children<Table>,
+            }
+
+            #[loom::events]
+            impl Inn {
+                #[event]
+                fn lay(&self, table: Name, guest: Name) {
+                    self.tables.get_or_create(&table).seat(guest);
+                }
+            }
+
+            #[loom::context(owner = Inn, $($version)*)]
+            struct Table {
+                #[viewers(|team: &u32| [Group::of(team)])]
+                seats: Map<Name, u32>,
+                #[visible]
+                plates: Children<Plate>,
+            }
+
+            #[loom::events]
+            impl Table {
+                $($upgrade)*
+
+                #[internal]
+                fn seat(&self, guest: Name) {
+                    self.seats.insert(&guest, 1);
+                }
+
+                #[event]
+                fn serve(&self, plate: Name, bytes: usize) {
+                    self.plates.get_or_create(&plate).fill(bytes);
+                }
+            }
+
+            #[loom::context(owner = Table)]
+            struct Plate {
+                #[visible]
+                food: Value<String>,
+            }
+
+            #[loom::events]
+            impl Plate {
+                #[internal]
+                fn fill(&self, bytes: usize) {
+                    self.food.set("x".repeat(bytes));
+                }
+            }
+        }
+    };
+}
+
+tables!(old_inn, [version = 1], []);
+tables!(new_inn, [version = 2], [#[upgrade] fn upgrade(&self, _from: u32) {}]);
+
+#[test]
+fn only_a_player_with_a_seat_learns_that_a_view_needs_a_newer_build() {
+    let inn = Sandbox::<new_inn::Inn>::together();
+    inn.call("/", "lay", json!({"table": "1", "guest": "ann"})).unwrap();
+    let inn = inn.force_upgrade::<old_inn::Inn>();
+    assert_eq!(inn.view_as("ann", "/table:1").unwrap_err().code, "unavailable");
+    assert_eq!(inn.view_as("eve", "/table:1"), inn.view_as("eve", "/table:2"));
+}
+
+#[test]
+fn only_a_player_with_a_seat_learns_that_a_view_is_too_large() {
+    let inn = Sandbox::<old_inn::Inn>::together();
+    inn.call("/", "lay", json!({"table": "1", "guest": "ann"})).unwrap();
+    for plate in 0..130 {
+        inn.call("/table:1", "serve", json!({"plate": plate.to_string(), "bytes": 1 << 20})).unwrap();
+    }
+    assert_eq!(inn.view_as("ann", "/table:1").unwrap_err().code, "too_large");
+    assert_eq!(inn.view_as("eve", "/table:1"), inn.view_as("eve", "/table:2"));
+}
