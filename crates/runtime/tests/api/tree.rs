@@ -68,6 +68,15 @@ impl Drive {
                 let copy = rmp_serde::from_slice(&rmp_serde::to_vec(&parcel).unwrap()).unwrap();
                 assert!(z.receive(parcel).is_ok() && a.receive(copy).is_ok());
             }
+            "bounce" => {
+                let copy = rmp_serde::from_slice(&rmp_serde::to_vec(&parcel).unwrap()).unwrap();
+                assert!(z.receive_and_regret(parcel).is_err() && a.receive(copy).is_ok());
+            }
+            "there-and-back" => {
+                assert!(z.receive(parcel).is_ok());
+                let parcel = z.give(&name("b"), &cx.address().child(&name("a"))).ok().unwrap();
+                assert!(a.receive(parcel).is_ok());
+            }
             _ => assert!(a.give_and_regret(&name("other"), &to).is_err() && z.receive(parcel).is_ok()),
         }
     }
@@ -200,6 +209,11 @@ fn an_event_that_does_not_attach_each_parcel_once_is_rejected() {
         for how in ["drop", "regret", "copy"] {
             let declined = drive.call("/", "mishandle", json!({ "how": how })).unwrap_err();
             assert!(declined.code == "handler_failed" && declined.message.contains("parcel"), "{how}: {declined:?}");
+            assert_eq!(sizes(), [6, 0]);
+            assert_eq!(find(&drive, "x"), json!(["/folder:a/folder:b/folder:c/file:x"]));
+        }
+        for how in ["bounce", "there-and-back"] {
+            drive.root().mishandle(name(how));
             assert_eq!(sizes(), [6, 0]);
             assert_eq!(find(&drive, "x"), json!(["/folder:a/folder:b/folder:c/file:x"]));
         }
