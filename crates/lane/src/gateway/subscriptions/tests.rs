@@ -213,7 +213,8 @@ fn large_outputs_of_many_contexts_are_not_read_again_and_again() {
             let outputs = Vec::from_iter((first..next).map(|_| (Stamp::default(), vec![0; 500_000].into())));
             read += outputs.len();
             let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
-            let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
+            let feed =
+                Feed { context, token, era: 0, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
             subscriptions.handle_feed(&lane.uplink(now), clients, feed);
         }
         delivered += clients.messages().iter().filter(|(_, message)| matches!(message, NodeMessage::Output(_))).count();
