@@ -221,7 +221,7 @@ impl Replica {
         self.host.budget.credit(&self.host.settings, self.store.unwritten_bytes, unapplied)
     }
 
-    /// Whether too many images wait for the disk. A follower then gives no credit, and a leader has no room.
+    /// Whether too many images wait for the disk. A follower then gives no credit, and a leader proposes no more of them.
     pub(super) fn is_page_store_behind(&self) -> bool {
         self.store.unwritten_bytes > self.host.budget.unwritten_bytes(&self.host.settings)
     }
