@@ -409,7 +409,9 @@ impl<W: Workload> Simulation<W> {
     fn await_replies(&mut self) -> Result<(), Violation> {
         let verdict = self.run_until("replies", |this| this.clients.iter().all(|client| client.open_calls() == 0));
         let mut waiting = self.clients.iter().filter(|client| client.open_calls() > 0);
-        if verdict.is_err() && waiting.all(|client| client.is_kept_out_by_floors(&self.exchanges, self.record_bytes)) {
+        // Any other check can fail during the wait, also at the last reply.
+        let is_stuck = verdict.as_ref().is_err_and(|violation| violation.check == "progress");
+        if is_stuck && waiting.all(|client| client.is_kept_out_by_floors(&self.exchanges, self.record_bytes)) {
             return verdict.map_err(|violation| Violation::new("floors", violation.evidence));
         }
         verdict
