@@ -17,3 +17,8 @@ That has not been tried.
 ## Test
 `open_bugs::an_ack_frees_a_client_that_has_called_many_addresses` is expected to fail. The nemesis stays as it first was. A run that ends only with such clients fails `floors` in place of `progress`,
 and CI expects that of seed 3000000155 and of no other.
+
+## A second opinion
+The verdict was too wide. It renamed any check that failed during the wait for replies, and with no client left waiting its condition held trivially, so a wrong last reply would have been called `floors`.
+Now only `progress` is renamed. That was found by reading. Two gaps remain, which in CI can hide something in seed 3000000155 alone. The run ends at `floors`, so its history is not judged.
+And the verdict counts a client's addresses on all shards, while the bound is for each shard.
