@@ -58,3 +58,5 @@ What broke, and was mended:
   `World::salvage`, and only what lies beyond the best survivor's log. The random test passed 1,500 further seeds with that.
 
 The majority of old disks is shown by `a_majority_of_disks_from_before_a_salvage_that_reach_only_each_other_serves_nothing`, which is expected to fail.
+
+A second reader found `a_full_disk_only_delays_writes` as strict as it was: the step is added after the old ones, and the checks after the restart are unchanged.

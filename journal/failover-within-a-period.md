@@ -19,3 +19,8 @@ It then passed in 30 of 30 runs.
 ## Cost
 
 None.
+
+## A second reader
+
+The test is as strict as it was. No assertion or limit has changed, and the first kill still strikes a node that is running. The pause only makes certain what the test
+had left to chance, that there are missed periods to account for. This was judged by reading the change.

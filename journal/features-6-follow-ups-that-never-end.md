@@ -36,3 +36,6 @@ Both reproductions passed. The simulator never fills a shard's line, so it was b
 Exactly 100,000 arrived. Nothing broke.
 
 By reading, there is one more cost: a line is first come, first served. So a follow-up to a shard waits behind all queues that a wide fan-out has put in that shard's line.
+
+## A second reader
+`follow_ups_to_a_slow_receiver_are_not_crowded_out_by_their_own_duplicates` is stricter than it was. Its old seed, 1, is the first of the twelve, and its load, timeouts and deadline are unchanged.

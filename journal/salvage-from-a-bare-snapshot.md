@@ -21,3 +21,7 @@ Such a salvage gives up more writes, or can't be done at all, where it used to s
 ## A second opinion
 A shard that had only such a snapshot waited for good, and with it every other salvaged shard, since those need its map. Now that replica always keeps a copy and gives way, and the shard
 [goes on empty](salvage-of-a-shard-with-nothing-left.md). The second test was changed to match: the copy must be the snapshot, and the shard must hold none of its writes.
+
+## A second reader
+The changed test is as strict, by reading. It demanded that the shard stay stuck and that the snapshot be untouched. It now demands that the copy equal the snapshot, that
+the shard hold none of its writes, and that the group heal. The promise, that no part of the snapshot is served and none of it is destroyed, is checked in both.

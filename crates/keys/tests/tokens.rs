@@ -106,3 +106,47 @@ fn keys_are_private_and_never_overwritten_by_accident() {
     assert!(before[..2] == after[..2] && before[2] != after[2]);
     assert!(Tls::load(folder.path()).is_ok());
 }
+
+/// The verdict on a token of ES256, if its key has these further members and the key set these further keys.
+fn verdict_of_a_login_key(members: Value, others: &[Value]) -> anyhow::Result<Result<Role, BadToken>> {
+    let folder = tempfile::tempdir().unwrap();
+    make_keys(folder.path(), false).unwrap();
+    let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let (x, y) = pair.public_key_raw()[1..].split_at(32);
+    let mut key = json!({"kty": "EC", "crv": "P-256", "x": BASE64.encode(x), "y": BASE64.encode(y)});
+    key.as_object_mut().unwrap().extend(members.as_object().unwrap().clone());
+    let keys = [&[key], others].concat();
+    std::fs::write(folder.path().join("jwks.json"), json!({"keys": keys}).to_string()).unwrap();
+    let (claims, key) = (json!({"sub": "a", "role": "player"}), EncodingKey::from_ec_der(&pair.serialize_der()));
+    let token = jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &key).unwrap();
+    Ok(verdict(&TokenChecker::load(folder.path(), &TokenRules::default())?, &token))
+}
+
+/// The control of the next three, whose bugs are still open.
+#[test]
+fn a_key_for_signatures_is_trusted_beside_another() {
+    let other = json!({"kty": "OKP", "crv": "Ed25519", "x": BASE64.encode([9; 32])});
+    assert_eq!(verdict_of_a_login_key(json!({"use": "sig", "alg": "ES256"}), &[other]).unwrap(), Ok(Role::Player));
+}
+
+#[test]
+#[should_panic(expected = "jwks-1")]
+fn a_key_of_an_unknown_type_is_skipped() {
+    let other = json!({"kty": "OKP", "crv": "X25519", "x": BASE64.encode([9; 32])});
+    let verdict = verdict_of_a_login_key(json!({}), &[other]).expect("jwks-1: the whole key set is refused");
+    assert_eq!(verdict, Ok(Role::Player));
+}
+
+#[test]
+#[should_panic(expected = "jwks-2")]
+fn a_key_for_encryption_signs_no_token() {
+    let verdict = verdict_of_a_login_key(json!({"use": "enc"}), &[]).unwrap();
+    assert!(verdict.is_err(), "jwks-2: the key's `use` is ignored");
+}
+
+#[test]
+#[should_panic(expected = "jwks-2")]
+fn a_key_for_another_algorithm_signs_no_token() {
+    let verdict = verdict_of_a_login_key(json!({"alg": "ES384"}), &[]).unwrap();
+    assert!(verdict.is_err(), "jwks-2: the key's `alg` is ignored");
+}

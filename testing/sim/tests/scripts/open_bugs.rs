@@ -2,9 +2,13 @@
 //!
 //! Only the assertion about the bug names the id, so a test turns red if it passes or fails in any other way.
 
+use std::collections::VecDeque;
+
+use emberfall_check::{Event, Scope};
 use loom_lane::Start;
 use loom_sim::workloads::{Caravan, Grove, GroveEvent, Seat, Step};
-use loom_sim::{Shape, Simulation, Violation};
+use loom_sim::{Shape, Simulation, Violation, node_name};
+use loom_units::Random;
 use serde_json::json;
 
 use crate::budgets::{BUDGET_BYTES, grove, grow};
@@ -171,4 +175,91 @@ fn an_ack_frees_a_client_that_has_called_few_addresses() {
 #[should_panic(expected = "floors-1")]
 fn an_ack_frees_a_client_that_has_called_many_addresses() {
     assert!(is_served_after_calling(60).unwrap(), "floors-1: its floors fill its bound, and no `ack` frees them");
+}
+
+/// The longest time in ms without a reply from a room that is called every 10 ms, while every flush takes 80 ms.
+fn longest_pause_on_slow_disks(is_moved: bool) -> Result<u128, Violation> {
+    let mut stage = stage()?;
+    (0..7).for_each(|node| stage.cluster.slow_disk(node, Some(ms(80))));
+    let client = stage.add_client(Some(GATEWAY));
+    let (mut open, mut request) = (Vec::new(), None);
+    let (mut answered, mut longest) = (stage.cluster.time(), 0);
+    for step in 0..600 {
+        if is_moved && step == 100 {
+            request = Some(stage.ask(GATEWAY, "move", json!({"context": room_path(0), "node": node_name(SPARE)})));
+        }
+        open.push(stage.submit(client, walk(0, 0)));
+        stage.run_for(ms(10))?;
+        let before = open.len();
+        open.retain(|&call| stage.outcome(call).is_none());
+        if open.len() < before {
+            answered = stage.cluster.time();
+        }
+        longest = longest.max((stage.cluster.time() - answered).as_millis());
+    }
+    assert!(request.is_none_or(|request| stage.answer(request).is_some_and(|answer| answer.status == 200)));
+    Ok(longest)
+}
+
+#[test]
+fn slow_disks_pause_no_room_for_300_ms() {
+    let pause = longest_pause_on_slow_disks(false).unwrap();
+    assert!(pause < 300, "{pause} ms");
+}
+
+#[test]
+#[should_panic(expected = "promises-6")]
+fn a_move_on_slow_disks_pauses_its_room_for_under_300_ms() {
+    let pause = longest_pause_on_slow_disks(true).unwrap();
+    assert!(pause < 300, "promises-6: the room answered nothing for {pause} ms");
+}
+
+/// The longest wait in ms of one audit after another, if 15% of the packets to and from the world's node are lost.
+/// It stops at the first that passes 10 s.
+///
+/// Its links behave as TCP's do: a lost packet is repeated after `repeat_ms`, and those behind it wait.
+fn longest_audit_over_a_lossy_link(repeat_ms: u64, seconds: u64) -> Result<u128, Violation> {
+    let mut stage = stage()?;
+    let (client, player) = (stage.add_client(Some(GATEWAY)), stage.add_client(Some(GATEWAY)));
+    let (mut random, mut links) = (Random(1), vec![VecDeque::new(); 49]);
+    let audit = || Event::Audit { on: Scope::World };
+    let (mut handle, mut sent, mut longest) = (stage.submit(client, audit()), stage.cluster.time(), 0);
+    for step in 0..seconds * 200 {
+        if step % 4 == 0 {
+            stage.submit(player, walk(1, 1));
+        }
+        stage.cluster.hold_if_any(|packet| packet.from == WORLD || packet.to == WORLD);
+        stage.run_for(ms(5))?;
+        let now = stage.cluster.time();
+        for packet in stage.cluster.stop_holding() {
+            let losses = (0..).take_while(|_| random.below(100) < 15).count() as u64;
+            links[packet.from * 7 + packet.to].push_back((now + ms(losses * repeat_ms), packet));
+        }
+        for link in &mut links {
+            let arrived = link.iter().take_while(|(due, _)| *due <= now).count();
+            stage.cluster.release(link.drain(..arrived).map(|(_, packet)| packet).collect());
+        }
+        longest = longest.max((now - sent).as_millis());
+        if longest > 10_000 {
+            break;
+        }
+        if stage.outcome(handle).is_some() {
+            (handle, sent) = (stage.submit(client, audit()), now);
+        }
+    }
+    Ok(longest)
+}
+
+#[test]
+fn audits_cross_a_lossy_link_that_repeats_after_20_ms() {
+    let wait = longest_audit_over_a_lossy_link(20, 20).unwrap();
+    assert!(wait <= 10_000, "{wait} ms");
+}
+
+/// That is TCP's least wait on Linux before 6.15.
+#[test]
+#[should_panic(expected = "known-1:")]
+fn audits_cross_a_lossy_link_that_repeats_after_200_ms() {
+    let wait = longest_audit_over_a_lossy_link(200, 600).unwrap();
+    assert!(wait <= 10_000, "known-1: an audit has waited for over 10 s");
 }

@@ -1,0 +1,32 @@
+# A hot room stalled for up to 0.75 s, twice, for reasons not established (outside-1, outside-2)
+
+Both are open. Each was seen once, at f884216, with every node a process of its own under the black-box judge. No event was lost, doubled or misordered, and no node crashed.
+
+## How it showed
+
+**outside-1 (P40).** In the run `failures`, n1 and n2 were wiped at 54.3 s and came back empty at 59.3 s. In seconds 60 and 61 the p99 of all events was 502 and 334 ms, and the slowest
+bystander took 745 ms. Only the kinds of event that the hot room takes, at 20,000 a second, were hit: `walk`, `trade`, `say`, `inspect` and `look` had a p99 of 285 ms in those 10 s,
+and `travel` and `grant` of 4 to 6 ms. No move was made from 57 to 63 s.
+
+**outside-2 (P24).** In `convoy`, with no fault, the rooms' worst p99 was 252 ms, against a limit of 100. In seconds 31 and 33 the p99 was 186 and 348 ms, and the longest wait 528 ms.
+In every other second it was under 25 ms. The hot room and the events that leave it were hit, and the region's own `grant`s were not (p99 5 ms).
+
+Both runs had held before on the same code, `convoy` with a p99 of at most 12 ms. The judge kept up, and the nodes' files were in memory. But the rest of the machine was very busy,
+and nothing kept other processes off the nodes' cores. The nodes' logs were not kept.
+
+## Cause
+
+Not established. Both look like a stall of the hot room's lane or quorum, and not like a convoy behind its region. They may be one bug, or another process on that node's core.
+At the time of outside-1, the room's leader rebuilds two replicas at once, leads are handed back, and the first checkpoints by age fall due. It may also be one of the unexplained waits of known-6.
+
+## Fix
+
+None was tried. First repeat both on a quiet machine, keep the logs, and follow each wait with `loom why`.
+
+## Test
+
+There is none, since no way to provoke either is known. `emberfall play scenarios/convoy.toml` and `scenarios/failures.toml` are the nearest scenarios. On a busy machine a stall in them proves nothing.
+
+## Cost
+
+None.
