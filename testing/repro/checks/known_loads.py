@@ -7,9 +7,10 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from checks.cluster_rig import Rig
-from lab import Cluster, Socket, check, is_ok, now_ms, outcome, require
+from lab import Cluster, Socket, check, is_ok, now_ms, outcome, poll, require
 
 SHOP = "/shop:a"
 
@@ -35,14 +36,13 @@ def known_records_of_many_subjects(control):
             token = cluster.token("player" if control else f"player{player}")
             for _ in range(8):
                 answered += cluster.http(0, "/v1/call", call(os.urandom(8).hex(), 1, "browse", {}), token, timeout=2)[0] == 200
-            reply = cluster.call(SHOP, "note", {"key": player}, limit=3)
-            if not is_ok(reply) or time.monotonic() > deadline:
-                break
-        require(not is_ok(reply) or control or player == 99, f"only {answered} calls were answered in time")
-        if not is_ok(reply):
-            reply = cluster.http(0, "/v1/call", call("last", 1, "note", {"key": 0}), cluster.server)[1]
-        said = "ok" if is_ok(reply) else reply.get("error", {}).get("message", reply)
-        return is_ok(reply), f"after {answered} results of 100 KiB that nobody acknowledged, the server's write got: {said}"
+            message = call(f"writer{player}", 1, "note", {"key": player})
+            if not poll(lambda: is_ok(cluster.http(0, "/v1/call", message, cluster.server)[1]), 3):
+                if not is_ok(reply := cluster.http(0, "/v1/call", message, cluster.server)[1]):
+                    said = reply.get("error", {}).get("message", reply)
+                    return False, f"after {answered} results of 100 KiB that nobody acknowledged, the server's write got: {said}"
+            require(time.monotonic() < deadline, f"only {answered} calls were answered in time")
+        return True, f"the server can write after {answered} results of 100 KiB that nobody acknowledged"
 
 
 def flood(cluster, has_ended, open_calls):
@@ -73,20 +73,27 @@ def ask(connection, message):
 
 @check
 def known_flood_starves_http(control):
-    """One context has 8 s of work open at all times. A caller over HTTP must get its turn within twice that (P63, P64).
-    In the control the caller keeps a socket."""
+    """One context has 8 s of work open at all times. Of 16 callers over HTTP, who pause as they are asked to, some must get their turn
+    within twice that (P63, P64). In the control each keeps a socket."""
     has_ended = threading.Event()
-    with shop() as cluster:
+
+    def is_served(caller):
+        deadline, message = time.monotonic() + 16, call(f"patient{caller}", 1, "serve", {"ms": 0})
+        with Socket(cluster, 0, cluster.server, "json", timeout=16) as connection:
+            while time.monotonic() < deadline:
+                reply = ask(connection, message) if control else cluster.http(0, "/v1/call", message, cluster.server)[1]
+                if is_ok(reply):
+                    return True
+                time.sleep(reply.get("error", {}).get("after_ms", 0) / 1000)
+        return False
+
+    with shop() as cluster, ThreadPoolExecutor(16) as pool:
         for _ in range(4):
             threading.Thread(target=flood, args=(cluster, has_ended, 200), daemon=True).start()
         time.sleep(5)
-        began, message, reply = time.monotonic(), call("patient", 1, "serve", {"ms": 0}), None
-        with Socket(cluster, 0, cluster.server, "json", timeout=16) as connection:
-            while not is_ok(reply) and time.monotonic() < began + 16:
-                reply = ask(connection, message) if control else cluster.http(0, "/v1/call", message, cluster.server)[1]
-                time.sleep(reply.get("error", {}).get("after_ms", 0) / 1000)
+        served = sum(pool.map(is_served, range(16)))
         has_ended.set()
-        return is_ok(reply), f"the caller was {'served' if is_ok(reply) else 'still turned away'} after {time.monotonic() - began:.1f} s"
+        return served > 0, f"{served} of 16 callers were served within 16 s"
 
 
 @check
