@@ -40,3 +40,6 @@ By reading, there is one more cost: a line is first come, first served. So a fol
 The doubled timeout had a second reader, who only read it and found no way to lose, repeat or strand a follow-up: it changes only when one is sent again, and a new leader or a redirect still hurries the queue.
 A repeat that is dropped without `superseded` has the id of one that stays queued, so it is answered. There is one more cost. The timeout is never halved, so a queue that never runs empty waits 2 s after
 each lost packet, long after its receiver has become quick again.
+
+## A second reader
+`follow_ups_to_a_slow_receiver_are_not_crowded_out_by_their_own_duplicates` is stricter than it was. Its old seed, 1, is the first of the twelve, and its load, timeouts and deadline are unchanged.
