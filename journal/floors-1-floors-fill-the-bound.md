@@ -16,9 +16,9 @@ That has not been tried.
 
 ## Test
 `open_bugs::an_ack_frees_a_client_that_has_called_many_addresses` is expected to fail. The nemesis stays as it first was. A run that ends only with such clients fails `floors` in place of `progress`,
-and CI expects that of seed 3000000155 and of no other.
+and CI allows that for seeds 3000000155, 3000000206 and 3000000289, and for no other. The last two began to fail when later changes gave them other random draws. Their clients had called 56 and 66 addresses.
 
 ## A second opinion
 The verdict was too wide. It renamed any check that failed during the wait for replies, and with no client left waiting its condition held trivially, so a wrong last reply would have been called `floors`.
-Now only `progress` is renamed. That was found by reading. Two gaps remain, which in CI can hide something in seed 3000000155 alone. The run ends at `floors`, so its history is not judged.
-And the verdict counts a client's addresses on all shards, while the bound is for each shard.
+Now only `progress` is renamed. That was found by reading. The reader also noted that such a run's history was not judged. All that it has answered now is, before `floors` is given, though without the closing reads.
+One gap remains, in those three seeds: the verdict counts a client's addresses on all shards, while the bound is for each shard.

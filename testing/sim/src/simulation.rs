@@ -412,6 +412,9 @@ impl<W: Workload> Simulation<W> {
         // Any other check can fail during the wait, also at the last reply.
         let is_stuck = verdict.as_ref().is_err_and(|violation| violation.check == "progress");
         if is_stuck && waiting.all(|client| client.is_kept_out_by_floors(&self.exchanges, self.record_bytes)) {
+            // The run can't be finished, but all that has been answered can still be judged.
+            let feeds: Vec<_> = self.subscribers.iter().map(|subscriber| &subscriber.feed).collect();
+            self.workload.check(&self.events, &self.exchanges, &feeds, false)?;
             return verdict.map_err(|violation| Violation::new("floors", violation.evidence));
         }
         verdict

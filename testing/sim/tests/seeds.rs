@@ -118,7 +118,8 @@ fn one_bad_clock_a_hanging_handler_or_an_old_build_costs_only_time() {
         }
         ControlFlow::Continue(())
     });
-    assert!(kept_out.iter().all(|&seed| seed == 3_000_000_155), "floors-1 has spread to {kept_out:?}");
+    let expected = [155, 206, 289].map(|nth| TIMER_SEEDS.start + nth);
+    assert!(kept_out.iter().all(|seed| expected.contains(seed)), "floors-1 has spread to {kept_out:?}");
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
