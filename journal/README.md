@@ -95,3 +95,115 @@ Entries tell what was known when they were written, so their figures are of that
 - [Containers](containers.md): what readiness means, who founds and who drains, and testing a chart without Kubernetes.
 - [A better `dev`](a-better-dev.md): being any player, and rolling a rebuild in.
 - [One error for one mistake](one-error-for-one-mistake.md): making the compiler keep quiet.
+
+## Bugs
+One page for each bug that was known at f884216 and has been worked on, or that was found since: how it showed, its cause, the fix, its test, what it cost, and a second
+opinion. [The README](../README.md#known-issues) says which are still open, in whole or in part.
+
+- [access-1, access-2: a stranger's raw bytes stalled the acceptor and took memory](access-1-access-2-raw-bytes-of-strangers.md)
+- [access-3: a backup with one bad key ended every node](access-3-bad-key-in-a-backup.md)
+- [access-4: a restore wrote outside the subtree that it named](access-4-restore-outside-its-root.md)
+- [access-5: two addresses without a key kept nodes from linking](access-5-strangers-held-the-peer-port.md)
+- [access-6: a player's text was run by the operator's terminal](access-6-escapes-in-the-terminal.md)
+- [clients-1, clients-10: one key in a player's map reordered calls, and stopped Rust mirrors](clients-1-reserved-key.md)
+- [clients-2: a call was applied twice, the second time as another caller](clients-2-another-caller.md)
+- [clients-3: the TypeScript client never connected again once 64 KiB of calls were waiting](clients-3-token-in-a-large-frame.md)
+- [clients-4: sessions stayed stuck after a node's clock was right again](clients-4-after-a-wrong-clock.md)
+- [clients-5: a token that nodes refused was never replaced](clients-5-refused-token.md)
+- [clients-6: a mirror that reconnected showed another context](clients-6-mirror-of-a-namesake.md)
+- [clients-7: after a restore, subscribers heard nothing, and were told nothing](clients-7-subscribers-after-a-restore.md)
+- [clients-8: a result within the limit was never delivered](clients-8-large-result.md)
+- [clients-9: on a slow link, a large call was sent again for ever](clients-9-slow-link.md)
+- [clients-11: the Rust client sent its token in the clear](clients-11-token-in-the-clear.md)
+- [clients-12: calls were refused and subscriptions ended while the source of tokens failed](clients-12-source-of-tokens-fails.md)
+- [clients-13: numbers changed on the way through a client](clients-13-numbers-that-change.md)
+- [clients-14: a panic in the Rust client's source of tokens hung it for good](clients-14-panic-in-the-source.md)
+- [cluster-1: `drain` said that machines may go while they held the only replicas](cluster-1-drain-said-machines-may-go.md)
+- [cluster-2, cluster-7: a disk from before a salvage undid later events, or the shard stayed unreachable](cluster-2-cluster-7-disks-from-before-a-salvage.md)
+- [cluster-4: a salvage across a move left a context with two owners, or with none](cluster-4-salvage-across-a-move.md)
+- [cluster-5: `init` founded two clusters when exactly half of the seeds answered](cluster-5-two-clusters-from-one-init.md)
+- [cluster-6: ordinary events take a node to many times `--memory-mib`](cluster-6-small-writes-pin-pages.md)
+- [cluster-8: after a restart with new addresses, two groups of nodes never found each other](cluster-8-new-addresses.md)
+- [cluster-11: putting the right disks back did not help](cluster-11-the-right-disks-put-back.md)
+- [cluster-13: load from timers was never spread](cluster-13-load-from-timers.md)
+- [cluster-16: a rule that was withdrawn stayed](cluster-16-a-withdrawn-rule-that-stays.md)
+- [disk-1: A moment without space, and a later kill, set the whole log aside](disk-1-no-space-then-kill.md)
+- [disk-2: After a restart, an idle shard's replicas were stale](disk-2-trimmed-entries-come-back.md)
+- [disk-3: A failed flush in a purge was ignored, and committed data later vanished](disk-3-failed-flush-in-a-purge.md)
+- [disk-4: A log that had lost a file, or a recent page, was served as if it were whole](disk-4-lost-file-or-bad-page.md)
+- [disk-5: Flushes that failed three times in a row aborted the node](disk-5-failing-flushes-abort.md)
+- [disk-6: A kill leaked log files for good](disk-6-kill-leaks-log.md)
+- [disk-7, raft-3: a checkpoint that does not fit stops every shard](disk-7-raft-3-checkpoint-does-not-fit.md)
+- [disk-8: Large entries filled the disk with log that was never purged](disk-8-large-entries-dead-log.md)
+- [disk-9: disks that are full of pages refuse reads and deletions for good](disk-9-full-disks-refuse-deletions.md)
+- [disk-10, raft-7: An unreadable sector was never repaired, and at a leader it stopped the repair of others](disk-10-raft-7-bad-sector.md)
+- [engine-1: after a failover, a shard with a large context or a wide open event kept no leader](engine-1-large-pages-after-a-failover.md)
+- [engine-2: a long turn cost a lane its shard, and the next leader repeated the turn](engine-2-long-turns.md)
+- [engine-3: a call to another shard that took 0.3 s never committed](engine-3-slow-callees.md)
+- [engine-4, engine-5: values that came back changed, or could never be read](engine-4-engine-5-values-that-came-back-changed.md)
+- [engine-10, features-9: a counter that passed `i64::MAX` could not be read](engine-10-features-9-a-counter-that-wraps.md)
+- [engine-11: a call was refused as `expired`, and later applied](engine-11-expired-and-then-applied.md)
+- [features-1: an old node erased a new member](features-1-old-node-erases-member.md)
+- [features-2: changing the `N` of a `Recent` overwrote its newest entries](features-2-recent-changes-size.md)
+- [features-3: a subtree that is restored into its own cluster](features-3-subtree-restored-in-place.md)
+- [features-4: a parcel that is not attached](features-4-dropped-parcel.md)
+- [features-5: a deploy changed or stranded the arguments of pending timers and follow-ups](features-5-arguments-of-pending-work.md)
+- [features-6: follow-ups stopped for good on a slow disk, and a wide fan-out deposed leader after leader](features-6-follow-ups-that-never-end.md)
+- [features-8 (b) and (c): unique names after a subtree's restore](features-8-names-after-a-restore.md)
+- [features-8 (a): an old node moved a context of a new unique kind, and did not tell the directory](features-8-new-unique-kind.md)
+- [features-10: many timers made any new leader depose itself again and again](features-10-many-timers.md)
+- [features-10: a restore woke too many timers in one turn](features-10-turn-of-wakes.md)
+- [features-14: a restore expired its own calls](features-14-restore-expires-itself.md)
+- [features-15: two builds that contradict each other were both let in](features-15-contradictory-builds.md)
+- [floors-1: a client that has called very many addresses is kept out, and no `ack` frees it](floors-1-floors-fill-the-bound.md)
+- [gateway-1: a subscriber got an output under another's number](gateway-1-an-output-under-anothers-number.md)
+- [gateway-2: one player's mirrors took gigabytes](gateway-2-snapshots-piled-up.md)
+- [gateway-4: one call with a long path froze a node while a shard was silent](gateway-4-a-long-path-in-a-failover.md)
+- [gateway-5: a subscriber that was behind on many contexts was disconnected for ever](gateway-5-catching-up-on-many-contexts.md)
+- [gateway-6: a retry at a node of another build was applied twice, or told that it never happened](gateway-6-retry-at-another-build.md)
+- [gateway-7: long live updates were charged to the player who watched](gateway-7-live-updates-were-charged.md)
+- [gateway-8: a player with no right to a context learnt whether it exists, and where it went](gateway-8-a-stranger-learns-paths.md)
+- [gateway-9 and features-8 (d): a server could rewrite the directory of names](gateway-9-features-8-forged-relisting.md)
+- [gateway-10: two kinds of view could never be mirrored](gateway-10-views-that-never-began.md)
+- [known-7: during a rollout, mirrors showed what had been hidden, and left out what they could not read](known-7-mirrors-in-a-rollout.md)
+- [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
+- [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
+- [A hot room stalled for up to 0.75 s, twice, for reasons not established (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
+- [promises-5: a `move` that was asked for twice left its first caller without an answer](promises-5-the-same-move-twice.md)
+- [raft-1, cluster-3: a node that returns to its earlier machine voted with an old disk](raft-1-cluster-3-an-earlier-machine.md)
+- [raft-6, cluster-14: a large, busy shard never gets its lost replica back](raft-6-cluster-14-a-replica-that-gains-is-given-up.md)
+- [raft-8: a replica that missed its shard's first commit could start that shard again, empty](raft-8-a-shard-founded-again.md)
+- [raft-9, again: a leader with little memory stops the events that have begun](raft-9-events-wait-for-a-slow-page-store.md)
+- [raft-9: a leader stops all events for most of each checkpoint](raft-9-every-checkpoint-closes-its-shard.md)
+- [raft-11: snapshots are paced on an idle lane, and start over](raft-11-snapshots-paced-on-an-idle-lane.md)
+- [txn-1: a local event's outputs overtook those of an earlier event that it conflicts with](txn-1-outputs-that-overtake.md)
+- [txn-2: a mirror lacked a child that existed before its owner listed it](txn-2-a-mirror-that-lacks-a-child.md)
+
+These have no id:
+
+- [A snapshot read named an address from after its stamp](a-forwarding-address-from-after-the-cut.md)
+- [A slow quorum narrows windows late](a-slow-quorum-narrows-windows-late.md)
+- [A backup region by region omitted the root, and doubled follow-ups](backups-region-by-region.md)
+- [Followers with small budgets hold up checkpoints, or fall behind for good](credit-of-followers-with-small-budgets.md)
+- [The data directory's format 5](data-directory-format-5.md)
+- [Other users of the machine could read a data directory](data-directory-mode.md)
+- [A test took it for granted that a failover makes a clock miss a period](failover-within-a-period.md)
+- [Small faults in a newcomer's first steps](first-steps-with-the-command.md)
+- [A restore in place overwrote a follow-up's effect](follow-up-into-half-a-context.md)
+- [A server could call an internal method through an old gateway](internal-method-through-an-old-gateway.md)
+- [Legal states that could not be restored](legal-states-that-could-not-be-restored.md)
+- [A context's limits ignored open intents](limits-and-open-intents.md)
+- [`create_unique` did not hold its address to `PATH_BYTES`](long-path-in-create-unique.md)
+- [An idle replica whose manifest was missing removed its segments](missing-manifest.md)
+- [Narrowing the integer keys of a map inside a value passed the schema check](narrowed-integer-keys.md)
+- [Operators' commands waited for ever for a machine that had lost power](operators-commands-without-a-timeout.md)
+- [A restored follow-up was applied again once its floor had been swept](restored-floor-swept.md)
+- [The sweep dropped restored forwarding addresses](restored-forwarding-addresses.md)
+- [A retried dead letter went to the path that its name once had](retry-by-name.md)
+- [A salvage passed over the best replica if another survivor had missed its joining](salvage-across-a-change-of-members.md)
+- [A salvage could go on from a replica that had some events in part](salvage-from-a-bare-snapshot.md)
+- [`salvage` did nothing to a shard with no replica left, and that shard held up all others](salvage-of-a-shard-with-nothing-left.md)
+- [A segment was closed between its write and its flush](segment-closed-before-its-flush.md)
+- [What was set aside did not count against the budget](set-aside-and-the-budget.md)
+- [The script of ticks called in the very moment in which all clocks went back](ticks-script-calls-as-the-clocks-go-back.md)
+- [What the fixes since f884216 cost together](what-the-fixes-cost.md)

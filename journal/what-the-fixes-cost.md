@@ -11,3 +11,6 @@ The two builds took turns, three runs each. Every run served 258,000 trades a se
 | 1bd8b49 | 22.7, 22.9, 23.0 | 10.9, 9.9, 10.8 |
 
 The median cost has risen by 5%, which is within the spread of the older build's runs. The first of those was held up by its runner. Trades stay on one shard, so this says nothing of events across shards.
+A few small fixes came after that build.
+
+The waits of `scenarios/failures.toml` have not been compared: the runs of both builds were cut off at 200 s, before their reports.
