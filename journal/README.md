@@ -174,6 +174,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [raft-6, cluster-14: a large, busy shard never gets its lost replica back](raft-6-cluster-14-a-replica-that-gains-is-given-up.md)
 - [raft-8: a replica that missed its shard's first commit could start that shard again, empty](raft-8-a-shard-founded-again.md)
 - [raft-9, again: a leader with little memory stops the events that have begun](raft-9-events-wait-for-a-slow-page-store.md)
+- [raft-9, a third time: no event starts until a large checkpoint has ended](raft-9-no-event-starts-during-a-large-checkpoint.md)
 - [raft-9: a leader stops all events for most of each checkpoint](raft-9-every-checkpoint-closes-its-shard.md)
 - [raft-11: snapshots are paced on an idle lane, and start over](raft-11-snapshots-paced-on-an-idle-lane.md)
 - [txn-1: a local event's outputs overtook those of an earlier event that it conflicts with](txn-1-outputs-that-overtake.md)
@@ -202,6 +203,7 @@ These have no id:
 - [A retried dead letter went to the path that its name once had](retry-by-name.md)
 - [A salvage passed over the best replica if another survivor had missed its joining](salvage-across-a-change-of-members.md)
 - [A salvage could go on from a replica that had some events in part](salvage-from-a-bare-snapshot.md)
+- [`salvage` erased the log of a damaged only replica](salvage-of-a-damaged-only-replica.md)
 - [`salvage` did nothing to a shard with no replica left, and that shard held up all others](salvage-of-a-shard-with-nothing-left.md)
 - [A segment was closed between its write and its flush](segment-closed-before-its-flush.md)
 - [What was set aside did not count against the budget](set-aside-and-the-budget.md)

@@ -22,3 +22,7 @@ and CI allows that for seeds 3000000155, 3000000206 and 3000000289, and for no o
 The verdict was too wide. It renamed any check that failed during the wait for replies, and with no client left waiting its condition held trivially, so a wrong last reply would have been called `floors`.
 Now only `progress` is renamed. That was found by reading. The reader also noted that such a run's history was not judged. All that it has answered now is, before `floors` is given, though without the closing reads.
 One gap remains, in those three seeds: the verdict counts a client's addresses on all shards, while the bound is for each shard.
+
+## A second reading of the expected failure
+It is not as strict as a pass, and stands only as the mark of this open bug. The three seeds skip the closing checks, and addresses are counted over all shards, so a leak in the
+bound could hide in them. The other 297 seeds are judged as before.

@@ -30,6 +30,7 @@ The seeds 7000060000..7000060400 with backups all passed, before and after. Only
 
 ## What remains
 So `waits` is rarer, but not ruled out. A shard that is sent more than its checkpoints can take still starts no events for seconds, and not even its oldest call passes a full tail.
+[A third fix](raft-9-no-event-starts-during-a-large-checkpoint.md) lets events start as the checkpoint advances.
 
 ## Attempts that failed
 Each had only 40 to 64 runs. Batches no larger than the log's backlog made waits longer. Proposing images faster while the tail is full changed nothing.

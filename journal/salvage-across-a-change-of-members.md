@@ -21,3 +21,8 @@ A replica compared logs only with the voters that it knew. And a removal counts 
 ## Cost
 None in speed or format. The best replica still needs an answer from every voter that its own log names. If one of those has since been retired, a node of that name must be
 started, with an empty disk. A survivor that is only a learner by its own log is still passed over.
+
+## What remains
+A second reader found a gap, which has not been reproduced and has no test. A survivor whose directory is not settled, or does not show the shard as unavailable yet, is told of no voters
+(`Lane::salvage`). It then compares its log with nobody's, and can win against a newer member, which keeps a copy. The fix to try is to pass the record's members for that comparison always,
+and to demand a settled directory only for going on empty.

@@ -113,7 +113,10 @@ pub(crate) async fn salvage(
     screen: Screen,
 ) -> Result<()> {
     if !yes {
-        screen.confirm("Confirmed writes may be lost for good. If the missing disks can be put back, do that.")?;
+        screen.confirm(
+            "Confirmed writes may be lost for good, and all of the shard's if no replica is intact. If the missing \
+             disks can be put back, do that.",
+        )?;
     }
     let answer = cluster.operator()?.post("salvage", &json!({"shard": shard})).await?;
     screen

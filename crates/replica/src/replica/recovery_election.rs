@@ -108,7 +108,10 @@ impl Replica {
         let others: Vec<_> = voters.iter().copied().filter(|&node| node != self.host.node).collect();
         let statuses: Vec<_> = others.iter().filter_map(|&node| self.recent_status(now, node)).collect();
         let has_entries = self.log().last() > Position::default();
-        if has_entries || statuses.iter().any(|status| status.has_leader || status.last > Position::default()) {
+        let is_held_elsewhere = statuses.iter().any(|status| status.has_leader || status.last > Position::default());
+        // What is left of a shard's only replica is never removed, and clearing it would erase its log.
+        let is_damaged_only_replica = others.is_empty() && self.contents == Contents::Damaged;
+        if has_entries || is_held_elsewhere || is_damaged_only_replica {
             self.campaign.salvage = None;
             return Moment::NEVER;
         }

@@ -165,6 +165,21 @@ fn an_idle_only_replica_keeps_its_segments_when_its_manifest_is_missing() {
 }
 
 #[test]
+fn a_salvage_leaves_the_log_of_a_damaged_only_replica() {
+    let mut world = World::founding(1, 1, small_settings());
+    world.write(10);
+    world.run(5000);
+    world.write(3);
+    let before = world.directory(0);
+    assert!(!before.entries.is_empty() && !before.segments.is_empty());
+    world.restart_with(0, DataDirectory { segments: Default::default(), ..before.clone() });
+    world.salvage();
+    world.run(5000);
+    assert_eq!(world.leader(), None, "the shard has gone on empty");
+    assert!(world.directory(0).entries == before.entries);
+}
+
+#[test]
 fn a_kill_of_all_needs_no_recovery_election_and_no_more_than_three() {
     let mut world = World::five();
     ALL.into_iter().for_each(|node| world.kill(node));
