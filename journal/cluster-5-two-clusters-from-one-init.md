@@ -14,9 +14,6 @@ Founding was refused only if more than half of the other seeds were silent.
 More than half of all seeds must have answered, with the founder counted if it is one. Two parts of a network can't both have that.
 A node that halts because a seed belongs to another cluster no longer advises emptying its directory, which may be the one with the real data.
 
-Most of the seeds can still be wiped and founded anew while every node that remembers the old cluster is out of reach. Only to need every seed would close that, and
-then one seed that is not up yet would stop a founding that the protocol allows.
-
 ## Test
 `two_places_that_each_reach_half_of_the_seeds_found_nothing`, which failed before, and `a_founder_that_is_a_seed_counts_among_those_that_have_answered`.
 
@@ -25,3 +22,11 @@ then one seed that is not up yet would stop a founding that the protocol allows.
 
 ## A second opinion
 The reproduction passed again. The founding by wiped seeds is real: `wiped_nodes_with_most_of_the_seeds_found_nothing_while_all_others_are_out_of_reach` shows it, and is expected to fail.
+
+## Why the rest can't be mended
+Take five machines that hold most of the seeds, with empty data directories, which hear from no other node. Either they are new, and the last seed has not been started yet; or they have been wiped,
+and the old cluster is out of reach. Their disks, their command lines and all that they receive are the same in both cases, so they must answer `init` alike. In the first case
+[the protocol](../docs/protocol.md) demands 200, since `init` "founds the cluster from the nodes that have met so far", and in the second it demands 409.
+
+To need every seed would break the first demand and still not meet the second, because all the seeds may be among the wiped. Nor may a machine's own memory of the old cluster refuse, such as the rollback
+guard: to empty the directories and found anew is how a backup is restored.

@@ -37,16 +37,18 @@ Removing `FLUSHED` still lets an operator cut a log short, as `operations.md` de
 
 About 60 bytes in each batch, one more flush for each new file and for each purge, and [format 5](data-directory-format-5.md).
 
-## What is left
+## The very last batch
 
-Damage to the very last batch before a power loss, or damage that spares nothing after it, still passes for a torn write. The bytes on the disk are the same in both cases. Only a second flush
-before every acknowledgement could tell them apart, and that would double each commit's wait for the disk; it was not built. The replicas come back unverified, so this loses data only with
-`tolerate` 0. `damage_to_the_very_last_batch_is_noticed_after_a_power_loss` shows it, and is expected to fail.
+Damage to the very last batch before a power loss, or damage that spares nothing after it, leaves the same bytes as a torn write. Replicas come back unverified from a power loss, so where others have the
+batch too, that loses nothing. But an only replica answered with older values. So an append now says whether it is the only copy of its entries, and if so `FLUSHED` is flushed before the append is reported done.
+A failure of that flush stalls the append, like any other.
+
+`damage_to_the_very_last_batch_of_an_only_replica_is_noticed_after_a_power_loss` was an expected failure until then. The cost is a second flush for each commit of a shard with one voter, that is with
+`tolerate` 0, which about doubles its wait for the disk. Other clusters pay nothing.
 
 ## A second opinion
 
 It held. Both reproductions pass, and none of the power cuts and full disks that [disk-1](disk-1-no-space-then-kill.md#a-second-opinion) lists had a sound log taken for damaged.
 `nothing_is_cut_off_after_a_failed_read` asserts what it did before.
 
-The very last batch was not tried again. A second flush before each acknowledgement is a fix that is left to try, perhaps only with `tolerate` 0.
-A file that was lost before the conversion has none, since format 4 leaves the same gaps by itself. `a_file_that_was_lost_before_the_conversion_is_missed` shows that, and is expected to fail.
+A file that was lost before the conversion has no fix, since format 4 leaves the same gaps by itself. `a_file_that_was_lost_before_the_conversion_is_missed` shows that, and is expected to fail.

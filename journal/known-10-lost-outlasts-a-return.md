@@ -10,14 +10,18 @@ Replicas had the same fault. Each kept a declaration until it next had a leader,
 Nothing tied a declaration to the time that it was about.
 
 ## Fix
-- A node's record says when it was published, by the cluster's time. One from after the declaration ends that, by whatever way it comes. A time that is yet
-  to come is ignored. The challenge stays, for a node whose clock is behind.
+- Gossip carries each node's record with its age. Every holder adds the time for which it has held the record, by its own monotonic clock. A record that is younger than the declaration ends that, by whatever
+  way it comes. Ages that were written for an earlier generation of their receiver are ignored. Only the time on the wire is left out, so a record can seem too young, which at worst makes the operator say it again, and never too old.
 - A replica's declarations are now just what its directory says, and are withdrawn with it. It keeps another's only with that one's latest `status`, and heeds them only
   if that one's log is as good as its own.
 
 Binding the declaration to a generation or a lineage would not do. A node that was only cut off keeps both, and the node that takes the command may know only an
 earlier generation than the one that died. Nor would a challenge by way of other nodes: to a declarer that is cut off, a life before the declaration and one
-after it look the same without a clock.
+after it look the same without a measure of time.
+
+The first fix stamped each record with the cluster's time. A node whose clock was far off, and that failed again before it had published anything by the true time, then still counted as lost.
+Ages need no two clocks to agree. To believe every age failed `a_late_record_of_a_dead_machine_does_not_undo_its_being_declared_lost`, and so did a try in which only
+the declarer doubted what came straight from the node.
 
 ## Test
 `a_declaration_is_not_held_against_a_node_that_came_back_out_of_the_declarers_reach`, in `loom-cluster`; and in `crates/replica/tests/group/lineages.rs`,
@@ -25,10 +29,9 @@ after it look the same without a clock.
 There was no reproduction on real processes.
 
 ## Cost
-Gossip carries 6 more bytes with each node's record. Nothing stored has changed. If a node's clock is some seconds ahead, and it dies just after it has started, `lost` may
-have to be said twice. If it is far off, and the node comes back out of the declarer's reach and fails again before it has published anything by the cluster's time, the
-declaration still stands for its 30 s.
+Gossip carries up to 6 more bytes with each node's record, and up to 11 with each message, in version 7 of the peers' protocol. Nothing stored has changed. `lost` has to be said twice if the node's last record was held up
+between two running nodes from before its death until after the declaration.
 
 ## A second opinion
-The black-box drills `an_old_declaration_is_not_held_against_a_node`, `lost_right_after_restarts` and `all_reboot_and_one_stays_away` passed. The case of a clock that is far off is real:
-`a_declaration_is_not_held_against_a_node_that_came_back_out_of_reach_with_a_wrong_clock` shows it, and is expected to fail. No fix was tried.
+The black-box drills `an_old_declaration_is_not_held_against_a_node`, `lost_right_after_restarts` and `all_reboot_and_one_stays_away` passed. That was with the first fix, whose case of a wrong clock the reader
+showed to be real. `a_node_with_a_wrong_clock_is_not_taken_for_lost_after_it_has_returned`, among the simulator's scripts, has it now.

@@ -22,7 +22,10 @@ A replica compared logs only with the voters that it knew. And a removal counts 
 None in speed or format. The best replica still needs an answer from every voter that its own log names. If one of those has since been retired, a node of that name must be
 started, with an empty disk. A survivor that is only a learner by its own log is still passed over.
 
-## What remains
-A second reader found a gap, which has not been reproduced and has no test. A survivor whose directory is not settled, or does not show the shard as unavailable yet, is told of no voters
-(`Lane::salvage`). It then compares its log with nobody's, and can win against a newer member, which keeps a copy. The fix to try is to pass the record's members for that comparison always,
-and to demand a settled directory only for going on empty.
+## A survivor that has not heard of the better replica
+A second reader found that a survivor whose own directory was not settled was told of no voters, and so compared its log with nobody's. And one that knew of a voter but had not heard from it
+took it for no better. Either could win against a newer member, and give up writes that this still had.
+
+The node that takes the command now sends the list of those that it tells, and refuses with 503 until its own directory is settled. A survivor asks each of them for its status, and stands only when all
+have answered. Its own directory matters only for going on empty. `a_salvage_waits_to_hear_from_a_member_that_the_survivor_does_not_know` fails without that.
+The packet `Salvage` has the list, in version 7 of the peers' protocol. A salvage waits while a link between two of the shard's nodes is down.

@@ -19,8 +19,8 @@ pub(crate) enum Message {
     Query { task_id: TaskId, question: Question },
     /// A lane's answer to that.
     Rows { task_id: TaskId, rows: Vec<Row> },
-    /// An operator's leave for this shard to go on without what it has lost.
-    Salvage(ShardId),
+    /// An operator's leave for this shard to go on without what it has lost, and the voters that are given that leave.
+    Salvage { shard: ShardId, voters: Vec<NodeId> },
     /// An operator waits for this shard's preferred leader to lead it again.
     EndProbation(ShardId),
     /// Asks a node, on behalf of another's drain, to answer if it is not draining itself.

@@ -146,6 +146,9 @@ pub enum LogJob {
         state: Bytes,
         /// The new [`SavedReplica::guarded_mark`].
         mark: FlushMark,
+        /// No other replica need have these entries before they count as committed. So after a loss of power, damage
+        /// to this write must not pass for a write that was torn.
+        is_only_copy: bool,
     },
     /// Drops the entries up to and including this index.
     ///

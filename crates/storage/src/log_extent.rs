@@ -6,7 +6,8 @@
 //!
 //! That file is written after each flush. It is itself flushed only when a queue begins a new file, and before purged files
 //! are removed, so after a power loss it may be behind. It is never ahead. To make up for that, each batch of the log has
-//! a copy of the flushed positions, and only the very last batch is left in doubt.
+//! a copy of the flushed positions, and only the very last batch is left in doubt. Where that may be the only copy of a commit,
+//! the file is flushed before the batch is reported done.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -73,7 +73,7 @@ mod tests {
     fn append(indexes: impl IntoIterator<Item = u64>, serial: u64) -> LogJob {
         let entry = |index| LogEntry { index: LogIndex(index), term: Term(1), data: Bytes::new() };
         let entries = indexes.into_iter().map(entry).collect();
-        LogJob::Append { entries, state: Bytes::new(), mark: FlushMark { lineage: 1, serial } }
+        LogJob::Append { entries, state: Bytes::new(), mark: FlushMark { lineage: 1, serial }, is_only_copy: false }
     }
 
     /// Whether these jobs may follow the append of entries 1 to 9.

@@ -151,7 +151,12 @@ fn a_torn_write_whose_entry_looks_like_later_batches_is_no_damage() {
     node.log(append([1], 1, 1));
     let record = fs::read(machine.path("data/log/FLUSHED")).unwrap();
     let entries = vec![LogEntry { index: LogIndex(2), term: Term(1), data }];
-    node.log(LogJob::Append { entries, state: Bytes::new(), mark: FlushMark { lineage: 7, serial: 2 } });
+    node.log(LogJob::Append {
+        entries,
+        state: Bytes::new(),
+        mark: FlushMark { lineage: 7, serial: 2 },
+        is_only_copy: false,
+    });
     drop(node);
     fs::write(machine.path("data/log/FLUSHED"), record).unwrap();
     let file = fs::File::options().write(true).open(&log_files(&machine, "raftlog")[0]).unwrap();
@@ -205,7 +210,12 @@ fn a_few_large_entries_are_purged_like_many_small_ones() {
     let node = Running::new(Options { log_files_per_lane: 16, budget_bytes: 32 << 20, ..machine.options() });
     for index in 1..=8 {
         let entries = vec![LogEntry { index: LogIndex(index), term: Term(1), data: vec![1; 2 << 20].into() }];
-        node.log(LogJob::Append { entries, state: Bytes::new(), mark: FlushMark { lineage: 7, serial: index } });
+        node.log(LogJob::Append {
+            entries,
+            state: Bytes::new(),
+            mark: FlushMark { lineage: 7, serial: index },
+            is_only_copy: false,
+        });
         node.log(LogJob::Trim(LogIndex(index)));
     }
     eventually("the log takes over a quarter of the budget", || {
@@ -221,7 +231,12 @@ fn so_are_their_copies_beside_many_small_ones_that_live_on() {
     log_idle(&node, append(1..=30, 1, 1));
     for index in 1..=8 {
         let entries = vec![LogEntry { index: LogIndex(index), term: Term(1), data: vec![1; 2 << 20].into() }];
-        node.log(LogJob::Append { entries, state: Bytes::new(), mark: FlushMark { lineage: 7, serial: index } });
+        node.log(LogJob::Append {
+            entries,
+            state: Bytes::new(),
+            mark: FlushMark { lineage: 7, serial: index },
+            is_only_copy: false,
+        });
         let holder = log_files(&machine, "raftlog").pop().unwrap();
         node.log(LogJob::Trim(LogIndex(index - 1)));
         // The file goes once its entry has been copied, unless the log is too small to be purged.

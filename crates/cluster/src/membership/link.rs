@@ -133,12 +133,15 @@ impl Link {
         let longest = (BURST_INTERVAL_PER_NODE * directory.nodes().len() as u32).min(heartbeat);
         self.news_interval =
             if is_burst { (self.news_interval * 2).min(longest) } else { Duration::ZERO }.max(NEWS_INTERVAL);
-        let published_ms =
-            |record: &Record| if let Record::Node(node) = record { Some(node.published_ms) } else { None };
+        let age_ms = |record: &Record| match record {
+            Record::Node(node) => Some(node.published.map(|at| (now - at).as_millis() as u64)),
+            _ => None,
+        };
         let delta = Delta {
             from: std::mem::replace(&mut self.told, self.scanned),
             to: self.scanned,
-            published_ms: records.iter().filter_map(published_ms).collect(),
+            receiver: self.generation,
+            ages_ms: records.iter().filter_map(age_ms).collect(),
             records,
             complete: told_all && settled,
             resend_from: std::mem::take(&mut self.missed_some).then_some(self.received),

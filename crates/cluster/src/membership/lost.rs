@@ -5,9 +5,9 @@
 //! really comes back: it may then have writes that only it can vouch for.
 //!
 //! That a record or a message arrives does not show it, since both may come late from a dead process. Two things do. One
-//! is a record that the node has published since the declaration, by whatever way it comes. That rests on the node's
-//! clock. So it is also sent a *challenge*: a record that says it is down, with a version far above any that it has used.
-//! If it lives, it refutes that.
+//! is a record that is younger than the declaration, by whatever way it comes. The other is the answer to a
+//! *challenge*: a record that says the node is down, with a version far above any that it has used. If it lives, it
+//! refutes that. Neither rests on a wall clock.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,9 +47,7 @@ impl Declarations {
             // Nothing can be declared of a node that was never heard of.
             let Some(record) = state.directory.node(node) else { return false };
             let has_answered = declaration.challenge.is_some_and(|challenge| record.version > challenge);
-            // A time that is yet to come only shows a wrong clock.
-            let has_returned =
-                (state.unix_ms(declaration.made) + 1..=state.unix_ms(now)).contains(&record.published_ms);
+            let has_returned = record.published > Some(declaration.made);
             if has_answered || has_returned || now >= declaration.made + DECLARATION_LASTS {
                 return false;
             }

@@ -160,13 +160,6 @@ impl Membership {
         self.state.former = Some(former);
     }
 
-    /// Tells it the cluster's time, before the first turn and whenever that may have been revised.
-    pub fn set_time(&mut self, now: Now) {
-        if self.state.time.replace(now).is_none() && self.speaker.is_some() {
-            self.state.publish_own(now.moment);
-        }
-    }
-
     /// Whether the node belongs to a cluster but has lost its saved directory, and no other node has told it all again.
     pub fn has_lost_log(&self) -> bool {
         self.state.has_lost_log()
@@ -352,10 +345,13 @@ impl Membership {
 /// Merges a delta's records, and returns the stretch of our history that its sender need not be told.
 fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, crate::Cursor) {
     let (before, own_version) = (state.directory.cursor(), state.own.version);
-    let mut published_ms = delta.published_ms.iter().copied();
+    // What was written for an earlier generation of this node has been on its way for all of a restart, however long that took.
+    let is_timely = delta.receiver == Some(state.own.generation);
+    let mut ages_ms = delta.ages_ms.iter().copied();
     for mut record in delta.records.drain(..) {
         if let Record::Node(node) = &mut record {
-            node.published_ms = published_ms.next().unwrap_or(0);
+            let age_ms = ages_ms.next().flatten().filter(|_| is_timely);
+            node.published = age_ms.map(|ms| Moment(now.0.saturating_sub(ms.saturating_mul(1_000_000))));
         }
         state.learn(now, record);
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use loom_protocol::schema::{Build, SchemaId};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, Random};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
 
 use super::message::{Body, Message};
 use super::{Action, FormerCluster, Identity};
@@ -20,8 +20,6 @@ pub(super) struct State {
     pub(super) id: NodeId,
     pub(super) lane: LaneKey,
     pub(super) started: Moment,
-    /// The last reading of the cluster's time.
-    pub(super) time: Option<Now>,
     /// The first lane publishes this. On other lanes it has only what never changes.
     pub(super) own: NodeRecord,
     pub(super) directory: Directory,
@@ -55,7 +53,6 @@ impl State {
             id: own.id(),
             lane,
             started: now,
-            time: None,
             random: Random(identity.generation.0 ^ own.id().0),
             own,
             directory: Directory::default(),
@@ -92,17 +89,11 @@ impl State {
         self.actions.push_back(Action::Send { to, lane, message });
     }
 
-    /// The cluster's time at that moment, or 0 if it is not known.
-    pub(super) fn unix_ms(&self, at: Moment) -> u64 {
-        let millis = |moment: Moment| moment.0 / 1_000_000;
-        self.time.map_or(0, |time| time.unix_ms.saturating_add(millis(at)).saturating_sub(millis(time.moment)))
-    }
-
     /// Publishes a new version of our own record.
     pub(super) fn publish_own(&mut self, now: Moment) {
         assert_eq!(self.lane, LaneKey::FIRST, "only the first lane speaks for the node");
         self.own.version = self.own.version.saturating_add(1);
-        self.own.published_ms = self.unix_ms(now);
+        self.own.published = Some(now);
         self.directory.merge(now, Record::Node(self.own.clone()));
     }
 

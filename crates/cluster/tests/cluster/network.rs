@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Action, Directory, Identity, InitError, Membership, Message};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, Random};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -18,7 +18,6 @@ pub(crate) struct Node {
     pub(crate) halted: Option<String>,
     pub(crate) peers: BTreeSet<NodeId>,
     pub(crate) sent: usize,
-    pub(crate) clock_ahead_ms: u64,
 }
 
 pub(crate) struct Network {
@@ -150,9 +149,7 @@ impl Network {
     fn turn(&mut self, node: usize) {
         let now = self.now;
         let mut actions = Vec::new();
-        let unix_ms = now.0 / 1_000_000 + self.nodes[node].clock_ahead_ms;
         for lane in &mut self.nodes[node].lanes {
-            lane.set_time(Now { moment: now, unix_ms });
             lane.turn(now);
             actions.extend(std::iter::from_fn(|| lane.poll_action()));
         }

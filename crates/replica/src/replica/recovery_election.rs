@@ -163,6 +163,13 @@ impl Replica {
                 self.send_status(node, asks && self.members.voters.contains(&node));
             }
         }
+        let told_to_salvage = self.campaign.salvage.iter().flat_map(|salvage| &salvage.voters).copied();
+        let strangers: Vec<_> = told_to_salvage.filter(|node| asks && !self.members.voters.contains(node)).collect();
+        for node in strangers {
+            if node != self.host.node {
+                self.send_status(node, true);
+            }
+        }
     }
 
     pub(super) fn send_status(&mut self, to: NodeId, asks: bool) {
@@ -263,10 +270,11 @@ impl Replica {
     fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
         let mut tally = self.tally(now);
         // A better replica may have become a voter by an entry that this one lacks.
-        let is_better = |&node: &NodeId| {
-            self.recent_status(now, node).is_some_and(|status| status.is_voter && status.last > self.log().last())
+        let is_no_better = |&node: &NodeId| {
+            let is_no_better = |status: LastStatus| !status.is_voter || status.last <= self.log().last();
+            node == self.host.node || self.recent_status(now, node).is_some_and(is_no_better)
         };
-        let may_salvage = self.campaign.salvage.as_ref().is_some_and(|salvage| !salvage.voters.iter().any(is_better));
+        let may_salvage = self.campaign.salvage.as_ref().is_some_and(|salvage| salvage.voters.iter().all(is_no_better));
         let accepts_loss = may_salvage && tally.absent.is_empty();
         let may_omit = tally.absent.iter().all(|node| tally.lost.contains(node));
         let is_allowed = accepts_loss || may_omit && self.is_within_tolerance(&tally);

@@ -250,7 +250,8 @@ impl Replica {
             let open_job =
                 OpenLogJob::Append { serial: mark.serial, last_index, members_version: self.members.version };
             let mark = self.writer.foreign_mark.unwrap_or(mark);
-            self.submit_log(now, LogJob::Append { entries, state, mark }, open_job);
+            let is_only_copy = has_entries && self.members.quorum() == 1;
+            self.submit_log(now, LogJob::Append { entries, state, mark, is_only_copy }, open_job);
         }
         self.outbox.release(Some(self.writer.mark.serial), self.writer.flushed_serial);
     }

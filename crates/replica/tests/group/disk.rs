@@ -51,7 +51,7 @@ impl MemoryDisk {
     pub(crate) fn do_log_job(&self, tell_guard: bool) {
         let directory = &mut *self.directory.borrow_mut();
         match self.log_jobs.borrow_mut().pop_front() {
-            Some(LogJob::Append { entries, state, mark }) => {
+            Some(LogJob::Append { entries, state, mark, .. }) => {
                 if let Some(first) = entries.first() {
                     let follows = directory.entries.last_key_value().is_none_or(|(last, _)| first.index <= last.next());
                     assert!(follows, "entry {} would leave a gap", first.index);

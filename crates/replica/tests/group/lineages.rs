@@ -346,6 +346,25 @@ fn a_salvage_goes_on_from_the_best_replica_though_another_does_not_know_it_as_a_
 }
 
 #[test]
+fn a_salvage_waits_to_hear_from_a_member_that_the_survivor_does_not_know() {
+    let mut world = World::five();
+    world.cut(&[3, 4]);
+    world.replica(0).replace_replica(id(3), id(5)).unwrap();
+    world.run_until("node 3 has left", |world| !world.members.contains(id(3)));
+    world.write(5);
+    world.run(300);
+    let confirmed = world.confirmed.len();
+    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
+    world.cut(&[5]);
+    world.salvage();
+    assert_stuck(&mut world);
+    world.cut(&[]);
+    world.salvage();
+    world.run_until("the shard is salvaged", |world| world.leader().is_some());
+    assert_eq!((world.leader(), world.confirmed.len()), (Some(5), confirmed));
+}
+
+#[test]
 fn a_member_that_a_salvage_has_forgotten_keeps_a_copy_and_goes() {
     let mut world = World::five();
     let members = world.members.clone();

@@ -20,7 +20,10 @@ fn append(shard: ShardId, indexes: RangeInclusive<u64>, term: u64) -> Job {
     let state = format!("{indexes:?} of {term}").into();
     let data = |index| format!("{index:03} of {term} at {shard:?};").repeat(25).into();
     let entries = indexes.map(|index| LogEntry { index: LogIndex(index), term: Term(term), data: data(index) });
-    Job::Shard(shard, LogJob::Append { entries: entries.collect(), state, mark: FlushMark::default() })
+    Job::Shard(
+        shard,
+        LogJob::Append { entries: entries.collect(), state, mark: FlushMark::default(), is_only_copy: false },
+    )
 }
 
 /// The quiet shards' entries are copied, and then overwritten, trimmed and removed. Their copies are copied again.
@@ -177,12 +180,19 @@ fn nor_does_a_flush_that_fails_and_has_written_all_the_same() {
 }
 
 /// Whether a start notices that one of these batches was damaged, after a loss of power.
-fn is_damage_noticed(damaged: u64, batches: u64) -> bool {
+fn is_damage_noticed(damaged: u64, batches: u64, are_only_copies: bool) -> bool {
     let (_folder, directory) = temporary();
     let faults = Faults::default().install(&directory);
     let set_aside = SetAsideDirectory::open(directory.with_file_name("set-aside")).unwrap();
     let log = Log::open(&directory, 1 << 20, 2, 1, &set_aside).unwrap();
-    (1..=batches).for_each(|serial| drop(log.write(&[append(BUSY, serial..=serial, 1)], serial)));
+    for serial in 1..=batches {
+        let mut jobs = [append(BUSY, serial..=serial, 1)];
+        if let [Job::Shard(_, LogJob::Append { is_only_copy, .. })] = &mut jobs {
+            *is_only_copy = are_only_copies;
+        }
+        log.write(&jobs, serial).unwrap();
+        log.vouch_for(&jobs).unwrap();
+    }
 
     let (_folder, copy) = after_power_loss(&directory, &faults.lock().unwrap());
     let path = copy.join("0000000000000001.raftlog");
@@ -198,12 +208,10 @@ fn is_damage_noticed(damaged: u64, batches: u64) -> bool {
 
 #[test]
 fn damage_to_the_last_batch_but_one_is_noticed_after_a_power_loss() {
-    assert!(is_damage_noticed(4, 5));
+    assert!(is_damage_noticed(4, 5, false));
 }
 
-/// A known issue. Only a second flush before each acknowledgement could tell this from a torn write.
 #[test]
-#[should_panic(expected = "it passes for a torn write")]
-fn damage_to_the_very_last_batch_is_noticed_after_a_power_loss() {
-    assert!(is_damage_noticed(5, 5), "it passes for a torn write");
+fn damage_to_the_very_last_batch_of_an_only_replica_is_noticed_after_a_power_loss() {
+    assert!(is_damage_noticed(5, 5, true), "it passes for a torn write");
 }

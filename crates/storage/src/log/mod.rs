@@ -117,6 +117,15 @@ impl Log {
         })
     }
 
+    /// Makes it durable that these jobs, which have been written, were flushed, if they are the only copy of their entries.
+    /// Until a later batch says so, nothing else tells damage to them from a torn write.
+    pub(crate) fn vouch_for(&self, jobs: &[Job]) -> Result<(), DiskError> {
+        if !jobs.iter().any(|job| matches!(job, Job::Shard(_, LogJob::Append { is_only_copy: true, .. }))) {
+            return Ok(());
+        }
+        self.change(|opened| opened.files.flush_record().map_err(|error| DiskError::Unavailable(error.to_string())))
+    }
+
     /// Gives back the room of the files that hold only trimmed entries, and moves long-lived ones out of the way.
     pub(crate) fn purge(&self) -> Result<(), DiskError> {
         self.change(|Opened { engine, files }| {
@@ -252,7 +261,7 @@ fn encode(Opened { engine, files }: &Opened, jobs: &[Job], serial: u64) -> raft_
     let mut ends: HashMap<u64, Option<u64>> = HashMap::new();
     for job in jobs {
         match job {
-            Job::Shard(ShardId(group), LogJob::Append { entries, state, mark }) => {
+            Job::Shard(ShardId(group), LogJob::Append { entries, state, mark, .. }) => {
                 let entries: Vec<_> = entries.iter().map(to_protobuf).collect();
                 batch.add_entries::<Entries>(*group, &entries)?;
                 ends.extend(entries.last().map(|last| (*group, Some(last.index))));

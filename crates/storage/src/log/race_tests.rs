@@ -45,7 +45,7 @@ impl Shard {
                     indexes.map(|index| LogEntry { index, term: Term(serial), data: data.clone() }).collect();
                 self.entries.splice(kept as usize.., entries.clone());
                 let state = self.state.insert(serial.to_string().into()).clone();
-                LogJob::Append { entries, state, mark: FlushMark::default() }
+                LogJob::Append { entries, state, mark: FlushMark::default(), is_only_copy: false }
             }
         }
     }

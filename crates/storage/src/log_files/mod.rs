@@ -198,7 +198,7 @@ impl LogFiles {
         }
     }
 
-    fn flush_record(&self) -> io::Result<()> {
+    pub(crate) fn flush_record(&self) -> io::Result<()> {
         // The kernel reports a failure once for each descriptor, and another thread may be here too.
         let path = self.0.directory.join(RECORD);
         let file = File::options().write(true).open(&path)?;

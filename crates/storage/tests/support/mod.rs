@@ -85,7 +85,12 @@ pub(crate) fn entry(index: u64, term: u64) -> LogEntry {
 /// An append whose state and mark both tell `serial`.
 pub(crate) fn append(indexes: impl IntoIterator<Item = u64>, term: u64, serial: u64) -> LogJob {
     let entries = indexes.into_iter().map(|index| entry(index, term)).collect();
-    LogJob::Append { entries, state: format!("state {serial:06}").into(), mark: FlushMark { lineage: 7, serial } }
+    LogJob::Append {
+        entries,
+        state: format!("state {serial:06}").into(),
+        mark: FlushMark { lineage: 7, serial },
+        is_only_copy: false,
+    }
 }
 
 pub(crate) fn segment(number: u64) -> SegmentId {

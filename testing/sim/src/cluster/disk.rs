@@ -268,7 +268,7 @@ impl Platter {
         };
         let log = self.image.logs.entry(shard).or_default();
         match job {
-            LogJob::Append { entries, state, mark } => {
+            LogJob::Append { entries, state, mark, .. } => {
                 let highest = self.ever_flushed.entry(shard).or_default();
                 *highest = entries.last().map_or(LogIndex::NONE, |entry| entry.index).max(*highest);
                 log.append(entries);

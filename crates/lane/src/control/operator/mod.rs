@@ -193,7 +193,7 @@ impl OperatorApi {
             _ if directory.config().is_none() => {
                 return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
             }
-            Request::StoredSchema | Request::RememberKinds(_) if !membership.is_settled() => {
+            Request::StoredSchema | Request::RememberKinds(_) | Request::Salvage(_) if !membership.is_settled() => {
                 return Err(ApiError::unavailable("this node has only just started. Try again"));
             }
             Request::StoredSchema => {
@@ -384,6 +384,7 @@ fn salvage(directory: &Directory, name: &str, effects: &mut Vec<Effect>) -> Prog
     for &member in &shard.members {
         running_node(directory, &name_of(directory, member))?;
     }
-    effects.extend(shard.members.iter().map(|&node| Effect::Send(node, shard.id.lane(), Message::Salvage(shard.id))));
+    let leave = || Message::Salvage { shard: shard.id, voters: shard.members.clone() };
+    effects.extend(shard.members.iter().map(|&node| Effect::Send(node, shard.id.lane(), leave())));
     Ok(Some(json!({ "shard": name })))
 }

@@ -127,7 +127,7 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
         advice.push(format!(
             "Some contexts have no leader, though all their nodes are up. If that lasts, and their disks have room and \
              their links work, too many disks are empty or old. Put the right ones back, or give up the writes that \
-             only they held: loom salvage {:016x}",
+             only they held, which may be all that the shard had: loom salvage {:016x}",
             shard.record.id.0
         ));
     }
