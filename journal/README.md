@@ -171,11 +171,13 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [A hot room stalled for up to 0.75 s, twice, for reasons not established (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
 - [promises-5: a `move` that was asked for twice left its first caller without an answer](promises-5-the-same-move-twice.md)
 - [raft-1, cluster-3: a node that returns to its earlier machine voted with an old disk](raft-1-cluster-3-an-earlier-machine.md)
+- [raft-4: a replica whose reads hang took the lead, and kept it](raft-4-a-leader-whose-disk-hangs.md)
 - [raft-6, cluster-14: a large, busy shard never gets its lost replica back](raft-6-cluster-14-a-replica-that-gains-is-given-up.md)
 - [raft-8: a replica that missed its shard's first commit could start that shard again, empty](raft-8-a-shard-founded-again.md)
 - [raft-9, again: a leader with little memory stops the events that have begun](raft-9-events-wait-for-a-slow-page-store.md)
 - [raft-9, a third time: no event starts until a large checkpoint has ended](raft-9-no-event-starts-during-a-large-checkpoint.md)
 - [raft-9: a leader stops all events for most of each checkpoint](raft-9-every-checkpoint-closes-its-shard.md)
+- [raft-10, promises-4, promises-7: a handover stopped a healthy shard for half a second](raft-10-promises-4-promises-7-handovers-that-stop-a-shard.md)
 - [raft-11: snapshots are paced on an idle lane, and start over](raft-11-snapshots-paced-on-an-idle-lane.md)
 - [txn-1: a local event's outputs overtook those of an earlier event that it conflicts with](txn-1-outputs-that-overtake.md)
 - [txn-2: a mirror lacked a child that existed before its owner listed it](txn-2-a-mirror-that-lacks-a-child.md)

@@ -1,5 +1,7 @@
 //! What replicas of one shard say to each other. The packet that carries a message gives it a version and a checksum.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
@@ -171,7 +173,7 @@ impl Append {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ack {
     /// The logs agree up to here.
     pub(crate) agreed: LogIndex,
@@ -182,6 +184,10 @@ pub(crate) struct Ack {
     pub(crate) members_version: LogIndex,
     /// Whether it could serve almost at once.
     pub(crate) is_ready_to_lead: bool,
+    /// The other voters that have answered it since it became the transferee.
+    pub(crate) reached: Vec<NodeId>,
+    /// How long a side job or its page store has been waiting for its disk.
+    pub(crate) disk_wait: Duration,
     /// How many bytes it takes beyond `flushed`.
     pub(crate) credit: u64,
     /// How many it would take if nothing waited for its disk.

@@ -175,6 +175,8 @@ impl Disorder {
                 has_bad_sector: false,
                 members_version: self.index(),
                 is_ready_to_lead: self.one_in(2),
+                reached: self.members().voters,
+                disk_wait: std::time::Duration::from_secs(self.random.below(2) * self.random.below(6)),
             }),
             _ => {
                 let (asks, has_leader) = (self.one_in(2), self.one_in(8));

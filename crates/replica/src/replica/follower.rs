@@ -4,6 +4,7 @@ use loom_units::{GenerationId, LogIndex, Moment, NodeId, Term};
 
 use super::Replica;
 use super::promotion::Promotion;
+use super::transfer::Canvass;
 use crate::RecoveryStatus;
 use crate::consensus::{Appended, Role};
 use crate::log::Position;
@@ -22,6 +23,7 @@ pub(super) struct Following {
     pub(super) owes_ack: bool,
     /// The generation id of the candidate that has this replica's recovery vote, if it was cast in this generation.
     pub(super) recovery_vote_for: Option<GenerationId>,
+    pub(super) canvass: Option<Canvass>,
     acknowledged: LogIndex,
     acknowledged_at: Moment,
     was_ready_to_lead: bool,
@@ -38,6 +40,7 @@ impl Following {
             probed: Position::default(),
             owes_ack: false,
             recovery_vote_for: None,
+            canvass: None,
             acknowledged: LogIndex::NONE,
             acknowledged_at: Moment(0),
             was_ready_to_lead: false,
@@ -155,6 +158,8 @@ impl Replica {
                     has_bad_sector: self.has_bad_sector(),
                     members_version: self.members.version,
                     is_ready_to_lead,
+                    reached: self.following.canvass.as_ref().map_or(Vec::new(), |canvass| canvass.reached.clone()),
+                    disk_wait: self.disk_wait.longest,
                     credit,
                     most_credit: self.host.budget.most_credit(&self.host.settings),
                     fullness: self.host.budget.fullness(),

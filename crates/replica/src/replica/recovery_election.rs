@@ -212,6 +212,7 @@ impl Replica {
             contact.lost.clone_from(&status.lost);
         }
         self.fence_if_recovering(from);
+        self.note_reached(from);
         if status.asks {
             self.send_status(from, false);
         }

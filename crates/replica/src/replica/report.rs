@@ -43,6 +43,12 @@ impl Replica {
         self.replica_view(now, node).healthy
     }
 
+    /// A stuck disk, like a full one, counts against a follower only while the others can do without it.
+    fn may_avoid_stuck_disks(&self) -> bool {
+        let peers = self.lead.iter().flat_map(|lead| &lead.peers);
+        peers.filter(|peer| self.is_stuck(peer.disk_wait)).count() <= self.members.tolerance()
+    }
+
     fn replica_view(&self, now: Moment, node: NodeId) -> ReplicaView {
         // A full disk counts against a replica only while the others can do without it.
         let may_avoid_full_disks = self.lead.as_ref().is_some_and(|lead| !lead.needs_full_disk);
@@ -66,6 +72,7 @@ impl Replica {
         let keeps_up = self.lead.as_ref().zip(peer).is_none_or(|(lead, peer)| {
             now - peer.answered < self.host.settings.heartbeat.mul_f32(HEARTBEATS_MISSED)
                 && peer.snapshot.is_none()
+                && !(self.is_stuck(peer.disk_wait) && self.may_avoid_stuck_disks())
                 && !(may_avoid_full_disks && peer.is_disk_full())
                 && peer.matched >= lead.recent_commits[0]
         });

@@ -1,11 +1,15 @@
 //! Handing leadership over with nothing left in doubt: let the transferee get ready, stop proposing, finish what was
 //! proposed, then step down.
 
+use std::cmp::Reverse;
+use std::time::Duration;
+
 use loom_units::{GenerationId, Moment, NodeId};
 
 use super::Replica;
+use super::peer::Peer;
 use crate::consensus::ElectionInput;
-use crate::message::Body;
+use crate::message::{Body, Succession};
 use crate::{CommandError, RecoveryStatus};
 
 pub(super) struct Transfer {
@@ -26,34 +30,51 @@ impl Transfer {
     }
 }
 
-/// A transferee has so many election timeouts to get ready. After that the shard waits for it.
+/// A transferee's questions to the other voters. A node that returns from a cut gets its links back one by one, and with
+/// only that to the leader it could not win.
+pub(super) struct Canvass {
+    pub(super) reached: Vec<NodeId>,
+    ask_at: Moment,
+}
+
+/// A transferee has so many election timeouts to get ready. After that the shard waits for it, if its disk is getting on.
 const TIMEOUTS_TO_GET_READY: u32 = 4;
+/// Proposals stop for a heartbeat and so many usual commits, at the first try.
+const COMMITS_TO_DRAIN: u32 = 4;
 
 impl Replica {
-    /// Hands leadership to `to`, or to the best follower. If the log's tail is long, that first gets ready while the
-    /// term goes on. Then proposals are refused; those already made are
-    /// committed and applied, and then [`Self::serving_term`] ends. If the follower does not catch up in time,
-    /// [`Self::is_transferring`] turns false and the term goes on.
+    /// Hands leadership to `to`, or to the best follower. That first gets ready while the term goes on, and shows that it
+    /// reaches the other voters. Then proposals are refused; those already made are committed and applied, and then
+    /// [`Self::serving_term`] ends. If the follower fails at any step, [`Self::is_handing_over`] turns false and the term
+    /// goes on.
     ///
     /// A leader also does this by itself, when it is to be removed or its disk is stuck.
     pub fn transfer_leadership(&mut self, now: Moment, to: Option<NodeId>) -> Result<(), CommandError> {
-        let lead = self.lead.as_ref().filter(|_| self.serving_term().is_some()).ok_or(CommandError::NotServing)?;
+        self.serving_term().ok_or(CommandError::NotServing)?;
+        self.begin_transfer(now, to)
+    }
+
+    /// The same for any leader, since one whose disk is stuck may never come to serve.
+    pub(super) fn begin_transfer(&mut self, now: Moment, to: Option<NodeId>) -> Result<(), CommandError> {
+        let lead = self.lead.as_ref().expect("only a leader hands over");
         if lead.transfer.is_some() {
             return Err(CommandError::Busy);
         }
         if to.is_some_and(|node| !self.may_lead(node) || node == self.host.node) {
             return Err(CommandError::WrongMembers);
         }
-        let fit = lead.peers.iter().filter(|peer| self.may_lead(peer.node) && self.is_healthy(now, peer.node));
-        let chosen = fit.filter(|peer| to.is_none_or(|node| node == peer.node)).max_by_key(|peer| peer.matched);
+        let is_fit = |peer: &&Peer| {
+            self.may_lead(peer.node) && self.is_healthy(now, peer.node) && !self.is_stuck(peer.disk_wait)
+        };
+        let named = lead.peers.iter().filter(|peer| to.is_none_or(|node| node == peer.node));
+        let chosen = named.filter(is_fit).max_by_key(|peer| (Reverse(peer.missed_transfers), peer.matched));
         let to = chosen.ok_or(CommandError::Unhealthy)?.node;
-        let is_draining =
-            self.store.bytes_after(self.store.saved().covers.index) <= self.host.settings.least_window() as u64;
-        let deadline = now + self.host.settings.election_timeout * if is_draining { 1 } else { TIMEOUTS_TO_GET_READY };
-        let lead = self.lead.as_mut().expect("it was just found to serve");
-        lead.transfer = Some(Transfer { to, is_draining, deadline });
+        let deadline = now + self.host.settings.election_timeout * TIMEOUTS_TO_GET_READY;
+        let lead = self.lead.as_mut().expect("it was just found to lead");
+        lead.transfer = Some(Transfer { to, is_draining: false, deadline });
         let peer = lead.peer_mut(to).expect("it was just chosen");
         peer.is_ready_to_lead = false;
+        peer.reached.clear();
         peer.owes_heartbeat = true;
         Ok(())
     }
@@ -92,27 +113,77 @@ impl Replica {
 
     /// Runs before a poll applies anything, so the lane has seen the last entry applied while the term still served.
     pub(super) fn poll_transfer(&mut self, now: Moment) -> Moment {
-        let is_drained = self.is_drained();
-        let Some(lead) = &mut self.lead else { return Moment::NEVER };
+        let Some(lead) = &self.lead else { return Moment::NEVER };
         let Some(Transfer { to, is_draining, deadline }) = lead.transfer else { return Moment::NEVER };
-        if is_drained {
+        if self.is_drained() {
             let generations = lead.peers.iter().map(|peer| (peer.node, self.outbox.generation_of(peer.node))).collect();
             self.send(to, Body::TimeoutNow { generations });
             self.become_follower(now, self.term());
+            self.disk_wait.handovers += u32::from(self.is_store_stuck());
             // Asking for statuses now would tell the other followers to campaign too.
             self.campaign.status_at = now + self.host.settings.heartbeat;
-        } else if !is_draining && (now >= deadline || lead.peer(to).is_some_and(|peer| peer.is_ready_to_lead)) {
-            let timeout = self.host.settings.election_timeout;
-            let answers = lead.peer(to).is_some_and(|peer| now - peer.answered < timeout);
-            lead.transfer =
-                if answers { Some(Transfer { to, is_draining: true, deadline: now + timeout }) } else { None };
-            return now;
-        } else if now >= deadline {
-            lead.transfer = None;
-        } else {
-            return deadline;
+            return Moment::NEVER;
+        }
+        let (is_late, timeout) = (now >= deadline, self.host.settings.election_timeout);
+        let is_well = |peer: &&Peer| now - peer.answered < timeout && !self.is_stuck(peer.disk_wait);
+        let Some(peer) = lead.peer(to).filter(is_well) else { return self.call_off_transfer() };
+        if is_draining {
+            return if is_late { self.call_off_transfer() } else { deadline };
+        }
+
+        // A link that is down for good must not keep the lead here, so in the end a majority is enough.
+        let is_reached = |node: NodeId| node == to || node == self.host.node || peer.reached.contains(&node);
+        let voters = self.members.voters.iter().copied();
+        let reaches_quorum = voters.clone().filter(|&node| is_reached(node)).count() >= self.members.quorum();
+        let reaches_all = voters.filter(|&node| self.is_healthy(now, node)).all(is_reached);
+        if !reaches_quorum && is_late {
+            return self.call_off_transfer();
+        }
+        let is_ready = peer.is_ready_to_lead || is_late && peer.disk_wait < timeout;
+        if !(is_ready && reaches_quorum && (reaches_all || is_late)) {
+            // After the deadline, its acknowledgements and the ticks bring this up again.
+            return if is_late { Moment::NEVER } else { deadline };
+        }
+        let deadline = now + self.time_to_drain(peer);
+        self.lead.as_mut().expect("it leads").transfer = Some(Transfer { to, is_draining: true, deadline });
+        now
+    }
+
+    /// It is short, since the transferee may die at any moment. One that is merely slow gets twice as long each time.
+    fn time_to_drain(&self, transferee: &Peer) -> Duration {
+        let usual = self.host.settings.heartbeat + self.commit_time().unwrap_or_default() * COMMITS_TO_DRAIN;
+        usual.saturating_mul(2u32.saturating_pow(transferee.missed_transfers)).min(self.host.settings.election_timeout)
+    }
+
+    fn call_off_transfer(&mut self) -> Moment {
+        let lead = self.lead.as_mut().expect("only a leader hands over");
+        if let Some(peer) = lead.transfer.take().and_then(|transfer| lead.peer_mut(transfer.to)) {
+            peer.missed_transfers = peer.missed_transfers.saturating_add(1);
         }
         Moment::NEVER
+    }
+
+    /// A transferee asks the voters that have yet to answer it. Its leader's heartbeats wake it often enough.
+    pub(super) fn canvass(&mut self, now: Moment) {
+        let Some(leader) = self.leader().filter(|_| self.campaign.succession == Succession::Transferee) else {
+            self.following.canvass = None;
+            return;
+        };
+        let canvass = self.following.canvass.get_or_insert(Canvass { reached: Vec::new(), ask_at: now });
+        if now >= canvass.ask_at {
+            canvass.ask_at = now + self.host.settings.heartbeat / 2;
+            let mut awaited = self.members.voters.clone();
+            awaited.retain(|node| ![leader, self.host.node].contains(node) && !canvass.reached.contains(node));
+            awaited.into_iter().for_each(|node| self.send_status(node, true));
+        }
+    }
+
+    pub(super) fn note_reached(&mut self, node: NodeId) {
+        let is_news = self.members.voters.contains(&node) && self.may_acknowledge();
+        if let Some(canvass) = self.following.canvass.as_mut().filter(|it| is_news && !it.reached.contains(&node)) {
+            canvass.reached.push(node);
+            self.following.owes_ack = true;
+        }
     }
 
     pub(super) fn handle_timeout_now(&mut self, now: Moment, generations: &[(NodeId, GenerationId)]) {

@@ -1,6 +1,7 @@
 //! A replica's writes in flight, and what each one's completion sets in motion.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use loom_units::{LogIndex, Moment, Term};
 
@@ -29,6 +30,8 @@ pub(super) struct Writer {
     last_stale_serial: Option<u64>,
     log_jobs: VecDeque<(Moment, OpenLogJob)>,
     page_jobs: VecDeque<OpenPageJob>,
+    /// When the first of those was first seen to be the first.
+    page_job_since: Option<Moment>,
     log_trouble: Option<String>,
     page_trouble: Option<String>,
 }
@@ -69,6 +72,7 @@ impl Writer {
             last_stale_serial: None,
             log_jobs: VecDeque::new(),
             page_jobs: VecDeque::new(),
+            page_job_since: None,
             log_trouble: None,
             page_trouble: None,
         }
@@ -120,6 +124,11 @@ impl Writer {
     /// When the oldest open log job was submitted.
     pub(super) fn busy_since(&self) -> Option<Moment> {
         self.log_jobs.front().map(|(since, _)| *since)
+    }
+
+    /// How long the page store has been seen to work on one job.
+    pub(super) fn page_job_wait(&mut self, now: Moment) -> Duration {
+        if self.page_jobs.is_empty() { Duration::ZERO } else { now - *self.page_job_since.get_or_insert(now) }
     }
 
     /// Disowns every open job, because the log is now another one, stored up to `last_index`.
@@ -205,6 +214,7 @@ impl Replica {
 
     fn finish_page_job(&mut self, now: Moment) {
         self.writer.page_trouble = None;
+        self.writer.page_job_since = None;
         let finished = self.writer.page_jobs.pop_front().expect("the disk finishes only jobs that are open");
         match finished {
             OpenPageJob::Images => self.finish_images(),

@@ -7,15 +7,15 @@ use std::ops::Range;
 use loom_units::{LogIndex, ShardId};
 
 use super::segments::Segments;
-use crate::side_job::Pending;
+use crate::side_job::{Pending, SideJobs};
 use crate::{Disk, DiskError, LogEntry, Reader, SegmentId};
 
 /// Beyond so many at once, a lane waits for the device after all. That slows the events that cause them.
 const MOST_LOADS: usize = 1024;
 
 /// The loads that are under way.
-#[derive(Default)]
 pub(super) struct Loads {
+    side_jobs: SideJobs,
     open: Vec<Load>,
     begun: u64,
 }
@@ -27,6 +27,10 @@ struct Load {
 }
 
 impl Loads {
+    pub(super) fn new(side_jobs: SideJobs) -> Self {
+        Self { side_jobs, open: Vec::new(), begun: 0 }
+    }
+
     pub(super) fn number_of(&self, key: &[u8]) -> Option<u64> {
         self.open.iter().find(|load| load.key == key).map(|load| load.number)
     }
@@ -37,7 +41,7 @@ impl Loads {
             return None;
         }
         let wanted = key.to_vec();
-        let side_job = Pending::submit(disk, shard, move |reader, _| drop(segments.read_page(reader, &wanted)));
+        let side_job = self.side_jobs.submit(disk, shard, move |reader, _| drop(segments.read_page(reader, &wanted)));
         self.begun += 1;
         self.open.push(Load { number: self.begun, key: key.to_vec(), side_job: Some(side_job) });
         Some(self.begun)

@@ -122,12 +122,18 @@ fn a_leader_commits_without_its_own_disk_until_it_hands_over() {
 #[test]
 fn a_transfer_confirms_what_was_proposed_first() {
     let mut world = World::five();
-    let (confirmed, now) = (world.confirmed.len(), world.now);
-    (0..5).for_each(|_| world.propose(0));
+    let (confirmed, now, mut proposed) = (world.confirmed.len(), world.now, 0);
     world.replica(0).transfer_leadership(now, Some(id(3))).unwrap();
+    world.run_until("proposals stop", |world| {
+        world.propose(0);
+        proposed += usize::from(!world.replica(0).is_transferring());
+        world.replica(0).is_transferring()
+    });
+    assert!(world.confirmed.len() < confirmed + proposed, "no proposal is open");
     assert_eq!(world.replica(0).propose(&[]), Err(CommandError::Busy));
-    assert!(time_to_next_leader(&mut world) < Duration::from_millis(20));
-    assert_eq!((world.leader(), world.confirmed.len()), (Some(3), confirmed + 5));
+    time_to_next_leader(&mut world);
+    assert!(world.now - now < Duration::from_millis(20));
+    assert_eq!((world.leader(), world.confirmed.len()), (Some(3), confirmed + proposed));
 }
 
 /// Five voters whose tail is long. From now on, it takes each of them this long to read it.
@@ -186,6 +192,43 @@ fn a_transfer_to_a_replica_that_falls_silent_is_called_off() {
     world.replica(0).transfer_leadership(now, Some(id(3))).unwrap();
     world.write(2);
     assert_eq!(world.leaders.len(), 1);
+}
+
+#[test]
+fn a_transferee_that_falls_silent_at_any_step_holds_writes_up_only_briefly() {
+    for steps in 0..12 {
+        let mut world = World::five();
+        let now = world.now;
+        world.replica(0).transfer_leadership(now, Some(id(3))).unwrap();
+        for _ in 0..steps {
+            world.propose(0);
+            world.step();
+        }
+        // From when it campaigns, it is a leader that has failed.
+        if world.view(3).term > world.view(1).term || world.leader() != Some(0) {
+            continue;
+        }
+        world.cut(&[3]);
+        world.write(20);
+        assert!(
+            world.now - now < Duration::from_millis(250),
+            "{:?} if it is cut off after {steps} steps",
+            world.now - now
+        );
+    }
+}
+
+#[test]
+fn a_transferee_whose_flushes_are_far_slower_than_a_commit_gets_the_lead_in_the_end() {
+    let mut world = World::five();
+    world.nodes[3].flush_steps = 400;
+    world.run_until("it leads", |world| {
+        let now = world.now;
+        world.replica(0).transfer_leadership(now, Some(id(3))).ok();
+        world.propose(0);
+        world.run(20);
+        world.leader() == Some(3)
+    });
 }
 
 #[test]

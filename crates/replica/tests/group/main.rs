@@ -3,10 +3,10 @@
 mod disk;
 mod elections;
 mod lineages;
-mod open_bugs;
 mod random;
 mod repair;
 mod restarts;
 mod room;
 mod storage;
+mod stuck_disks;
 mod world;

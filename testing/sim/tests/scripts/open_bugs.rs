@@ -95,10 +95,13 @@ fn keeps_most_of_a_snapshot(restarts: bool) -> Result<bool, Violation> {
     grove.cluster.harm(SECOND, Harm::Wipe);
     grove.cluster.start(SECOND);
     let mut most = 0;
-    for _ in 0..300 {
+    // A new leader is idle at first, and so may send much of a snapshot again within a few milliseconds.
+    for step in 0..15_000 {
         // Snapshots are paced only while there are events.
-        grove.submit(client, GroveEvent::Run(branch.clone(), vec![Step::Add(1)]));
-        grove.run_for(ms(50))?;
+        if step % 50 == 0 {
+            grove.submit(client, GroveEvent::Run(branch.clone(), vec![Step::Add(1)]));
+        }
+        grove.run_for(ms(1))?;
         let bytes = grove.cluster.disk_bytes(SECOND);
         if restarts && most < 200 << 10 && bytes >= 200 << 10 {
             grove.cluster.kill(FIRST);
@@ -122,46 +125,6 @@ fn a_snapshot_that_is_not_interrupted_is_sent_once() {
 #[should_panic(expected = "raft-11")]
 fn a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived() {
     assert!(keeps_most_of_a_snapshot(true).unwrap(), "raft-11: the snapshot has started over from nothing");
-}
-
-/// The longest wait in ms at a shard whose preferred leader, which only follows, loses power so long after it has
-/// returned. `None` if it has the lead by then.
-fn longest_wait_if_a_follower_loses_power(after_ms: u64) -> Result<Option<u128>, Violation> {
-    let mut stage = stage()?;
-    let shard = stage.shard_of(walk(0, 0))?;
-    stage.cluster.kill(FIRST);
-    stage.run_for(ms(1000))?;
-    stage.cluster.start(FIRST);
-    stage.run_for(ms(after_ms))?;
-    if stage.cluster.leader(shard).is_none_or(|leader| leader == FIRST) {
-        return Ok(None);
-    }
-    stage.cluster.power_off(FIRST);
-    let (client, end) = (stage.add_client(Some(GATEWAY)), stage.cluster.time() + ms(2000));
-    let mut longest = 0;
-    while stage.cluster.time() < end {
-        let (handle, sent) = (stage.submit(client, walk(0, 0)), stage.cluster.time());
-        stage.reply(handle)?;
-        longest = longest.max((stage.cluster.time() - sent).as_millis());
-    }
-    Ok(Some(longest))
-}
-
-#[test]
-fn a_follower_that_dies_well_before_a_handover_holds_up_no_event() {
-    let wait = longest_wait_if_a_follower_loses_power(500).unwrap();
-    assert!(wait.is_some_and(|wait| wait < 200), "{wait:?}");
-}
-
-#[test]
-#[should_panic(expected = "raft-10")]
-fn a_handover_to_a_node_that_has_just_died_holds_up_no_event() {
-    let mut waits = Vec::new();
-    for after_ms in (500..1600).step_by(100) {
-        waits.extend(longest_wait_if_a_follower_loses_power(after_ms).unwrap().map(|wait| (after_ms, wait)));
-    }
-    assert!(!waits.is_empty(), "the node never only followed");
-    assert!(waits.iter().all(|&(_, wait)| wait < 200), "raft-10: (after, wait) in ms: {waits:?}");
 }
 
 /// How many packets carry new entries in ten seconds, long after the last event.

@@ -1,0 +1,76 @@
+//! A handover to a node that is not as well as it seemed must not stop a healthy shard.
+
+use loom_sim::Violation;
+
+use crate::stage::*;
+
+/// The longest wait in ms at a shard whose preferred leader, which only follows, loses power so long after it has
+/// returned. `None` if it has the lead by then.
+fn longest_wait_if_a_follower_loses_power(after_ms: u64) -> Result<Option<u128>, Violation> {
+    let mut stage = stage()?;
+    let shard = stage.shard_of(walk(0, 0))?;
+    stage.cluster.kill(FIRST);
+    stage.run_for(ms(1000))?;
+    stage.cluster.start(FIRST);
+    stage.run_for(ms(after_ms))?;
+    if stage.cluster.leader(shard).is_none_or(|leader| leader == FIRST) {
+        return Ok(None);
+    }
+    stage.cluster.power_off(FIRST);
+    let (client, end) = (stage.add_client(Some(GATEWAY)), stage.cluster.time() + ms(2000));
+    let mut longest = 0;
+    while stage.cluster.time() < end {
+        let (handle, sent) = (stage.submit(client, walk(0, 0)), stage.cluster.time());
+        stage.reply(handle)?;
+        longest = longest.max((stage.cluster.time() - sent).as_millis());
+    }
+    Ok(Some(longest))
+}
+
+#[test]
+fn a_follower_that_dies_well_before_a_handover_holds_up_no_event() {
+    let wait = longest_wait_if_a_follower_loses_power(500).unwrap();
+    assert!(wait.is_some_and(|wait| wait < 200), "{wait:?}");
+}
+
+#[test]
+fn a_handover_to_a_node_that_has_just_died_holds_up_no_event() {
+    let mut waits = Vec::new();
+    for after_ms in (500..1600).step_by(100) {
+        waits.extend(longest_wait_if_a_follower_loses_power(after_ms).unwrap().map(|wait| (after_ms, wait)));
+    }
+    assert!(!waits.is_empty(), "the node never only followed");
+    assert!(waits.iter().all(|&(_, wait)| wait < 200), "(after, wait) in ms: {waits:?}");
+}
+
+/// A preferred leader returns from a cut. It gets the link to the shard's leader back `lag_ms` before its other links.
+/// Returns the longest wait in ms at that shard, by the time that the lead has gone back.
+fn longest_wait_at_the_end_of_a_cut(lag_ms: u64) -> Result<u128, Violation> {
+    let mut stage = stage()?;
+    let shard = stage.shard_of(walk(0, 0))?;
+    stage.cluster.set_isolated(FIRST, true);
+    stage.run_for(ms(4000))?;
+    let leader = stage.cluster.leader(shard).expect("the shard has failed over");
+    let client = stage.add_client(Some(leader));
+    stage.cluster.set_cut(FIRST, leader, false);
+    stage.cluster.set_cut(leader, FIRST, false);
+    let (began, mut longest) = (stage.cluster.time(), 0);
+    while stage.cluster.time() < began + ms(lag_ms + 8000) {
+        let (handle, sent) = (stage.submit(client, walk(0, 0)), stage.cluster.time());
+        while stage.outcome(handle).is_none() {
+            if stage.cluster.time() >= began + ms(lag_ms) {
+                stage.cluster.set_isolated(FIRST, false);
+            }
+            stage.run_for(ms(10))?;
+        }
+        longest = longest.max((stage.cluster.time() - sent).as_millis());
+    }
+    assert_eq!(stage.cluster.leader(shard), Some(FIRST), "the lead has not gone back");
+    Ok(longest)
+}
+
+#[test]
+fn the_end_of_a_cut_holds_up_no_event_though_its_links_return_one_by_one() {
+    let waits = [0, 500, 1000, 3000].map(|lag_ms| (lag_ms, longest_wait_at_the_end_of_a_cut(lag_ms).unwrap()));
+    assert!(waits.iter().all(|&(_, wait)| wait < 200), "(lag, wait) in ms: {waits:?}");
+}
